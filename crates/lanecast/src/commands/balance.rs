@@ -1,0 +1,8 @@
+use std::process::ExitCode;
+
+#[derive(clap::Args)]
+pub struct Arguments {}
+
+pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
+    anyhow::bail!("this command is not implemented")
+}

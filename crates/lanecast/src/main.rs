@@ -1,0 +1,75 @@
+//! The `lanecast` command.
+
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The exit code of a command that could not run. Code 1 reports a negative outcome.
+const EXIT_CODE_CANNOT_RUN: u8 = 2;
+
+/// Totally ordered broadcast for ledger transactions.
+#[derive(Parser)]
+#[command(version)]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run a three-region cluster on this machine, pause a leader and check the guarantees.
+    Demo(commands::demo::Arguments),
+    /// Generate a cluster's configuration, certificates and empty data directories.
+    Init(commands::init::Arguments),
+    /// Run one node.
+    Node(commands::node::Arguments),
+    /// Run a cluster on this machine.
+    Local(commands::local::Arguments),
+    /// Submit postings from a file or standard input.
+    Submit(commands::submit::Arguments),
+    /// Stream the global order.
+    Tail(commands::tail::Arguments),
+    /// Read account balances.
+    Balance(commands::balance::Arguments),
+    /// Show the state of nodes and lanes.
+    Status(commands::status::Arguments),
+    /// Run a workload on a local cluster, check the guarantees and write a report.
+    Bench(commands::bench::Arguments),
+    /// Run the proxy that adds regional delays to a local cluster.
+    #[command(hide = true)]
+    LinkEmulator(commands::link_emulator::Arguments),
+}
+
+fn main() -> ExitCode {
+    let command = CommandLine::parse().command;
+    let default_level = if matches!(command, Command::Node(_)) { "info" } else { "error" };
+    let filter = EnvFilter::try_from_env("LANECAST_LOG").unwrap_or_else(|_| default_level.into());
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
+        .init();
+
+    let result = match command {
+        Command::Demo(arguments) => commands::demo::run_command(arguments),
+        Command::Init(arguments) => commands::init::run_command(arguments),
+        Command::Node(arguments) => commands::node::run_command(arguments),
+        Command::Local(arguments) => commands::local::run_command(arguments),
+        Command::Submit(arguments) => commands::submit::run_command(arguments),
+        Command::Tail(arguments) => commands::tail::run_command(arguments),
+        Command::Balance(arguments) => commands::balance::run_command(arguments),
+        Command::Status(arguments) => commands::status::run_command(arguments),
+        Command::Bench(arguments) => commands::bench::run_command(arguments),
+        Command::LinkEmulator(arguments) => commands::link_emulator::run_command(arguments),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(EXIT_CODE_CANNOT_RUN)
+    })
+}

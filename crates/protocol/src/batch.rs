@@ -1,0 +1,145 @@
+//! Transactions in their encoded form, which is the same on the wire, on disk and in a replica.
+//!
+//! A record is `client_id: u32, id_bytes: u8, payload_bytes: u16, id, payload`, little-endian.
+//! A [`Batch`] always holds whole records.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use crate::{ClientId, DecodeError};
+
+const RECORD_HEADER_BYTES: usize = 7;
+
+/// One transaction, borrowed from a batch or from the caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Transaction<'a> {
+    pub client_id: ClientId,
+    pub id: &'a [u8],
+    pub payload: &'a [u8],
+}
+
+impl Transaction<'_> {
+    /// Returns the length of this transaction's record in a batch.
+    pub fn get_record_bytes(&self) -> usize {
+        RECORD_HEADER_BYTES + self.id.len() + self.payload.len()
+    }
+}
+
+#[inline]
+fn split_record(bytes: &[u8]) -> Option<(Transaction<'_>, &[u8])> {
+    let (&[c0, c1, c2, c3, id_bytes, p0, p1], rest) = bytes.split_first_chunk()?;
+    let (id, rest) = rest.split_at_checked(usize::from(id_bytes))?;
+    let (payload, rest) = rest.split_at_checked(usize::from(u16::from_le_bytes([p0, p1])))?;
+    let client_id = ClientId(u32::from_le_bytes([c0, c1, c2, c3]));
+    Some((Transaction { client_id, id, payload }, rest))
+}
+
+/// An immutable sequence of transactions. Cloning shares the bytes.
+#[derive(Clone, Default, PartialEq, Eq, Hash)]
+pub struct Batch {
+    bytes: Bytes,
+    count: u32,
+}
+
+impl Batch {
+    /// Checks that `bytes` holds whole records, and counts them.
+    pub fn from_bytes(bytes: Bytes) -> Result<Batch, DecodeError> {
+        let mut rest = &bytes[..];
+        let mut count = 0;
+        while !rest.is_empty() {
+            (_, rest) = split_record(rest).ok_or(DecodeError::TruncatedRecord { index: count })?;
+            count += 1;
+        }
+        Ok(Batch { bytes, count })
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the number of transactions.
+    pub fn get_count(&self) -> u32 {
+        self.count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Transaction<'_>> + Clone {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(move || {
+            let transaction;
+            (transaction, rest) = split_record(rest)?;
+            Some(transaction)
+        })
+    }
+}
+
+impl fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Batch(count={}, bytes={})", self.count, self.bytes.len())
+    }
+}
+
+impl<'a> FromIterator<Transaction<'a>> for Batch {
+    fn from_iter<I: IntoIterator<Item = Transaction<'a>>>(transactions: I) -> Batch {
+        let mut builder = BatchBuilder::default();
+        transactions.into_iter().for_each(|transaction| builder.push(transaction));
+        builder.take_batch()
+    }
+}
+
+/// Accumulates transactions for a [`Batch`].
+#[derive(Clone, Debug, Default)]
+pub struct BatchBuilder {
+    bytes: Vec<u8>,
+    count: u32,
+    /// The size of the previous batch, used as the capacity of the next one.
+    previous_bytes: usize,
+}
+
+impl BatchBuilder {
+    /// Appends `transaction`. Requires an ID of at most 255 bytes and a payload of at most 65,535.
+    #[inline]
+    pub fn push(&mut self, transaction: Transaction<'_>) {
+        let id_bytes = u8::try_from(transaction.id.len()).expect("id exceeds 255 bytes");
+        let payload_bytes =
+            u16::try_from(transaction.payload.len()).expect("payload exceeds 65535 bytes");
+        let record_bytes = transaction.get_record_bytes();
+        self.bytes.reserve(record_bytes.max(std::mem::take(&mut self.previous_bytes)));
+        self.bytes.extend_from_slice(&transaction.client_id.0.to_le_bytes());
+        self.bytes.push(id_bytes);
+        self.bytes.extend_from_slice(&payload_bytes.to_le_bytes());
+        self.bytes.extend_from_slice(transaction.id);
+        self.bytes.extend_from_slice(transaction.payload);
+        self.count += 1;
+    }
+
+    /// Returns the number of transactions.
+    pub fn get_count(&self) -> u32 {
+        self.count
+    }
+
+    /// Returns the encoded size.
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// Returns the accumulated batch and leaves the builder empty.
+    pub fn take_batch(&mut self) -> Batch {
+        let mut bytes = std::mem::take(&mut self.bytes);
+        self.previous_bytes = bytes.len() + bytes.len() / 4;
+        // Queues count a batch by its length, so its allocation must not be much larger.
+        if bytes.capacity() > 2 * bytes.len() {
+            bytes.shrink_to_fit();
+        }
+        Batch { bytes: Bytes::from(bytes), count: std::mem::take(&mut self.count) }
+    }
+}

@@ -1,0 +1,168 @@
+//! Messages between a client and a node. Variants are encoded by index, so never reorder them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
+use crate::{Batch, Message, Position, ResultCode, RoleStatus};
+
+/// A client's own label for one attempt to submit one transaction, echoed in the answers.
+pub type AttemptTag = u64;
+
+/// A frame from a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// To a gateway: `tags` has one element per transaction of `batch`.
+    Submit {
+        tags: Vec<AttemptTag>,
+        #[serde(skip)]
+        batch: Batch,
+    },
+    /// To any role.
+    Status,
+    /// To a replica: answer `request` from a state that has applied all positions below
+    /// `min_position`. Queries of one session are answered in order.
+    Query { min_position: Position, request: Vec<u8> },
+    /// To a replica: stream the visible transactions from position `from` until the session closes.
+    Tail { from: Position },
+}
+
+/// A frame from a node to a client.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// A gateway sends this about every 10 ms, empty if need be, while a session has attempts
+    /// outstanding. A result follows its attempt's `Ordered` or `Duplicate` status.
+    Answers {
+        statuses: Vec<(AttemptTag, SubmitStatus)>,
+        results: Vec<(AttemptTag, ResultCode)>,
+    },
+    Status(RoleStatus),
+    /// `position` is the number of transactions that the answering state had applied.
+    Query {
+        position: Position,
+        response: Vec<u8>,
+    },
+    /// `outcomes` has one element per transaction of `batch`. All visible transactions below `end`
+    /// have now been sent.
+    Transactions {
+        outcomes: Vec<(Position, ResultCode)>,
+        end: Position,
+        #[serde(skip)]
+        batch: Batch,
+    },
+    /// A request failed. After [`ErrorKind::Malformed`] the node closes the connection.
+    Error {
+        kind: ErrorKind,
+        message: String,
+    },
+}
+
+/// The class of a failed request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The frame violates the wire protocol.
+    Malformed,
+    /// The request is well-formed, but wrong for this role or state machine.
+    Invalid,
+    Unauthorized,
+    /// This node cannot answer now; another node may.
+    Unavailable,
+}
+
+/// The answer to a submission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SubmitStatus {
+    /// Acknowledged at this position.
+    Ordered(Position),
+    /// Acknowledged earlier or by a concurrent attempt, at this position.
+    Duplicate(Position),
+    /// The ID is at this position with a different payload.
+    Conflict(Position),
+    /// The attempt was certainly not recorded.
+    Refused(Refusal),
+    /// The attempt may have been recorded; submit the same ID again. A gateway may follow it with
+    /// a definite status for the same attempt.
+    Unknown,
+}
+
+/// The reason why an attempt was not recorded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("the transaction ID must have 1 to {TRANSACTION_ID_BYTES_MAX} bytes")]
+    InvalidId,
+    #[error("the payload must have at most {PAYLOAD_BYTES_MAX} bytes")]
+    PayloadTooLarge,
+    #[error("the transaction's client_id differs from the one in the client certificate")]
+    Unauthorized,
+    #[error("the transaction ID is older than the expiry horizon")]
+    TooOld,
+    #[error("a queue on the path to the transaction's lane is full")]
+    Busy,
+    #[error("the transaction's lane has no reachable leader")]
+    Unavailable,
+}
+
+impl Refusal {
+    /// Checks the size limits of a transaction.
+    pub fn check_sizes(id: &[u8], payload: &[u8]) -> Result<(), Refusal> {
+        if id.is_empty() || id.len() > TRANSACTION_ID_BYTES_MAX {
+            return Err(Refusal::InvalidId);
+        }
+        if payload.len() > PAYLOAD_BYTES_MAX {
+            return Err(Refusal::PayloadTooLarge);
+        }
+        Ok(())
+    }
+
+    /// Returns whether a later attempt with the same bytes can succeed.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Refusal::Busy | Refusal::Unavailable)
+    }
+}
+
+impl SubmitStatus {
+    /// Returns the name used in command output and history files.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            SubmitStatus::Ordered(_) => "ordered",
+            SubmitStatus::Duplicate(_) => "duplicate",
+            SubmitStatus::Conflict(_) => "conflict",
+            SubmitStatus::Refused(Refusal::InvalidId | Refusal::PayloadTooLarge) => "invalid",
+            SubmitStatus::Refused(Refusal::Unauthorized) => "unauthorized",
+            SubmitStatus::Refused(Refusal::TooOld) => "too_old",
+            SubmitStatus::Refused(Refusal::Busy) => "busy",
+            SubmitStatus::Refused(Refusal::Unavailable) => "unavailable",
+            SubmitStatus::Unknown => "unknown",
+        }
+    }
+
+    /// Returns the position of the ID in the global order, if this status carries it.
+    pub fn get_position(self) -> Option<Position> {
+        match self {
+            SubmitStatus::Ordered(position)
+            | SubmitStatus::Duplicate(position)
+            | SubmitStatus::Conflict(position) => Some(position),
+            SubmitStatus::Refused(_) | SubmitStatus::Unknown => None,
+        }
+    }
+
+    /// Returns whether the submitted payload is in the order, so that a result follows.
+    pub fn is_acknowledged(self) -> bool {
+        matches!(self, SubmitStatus::Ordered(_) | SubmitStatus::Duplicate(_))
+    }
+}
+
+impl Message for Request {
+    fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+        if let Request::Submit { batch, .. } = self {
+            visit(batch);
+        }
+    }
+}
+
+impl Message for Response {
+    fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+        if let Response::Transactions { batch, .. } = self {
+            visit(batch);
+        }
+    }
+}

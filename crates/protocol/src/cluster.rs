@@ -1,0 +1,309 @@
+//! The cluster file: regions, nodes, lanes and settings. It holds no secret.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::limits::LANE_COUNT_MAX;
+use crate::{ClientIdentity, ClusterId, Endpoint, LaneId, NodeId, Role};
+
+/// The version of the cluster file format.
+pub const CLUSTER_FORMAT_VERSION: u32 = 1;
+
+/// The reason why a cluster file is not usable.
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error("{0}")]
+    Invalid(String),
+}
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)*) => {
+        if !$condition {
+            return Err(ConfigError::Invalid(format!($($message)*)));
+        }
+    };
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterConfig {
+    pub format_version: u32,
+    pub cluster_id: ClusterId,
+    pub regions: Vec<String>,
+    /// Round trips keyed by `"REGION-REGION"`. They only rank peers by distance.
+    #[serde(default)]
+    pub rtt_ms: BTreeMap<String, f64>,
+    #[serde(default)]
+    pub settings: Settings,
+    pub proxy: Option<ProxyConfig>,
+    pub nodes: Vec<NodeConfig>,
+    pub lanes: Vec<LaneConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Settings {
+    /// The duration of a round.
+    pub round_ms: u64,
+    /// The shortest silence after which a leader or gateway is suspected. The timeout in use rises
+    /// with observed jitter.
+    pub failure_timeout_ms: u64,
+    /// The memory in which a lane node caches committed entries.
+    pub log_cache_mib: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings { round_ms: 5, failure_timeout_ms: 40, log_cache_mib: 256 }
+    }
+}
+
+/// An HTTP CONNECT proxy through which nodes and clients dial. TLS runs end to end inside it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProxyConfig {
+    pub address: String,
+    pub scope: ProxyScope,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ProxyScope {
+    /// Connections between different regions.
+    CrossRegion,
+    /// All connections except those of a node to itself.
+    All,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub name: String,
+    pub region: String,
+    /// The `HOST:PORT` that others dial.
+    pub address: String,
+    pub roles: Vec<Role>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LaneConfig {
+    /// The clients of this region submit to this lane. It never changes.
+    pub home_region: String,
+    /// The preferred leader, then its successors in order of preference.
+    pub members: Vec<NodeId>,
+}
+
+/// The lanes over which one client's transaction IDs are spread.
+#[derive(Clone, Debug)]
+pub struct LaneRouter {
+    seed: u64,
+    lanes: Vec<LaneId>,
+}
+
+impl LaneRouter {
+    /// Returns the lane that deduplicates and orders `transaction_id`.
+    #[inline]
+    pub fn select_lane(&self, transaction_id: &[u8]) -> LaneId {
+        let hash = xxh3_64_with_seed(transaction_id, self.seed);
+        self.lanes[((u128::from(hash) * self.lanes.len() as u128) >> 64) as usize]
+    }
+}
+
+impl ClusterConfig {
+    /// Parses and validates a cluster file.
+    pub fn from_toml(text: &str) -> Result<ClusterConfig, ConfigError> {
+        let config: ClusterConfig = toml::from_str(text)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("the cluster configuration is serializable")
+    }
+
+    pub fn find_node(&self, id: NodeId) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.id == id)
+    }
+
+    pub fn find_node_by_name(&self, name: &str) -> Option<&NodeConfig> {
+        self.nodes.iter().find(|node| node.name == name)
+    }
+
+    pub fn iter_lanes(&self) -> impl Iterator<Item = (LaneId, &LaneConfig)> {
+        (0..).map(LaneId).zip(&self.lanes)
+    }
+
+    pub fn get_round_duration(&self) -> Duration {
+        Duration::from_millis(self.settings.round_ms)
+    }
+
+    pub fn get_failure_timeout(&self) -> Duration {
+        Duration::from_millis(self.settings.failure_timeout_ms)
+    }
+
+    /// Returns the configured round trip: zero within a region, and 1 ms for a pair not listed.
+    pub fn get_round_trip(&self, first_region: &str, second_region: &str) -> Duration {
+        if first_region == second_region {
+            return Duration::ZERO;
+        }
+        let rtt_ms = (self.rtt_ms.get(&format!("{first_region}-{second_region}")))
+            .or_else(|| self.rtt_ms.get(&format!("{second_region}-{first_region}")));
+        Duration::from_secs_f64(rtt_ms.unwrap_or(&1.0) / 1000.0)
+    }
+
+    /// Returns all endpoints of `role`, nearest to `region` first. Those at equal distance are
+    /// rotated by `rotation`, so that callers with different values prefer different nodes.
+    pub fn rank_endpoints(&self, role: Role, region: &str, rotation: usize) -> Vec<Endpoint> {
+        let mut nodes: Vec<(Duration, NodeId)> = (self.nodes.iter())
+            .filter(|node| node.roles.contains(&role))
+            .map(|node| (self.get_round_trip(region, &node.region), node.id))
+            .collect();
+        nodes.sort();
+        for group in nodes.chunk_by_mut(|first, second| first.0 == second.0) {
+            group.rotate_left(rotation % group.len());
+        }
+        nodes.into_iter().map(|(_, node)| Endpoint { node, role }).collect()
+    }
+
+    /// Ranks the endpoints of `role` for `node`, with the node's own endpoint first if it has one.
+    pub fn rank_endpoints_for_node(&self, role: Role, node: &NodeConfig) -> Vec<Endpoint> {
+        let peers_in_region = self.nodes.iter().filter(|peer| peer.region == node.region);
+        let rotation = peers_in_region.take_while(|peer| peer.id != node.id).count();
+        let mut endpoints = self.rank_endpoints(role, &node.region, rotation);
+        endpoints.sort_by_key(|endpoint| endpoint.node != node.id);
+        endpoints
+    }
+
+    /// Returns the client's lanes: those of its home region, or all if that region has none.
+    pub fn build_lane_router(&self, client: &ClientIdentity) -> LaneRouter {
+        let is_home = |lane: &LaneConfig| lane.home_region == client.home_region;
+        let has_home_lanes = self.lanes.iter().any(is_home);
+        let lanes = (self.iter_lanes())
+            .filter_map(|(id, lane)| (!has_home_lanes || is_home(lane)).then_some(id))
+            .collect();
+        LaneRouter { seed: u64::from(client.client_id.0), lanes }
+    }
+
+    /// Hashes what all nodes must agree on and what must never change under stored data: the
+    /// cluster ID, the round duration, and each lane's home region and set of members.
+    pub fn compute_layout_hash(&self) -> u64 {
+        let lanes: Vec<(&String, BTreeSet<&NodeId>)> = (self.lanes.iter())
+            .map(|lane| (&lane.home_region, lane.members.iter().collect()))
+            .collect();
+        let layout = (self.cluster_id, self.settings.round_ms, lanes);
+        xxh3_64(&postcard::to_vec(&layout).expect("the layout is serializable"))
+    }
+
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        let version = self.format_version;
+        require!(
+            version == CLUSTER_FORMAT_VERSION,
+            "format_version={version} is not supported; expected {CLUSTER_FORMAT_VERSION}"
+        );
+        for (name, value, max) in [
+            ("round_ms", self.settings.round_ms, 100),
+            ("failure_timeout_ms", self.settings.failure_timeout_ms, 1000),
+            ("log_cache_mib", self.settings.log_cache_mib, 1 << 20),
+        ] {
+            require!((1..=max).contains(&value), "settings.{name}={value} is outside 1..={max}");
+        }
+        let Settings { round_ms, failure_timeout_ms, .. } = self.settings;
+        require!(
+            failure_timeout_ms >= 3 * round_ms,
+            "settings.failure_timeout_ms={failure_timeout_ms} is below 3 times round_ms={round_ms}"
+        );
+        self.validate_regions()?;
+        self.validate_nodes()?;
+        self.validate_lanes()
+    }
+
+    fn validate_regions(&self) -> Result<(), ConfigError> {
+        require!(!self.regions.is_empty(), "regions is empty");
+        let mut names = BTreeSet::new();
+        for region in &self.regions {
+            validate_name("region", region)?;
+            require!(names.insert(region), "region {region:?} is listed twice");
+        }
+        for (key, rtt_ms) in &self.rtt_ms {
+            let is_region_pair = self.regions.iter().any(|first| {
+                let second = key.strip_prefix(first).and_then(|rest| rest.strip_prefix('-'));
+                self.regions.iter().any(|region| region != first && Some(&**region) == second)
+            });
+            require!(is_region_pair, "rtt_ms key {key:?} is not a pair of different regions");
+            require!(
+                (0.0..=10_000.0).contains(rtt_ms),
+                "rtt_ms.{key}={rtt_ms} is outside 0..=10000"
+            );
+        }
+        Ok(())
+    }
+
+    fn validate_nodes(&self) -> Result<(), ConfigError> {
+        let (mut ids, mut names, mut addresses) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for NodeConfig { id, name, region, address, roles } in &self.nodes {
+            validate_name("node name", name)?;
+            require!(ids.insert(id), "two nodes have id={id}");
+            require!(names.insert(name), "two nodes have name={name:?}");
+            require!(addresses.insert(address), "two nodes have address={address:?}");
+            let has_port = (address.rsplit_once(':'))
+                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+            require!(has_port, "node {name:?} has address={address:?}; expected HOST:PORT");
+            require!(self.regions.contains(region), "node {name:?} has unknown region={region:?}");
+            require!(!roles.is_empty(), "node {name:?} has no roles");
+            let role_count = roles.iter().collect::<BTreeSet<_>>().len();
+            require!(role_count == roles.len(), "node {name:?} lists a role twice");
+        }
+        for role in [Role::Gateway, Role::Aggregator] {
+            let has_role = self.nodes.iter().any(|node| node.roles.contains(&role));
+            require!(has_role, "no node has the role {role}");
+        }
+        Ok(())
+    }
+
+    fn validate_lanes(&self) -> Result<(), ConfigError> {
+        let lane_count = self.lanes.len();
+        require!(
+            (1..=LANE_COUNT_MAX).contains(&lane_count),
+            "lane_count={lane_count} is outside 1..={LANE_COUNT_MAX}"
+        );
+        for (lane, LaneConfig { home_region, members }) in self.iter_lanes() {
+            let has_region = self.regions.contains(home_region);
+            require!(has_region, "lane {lane} has unknown home_region={home_region:?}");
+            let count = members.len();
+            require!(
+                matches!(count, 1 | 3 | 5),
+                "lane {lane} has {count} members; expected 1, 3 or 5"
+            );
+            let distinct_count = members.iter().collect::<BTreeSet<_>>().len();
+            require!(distinct_count == count, "lane {lane} lists a member twice");
+            for &id in members {
+                let is_lane_node =
+                    self.find_node(id).is_some_and(|node| node.roles.contains(&Role::Lane));
+                require!(
+                    is_lane_node,
+                    "member {id} of lane {lane} is not a node with the role lane"
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Checks a region, node or client name. Names appear in certificates and paths.
+pub fn validate_name(kind: &str, name: &str) -> Result<(), ConfigError> {
+    let is_allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'-';
+    let has_valid_ends = !name.starts_with('-') && !name.ends_with('-');
+    require!(
+        (1..=63).contains(&name.len()) && name.bytes().all(is_allowed) && has_valid_ends,
+        "{kind} {name:?} must have 1 to 63 lowercase letters, digits and inner hyphens"
+    );
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! Log entries of a lane, and the records of the write-ahead log.
+
+use crc_fast::{CrcAlgorithm, checksum};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{Batch, ChainHash, LaneId, LogIndex, Message, Position, Round, Term};
+
+/// Identifies an entry and, through the chain hash, the whole log before it. The default value
+/// identifies the empty log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct EntryId {
+    pub index: LogIndex,
+    pub hash: ChainHash,
+}
+
+/// The fact that the rounds through `round` are complete and hold the positions below `position`.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Checkpoint {
+    pub round: Round,
+    pub position: Position,
+}
+
+/// What a leader has learned about earlier entries. It is replicated in the log, so that the ID
+/// index is a function of the log alone and positions can be recomputed after a cold start.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Progress {
+    /// The log is committed through this index.
+    pub commit_index: LogIndex,
+    /// The log now holds the position of each of its batches through `checkpoint.round`.
+    pub checkpoint: Checkpoint,
+    /// Every lane has committed a checkpoint at or after this one.
+    pub floor: Checkpoint,
+    /// The first position of each batch between the previous checkpoint and `checkpoint`.
+    pub positions: Vec<(LogIndex, Position)>,
+}
+
+/// One log entry: a batch for `round`, or a skip if `batch` is empty. It closes the lane through
+/// `round`, which never decreases along the log and increases at every batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub lane: LaneId,
+    pub term: Term,
+    pub index: LogIndex,
+    pub round: Round,
+    /// The chain hash of the entry at `index - 1`.
+    #[serde(with = "postcard::fixint::le")]
+    previous_hash: u64,
+    /// Covers `progress` and `batch`.
+    #[serde(with = "postcard::fixint::le")]
+    content_checksum: u64,
+    pub progress: Option<Box<Progress>>,
+    #[serde(skip)]
+    pub batch: Batch,
+}
+
+impl Entry {
+    /// Creates the entry that follows `previous`.
+    pub fn new(
+        lane: LaneId,
+        term: Term,
+        previous: EntryId,
+        round: Round,
+        progress: Option<Progress>,
+        batch: Batch,
+    ) -> Entry {
+        let mut entry = Entry {
+            lane,
+            term,
+            index: previous.index.next(),
+            round,
+            previous_hash: previous.hash.0,
+            content_checksum: 0,
+            progress: progress.map(Box::new),
+            batch,
+        };
+        entry.content_checksum = entry.compute_content_checksum();
+        entry
+    }
+
+    /// Returns this entry's index and chain hash, in constant time.
+    pub fn compute_id(&self) -> EntryId {
+        let fields = [
+            u64::from(self.lane.0),
+            self.term.0,
+            self.index.0,
+            self.round.0,
+            self.previous_hash,
+            self.content_checksum,
+        ];
+        let hash = ChainHash(xxh3_64(fields.map(u64::to_le_bytes).as_flattened()));
+        EntryId { index: self.index, hash }
+    }
+
+    /// Returns the ID of the entry that this one follows.
+    pub fn get_previous_id(&self) -> EntryId {
+        let index = LogIndex(self.index.0.saturating_sub(1));
+        EntryId { index, hash: ChainHash(self.previous_hash) }
+    }
+
+    /// Returns whether `progress` and `batch` are the ones that the chain hash covers.
+    pub fn has_valid_content(&self) -> bool {
+        self.content_checksum == self.compute_content_checksum()
+    }
+
+    /// Returns the size that byte limits count for this entry, in memory or on the wire.
+    pub fn estimate_bytes(&self) -> usize {
+        let position_count = self.progress.as_ref().map_or(0, |progress| progress.positions.len());
+        128 + 16 * position_count + self.batch.as_bytes().len()
+    }
+
+    fn compute_content_checksum(&self) -> u64 {
+        let batch_checksum = checksum(CrcAlgorithm::Crc64Nvme, self.batch.as_bytes());
+        self.progress.as_ref().map_or(batch_checksum, |progress| {
+            let bytes = postcard::to_vec(progress).expect("progress is serializable");
+            xxh3_64_with_seed(&bytes, batch_checksum)
+        })
+    }
+}
+
+/// One record of a node's write-ahead log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WalRecord {
+    /// The member of `lane` rejects older terms from here on.
+    Term { lane: LaneId, term: Term },
+    /// Replaces the entries of `entry.lane` from `entry.index` on. It leaves no gap.
+    Entry(Entry),
+}
+
+impl Message for WalRecord {
+    fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+        match self {
+            WalRecord::Term { .. } => {}
+            WalRecord::Entry(entry) => visit(&mut entry.batch),
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! Size limits that are part of the wire and disk formats.
+
+/// The version of the wire protocol. Peers with different versions refuse to connect.
+pub const WIRE_VERSION: u16 = 1;
+/// A transaction ID has 1 to `TRANSACTION_ID_BYTES_MAX` bytes.
+pub const TRANSACTION_ID_BYTES_MAX: usize = 64;
+/// The largest transaction payload.
+pub const PAYLOAD_BYTES_MAX: usize = 32 << 10;
+/// The largest batch in one log entry.
+pub const BATCH_BYTES_MAX: usize = 4 << 20;
+/// The largest frame that a node accepts from a client.
+pub const REQUEST_FRAME_BYTES_MAX: usize = 1 << 20;
+/// The largest frame that a node sends to a client or to another node.
+pub const FRAME_BYTES_MAX: usize = 16 << 20;
+/// The largest number of lanes in a cluster.
+pub const LANE_COUNT_MAX: usize = 1024;

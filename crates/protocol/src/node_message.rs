@@ -1,0 +1,257 @@
+//! Messages between nodes. Variants are encoded by index, so never reorder them.
+//!
+//! Any message may be lost, duplicated or reordered. A subscription is soft state: the consumer
+//! repeats its request every [`SUBSCRIPTION_RENEWAL`], and the producer forgets it after
+//! [`SUBSCRIPTION_LEASE`].
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Batch, Checkpoint, Entry, EntryId, LaneId, LogIndex, Message, Position, Refusal, ResultCode,
+    Round, Term, Timestamp,
+};
+
+pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
+pub const SUBSCRIPTION_LEASE: Duration = Duration::from_secs(1);
+
+/// The largest vote, in entry bytes, that travels on the control channel.
+pub const CONTROL_VOTE_BYTES_MAX: usize = 256 << 10;
+
+/// Two endpoints have one connection per channel, so control traffic never waits behind batches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    Control,
+    Bulk,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeMessage {
+    /// Lane to lane.
+    Consensus { lane: LaneId, message: ConsensusMessage },
+
+    /// Lane to aggregator: the sender's round clock, and its shortest round trip to the receiver.
+    ClockRequest { clock_us: u64, sent_at: Timestamp, round_trip_us: u64 },
+    /// Aggregator to lane: `sent_at` echoes the request.
+    ClockReply { clock_us: u64, sent_at: Timestamp },
+    /// Lane to aggregator, after each sync.
+    Marks(Vec<MarkReport>),
+    /// Aggregator to lane: repeat the mark with all batch headers after `after_round`.
+    MarkRequest { lane: LaneId, after_round: Round },
+    /// Any role to aggregator: subscribes to summaries. Each request is answered at once with the
+    /// summary of the complete rounds after `after_round`, if the aggregator has started.
+    SummaryRequest { after_round: Round },
+    /// Aggregator to subscriber.
+    Summary(Summary),
+
+    /// Lane to gateway, periodically and on change: all lanes that the sender leads.
+    Leaderships(Vec<(LaneId, Term)>),
+    /// Gateway to lane: `lanes` has one element per transaction of `batch`.
+    Forward {
+        request_id: u64,
+        lanes: Vec<LaneId>,
+        #[serde(skip)]
+        batch: Batch,
+    },
+    /// Lane to gateway: one verdict per transaction of the request.
+    Verdicts { request_id: u64, verdicts: Vec<Verdict> },
+
+    /// Replica to lane: the complete set of cursors of `stream_id` on the receiver. A lane that is
+    /// left out is unsubscribed. Each cursor is answered at once, with no entries if need be.
+    FeedRequest { stream_id: u64, cursors: Vec<FeedCursor> },
+    /// Lane to replica.
+    Feed(FeedEntries),
+
+    /// Gateway to replica: subscribes to the results of what is applied from now on. Each request
+    /// is answered at once, with an empty range if need be.
+    ResultsRequest,
+    /// Replica to gateway: the positions in `start..end` succeeded, except `refusals` (ascending).
+    Results { start: Position, end: Position, refusals: Vec<(Position, ResultCode)> },
+    /// Gateway to replica: asks for older results.
+    ResultLookup(Vec<Position>),
+    /// Replica to gateway: the results of those requested positions that it has applied.
+    ResultLookupReply(Vec<(Position, ResultCode)>),
+}
+
+/// The end of a log, ordered by how up to date the log is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LogPoint {
+    pub term: Term,
+    pub id: EntryId,
+    pub round: Round,
+}
+
+impl LogPoint {
+    /// Returns whether a log that ends here is less up to date than one that ends at `other`.
+    pub fn is_behind(&self, other: &LogPoint) -> bool {
+        (self.term, self.id.index) < (other.term, other.id.index)
+    }
+}
+
+impl From<&Entry> for LogPoint {
+    fn from(entry: &Entry) -> LogPoint {
+        LogPoint { term: entry.term, id: entry.compute_id(), round: entry.round }
+    }
+}
+
+/// A message between two members of one lane.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ConsensusMessage {
+    /// From the leader, every round.
+    Heartbeat { term: Term, commit: EntryId },
+    /// From the leader: consecutive entries. `epoch` changes whenever the leader rewinds.
+    Append { term: Term, epoch: u32, entries: Vec<Entry> },
+    /// From a follower: its synced log equals the leader's through `index`.
+    Synced { term: Term, index: LogIndex },
+    /// From a follower: an append of `epoch` did not connect to its log.
+    Rejected { term: Term, epoch: u32, commit_index: LogIndex, last: EntryId },
+    /// From a follower that has no other reply to a heartbeat, or in reply to an older term.
+    CurrentTerm { term: Term },
+    /// Asks whether the receiver would vote for a log that ends at `last`. Changes no state.
+    PreVoteRequest { term: Term, last: LogPoint },
+    /// Grants the request that carried `request_term`; `term` is the sender's own.
+    PreVote { request_term: Term, term: Term },
+    /// From the owner of `term`.
+    VoteRequest { term: Term, commit_index: LogIndex, last: EntryId },
+    /// To the owner of `term`: the sender has synced `term` and a log that ends at `last`, of which
+    /// `tail` is a suffix.
+    Vote { term: Term, last: LogPoint, tail: Vec<Entry> },
+}
+
+/// A batch without its transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BatchHeader {
+    pub term: Term,
+    pub index: LogIndex,
+    pub round: Round,
+    pub count: u32,
+}
+
+/// A member's mark for one lane, with the headers that an aggregator needs to interpret it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MarkReport {
+    pub lane: LaneId,
+    /// While its term was `mark.term`, the member synced its log through this entry of that term.
+    pub mark: LogPoint,
+    /// All batches of that log with `after_round < round <= mark.round`.
+    pub after_round: Round,
+    pub headers: Vec<BatchHeader>,
+    /// The latest checkpoint in the member's committed log.
+    pub checkpoint: Checkpoint,
+    /// The member keeps no header of a round at or below `floor.round`.
+    pub floor: Checkpoint,
+}
+
+/// A batch and its location in the global order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slot {
+    pub lane: LaneId,
+    pub header: BatchHeader,
+    /// The position of the batch's first transaction.
+    pub position: Position,
+}
+
+/// The global order of the complete rounds in `after_round + 1 ..= end.round`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub after_round: Round,
+    pub end: Checkpoint,
+    /// Every lane has committed a checkpoint at or after this one. The aggregator has discarded
+    /// the slots through `floor.round`.
+    pub floor: Checkpoint,
+    /// The batches of those rounds, in global order.
+    pub slots: Vec<Slot>,
+    /// For each lane, a committed entry that closes it through `end.round` or further; or the
+    /// default ID if the aggregator has not learned one since it started.
+    pub frontiers: Vec<EntryId>,
+}
+
+/// How a transaction relates to the one that has, or will have, its ID in the order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Relation {
+    Original,
+    Duplicate,
+    Conflict,
+}
+
+/// A leader's decision on one forwarded transaction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// The ID is transaction `offset` of the entry (`term`, `index`), which may yet be overwritten.
+    Pending {
+        relation: Relation,
+        term: Term,
+        index: LogIndex,
+        offset: u32,
+    },
+    /// The ID has a position in a complete round.
+    Final {
+        relation: Relation,
+        position: Position,
+    },
+    Refused(Refusal),
+}
+
+/// A consumer's read position and credit in one lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCursor {
+    pub lane: LaneId,
+    /// A higher value than before restarts the feed; a lower one is ignored.
+    pub epoch: u32,
+    /// The first entry that the consumer has not committed. The source starts here when `epoch` is
+    /// new to it, which includes after its own restart.
+    pub next_index: LogIndex,
+    /// The total [`Entry::estimate_bytes`] that the consumer has received in `epoch`.
+    pub received_bytes: u64,
+    /// The source sends more entries while its total for `epoch` is below this value.
+    pub credit_end_bytes: u64,
+}
+
+/// Consecutive entries from a member's log. They replace the consumer's uncommitted entries from
+/// the first one's index on, and are committed only once a committed ID chains to them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedEntries {
+    pub stream_id: u64,
+    pub lane: LaneId,
+    pub epoch: u32,
+    /// The source's total for `epoch` before `entries`. If it differs from the consumer's total, a
+    /// message was lost, and the consumer starts a new epoch.
+    pub sent_bytes: u64,
+    /// The highest committed entry that the source has sent, or the default ID.
+    pub commit: EntryId,
+    pub entries: Vec<Entry>,
+}
+
+impl NodeMessage {
+    pub fn get_channel(&self) -> Channel {
+        match self {
+            NodeMessage::Consensus { message: ConsensusMessage::Vote { tail, .. }, .. }
+                if tail.iter().map(Entry::estimate_bytes).sum::<usize>()
+                    > CONTROL_VOTE_BYTES_MAX =>
+            {
+                Channel::Bulk
+            }
+            NodeMessage::Consensus { message: ConsensusMessage::Append { .. }, .. }
+            | NodeMessage::Forward { .. }
+            | NodeMessage::Feed(_) => Channel::Bulk,
+            _ => Channel::Control,
+        }
+    }
+}
+
+impl Message for NodeMessage {
+    fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+        match self {
+            NodeMessage::Forward { batch, .. } => visit(batch),
+            NodeMessage::Feed(FeedEntries { entries, .. })
+            | NodeMessage::Consensus {
+                message:
+                    ConsensusMessage::Append { entries, .. }
+                    | ConsensusMessage::Vote { tail: entries, .. },
+                ..
+            } => entries.iter_mut().for_each(|entry| visit(&mut entry.batch)),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The interface between a replica and the application that it runs.
+
+use std::io;
+
+use crate::{Batch, ClientId, Position, ResultCode, Transaction};
+
+/// A hash of a state machine's whole state.
+pub type StateDigest = [u8; 32];
+
+/// The reason why a state machine does not answer a query.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum QueryError {
+    #[error("invalid query: {0}")]
+    Invalid(String),
+    #[error("unauthorized query: {0}")]
+    Unauthorized(String),
+}
+
+/// An application that consumes the global order.
+///
+/// State and results must depend only on the sequence of transactions: not on clocks, random
+/// numbers, hash iteration order or batch boundaries. Payloads come from untrusted clients, so no
+/// payload may cause a panic.
+pub trait StateMachine: Send + 'static {
+    /// Applies `batch`, whose first transaction is at `first_position`, and appends one code per
+    /// transaction to `results`.
+    fn apply_batch(
+        &mut self,
+        first_position: Position,
+        batch: &Batch,
+        results: &mut Vec<ResultCode>,
+    );
+
+    /// Returns the hash of the current state. It runs between batches and delays the next one, so
+    /// a large state should maintain it incrementally.
+    fn compute_digest(&self) -> StateDigest;
+
+    /// Writes the whole state. Equal states write equal bytes.
+    fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()>;
+
+    /// Replaces the state with one that `write_snapshot` wrote.
+    fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()>;
+
+    /// Answers a read-only `request` from `client_id`.
+    fn answer_query(&self, _client_id: ClientId, _request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        Err(QueryError::Invalid("this state machine has no queries".to_owned()))
+    }
+
+    /// Returns whether `client_id` may read an applied transaction. By default a client reads what
+    /// it submitted, and the operator reads everything.
+    fn is_visible_to(
+        &self,
+        client_id: ClientId,
+        transaction: Transaction<'_>,
+        _result: ResultCode,
+    ) -> bool {
+        client_id == ClientId::OPERATOR || client_id == transaction.client_id
+    }
+}

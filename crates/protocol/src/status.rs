@@ -1,0 +1,60 @@
+//! What each role reports about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, LaneId, LogIndex, NodeId, Position, Round, StateDigest, Term};
+
+/// The answer to [`crate::Request::Status`]. It holds no client's data.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RoleStatus {
+    Lane(Vec<MemberStatus>),
+    Gateway(GatewayStatus),
+    Aggregator(AggregatorStatus),
+    Replica(ReplicaStatus),
+}
+
+/// One node's member of one lane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub lane: LaneId,
+    pub term: Term,
+    /// The leader of `term`, once this member has heard from it or is it.
+    pub leader: Option<NodeId>,
+    /// Whether this member leads the lane and has loaded its IDs.
+    pub is_admitting: bool,
+    pub last_index: LogIndex,
+    pub commit_index: LogIndex,
+    pub closed_round: Round,
+    /// The transactions in this member's committed log.
+    pub transaction_count: u64,
+    /// The terms in this member's committed log; each is one successful election.
+    pub term_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayStatus {
+    /// The end of the order as this gateway knows it.
+    pub head: Checkpoint,
+    pub session_count: u32,
+    /// The lanes whose leader this gateway does not know.
+    pub leaderless_lane_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AggregatorStatus {
+    /// The end of the order as this aggregator knows it.
+    pub head: Checkpoint,
+    /// The committed closed round of each lane. The lowest one limits `head`.
+    pub closed_rounds: Vec<Round>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// The end of what this replica has applied.
+    pub applied: Checkpoint,
+    /// The end of the order as this replica knows it.
+    pub head_position: Position,
+    /// The hash chain over the applied transactions and their results.
+    pub chain_hash: [u8; 32],
+    pub state_digest: StateDigest,
+}
