@@ -1,1 +1,3 @@
+mod id_index;
 
+pub use id_index::{IdIndex, IdIndexError, IdIndexOptions};
