@@ -1,1 +1,1 @@
-
+pub mod link_emulator;
