@@ -1,3 +1,11 @@
+//! What a node keeps on disk: its data directory, write-ahead log and transaction ID index.
+
+mod data_directory;
+pub mod disk;
 mod id_index;
+mod wal;
 
 pub use id_index::{IdIndex, IdIndexError, IdIndexOptions};
+
+pub use data_directory::{DataDirectory, DataDirectoryError, NodeIdentity};
+pub use wal::{Wal, WalError, WalReader};

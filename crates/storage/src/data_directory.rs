@@ -1,0 +1,212 @@
+//! A node's data directory.
+//!
+//! Only [`DataDirectory::initialize`] creates the identity file, and it does so after the empty
+//! write-ahead log is durable. A directory that lost its files is therefore never taken for a new one.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lanecast_protocol::{ClusterConfig, ClusterId, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{DirectoryLock, Disk, SystemDisk, read_file, write_file_atomically};
+use crate::wal::{self, WalError};
+
+const FORMAT_VERSION: u32 = 1;
+const IDENTITY_FILE_NAME: &str = "identity.toml";
+const IDENTITY_FILE_BYTES_MAX: usize = 4096;
+
+/// The node that a data directory belongs to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NodeIdentity {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    /// The result of [`ClusterConfig::compute_layout_hash`].
+    pub layout_hash: u64,
+}
+
+impl NodeIdentity {
+    pub fn new(config: &ClusterConfig, node_id: NodeId) -> NodeIdentity {
+        let layout_hash = config.compute_layout_hash();
+        NodeIdentity { cluster_id: config.cluster_id, node_id, layout_hash }
+    }
+}
+
+/// The reason why a data directory cannot be initialized or opened.
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirectoryError {
+    #[error(
+        "data directory {path} is not initialized: it has no {IDENTITY_FILE_NAME}; \
+         `lanecast init` creates one data directory per node"
+    )]
+    Uninitialized { path: PathBuf },
+    #[error("cannot initialize data directory {path}: it already contains {name:?}")]
+    NotEmpty { path: PathBuf, name: String },
+    #[error("data directory {path} is locked by another process")]
+    Locked { path: PathBuf },
+    #[error("data directory {path} belongs to cluster_id={actual}; expected {expected}")]
+    OtherCluster { path: PathBuf, expected: ClusterId, actual: ClusterId },
+    #[error("data directory {path} belongs to node_id={actual}; expected {expected}")]
+    OtherNode { path: PathBuf, expected: NodeId, actual: NodeId },
+    #[error(
+        "data directory {path} has layout_hash={actual:016x}, but the cluster file has \
+         {expected:016x}: round_ms, the lane count, or a lane's home_region or members changed"
+    )]
+    OtherLayout { path: PathBuf, expected: u64, actual: u64 },
+    #[error("{path} has format_version={actual}; expected {FORMAT_VERSION}")]
+    UnsupportedVersion { path: PathBuf, actual: u32 },
+    #[error("{path} is malformed: {reason}")]
+    MalformedIdentity { path: PathBuf, reason: String },
+    #[error("cannot access {path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error(transparent)]
+    Wal(#[from] WalError),
+}
+
+/// The field that every version of the identity file has.
+#[derive(Deserialize)]
+struct VersionField {
+    format_version: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct IdentityFile {
+    format_version: u32,
+    cluster_id: ClusterId,
+    node_id: NodeId,
+    #[serde(with = "hex")]
+    layout_hash: [u8; 8],
+    #[serde(with = "hex")]
+    directory_id: [u8; 8],
+}
+
+/// An initialized data directory, locked for as long as this value exists.
+#[derive(Debug)]
+pub struct DataDirectory {
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) identity: NodeIdentity,
+    /// A random number that differs between initializations, and that clients cannot know.
+    pub(crate) directory_id: u64,
+    path: PathBuf,
+    _lock: DirectoryLock,
+}
+
+impl DataDirectory {
+    /// Creates the data directory of a new node at `path`, which must be absent or empty.
+    pub fn initialize(
+        path: impl AsRef<Path>,
+        identity: NodeIdentity,
+    ) -> Result<(), DataDirectoryError> {
+        Self::initialize_on_disk(Arc::new(SystemDisk), path.as_ref(), identity, rand::random())
+    }
+
+    /// Locks the data directory at `path` and checks that it belongs to `identity`.
+    pub fn open(
+        path: impl AsRef<Path>,
+        identity: NodeIdentity,
+    ) -> Result<DataDirectory, DataDirectoryError> {
+        Self::open_on_disk(Arc::new(SystemDisk), path.as_ref(), identity)
+    }
+
+    /// Does what [`DataDirectory::initialize`] does, on `disk` and with a given `directory_id`.
+    pub fn initialize_on_disk(
+        disk: Arc<dyn Disk>,
+        path: &Path,
+        identity: NodeIdentity,
+        directory_id: u64,
+    ) -> Result<(), DataDirectoryError> {
+        disk.create_directory(path).map_err(|error| build_io_error(path, error))?;
+        let _lock = lock_directory(&*disk, path)?;
+        let names = disk.list_directory(path).map_err(|error| build_io_error(path, error))?;
+        if let Some(name) = names.into_iter().filter(|name| name != "lost+found").min() {
+            return Err(DataDirectoryError::NotEmpty { path: path.into(), name });
+        }
+        let directory = DataDirectory { disk, identity, directory_id, path: path.into(), _lock };
+        wal::initialize_log(&directory)?;
+
+        let file = IdentityFile {
+            format_version: FORMAT_VERSION,
+            cluster_id: identity.cluster_id,
+            node_id: identity.node_id,
+            layout_hash: identity.layout_hash.to_be_bytes(),
+            directory_id: directory_id.to_be_bytes(),
+        };
+        let text = toml::to_string(&file).expect("the identity is serializable");
+        let file_path = path.join(IDENTITY_FILE_NAME);
+        write_file_atomically(&*directory.disk, &file_path, text.as_bytes())
+            .map_err(|error| build_io_error(&file_path, error))
+    }
+
+    /// Does what [`DataDirectory::open`] does, on `disk`.
+    pub fn open_on_disk(
+        disk: Arc<dyn Disk>,
+        path: &Path,
+        identity: NodeIdentity,
+    ) -> Result<DataDirectory, DataDirectoryError> {
+        let _lock = lock_directory(&*disk, path)?;
+        let file = read_identity_file(&*disk, path)?;
+        check_identity(path, &file, identity)?;
+        // An initialization may have been killed between its rename and its last sync.
+        disk.sync_directory(path).map_err(|error| build_io_error(path, error))?;
+        let directory_id = u64::from_be_bytes(file.directory_id);
+        Ok(DataDirectory { disk, identity, directory_id, path: path.into(), _lock })
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+}
+
+fn build_io_error(path: &Path, error: io::Error) -> DataDirectoryError {
+    DataDirectoryError::Io { path: path.into(), error }
+}
+
+fn lock_directory(disk: &dyn Disk, path: &Path) -> Result<DirectoryLock, DataDirectoryError> {
+    disk.lock_directory(path).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => DataDirectoryError::Uninitialized { path: path.into() },
+        ErrorKind::WouldBlock => DataDirectoryError::Locked { path: path.into() },
+        _ => build_io_error(path, error),
+    })
+}
+
+fn read_identity_file(disk: &dyn Disk, path: &Path) -> Result<IdentityFile, DataDirectoryError> {
+    let file_path = path.join(IDENTITY_FILE_NAME);
+    let bytes = match read_file(disk, &file_path, IDENTITY_FILE_BYTES_MAX) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            return Err(DataDirectoryError::Uninitialized { path: path.into() });
+        }
+        result => result.map_err(|error| build_io_error(&file_path, error))?,
+    };
+    let build_error = |error: toml::de::Error| DataDirectoryError::MalformedIdentity {
+        path: file_path.clone(),
+        reason: error.message().to_owned(),
+    };
+    let VersionField { format_version: actual } = toml::from_slice(&bytes).map_err(build_error)?;
+    if actual != FORMAT_VERSION {
+        return Err(DataDirectoryError::UnsupportedVersion { path: file_path, actual });
+    }
+    toml::from_slice(&bytes).map_err(build_error)
+}
+
+fn check_identity(
+    path: &Path,
+    file: &IdentityFile,
+    identity: NodeIdentity,
+) -> Result<(), DataDirectoryError> {
+    let path = path.to_owned();
+    let (expected, actual) = (identity.cluster_id, file.cluster_id);
+    if actual != expected {
+        return Err(DataDirectoryError::OtherCluster { path, expected, actual });
+    }
+    let (expected, actual) = (identity.node_id, file.node_id);
+    if actual != expected {
+        return Err(DataDirectoryError::OtherNode { path, expected, actual });
+    }
+    let (expected, actual) = (identity.layout_hash, u64::from_be_bytes(file.layout_hash));
+    if actual != expected {
+        return Err(DataDirectoryError::OtherLayout { path, expected, actual });
+    }
+    Ok(())
+}

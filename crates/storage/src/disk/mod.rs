@@ -1,0 +1,86 @@
+//! File access for the data directory and the write-ahead log.
+//!
+//! After a power loss, any subset of the unsynced sector writes, length changes, creates and
+//! renames may remain. A sector is written atomically, writing it leaves other sectors intact, and
+//! a sector that was never written reads as zeros.
+
+mod system;
+
+use std::fmt::Debug;
+use std::io;
+use std::path::Path;
+
+pub use system::SystemDisk;
+
+/// The unit of atomic writes, and the alignment of offsets and lengths under [`OpenMode::Append`].
+pub const SECTOR_BYTES: usize = 512;
+
+/// The alignment of memory that is written under [`OpenMode::Append`].
+pub const BUFFER_ALIGNMENT_BYTES: usize = 4096;
+
+/// How a file is going to be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenMode {
+    /// Creates the file or empties an existing one, for writes of any size.
+    Create,
+    /// Aligned writes to an existing file, which bypass the page cache where possible.
+    Append,
+    /// Reads from start to end of what is on the device: opening syncs the file.
+    Recover,
+    /// Reads at arbitrary offsets, without read-ahead.
+    Read,
+}
+
+/// An exclusive lock, which is released when it is dropped or its process ends.
+pub type DirectoryLock = Box<dyn Debug + Send + Sync>;
+
+/// A file system.
+pub trait Disk: Debug + Send + Sync {
+    /// Creates `path` and its missing ancestors, durably.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names in the directory, in any order.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    /// Makes the creates and renames in the directory durable.
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Fails with [`io::ErrorKind::WouldBlock`] if the directory is already locked.
+    fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock>;
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn DiskFile>>;
+    /// Atomically replaces `destination`, which is in the same directory as `source`.
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+}
+
+/// An open file of a [`Disk`].
+pub trait DiskFile: Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    /// Fills `buffer`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
+    /// Makes the contents and the length durable.
+    fn sync(&self) -> io::Result<()>;
+    /// Starts loading a range that is about to be read. It is only a hint.
+    fn prefetch_range(&self, _offset: u64, _length: u64) {}
+}
+
+/// Creates or replaces `path`. After a crash it has either its old state or all of `bytes`.
+pub(crate) fn write_file_atomically(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    let file = disk.open_file(&temporary_path, OpenMode::Create)?;
+    file.write_at(bytes, 0)?;
+    file.sync()?;
+    disk.rename_file(&temporary_path, path)?;
+    disk.sync_directory(path.parent().expect("a file path has a parent"))
+}
+
+/// Reads a whole file of at most `bytes_max` bytes.
+pub(crate) fn read_file(disk: &dyn Disk, path: &Path, bytes_max: usize) -> io::Result<Vec<u8>> {
+    let file = disk.open_file(path, OpenMode::Read)?;
+    let length = file.get_length()?;
+    if length > bytes_max as u64 {
+        let message = format!("the file has {length} bytes; expected at most {bytes_max}");
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    let mut bytes = vec![0; length as usize];
+    file.read_at(&mut bytes, 0)?;
+    Ok(bytes)
+}

@@ -1,0 +1,106 @@
+//! The operating system's file system.
+
+use std::fs::{self, File};
+use std::io;
+use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
+
+use super::{BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES};
+
+/// The real [`Disk`].
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemDisk;
+
+impl Disk for SystemDisk {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        let mut parents = path.ancestors().skip(1).take(missing_count);
+        parents.try_for_each(|parent| self.sync_directory(parent))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let entries = fs::read_dir(path)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+
+    fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
+        let directory = File::open(path)?;
+        directory.try_lock()?;
+        Ok(Box::new(directory))
+    }
+
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
+        let file = match mode {
+            OpenMode::Create => File::create(path)?,
+            OpenMode::Append => File::options().write(true).open(path)?,
+            OpenMode::Recover | OpenMode::Read => File::open(path)?,
+        };
+        match mode {
+            OpenMode::Create => {}
+            OpenMode::Append => {
+                if !enable_direct_io(&file) {
+                    tracing::debug!(path = %path.display(), "direct I/O is not available");
+                }
+            }
+            OpenMode::Recover => {
+                // After a failed sync, Linux keeps pages that never reached the device and marks
+                // them clean. Evicting them makes the reads return what is durable.
+                file.sync_data()?;
+                fadvise(&file, 0, None, Advice::DontNeed)?;
+                fadvise(&file, 0, None, Advice::Sequential)?;
+            }
+            OpenMode::Read => fadvise(&file, 0, None, Advice::Random)?,
+        }
+        Ok(Box::new(file))
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+}
+
+/// Sets `O_DIRECT` if the file system reports that it accepts sector-aligned direct writes.
+fn enable_direct_io(file: &File) -> bool {
+    let Ok(status) = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN) else {
+        return false;
+    };
+    (1..=SECTOR_BYTES).contains(&(status.stx_dio_offset_align as usize))
+        && status.stx_dio_mem_align as usize <= BUFFER_ALIGNMENT_BYTES
+        && fcntl_setfl(file, OFlags::DIRECT).is_ok()
+}
+
+impl DiskFile for File {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    fn prefetch_range(&self, offset: u64, length: u64) {
+        // The read that follows reports any error.
+        let _ = fadvise(self, offset, NonZeroU64::new(length), Advice::WillNeed);
+    }
+}
