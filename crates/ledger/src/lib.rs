@@ -1,1 +1,54 @@
+//! The built-in state machine: a double-entry ledger with integer amounts. This crate does no I/O.
+//!
+//! ```
+//! use lanecast_ledger::{AccountId, Ledger, Operation, get_result_name};
+//! use lanecast_protocol::{Batch, ClientId, Position, StateMachine, Transaction};
+//!
+//! let bank = ClientId(1);
+//! let (mut opening, mut transfer) = (Vec::new(), Vec::new());
+//! Operation::OpenAccounts { first: AccountId(1), count: 2, owner: bank, overdraft_limit: 100 }
+//!     .encode(b"", &mut opening);
+//! Operation::Transfer { debit: AccountId(1), credit: AccountId(2), amount: 60 }
+//!     .encode(b"invoice 17", &mut transfer);
+//! let batch = Batch::from_iter([
+//!     Transaction { client_id: ClientId::OPERATOR, id: b"a", payload: &opening },
+//!     Transaction { client_id: bank, id: b"b", payload: &transfer },
+//!     Transaction { client_id: bank, id: b"c", payload: &transfer },
+//! ]);
+//!
+//! let mut results = Vec::new();
+//! Ledger::default().apply_batch(Position(0), &batch, &mut results);
+//! let names: Vec<_> = results.into_iter().map(get_result_name).collect();
+//! assert_eq!(names, ["posted", "posted", "overdraft_limit_exceeded"]);
+//! ```
 
+mod account_index;
+mod account_table;
+mod business_date;
+mod codec;
+mod interest;
+mod ledger;
+mod operation;
+mod query;
+mod rejection;
+mod snapshot;
+
+pub use business_date::{BusinessDate, ParseDateError};
+pub use codec::DecodeError;
+pub use ledger::Ledger;
+pub use operation::{AccountId, Leg, Operation};
+pub use query::{AccountBalance, decode_balance_response, encode_balance_query};
+pub use rejection::{Rejection, get_result_name};
+
+/// The largest `count` of one [`Operation::OpenAccounts`].
+pub const OPEN_COUNT_MAX: u32 = 1 << 16;
+/// The largest number of accounts in a ledger.
+pub const ACCOUNT_COUNT_MAX: usize = 1 << 25;
+/// The largest number of legs in one [`Operation::MultiTransfer`].
+pub const LEG_COUNT_MAX: usize = 1024;
+/// The largest amount, overdraft limit and absolute balance.
+pub const AMOUNT_MAX: u64 = i64::MAX as u64;
+/// The largest absolute `rate_ppb` of an [`Operation::InterestRun`]: 100%.
+pub const RATE_PPB_MAX: u32 = 1_000_000_000;
+/// The largest number of accounts in one balance query.
+pub const QUERY_ACCOUNT_COUNT_MAX: usize = 1 << 14;

@@ -1,0 +1,266 @@
+//! The ledger's rules.
+//!
+//! Invariants, after every transaction:
+//! - balances sum to zero, and no absolute balance exceeds `AMOUNT_MAX`;
+//! - a refused transaction has changed nothing;
+//! - checks run in ascending order of their [`Rejection`] code.
+
+use std::{hint, io, iter};
+
+use lanecast_protocol::{
+    Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
+};
+
+use crate::account_index::{AccountHandle, AccountRange};
+use crate::account_table::{Account, AccountTable};
+use crate::codec::decode_transfer;
+use crate::interest::{InterestRate, post_interest};
+use crate::query::answer_balance_query;
+use crate::rejection::require_condition;
+use crate::{
+    ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, BusinessDate, LEG_COUNT_MAX, Leg, OPEN_COUNT_MAX,
+    Operation, Rejection, snapshot,
+};
+
+/// The number of transactions whose accounts are loaded into the CPU cache together.
+const PREFETCH_TRANSACTION_COUNT: usize = 128;
+
+/// A double-entry ledger. See [`Operation`] for what it does.
+#[derive(Clone, Default)]
+pub struct Ledger {
+    state: LedgerState,
+    // Reused allocations. Their contents are not part of the state.
+    leg_buffer: Vec<Leg>,
+    prefetch_buffer: Vec<AccountHandle>,
+}
+
+/// Everything that the digest and a snapshot cover.
+#[derive(Clone, Default)]
+pub(crate) struct LedgerState {
+    pub accounts: AccountTable,
+    /// The business date of the last posted interest run.
+    pub last_business_date: Option<BusinessDate>,
+}
+
+/// A transfer that has passed all checks.
+struct CheckedLeg {
+    debit: AccountHandle,
+    credit: AccountHandle,
+    amount: i64,
+}
+
+impl LedgerState {
+    /// Returns the number of the first day that has not been closed by an interest run.
+    pub fn get_first_open_day(&self) -> u32 {
+        self.last_business_date.map_or(0, |date| u32::from(date.0) + 1)
+    }
+
+    pub fn compute_digest(&self) -> StateDigest {
+        let totals = self.accounts.get_totals();
+        let fields = [
+            self.get_first_open_day().into(),
+            self.accounts.get_account_count() as i128,
+            totals.gross_balance,
+            totals.balance_checksum,
+            totals.limit_checksum,
+            totals.owner_checksum,
+        ];
+        blake3::hash(fields.map(i128::to_le_bytes).as_flattened()).into()
+    }
+
+    fn apply_operation(
+        &mut self,
+        client_id: ClientId,
+        operation: &Operation,
+    ) -> Result<(), Rejection> {
+        match *operation {
+            Operation::Transfer { debit, credit, amount } => {
+                self.post_leg(client_id, Leg { debit, credit, amount })
+            }
+            Operation::MultiTransfer { ref legs } => self.post_legs(client_id, legs),
+            _ if client_id != ClientId::OPERATOR => Err(Rejection::OperatorRequired),
+            Operation::OpenAccounts { first, count, owner, overdraft_limit } => {
+                let range = AccountRange::new(first, count, owner);
+                self.open_accounts(range.ok_or(Rejection::InvalidCount)?, overdraft_limit)
+            }
+            Operation::SetLimit { account, overdraft_limit } => {
+                self.set_limit(account, overdraft_limit)
+            }
+            Operation::InterestRun { rate_ppb, business_date, funding_account } => {
+                self.run_interest(rate_ppb, business_date, funding_account)
+            }
+        }
+    }
+
+    fn open_accounts(
+        &mut self,
+        range: AccountRange,
+        overdraft_limit: u64,
+    ) -> Result<(), Rejection> {
+        require_condition(range.count <= OPEN_COUNT_MAX, Rejection::InvalidCount)?;
+        require_condition(overdraft_limit <= AMOUNT_MAX, Rejection::InvalidAmount)?;
+        require_condition(!self.accounts.overlaps_range(range), Rejection::AccountExists)?;
+        let count = range.count as usize;
+        let account_count = self.accounts.get_account_count() + count;
+        require_condition(account_count <= ACCOUNT_COUNT_MAX, Rejection::TooManyAccounts)?;
+        let account = Account { balance: 0, overdraft_limit };
+        self.accounts.insert_range(range, iter::repeat_n(account, count));
+        Ok(())
+    }
+
+    #[inline]
+    fn check_leg(&self, client_id: ClientId, leg: Leg) -> Result<CheckedLeg, Rejection> {
+        let accounts = &self.accounts;
+        require_condition((1..=AMOUNT_MAX).contains(&leg.amount), Rejection::InvalidAmount)?;
+        require_condition(leg.debit != leg.credit, Rejection::SameAccount)?;
+        let debit =
+            accounts.find_owned_account(leg.debit, client_id).ok_or(Rejection::AccountNotOwned)?;
+        let credit = accounts.find_account(leg.credit).ok_or(Rejection::AccountNotFound)?;
+        let amount = leg.amount as i64;
+        let Account { balance, overdraft_limit } = accounts.get_account(debit);
+        let required_balance = amount - overdraft_limit as i64;
+        require_condition(balance >= required_balance, Rejection::OverdraftLimitExceeded)?;
+        let credit_balance = accounts.get_account(credit).balance.checked_add(amount);
+        require_condition(credit_balance.is_some(), Rejection::BalanceOverflow)?;
+        Ok(CheckedLeg { debit, credit, amount })
+    }
+
+    #[inline]
+    fn post_leg(&mut self, client_id: ClientId, leg: Leg) -> Result<(), Rejection> {
+        let CheckedLeg { debit, credit, amount } = self.check_leg(client_id, leg)?;
+        self.accounts.add_to_balance(debit, -amount);
+        self.accounts.add_to_balance(credit, amount);
+        Ok(())
+    }
+
+    fn post_legs(&mut self, client_id: ClientId, legs: &[Leg]) -> Result<(), Rejection> {
+        require_condition((1..=LEG_COUNT_MAX).contains(&legs.len()), Rejection::InvalidCount)?;
+        for (posted_count, &leg) in legs.iter().enumerate() {
+            if let Err(rejection) = self.post_leg(client_id, leg) {
+                legs[..posted_count].iter().rev().for_each(|&leg| self.revert_leg(leg));
+                return Err(rejection);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reverts `leg`, which must be the last leg that is still posted.
+    fn revert_leg(&mut self, leg: Leg) {
+        let amount = leg.amount as i64;
+        for (id, change) in [(leg.debit, amount), (leg.credit, -amount)] {
+            let handle = self.accounts.find_account(id).expect("a posted leg's accounts exist");
+            self.accounts.add_to_balance(handle, change);
+        }
+    }
+
+    fn set_limit(&mut self, account: AccountId, overdraft_limit: u64) -> Result<(), Rejection> {
+        require_condition(overdraft_limit <= AMOUNT_MAX, Rejection::InvalidAmount)?;
+        let handle = self.accounts.find_account(account).ok_or(Rejection::AccountNotFound)?;
+        self.accounts.set_limit(handle, overdraft_limit);
+        Ok(())
+    }
+
+    fn run_interest(
+        &mut self,
+        rate_ppb: i32,
+        business_date: BusinessDate,
+        funding_account: AccountId,
+    ) -> Result<(), Rejection> {
+        let rate = InterestRate::new(rate_ppb).ok_or(Rejection::InvalidRate)?;
+        let funding = self.accounts.find_owned_account(funding_account, ClientId::OPERATOR);
+        let funding = funding.ok_or(Rejection::AccountNotOwned)?;
+        let is_open = Some(business_date) > self.last_business_date;
+        require_condition(is_open, Rejection::BusinessDateClosed)?;
+        post_interest(&mut self.accounts, rate, funding)?;
+        self.last_business_date = Some(business_date);
+        Ok(())
+    }
+}
+
+impl Ledger {
+    /// Loads the accounts of the transfers among `transactions` into the CPU cache. The loads are
+    /// independent and in a loop of their own, so their cache misses overlap.
+    fn prefetch_accounts<'a>(&mut self, transactions: impl Iterator<Item = Transaction<'a>>) {
+        let accounts = &self.state.accounts;
+        self.prefetch_buffer.clear();
+        for leg in transactions.filter_map(|transaction| decode_transfer(transaction.payload)) {
+            self.prefetch_buffer.extend(accounts.find_account(leg.debit));
+            self.prefetch_buffer.extend(accounts.find_account(leg.credit));
+        }
+        for &handle in &self.prefetch_buffer {
+            hint::black_box(accounts.get_account(handle).balance);
+        }
+    }
+
+    #[inline]
+    fn apply_transaction(&mut self, transaction: Transaction<'_>) -> Result<(), Rejection> {
+        let Transaction { client_id, payload, .. } = transaction;
+        if let Some(leg) = decode_transfer(payload) {
+            return self.state.post_leg(client_id, leg);
+        }
+        let (operation, _memo) = Operation::decode_with_buffer(payload, &mut self.leg_buffer)
+            .map_err(|_| Rejection::MalformedOperation)?;
+        let result = self.state.apply_operation(client_id, &operation);
+        if let Operation::MultiTransfer { legs } = operation {
+            self.leg_buffer = legs;
+        }
+        result
+    }
+
+    /// Returns whether the posted operation in `payload` concerns the balances of `client_id`.
+    /// Owners never change, so the answer is the same at every later position.
+    fn involves_client(&self, client_id: ClientId, payload: &[u8]) -> bool {
+        // The submitter owns every debit account, so only credit accounts have other owners.
+        let is_owned = |id| self.state.accounts.find_owned_account(id, client_id).is_some();
+        Operation::decode(payload).is_ok_and(|(operation, _memo)| match operation {
+            Operation::Transfer { credit, .. } => is_owned(credit),
+            Operation::MultiTransfer { legs } => legs.iter().any(|leg| is_owned(leg.credit)),
+            Operation::InterestRun { .. } => true,
+            Operation::OpenAccounts { .. } | Operation::SetLimit { .. } => false,
+        })
+    }
+}
+
+impl StateMachine for Ledger {
+    fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
+        let mut transactions = batch.iter();
+        for _ in 0..(batch.get_count() as usize).div_ceil(PREFETCH_TRANSACTION_COUNT) {
+            self.prefetch_accounts(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
+            for transaction in transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT) {
+                let result = self.apply_transaction(transaction);
+                results.push(result.map_or_else(ResultCode::from, |()| ResultCode::SUCCESS));
+            }
+        }
+    }
+
+    fn compute_digest(&self) -> StateDigest {
+        self.state.compute_digest()
+    }
+
+    fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()> {
+        snapshot::write_snapshot(&self.state, output)
+    }
+
+    /// Leaves the state unchanged if it returns an error.
+    fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()> {
+        self.state = snapshot::read_snapshot(input)?;
+        Ok(())
+    }
+
+    fn answer_query(&self, client_id: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        answer_balance_query(&self.state.accounts, client_id, request)
+    }
+
+    /// A bank sees what it submitted, posted transfers to its accounts, and posted interest runs.
+    fn is_visible_to(
+        &self,
+        client_id: ClientId,
+        transaction: Transaction<'_>,
+        result: ResultCode,
+    ) -> bool {
+        client_id == ClientId::OPERATOR
+            || client_id == transaction.client_id
+            || (result == ResultCode::SUCCESS
+                && self.involves_client(client_id, transaction.payload))
+    }
+}
