@@ -1,7 +1,15 @@
 //! Commit learning, the deterministic merge and round summaries. This crate does no I/O.
 
+mod aggregator;
+mod commit_learner;
 mod merger;
+mod order_view;
+mod round_clock;
 mod subscription;
 
+pub use aggregator::Aggregator;
+pub use commit_learner::{CommitLearner, HeaderGap, find_majority_value};
 pub use merger::{MergedBatch, Merger};
+pub use order_view::OrderView;
+pub use round_clock::RoundClock;
 pub use subscription::{Subscribers, Subscription};

@@ -99,15 +99,16 @@ impl From<&Entry> for LogPoint {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ConsensusMessage {
     /// From the leader, every round.
-    Heartbeat { term: Term, commit: EntryId },
-    /// From the leader: consecutive entries. `epoch` changes whenever the leader rewinds.
+    Heartbeat { term: Term, commit_index: LogIndex },
+    /// From the leader: consecutive entries, or none to ask for a `Rejected` reply. `epoch` changes
+    /// whenever the leader rewinds.
     Append { term: Term, epoch: u32, entries: Vec<Entry> },
     /// From a follower: its synced log equals the leader's through `index`.
     Synced { term: Term, index: LogIndex },
     /// From a follower: an append of `epoch` did not connect to its log.
     Rejected { term: Term, epoch: u32, commit_index: LogIndex, last: EntryId },
-    /// From a follower that has no other reply to a heartbeat, or in reply to an older term.
-    CurrentTerm { term: Term },
+    /// The reply to a leader or candidate of an older term.
+    NewerTerm { term: Term, has_leader: bool },
     /// Asks whether the receiver would vote for a log that ends at `last`. Changes no state.
     PreVoteRequest { term: Term, last: LogPoint },
     /// Grants the request that carried `request_term`; `term` is the sender's own.

@@ -1,6 +1,6 @@
 //! The inputs and outputs of a role's sans-I/O logic.
 
-use crate::{ClientIdentity, Endpoint, NodeMessage, Request, Response};
+use crate::{ClientIdentity, Endpoint, ErrorKind, NodeMessage, Request, Response, RoleStatus};
 
 /// One client connection to one role. Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -42,5 +42,26 @@ impl Outbox {
 
     pub fn send_response(&mut self, session: SessionId, response: Response) {
         self.responses.push((session, response));
+    }
+
+    /// Answers `request` if it is [`Request::Status`], and refuses it as meant for another role if
+    /// it is not.
+    pub fn answer_status_request(
+        &mut self,
+        session: SessionId,
+        request: &Request,
+        get_status: impl FnOnce() -> RoleStatus,
+    ) {
+        let refuse = |message: &str| Response::Error {
+            kind: ErrorKind::Invalid,
+            message: message.to_owned(),
+        };
+        let response = match request {
+            Request::Status => Response::Status(get_status()),
+            Request::Submit { .. } => refuse("only a gateway accepts a Submit request"),
+            Request::Query { .. } => refuse("only a replica accepts a Query request"),
+            Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
+        };
+        self.send_response(session, response);
     }
 }

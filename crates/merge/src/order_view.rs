@@ -1,0 +1,82 @@
+//! A consumer's view of the recent global order, built from the first copy of each summary.
+
+use std::collections::VecDeque;
+
+use lanecast_protocol::{
+    Checkpoint, ClusterConfig, Endpoint, LaneId, NodeConfig, NodeMessage, Outbox, Role, Slot,
+    Summary, Timestamp,
+};
+
+use crate::Subscription;
+
+/// Holds, per lane, all slots of the rounds after `floor.round` and through `end.round`.
+pub struct OrderView {
+    subscription: Subscription,
+    slots: Vec<VecDeque<Slot>>,
+    floor: Checkpoint,
+    end: Checkpoint,
+}
+
+impl OrderView {
+    pub fn new(config: &ClusterConfig, node: &NodeConfig, now: Timestamp) -> OrderView {
+        let aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
+        OrderView {
+            subscription: Subscription::new(aggregators, now),
+            slots: vec![VecDeque::new(); config.lanes.len()],
+            floor: Checkpoint::default(),
+            end: Checkpoint::default(),
+        }
+    }
+
+    /// Renews the subscription when that is due. The replies also repair any gap.
+    pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        for aggregator in self.subscription.poll_renewals(now) {
+            let after_round = self.end.round;
+            outbox.send_message(aggregator, NodeMessage::SummaryRequest { after_round });
+        }
+    }
+
+    /// Returns the slots of `summary` that are new, or `None` if it does not extend this view.
+    /// Rounds at or below the summary's floor may be passed over, as no aggregator retains them.
+    pub fn handle_summary<'a>(
+        &mut self,
+        now: Timestamp,
+        source: Endpoint,
+        summary: &'a Summary,
+    ) -> Option<&'a [Slot]> {
+        self.subscription.record_message(now, source, summary.end.round.0);
+        if summary.end.round == self.end.round {
+            assert_eq!(summary.end, self.end, "aggregator={} disagrees on a position", source.node);
+        }
+        let has_gap = summary.after_round > self.end.round.max(summary.floor.round);
+        if has_gap || summary.end.round <= self.end.round {
+            return None;
+        }
+        let known_count = summary.slots.partition_point(|slot| slot.header.round <= self.end.round);
+        let new_slots = &summary.slots[known_count..];
+        for slot in new_slots {
+            self.slots[slot.lane.to_index()].push_back(*slot);
+        }
+        self.end = summary.end;
+        if summary.floor > self.floor {
+            self.floor = summary.floor;
+            for slots in &mut self.slots {
+                slots.drain(..slots.partition_point(|slot| slot.header.round <= self.floor.round));
+            }
+        }
+        Some(new_slots)
+    }
+
+    pub fn get_slots(&self, lane: LaneId) -> &VecDeque<Slot> {
+        &self.slots[lane.to_index()]
+    }
+
+    pub fn get_floor(&self) -> Checkpoint {
+        self.floor
+    }
+
+    /// Returns the last complete round and the next position.
+    pub fn get_end(&self) -> Checkpoint {
+        self.end
+    }
+}

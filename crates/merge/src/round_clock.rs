@@ -1,0 +1,51 @@
+//! The logical clock from which lane leaders take the round to close.
+//!
+//! It runs at the rate of the monotonic clock and jumps forward to follow its peers. It affects
+//! latency only: the order is correct for any clock values.
+
+use std::time::Duration;
+
+use lanecast_protocol::{Round, Timestamp};
+
+/// Subtracted from each estimate of a one-way delay. An overestimate would let two clocks push
+/// each other forward without end.
+const DELAY_MARGIN_US: u64 = 100;
+
+#[derive(Clone, Debug)]
+pub struct RoundClock {
+    round_us: u64,
+    /// The logical time was `origin_us` at `origin`.
+    origin: Timestamp,
+    origin_us: u64,
+}
+
+impl RoundClock {
+    /// Creates a clock at which `round` has just ended.
+    pub fn new(round_duration: Duration, round: Round, now: Timestamp) -> RoundClock {
+        let round_us = round_duration.as_micros() as u64;
+        RoundClock { round_us, origin: now, origin_us: round.0 * round_us }
+    }
+
+    /// Returns the logical time.
+    pub fn read_us(&self, now: Timestamp) -> u64 {
+        self.origin_us + now.duration_since(self.origin).as_micros() as u64
+    }
+
+    /// Returns the last round that has ended.
+    pub fn get_ended_round(&self, now: Timestamp) -> Round {
+        Round(self.read_us(now) / self.round_us)
+    }
+
+    /// Returns when the current round ends.
+    pub fn get_next_round_end(&self, now: Timestamp) -> Timestamp {
+        now + Duration::from_micros(self.round_us - self.read_us(now) % self.round_us)
+    }
+
+    /// Jumps to a peer's time if that is ahead. `round_trip_us` is the shortest one ever measured.
+    pub fn follow_peer(&mut self, now: Timestamp, peer_clock_us: u64, round_trip_us: u64) {
+        let peer_now_us = peer_clock_us + (round_trip_us / 2).saturating_sub(DELAY_MARGIN_US);
+        if peer_now_us > self.read_us(now) {
+            (self.origin, self.origin_us) = (now, peer_now_us);
+        }
+    }
+}
