@@ -1,68 +1,251 @@
-//! The on-disk map from (lane, ID key) to the transaction's position and payload hash.
+//! The ID index: an on-disk map from (lane, ID key) to a transaction's position and payload hash.
+//!
+//! It is a log-structured merge tree for uniformly random keys that are never updated or deleted.
+//! The owner thread inserts into a memtable. A worker thread writes full memtables as immutable
+//! sorted runs and merges them by level. Each run has a filter in memory, so a look-up of an absent
+//! key rarely reads the disk. `docs/id-index.md` has the formats and the measurements.
+//!
+//! Invariants:
+//! - A batch is visible when `insert_batch` returns, and becomes durable as a whole.
+//! - After a crash, a lane holds exactly its batches through `get_indexed_through`. The index has no
+//!   log of its own: the caller inserts the later batches again from the lane's log.
+//! - No answer depends on bytes that failed a checksum.
+//! - `insert_batch` does no I/O, and waits only if the disk is two memtables behind.
 
-use std::collections::HashMap;
-use std::io;
-use std::path::{Path, PathBuf};
+mod catalog;
+mod directory;
+mod disk;
+mod error;
+mod filter;
+mod job;
+mod manifest;
+mod memtable;
+mod options;
+mod page;
+mod record;
+mod run;
+mod scan;
+mod state;
+mod worker;
+
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
 
 use lanecast_protocol::{ClusterId, IdKey, IdRecord, LaneId, LogIndex};
 
-#[derive(Debug, thiserror::Error)]
-pub enum IdIndexError {
-    #[error("ID index I/O failed on {path}: {source}")]
-    Io { path: PathBuf, source: io::Error },
-    /// Call [`IdIndex::discard`], open again, and insert every lane's log.
-    #[error("ID index file {path} is corrupt: {reason}")]
-    Corrupt { path: PathBuf, reason: String },
+use self::catalog::Catalog;
+use self::directory::Directory;
+use self::disk::{Disk, SystemDisk};
+pub use self::error::IdIndexError;
+use self::error::{Result, WithPath};
+use self::filter::Block;
+pub use self::options::IdIndexOptions;
+pub use self::scan::IdScan;
+use self::state::{Shared, State};
+use self::worker::Worker;
+
+/// The counters and sizes of an [`IdIndex`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct IdIndexStatistics {
+    pub durable_record_count: u64,
+    pub run_count: u64,
+    /// The memory that the filters use.
+    pub filter_bytes: u64,
+    /// The searches of a run's file since the index was opened.
+    pub run_search_count: u64,
+    /// The inserts that waited for the disk since the index was opened.
+    pub stall_count: u64,
 }
 
-#[derive(Clone, Debug, Default)]
-pub struct IdIndexOptions {}
-
-#[derive(Default)]
+/// The ID index of one node. Dropping it discards the batches that are not durable, as a crash does.
 pub struct IdIndex {
-    records: HashMap<(LaneId, IdKey), IdRecord>,
-    indexed_through: HashMap<LaneId, LogIndex>,
+    shared: Arc<Shared>,
+    worker: Option<JoinHandle<()>>,
+    memtable_capacity: usize,
+    /// The (key index, run index) pairs that passed a filter in the current look-up.
+    candidates: Vec<(usize, usize)>,
+    run_search_count: u64,
+    stall_count: u64,
 }
 
 impl IdIndex {
-    /// Opens the index in `directory`, which is created if it is missing.
+    /// Opens the index in `directory`, or creates an empty one. The caller ensures that no other
+    /// `IdIndex` uses `directory`.
     pub fn open(
-        _directory: &Path,
-        _: ClusterId,
-        _: IdIndexOptions,
-    ) -> Result<IdIndex, IdIndexError> {
-        Ok(IdIndex::default())
+        directory: &Path,
+        cluster_id: ClusterId,
+        options: IdIndexOptions,
+    ) -> Result<IdIndex> {
+        IdIndex::open_on_disk(directory, cluster_id, options, Arc::new(SystemDisk))
     }
 
-    /// Deletes the index in `directory`, which must not be open.
-    pub fn discard(_directory: &Path) -> Result<(), IdIndexError> {
-        Ok(())
+    fn open_on_disk(
+        path: &Path,
+        cluster_id: ClusterId,
+        options: IdIndexOptions,
+        disk: Arc<dyn Disk>,
+    ) -> Result<IdIndex> {
+        options.assert_valid();
+        let (directory, manifest) = Directory::open(path, cluster_id, disk)?;
+        let mut catalog = Catalog::open(&directory, manifest)?;
+        catalog.load_filters(options.filter_bytes_max, |_| true)?;
+        let memtable_capacity = options.memtable_record_count;
+        let shared = Arc::new(Shared::new(directory, Arc::new(catalog), memtable_capacity));
+        let worker = Worker::new(shared.clone(), options);
+        let worker = thread::Builder::new()
+            .name("id-index".to_owned())
+            .spawn(move || worker.run_until_stopped())
+            .with_path(path)?;
+        Ok(IdIndex {
+            shared,
+            worker: Some(worker),
+            memtable_capacity,
+            candidates: Vec::new(),
+            run_search_count: 0,
+            stall_count: 0,
+        })
     }
 
-    /// Returns the index through which all batches of `lane` are present.
+    /// Deletes the index in `directory`, which must not be open. The next open finds it empty.
+    pub fn discard(directory: &Path) -> Result<()> {
+        match std::fs::remove_dir_all(directory) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_path(directory),
+        }
+    }
+
+    /// Returns the log index through which all batches of `lane` are present, or 0.
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
-        self.indexed_through.get(&lane).copied().unwrap_or_default()
+        self.shared.lock_state().get_indexed_through(lane)
     }
 
-    /// Inserts the records of one log entry. `log_index` ascends per lane.
+    /// Inserts the records of the entry at `log_index`, which must be above
+    /// `get_indexed_through(lane)`. `records` may be empty; their keys must be new to `lane`.
     pub fn insert_batch(
         &mut self,
         lane: LaneId,
         log_index: LogIndex,
         records: &[(IdKey, IdRecord)],
-    ) -> Result<(), IdIndexError> {
-        self.records.extend(records.iter().map(|&(key, record)| ((lane, key), record)));
-        self.indexed_through.insert(lane, log_index);
+    ) -> Result<()> {
+        let mut state = self.shared.lock_state();
+        state.check_failure()?;
+        let indexed_through = state.get_indexed_through(lane);
+        if log_index <= indexed_through {
+            return Err(IdIndexError::BatchOutOfOrder { lane, log_index, indexed_through });
+        }
+        if state.active.get_record_count() + records.len() > self.memtable_capacity {
+            self.stall_count += u64::from(!state.can_freeze());
+            state = self.shared.wait_until(state, State::can_freeze)?;
+            state.freeze_active();
+            self.shared.notify_change();
+        }
+        state.active.insert_batch(lane, log_index, records);
         Ok(())
     }
 
-    /// Appends one answer per key to `answers`.
+    /// Appends one answer per element of `keys` to `answers`, or none if it fails.
     pub fn look_up(
         &mut self,
         keys: &[(LaneId, IdKey)],
         answers: &mut Vec<Option<IdRecord>>,
-    ) -> Result<(), IdIndexError> {
-        answers.extend(keys.iter().map(|key| self.records.get(key).copied()));
-        Ok(())
+    ) -> Result<()> {
+        let state = self.shared.lock_state();
+        state.check_failure()?;
+        let first_index = answers.len();
+        answers.extend(keys.iter().map(|&(lane, key)| state.find_in_memtables(lane, key)));
+        let new_answers = &mut answers[first_index..];
+        probe_filters(&state.catalog, keys, new_answers, &mut self.candidates);
+        self.run_search_count += self.candidates.len() as u64;
+        let result = search_runs(&state.catalog, keys, new_answers, &self.candidates);
+        drop(state);
+        result.inspect_err(|error| {
+            answers.truncate(first_index);
+            self.shared.record_failure(error);
+        })
     }
+
+    /// Blocks until every inserted batch is durable.
+    pub fn flush_batches(&mut self) -> Result<()> {
+        let mut state = self.shared.wait_until(self.shared.lock_state(), State::can_freeze)?;
+        state.freeze_active();
+        self.shared.notify_change();
+        self.shared.wait_until(state, |state| state.unflushed_count == 0).map(drop)
+    }
+
+    /// Returns the log index through which `lane` is durable, and exactly the records of those
+    /// batches. The scan can move to another thread.
+    pub fn scan_lane(&self, lane: LaneId) -> Result<(LogIndex, IdScan)> {
+        let catalog = self.shared.lock_state().catalog.clone();
+        Ok((catalog.get_indexed_through(lane), IdScan::new(catalog.get_runs(lane))?))
+    }
+
+    pub fn get_statistics(&self) -> IdIndexStatistics {
+        let mut statistics = IdIndexStatistics {
+            run_search_count: self.run_search_count,
+            stall_count: self.stall_count,
+            ..IdIndexStatistics::default()
+        };
+        for (_, run) in self.shared.lock_state().catalog.iterate_runs() {
+            statistics.durable_record_count += run.descriptor.record_count;
+            statistics.run_count += 1;
+            statistics.filter_bytes += run.filter.get_shape().get_memory_bytes();
+        }
+        statistics
+    }
+}
+
+impl Drop for IdIndex {
+    fn drop(&mut self) {
+        self.shared.lock_state().is_stopping = true;
+        self.shared.notify_change();
+        if let Some(worker) = self.worker.take() {
+            // The panic hook has already reported a panic of the worker.
+            let _ = worker.join();
+        }
+    }
+}
+
+/// Sets `candidates` to the (key index, run index) pairs that may answer an unanswered key.
+fn probe_filters(
+    catalog: &Catalog,
+    keys: &[(LaneId, IdKey)],
+    answers: &[Option<IdRecord>],
+    candidates: &mut Vec<(usize, usize)>,
+) {
+    candidates.clear();
+    for (key_index, &(lane, key)) in keys.iter().enumerate() {
+        if answers[key_index].is_some() {
+            continue;
+        }
+        let key_bits = Block::from_key(key);
+        for (run_index, run) in catalog.get_runs(lane).iter().enumerate() {
+            if run.filter.may_contain(key, &key_bits) {
+                candidates.push((key_index, run_index));
+            }
+        }
+    }
+}
+
+/// Completes `answers` from disk. All reads are started first, so that they overlap.
+fn search_runs(
+    catalog: &Catalog,
+    keys: &[(LaneId, IdKey)],
+    answers: &mut [Option<IdRecord>],
+    candidates: &[(usize, usize)],
+) -> Result<()> {
+    let searches = candidates.iter().map(|&(key_index, run_index)| {
+        let (lane, key) = keys[key_index];
+        (key_index, key, &catalog.get_runs(lane)[run_index])
+    });
+    if candidates.len() > 1 {
+        searches.clone().for_each(|(_, key, run)| run.prefetch_record(key));
+    }
+    for (key_index, key, run) in searches {
+        if answers[key_index].is_none() {
+            answers[key_index] = run.read_record(key)?;
+        }
+    }
+    Ok(())
 }

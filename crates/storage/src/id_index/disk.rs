@@ -1,0 +1,68 @@
+//! The system calls that change the index directory. Tests intercept them to simulate crashes.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+/// Every operation that changes what survives a crash.
+pub(super) trait Disk: Send + Sync {
+    /// Writes `bytes` and starts their writeback, so that a later sync causes no burst.
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()>;
+    fn sync_file(&self, file: &File) -> io::Result<()>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+}
+
+pub(super) struct SystemDisk;
+
+impl Disk for SystemDisk {
+    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+        file.write_all_at(bytes, offset)?;
+        #[cfg(target_os = "linux")]
+        start_writeback(file, offset, bytes.len())?;
+        Ok(())
+    }
+
+    fn sync_file(&self, file: &File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        fs::rename(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+}
+
+/// Unlike direct I/O, this leaves the pages cached for look-ups and merges.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "rustix has no wrapper for sync_file_range")]
+fn start_writeback(file: &File, offset: u64, byte_count: usize) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    let (offset, byte_count) = (offset as i64, byte_count as i64);
+    // SAFETY: the call takes no pointers, and `file` keeps the descriptor open.
+    let status = unsafe {
+        libc::sync_file_range(file.as_raw_fd(), offset, byte_count, libc::SYNC_FILE_RANGE_WRITE)
+    };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Starts reading a range into the page cache. A failure only makes the later read slower.
+pub(super) fn prefetch_range(file: &File, offset: u64, byte_count: u64) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(
+        file,
+        offset,
+        std::num::NonZeroU64::new(byte_count),
+        rustix::fs::Advice::WillNeed,
+    );
+}

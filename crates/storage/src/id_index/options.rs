@@ -1,0 +1,42 @@
+//! The tuning parameters of the ID index. They may change between two opens of one directory.
+
+use std::time::Duration;
+
+/// The tuning parameters of an [`IdIndex`](super::IdIndex).
+#[derive(Clone, Debug)]
+pub struct IdIndexOptions {
+    /// The capacity of each of the three memtables. A record takes about 46 bytes there.
+    pub memtable_record_count: usize,
+    /// A memtable is flushed at the latest this long after its first batch.
+    pub memtable_age_max: Duration,
+    /// The memory limit of the filters, which take 3 bytes per record while they fit. Beyond it,
+    /// look-ups read from disk more often.
+    pub filter_bytes_max: u64,
+    /// The number of runs of one level that starts a merge, at least 2. A larger value means fewer
+    /// bytes written and more filters probed per look-up.
+    pub merge_fan_in: usize,
+    /// The lower limit of the paced speed of a flush or merge, at least 1.
+    pub write_records_per_second_min: u32,
+}
+
+impl IdIndexOptions {
+    pub(super) fn assert_valid(&self) {
+        assert!(self.merge_fan_in >= 2, "merge_fan_in is below 2: {self:?}");
+        assert!(self.memtable_record_count > 0, "memtable_record_count is 0: {self:?}");
+        assert!(!self.memtable_age_max.is_zero(), "memtable_age_max is 0: {self:?}");
+        assert!(self.write_records_per_second_min > 0, "write_records_per_second_min is 0");
+    }
+}
+
+impl Default for IdIndexOptions {
+    fn default() -> IdIndexOptions {
+        IdIndexOptions {
+            // The capacity of a hash table with 2^20 buckets.
+            memtable_record_count: 7 << 17,
+            memtable_age_max: Duration::from_secs(10),
+            filter_bytes_max: 3 << 30,
+            merge_fan_in: 16,
+            write_records_per_second_min: 100_000,
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A run: an immutable set of one lane's records, sorted by key.
+//!
+//! A run is a range of pages in a file: its filter, then its records. Keys are uniform, so a key's
+//! *home page* is computed from the key and needs no index in memory. A record is stored in its
+//! home page or, if that is full, in the next page with space. Keys that are not uniform only make
+//! look-ups slower.
+
+use std::sync::Arc;
+
+use lanecast_protocol::{IdKey, IdRecord};
+use serde::{Deserialize, Serialize};
+
+use super::error::Result;
+use super::filter::{Filter, FilterShape, FilterWriter};
+use super::page::{PAGE_BYTES, PAYLOAD_BYTES_MAX, PageFile, PageReader, PageWriter, get_payload};
+use super::record::{KeyedRecord, RECORD_BYTES, compute_bucket, decode_record, encode_record};
+
+const PAGE_RECORD_COUNT_MAX: usize = PAYLOAD_BYTES_MAX / RECORD_BYTES;
+/// Leaves enough slack below `PAGE_RECORD_COUNT_MAX` that few records miss their home page.
+const PAGE_RECORD_COUNT_MEAN: u64 = 120;
+
+/// What the manifest stores about a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RunDescriptor {
+    pub file_number: u64,
+    pub first_page_index: u64,
+    pub end_page_index: u64,
+    /// At least 1.
+    pub record_count: u64,
+    /// Seeds the page checksums.
+    pub digest: u64,
+    /// 0 for the output of a flush, whose file holds runs of several lanes. Merge outputs have
+    /// their own file, and a level that rises with their size.
+    pub level: u32,
+}
+
+impl RunDescriptor {
+    fn get_first_record_page_index(&self) -> u64 {
+        self.first_page_index + FilterShape::new(self.record_count).get_page_count()
+    }
+
+    fn get_home_page_count(&self) -> u64 {
+        self.record_count.div_ceil(PAGE_RECORD_COUNT_MEAN)
+    }
+
+    fn compute_home_page_index(&self, key: IdKey) -> u64 {
+        self.get_first_record_page_index() + compute_bucket(key, self.get_home_page_count())
+    }
+}
+
+/// An open run. Cloning shares its file and filter.
+#[derive(Clone)]
+pub(super) struct Run {
+    pub descriptor: RunDescriptor,
+    pub filter: Filter,
+    file: Arc<PageFile>,
+}
+
+impl Run {
+    /// Returns the run without loading its filter.
+    pub fn new(descriptor: RunDescriptor, file: Arc<PageFile>) -> Run {
+        Run { descriptor, filter: Filter::new_unloaded(descriptor.record_count), file }
+    }
+
+    pub fn load_filter(&mut self, shape: FilterShape) -> Result<()> {
+        let indexes =
+            self.descriptor.first_page_index..self.descriptor.get_first_record_page_index();
+        let reader = PageReader::new(self.file.clone(), self.descriptor.digest, indexes);
+        self.filter = Filter::load(reader, shape)?;
+        Ok(())
+    }
+
+    pub fn prefetch_record(&self, key: IdKey) {
+        self.file.prefetch_page(self.descriptor.compute_home_page_index(key));
+    }
+
+    /// Searches the run's pages for `key`, without consulting the filter.
+    pub fn read_record(&self, key: IdKey) -> Result<Option<IdRecord>> {
+        let mut pages = [[0; PAGE_BYTES]];
+        for index in self.descriptor.compute_home_page_index(key)..self.descriptor.end_page_index {
+            self.file.read_pages(index, self.descriptor.digest, &mut pages)?;
+            let (records, _) = get_payload(&pages[0]).as_chunks();
+            match records.binary_search_by_key(&key, |bytes| decode_record(bytes).0) {
+                Ok(record_index) => return Ok(Some(decode_record(&records[record_index]).1)),
+                Err(PAGE_RECORD_COUNT_MAX) => continue,
+                Err(_) => break,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns a reader of the pages that hold the records, in key order.
+    pub fn scan_record_pages(&self) -> PageReader {
+        let indexes = self.descriptor.get_first_record_page_index()..self.descriptor.end_page_index;
+        PageReader::new(self.file.clone(), self.descriptor.digest, indexes)
+    }
+}
+
+/// Writes a run from records in key order, in constant memory.
+pub(super) struct RunWriter {
+    descriptor: RunDescriptor,
+    file: Arc<PageFile>,
+    filter: FilterWriter,
+    record_pages: PageWriter,
+    first_record_page_index: u64,
+    home_page_count: u64,
+    appended_count: u64,
+    previous_key: IdKey,
+}
+
+impl RunWriter {
+    pub fn new(
+        file: Arc<PageFile>,
+        first_page_index: u64,
+        record_count: u64,
+        digest: u64,
+        level: u32,
+    ) -> RunWriter {
+        let descriptor = RunDescriptor {
+            file_number: file.number,
+            first_page_index,
+            end_page_index: first_page_index,
+            record_count,
+            digest,
+            level,
+        };
+        let first_record_page_index = descriptor.get_first_record_page_index();
+        let filter_pages = PageWriter::new(file.clone(), digest, first_page_index);
+        RunWriter {
+            descriptor,
+            filter: FilterWriter::new(filter_pages, FilterShape::new(record_count)),
+            record_pages: PageWriter::new(file.clone(), digest, first_record_page_index),
+            file,
+            first_record_page_index,
+            home_page_count: descriptor.get_home_page_count(),
+            appended_count: 0,
+            previous_key: IdKey(0),
+        }
+    }
+
+    #[inline]
+    pub fn append_record(&mut self, record: KeyedRecord) -> Result<()> {
+        let (key, previous_key) = (record.0, self.previous_key);
+        assert!(previous_key <= key, "{key:?} follows {previous_key:?}");
+        self.previous_key = key;
+        self.appended_count += 1;
+        self.filter.append_key(key)?;
+        let home_index = self.first_record_page_index + compute_bucket(key, self.home_page_count);
+        self.record_pages.append_item(home_index, &encode_record(record))
+    }
+
+    /// Writes the remaining pages. The caller syncs the file.
+    pub fn finish_run(mut self) -> Result<Run> {
+        assert_eq!(self.appended_count, self.descriptor.record_count, "{:?}", self.descriptor);
+        self.filter.finish_filter()?;
+        let home_end_index = self.first_record_page_index + self.home_page_count;
+        self.descriptor.end_page_index = self.record_pages.finish_pages(home_end_index)?;
+        Ok(Run::new(self.descriptor, self.file))
+    }
+}

@@ -1,0 +1,133 @@
+//! What the owner thread and the worker thread share.
+//!
+//! Every inserted record is in `active`, in an unflushed element of `frozen`, or in `catalog`. The
+//! worker holds the lock only to exchange pointers, never for I/O.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use lanecast_protocol::{IdKey, IdRecord, LaneId, LogIndex};
+
+use super::catalog::Catalog;
+use super::directory::Directory;
+use super::error::{IdIndexError, Result};
+use super::memtable::Memtable;
+
+/// One memtable can be flushed while the next absorbs a slow disk. Flushed memtables answer
+/// look-ups until they are reused, so a prompt retry never reads the disk.
+const FROZEN_COUNT: usize = 2;
+const POISONED_MESSAGE: &str = "a thread panicked while it held the ID index lock";
+
+pub(super) struct State {
+    pub active: Memtable,
+    /// Oldest first. The last `unflushed_count` are not in `catalog` yet.
+    pub frozen: VecDeque<Arc<Memtable>>,
+    pub unflushed_count: usize,
+    /// The durable runs.
+    pub catalog: Arc<Catalog>,
+    /// The insert rate over the lifetime of the last frozen memtable.
+    pub insert_records_per_second: f64,
+    /// The first I/O error or corruption. It fails every later call.
+    pub failure: Option<IdIndexError>,
+    pub is_stopping: bool,
+}
+
+impl State {
+    pub fn check_failure(&self) -> Result<()> {
+        self.failure.clone().map_or(Ok(()), Err)
+    }
+
+    pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
+        let in_memory = self.iterate_memtables().find_map(|table| table.indexed_through.get(&lane));
+        in_memory.copied().unwrap_or_else(|| self.catalog.get_indexed_through(lane))
+    }
+
+    #[inline]
+    pub fn find_in_memtables(&self, lane: LaneId, key: IdKey) -> Option<IdRecord> {
+        self.iterate_memtables().find_map(|memtable| memtable.find_record(lane, key))
+    }
+
+    /// Returns the memtables, newest first.
+    fn iterate_memtables(&self) -> impl Iterator<Item = &Memtable> {
+        std::iter::once(&self.active).chain(self.frozen.iter().rev().map(Arc::as_ref))
+    }
+
+    pub fn get_oldest_unflushed(&self) -> Option<&Arc<Memtable>> {
+        self.frozen.get(FROZEN_COUNT - self.unflushed_count)
+    }
+
+    pub fn can_freeze(&self) -> bool {
+        self.unflushed_count < FROZEN_COUNT
+    }
+
+    /// Queues `active` for a flush, if it has a batch, and reuses the oldest memtable in its place.
+    pub fn freeze_active(&mut self) {
+        assert!(self.can_freeze(), "unflushed_count is {}", self.unflushed_count);
+        let Some(first_batch_time) = self.active.first_batch_time else { return };
+        self.insert_records_per_second =
+            self.active.get_record_count() as f64 / first_batch_time.elapsed().as_secs_f64();
+        let oldest = Arc::get_mut(&mut self.frozen[0]).expect("a flushed memtable is not shared");
+        oldest.clear();
+        std::mem::swap(oldest, &mut self.active);
+        self.frozen.rotate_left(1);
+        self.unflushed_count += 1;
+    }
+}
+
+pub(super) struct Shared {
+    pub directory: Directory,
+    state: Mutex<State>,
+    /// Signals a change of `unflushed_count`, `failure` or `is_stopping`.
+    changed: Condvar,
+}
+
+impl Shared {
+    pub fn new(directory: Directory, catalog: Arc<Catalog>, memtable_capacity: usize) -> Shared {
+        let state = State {
+            active: Memtable::new(memtable_capacity),
+            frozen: (0..FROZEN_COUNT).map(|_| Arc::new(Memtable::new(memtable_capacity))).collect(),
+            unflushed_count: 0,
+            catalog,
+            insert_records_per_second: 0.0,
+            failure: None,
+            is_stopping: false,
+        };
+        Shared { directory, state: Mutex::new(state), changed: Condvar::new() }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect(POISONED_MESSAGE)
+    }
+
+    pub fn notify_change(&self) {
+        self.changed.notify_all();
+    }
+
+    pub fn wait_for_change(&self, state: MutexGuard<'_, State>, timeout: Duration) {
+        drop(self.changed.wait_timeout(state, timeout).expect(POISONED_MESSAGE));
+    }
+
+    /// Waits until `condition` holds or the index has failed.
+    pub fn wait_until<'a>(
+        &self,
+        state: MutexGuard<'a, State>,
+        condition: impl Fn(&State) -> bool,
+    ) -> Result<MutexGuard<'a, State>> {
+        let must_wait = |state: &mut State| state.failure.is_none() && !condition(state);
+        let state = self.changed.wait_while(state, must_wait).expect(POISONED_MESSAGE);
+        state.check_failure().map(|()| state)
+    }
+
+    /// Fails every later call and, if `error` is corruption, the next open.
+    pub fn record_failure(&self, error: &IdIndexError) {
+        tracing::error!(%error, "ID index failed");
+        if let IdIndexError::Corrupt { .. } = error
+            && let Err(error) = self.directory.mark_corrupt(&error.to_string())
+        {
+            tracing::error!(%error, "cannot mark the ID index as corrupt");
+        }
+        self.lock_state().failure.get_or_insert_with(|| error.clone());
+        self.notify_change();
+    }
+}

@@ -1,0 +1,169 @@
+//! The background thread: schedules, paces and commits flushes and merges.
+//!
+//! One flush and one merge per level can be in progress. They take turns in steps, so a large merge
+//! does not delay a flush, and a saturated disk is shared equally among them. Each level receives
+//! records at the insert rate, so a job that runs at a multiple of that rate keeps up, and the disk
+//! sees a steady stream in place of bursts.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use super::catalog::Catalog;
+use super::error::Result;
+use super::job::{FlushJob, Job, MergeJob};
+use super::memtable::Memtable;
+use super::options::IdIndexOptions;
+use super::page::PageFile;
+use super::state::Shared;
+
+/// The speed of each job as a multiple of the insert rate.
+const PACING_FACTOR: f64 = 2.0;
+/// Merge outputs below this fraction of a memtable, times the fan-in, all have level 1. More levels
+/// for small runs would only add filter probes.
+const SMALL_RUN_DIVISOR: usize = 32;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum JobKind {
+    Flush,
+    Merge { input_level: u32 },
+}
+
+struct ScheduledJob {
+    job: Box<dyn Job>,
+    file_number: u64,
+    next_step_time: Instant,
+}
+
+pub(super) struct Worker {
+    shared: Arc<Shared>,
+    options: IdIndexOptions,
+    /// The same as the shared catalog, which only this thread replaces.
+    catalog: Arc<Catalog>,
+    jobs: BTreeMap<JobKind, ScheduledJob>,
+    next_file_number: u64,
+}
+
+impl Worker {
+    pub fn new(shared: Arc<Shared>, options: IdIndexOptions) -> Worker {
+        let catalog = shared.lock_state().catalog.clone();
+        let file_numbers = catalog.iterate_runs().map(|(_, run)| run.descriptor.file_number);
+        let next_file_number = file_numbers.max().map_or(0, |number| number + 1);
+        Worker { shared, options, catalog, jobs: BTreeMap::new(), next_file_number }
+    }
+
+    /// Runs until the index is dropped or fails. The next open deletes unfinished files.
+    pub fn run_until_stopped(mut self) {
+        if let Err(error) = self.run_jobs() {
+            self.shared.record_failure(&error);
+        }
+    }
+
+    fn run_jobs(&mut self) -> Result<()> {
+        let shared = self.shared.clone();
+        self.start_due_merges()?;
+        loop {
+            let mut state = shared.lock_state();
+            if state.is_stopping || state.failure.is_some() {
+                return Ok(());
+            }
+            let age = state.active.first_batch_time.map_or(Duration::ZERO, |time| time.elapsed());
+            let time_until_freeze = self.options.memtable_age_max.saturating_sub(age);
+            if time_until_freeze.is_zero() && state.unflushed_count == 0 {
+                state.freeze_active();
+            }
+            if !self.jobs.contains_key(&JobKind::Flush)
+                && let Some(memtable) = state.get_oldest_unflushed().cloned()
+            {
+                drop(state);
+                self.start_flush(memtable)?;
+                continue;
+            }
+
+            let now = Instant::now();
+            match self.jobs.iter().map(|(&kind, job)| (job.next_step_time, kind)).min() {
+                Some((step_time, kind)) if step_time <= now => {
+                    let records_per_second = (PACING_FACTOR * state.insert_records_per_second)
+                        .max(self.options.write_records_per_second_min.into());
+                    drop(state);
+                    self.run_step(kind, now, records_per_second)?;
+                }
+                Some((step_time, _)) => shared.wait_for_change(state, step_time - now),
+                None => shared.wait_for_change(state, time_until_freeze),
+            }
+        }
+    }
+
+    fn start_flush(&mut self, memtable: Arc<Memtable>) -> Result<()> {
+        self.start_job(JobKind::Flush, |file| Ok(Box::new(FlushJob::new(memtable, file))))
+    }
+
+    fn start_due_merges(&mut self) -> Result<()> {
+        let fan_in = self.options.merge_fan_in;
+        let small_count = self.options.memtable_record_count.div_ceil(SMALL_RUN_DIVISOR) as u64;
+        let compute_level = |count: u64| 1 + count.div_ceil(small_count).ilog(fan_in as u64);
+        while let Some((input_level, lane)) = self.catalog.find_due_merge(fan_in, |input_level| {
+            !self.jobs.contains_key(&JobKind::Merge { input_level })
+        }) {
+            let mut runs = self.catalog.get_runs(lane).to_vec();
+            runs.retain(|run| run.descriptor.level == input_level);
+            self.start_job(JobKind::Merge { input_level }, |file| {
+                Ok(Box::new(MergeJob::new(lane, &runs, file, compute_level)?))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn start_job(
+        &mut self,
+        kind: JobKind,
+        create_job: impl FnOnce(Arc<PageFile>) -> Result<Box<dyn Job>>,
+    ) -> Result<()> {
+        let file_number = self.next_file_number;
+        self.next_file_number += 1;
+        let job = create_job(self.shared.directory.create_run_file(file_number)?)?;
+        self.jobs.insert(kind, ScheduledJob { job, file_number, next_step_time: Instant::now() });
+        Ok(())
+    }
+
+    fn run_step(&mut self, kind: JobKind, now: Instant, records_per_second: f64) -> Result<()> {
+        let mut scheduled = self.jobs.remove(&kind).expect("kind is a key of jobs");
+        let record_count = scheduled.job.run_step()?;
+        if record_count == 0 {
+            self.commit_job(kind, scheduled)?;
+            return self.start_due_merges();
+        }
+        let interval = Duration::from_secs_f64(record_count as f64 / records_per_second);
+        scheduled.next_step_time = now + interval;
+        self.jobs.insert(kind, scheduled);
+        Ok(())
+    }
+
+    /// Makes the job's output durable, then visible, then deletes the files that it replaces.
+    fn commit_job(&mut self, kind: JobKind, scheduled: ScheduledJob) -> Result<()> {
+        let ScheduledJob { job, file_number, .. } = scheduled;
+        let mut catalog = Catalog::clone(&self.catalog);
+        job.finish_output(&mut catalog)?;
+        catalog.load_filters(self.options.filter_bytes_max, |run| {
+            run.descriptor.file_number == file_number
+        })?;
+        let manifest = catalog.build_manifest();
+        self.shared.directory.write_manifest(&manifest)?;
+
+        // The old catalog outlives the lock: freeing filters and closing deleted files is slow.
+        let old_catalog = std::mem::replace(&mut self.catalog, Arc::new(catalog));
+        let mut state = self.shared.lock_state();
+        state.catalog = self.catalog.clone();
+        state.unflushed_count -= usize::from(kind == JobKind::Flush);
+        drop(state);
+        self.shared.notify_change();
+
+        let mut file_numbers = old_catalog.build_manifest().list_file_numbers();
+        // The flush of a memtable that has only empty batches leaves its file unused.
+        file_numbers.insert(file_number);
+        for &number in file_numbers.difference(&manifest.list_file_numbers()) {
+            self.shared.directory.remove_run_file(number)?;
+        }
+        Ok(())
+    }
+}
