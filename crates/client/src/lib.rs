@@ -1,104 +1,42 @@
 //! The Lanecast client.
-#![allow(unused)]
+//!
+//! - [`Client`] submits transactions and gives each a future.
+//! - [`open_pipeline`] does the same with tags and batches of events, without an allocation per
+//!   transaction.
+//! - [`Reader`] queries replicas and streams the global order.
+//! - [`PipelineCore`] is the pipeline's logic without I/O, for other drivers.
+//!
+//! ```no_run
+//! use lanecast_client::{Client, ClientOptions};
+//! use lanecast_transport::{ClientCredentials, load_cluster_config};
+//!
+//! # async fn submit_payment(payload: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
+//! let config = load_cluster_config("cluster/cluster.toml")?;
+//! let credentials = ClientCredentials::load("cluster/clients/bank-1")?;
+//! let client = Client::connect(config, &credentials, ClientOptions::default()).await?;
+//!
+//! let mut submission = client.submit(b"payment-1", payload).await?;
+//! println!("{:?}", submission.wait_for_status().await);
+//! println!("{:?}", submission.wait_for_outcome().await.result);
+//! # Ok(())
+//! # }
+//! ```
 
+mod client;
+mod connection;
+mod driver;
+mod error;
 mod options;
+mod pipeline;
+mod pipeline_core;
+mod ranking;
+mod reader;
+mod replica_link;
 
-use std::sync::Arc;
-
-use lanecast_protocol::*;
-use lanecast_transport::{ClientCredentials, Connector};
+pub use client::{Client, Outcome, Submission};
+pub use connection::fetch_status;
+pub use error::{ClientError, TrySubmitError};
 pub use options::ClientOptions;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// Exactly one per call.
-    Status { tag: u64, status: SubmitStatus },
-    /// Exactly one after an acknowledged status. `None`: the deadline passed.
-    Result { tag: u64, result: Option<ResultCode> },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum ClientError {
-    #[error("the pipeline is closed")]
-    Closed,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TrySubmitError {
-    #[error("unfinished calls and unread events have reached memory_bytes_max")]
-    Full,
-    #[error(transparent)]
-    Failed(#[from] ClientError),
-}
-
-/// Spawns one driver task on the current tokio runtime. It stops when the receiver is dropped, or
-/// when all submitters are dropped and all calls have finished.
-pub fn open_pipeline(
-    config: Arc<ClusterConfig>,
-    credentials: &ClientCredentials,
-    options: ClientOptions,
-) -> Result<(Submitter, EventReceiver), ClientError> {
-    todo!()
-}
-
-#[derive(Clone)]
-pub struct Submitter {}
-
-impl Submitter {
-    pub async fn submit(&self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), ClientError> {
-        todo!()
-    }
-    pub fn try_submit(&self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), TrySubmitError> {
-        todo!()
-    }
-    /// Waits, up to the deadline, until the preferred gateway (or a replacement) is connected.
-    pub async fn wait_until_connected(&self) -> Result<(), ClientError> {
-        todo!()
-    }
-}
-
-pub struct EventReceiver {}
-
-impl EventReceiver {
-    /// Waits for events, appends all that are ready and returns their number. Returns 0 once all
-    /// submitters are dropped and all calls have finished. Cancel-safe.
-    pub async fn receive(&mut self, events: &mut Vec<Event>) -> Result<usize, ClientError> {
-        todo!()
-    }
-    /// Appends the events that are ready, without waiting, and returns their number.
-    pub fn try_receive(&mut self, events: &mut Vec<Event>) -> usize {
-        todo!()
-    }
-}
-
-/// Asks one role for its status, with a timeout of 2 s.
-pub async fn fetch_status(
-    connector: &Connector,
-    endpoint: Endpoint,
-) -> Result<RoleStatus, ClientError> {
-    todo!()
-}
-
-pub struct QueryAnswer {
-    pub position: Position,
-    pub response: Vec<u8>,
-}
-
-pub struct Reader {}
-
-impl Reader {
-    pub fn new(
-        config: Arc<ClusterConfig>,
-        credentials: &ClientCredentials,
-        options: ClientOptions,
-    ) -> Result<Reader, ClientError> {
-        todo!()
-    }
-    pub async fn query(
-        &mut self,
-        min_position: Position,
-        request: &[u8],
-    ) -> Result<QueryAnswer, ClientError> {
-        todo!()
-    }
-}
+pub use pipeline::{EventReceiver, Submitter, open_pipeline};
+pub use pipeline_core::{Action, Event, GatewayIndex, MemoryFull, PipelineCore};
+pub use reader::{QueryAnswer, Reader, Tail, TailBatch};

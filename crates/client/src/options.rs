@@ -2,10 +2,17 @@
 
 use std::time::Duration;
 
+use lanecast_protocol::{ClientIdentity, ClusterConfig};
+
+use crate::ClientError;
+
+/// Longer durations are reduced to this, so that no timestamp overflows.
+pub(crate) const DURATION_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
+
 /// The settings of a pipeline, a [`crate::Client`] or a [`crate::Reader`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClientOptions {
-    /// The time from the start of a call until it ends without a definite answer.
+    /// The time from a call's first flush until it ends without a definite answer.
     pub deadline: Duration,
     /// The limit on the memory of unfinished calls and unread events. A call is always accepted
     /// into an empty pipeline.
@@ -27,6 +34,30 @@ impl Default for ClientOptions {
             linger: Duration::from_millis(1),
             retry_refusals: true,
             gateway_region: None,
+        }
+    }
+}
+
+impl ClientOptions {
+    pub(crate) fn get_deadline(&self) -> Duration {
+        self.deadline.min(DURATION_MAX)
+    }
+
+    pub(crate) fn get_linger(&self) -> Duration {
+        self.linger.min(DURATION_MAX)
+    }
+
+    pub(crate) fn get_region<'a>(&'a self, identity: &'a ClientIdentity) -> &'a str {
+        self.gateway_region.as_deref().unwrap_or(&identity.home_region)
+    }
+
+    pub(crate) fn validate(&self, config: &ClusterConfig) -> Result<(), ClientError> {
+        match &self.gateway_region {
+            Some(region) if !config.regions.contains(region) => Err(ClientError::Setup(format!(
+                "region {region:?} is not one of the cluster's regions {:?}",
+                config.regions
+            ))),
+            Some(_) | None => Ok(()),
         }
     }
 }

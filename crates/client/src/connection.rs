@@ -1,0 +1,78 @@
+//! One connection to one role, and the status request that any role answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_protocol::{ClusterConfig, Endpoint, Request, Response, RoleStatus};
+use lanecast_transport::{
+    ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
+};
+
+use crate::ClientError;
+use crate::error::describe_error;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) fn build_connector(
+    config: &Arc<ClusterConfig>,
+    credentials: &ClientCredentials,
+) -> Result<Connector, ClientError> {
+    Connector::new(config.clone(), credentials)
+        .map_err(|error| ClientError::Setup(describe_error(&error)))
+}
+
+pub(crate) struct Connection {
+    reader: MessageReader<Response>,
+    pub writer: MessageWriter<Request>,
+}
+
+impl Connection {
+    pub async fn open(
+        connector: Connector,
+        endpoint: Endpoint,
+    ) -> Result<Connection, ConnectError> {
+        let (reader, writer) = connector.connect(endpoint).await?;
+        Ok(Connection { reader, writer })
+    }
+
+    /// Returns the next frame, or the cause of the connection's end. Cancel-safe.
+    pub async fn read_response(&mut self) -> Result<Response, String> {
+        let response = self.reader.read_message().await.map_err(|error| describe_error(&error))?;
+        response.ok_or_else(|| "the node closed the connection".to_owned())
+    }
+
+    /// Writes the queued requests, then returns the next frame. Cancel-safe.
+    pub async fn flush_and_read(&mut self) -> Result<Response, String> {
+        self.writer.flush().await.map_err(|error| describe_error(&error))?;
+        self.read_response().await
+    }
+}
+
+/// Asks one role for its status over a new connection, with a timeout of 2 s.
+pub async fn fetch_status(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Result<RoleStatus, ClientError> {
+    let exchange = async {
+        let mut connection =
+            Connection::open(connector.clone(), endpoint).await.map_err(|error| {
+                let cause = describe_error(&error);
+                if error.is_permanent() {
+                    ClientError::Rejected(cause)
+                } else {
+                    ClientError::Unreachable(cause)
+                }
+            })?;
+        connection.writer.queue_message(Request::Status);
+        match connection.flush_and_read().await.map_err(ClientError::Unreachable)? {
+            Response::Status(status) => Ok(status),
+            Response::Error { kind, message } => Err(ClientError::Request { kind, message }),
+            Response::Answers { .. } | Response::Query { .. } | Response::Transactions { .. } => {
+                Err(ClientError::Unreachable("the answer is not a status frame".to_owned()))
+            }
+        }
+    };
+    tokio::time::timeout(STATUS_TIMEOUT, exchange).await.unwrap_or_else(|_| {
+        Err(ClientError::Unreachable(format!("no status within {STATUS_TIMEOUT:?}")))
+    })
+}

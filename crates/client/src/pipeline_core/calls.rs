@@ -1,0 +1,386 @@
+//! The unfinished calls of a pipeline, their attempts and their events.
+//!
+//! Invariants:
+//! - A call yields exactly one [`Event::Status`], and one [`Event::Result`] if it was acknowledged.
+//! - An unfinished call is queued, in backoff, or has its latest attempt in flight on one gateway.
+//! - A call ends with a refusal only if no attempt of it can have been recorded.
+//! - Calls are stored in segments, in order of sequence number and therefore of deadline. A
+//!   segment's batch is both the body of its first frame and the source of every resend.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    AttemptTag, Batch, BatchBuilder, Refusal, Request, ResultCode, SubmitStatus, Timestamp,
+    Transaction,
+};
+
+use super::{Event, GatewayIndex};
+
+/// A frame ends with the record that reaches this size. With tags of at most 10 bytes for records
+/// of at least 8, it stays below `REQUEST_FRAME_BYTES_MAX`.
+const FRAME_BATCH_BYTES: usize = 128 << 10;
+/// An attempt's tag is its call's sequence number in the low bits and its attempt number above.
+const SEQUENCE_BITS: u32 = 48;
+/// The memory of a call apart from its record: its state, its queue entries and its two events.
+const CALL_OVERHEAD_BYTES: usize = size_of::<Call>() + 24 + 2 * size_of::<Event>();
+/// The upper bound of the first backoff, which doubles with each refusal.
+const BACKOFF_INITIAL: Duration = Duration::from_millis(10);
+const BACKOFF_MAX: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Phase {
+    /// Queued for a flush, or in backoff.
+    Waiting,
+    InFlight(GatewayIndex),
+    Finished,
+}
+
+#[derive(Debug)]
+struct Call {
+    tag: u64,
+    /// The offset of the call's ID in its segment's batch. The payload follows the ID.
+    id_offset: u32,
+    id_bytes: u8,
+    payload_bytes: u16,
+    phase: Phase,
+    /// The number of the latest attempt, from 0.
+    attempt_number: u16,
+    refusal_count: u8,
+    latest_refusal: Option<Refusal>,
+    /// Whether an attempt was given up without a refusal.
+    is_possibly_recorded: bool,
+    is_acknowledged: bool,
+}
+
+impl Call {
+    fn set_phase(&mut self, phase: Phase, in_flight_counts: &mut [usize]) {
+        if let Phase::InFlight(gateway) = mem::replace(&mut self.phase, phase) {
+            in_flight_counts[gateway.to_index()] -= 1;
+        }
+        if let Phase::InFlight(gateway) = phase {
+            in_flight_counts[gateway.to_index()] += 1;
+        }
+    }
+
+    /// Returns the last event of a call that ends without a definite answer.
+    fn build_final_event(&self, refusal: Refusal) -> Event {
+        let tag = self.tag;
+        if self.is_acknowledged {
+            Event::Result { tag, result: None }
+        } else if self.is_possibly_recorded || matches!(self.phase, Phase::InFlight(_)) {
+            Event::Status { tag, status: SubmitStatus::Unknown }
+        } else {
+            Event::Status { tag, status: SubmitStatus::Refused(refusal) }
+        }
+    }
+}
+
+#[derive(Debug)]
+struct Segment {
+    first_sequence: u64,
+    /// `None` until the first flush after the segment was sealed.
+    deadline: Option<Timestamp>,
+    batch: Batch,
+    calls: Vec<Call>,
+    unfinished_count: usize,
+}
+
+impl Segment {
+    fn get_memory_bytes(&self) -> usize {
+        self.batch.as_bytes().len() + self.calls.len() * CALL_OVERHEAD_BYTES
+    }
+}
+
+/// How the refusals of one frame are retried.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RetryPolicy {
+    pub now: Timestamp,
+    pub retry_refusals: bool,
+    /// A factor from 0.5 to 1. It is drawn per frame, so that calls that were refused together are
+    /// resent in one frame.
+    pub jitter_factor: f32,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct CallTable {
+    open_records: BatchBuilder,
+    open_calls: Vec<Call>,
+    /// The sequence number of the first open call.
+    open_sequence: u64,
+    /// The sealed segments that have an unfinished call.
+    segments: VecDeque<Segment>,
+    /// The calls from this sequence number on have never been sent.
+    unsent_sequence: u64,
+    resend_queue: Vec<u64>,
+    backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
+    in_flight_counts: Vec<usize>,
+    call_bytes: usize,
+    events: Vec<Event>,
+}
+
+impl CallTable {
+    pub fn new(gateway_count: usize) -> CallTable {
+        CallTable { in_flight_counts: vec![0; gateway_count], ..CallTable::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty() && self.open_calls.is_empty()
+    }
+
+    /// Returns whether a call for `transaction` fits into `memory_bytes_max`.
+    pub fn has_memory_for(&self, transaction: Transaction<'_>, memory_bytes_max: usize) -> bool {
+        let used_bytes = self.call_bytes + size_of_val(self.events.as_slice());
+        let is_stored = Refusal::check_sizes(transaction.id, transaction.payload).is_ok();
+        let record_bytes = if is_stored { transaction.get_record_bytes() } else { 0 };
+        let needed_bytes = record_bytes + CALL_OVERHEAD_BYTES;
+        used_bytes == 0 || used_bytes + needed_bytes <= memory_bytes_max
+    }
+
+    /// Returns the number of attempts in flight on each gateway.
+    pub fn get_in_flight_counts(&self) -> &[usize] {
+        &self.in_flight_counts
+    }
+
+    pub fn has_events(&self) -> bool {
+        !self.events.is_empty()
+    }
+
+    pub fn take_events(&mut self, events: &mut Vec<Event>) {
+        events.append(&mut self.events);
+    }
+
+    /// Starts a call, or refuses it at once if `transaction` exceeds a size limit.
+    pub fn start_call(&mut self, tag: u64, transaction: Transaction<'_>) {
+        let Transaction { id, payload, .. } = transaction;
+        if let Err(refusal) = Refusal::check_sizes(id, payload) {
+            self.events.push(Event::Status { tag, status: SubmitStatus::Refused(refusal) });
+            return;
+        }
+        if self.open_records.get_byte_count() >= FRAME_BATCH_BYTES {
+            self.seal_segment();
+        }
+        self.open_records.push(transaction);
+        self.open_calls.push(Call {
+            tag,
+            id_offset: (self.open_records.get_byte_count() - id.len() - payload.len()) as u32,
+            id_bytes: id.len() as u8,
+            payload_bytes: payload.len() as u16,
+            phase: Phase::Waiting,
+            attempt_number: 0,
+            refusal_count: 0,
+            latest_refusal: None,
+            is_possibly_recorded: false,
+            is_acknowledged: false,
+        });
+        self.call_bytes += transaction.get_record_bytes() + CALL_OVERHEAD_BYTES;
+    }
+
+    /// Returns whether a call has started since the last `seal_calls`.
+    pub fn has_open_calls(&self) -> bool {
+        !self.open_calls.is_empty()
+    }
+
+    /// Makes the open calls ready to send, and gives them `deadline`.
+    pub fn seal_calls(&mut self, deadline: Timestamp) {
+        self.seal_segment();
+        for segment in self.segments.iter_mut().rev().take_while(|it| it.deadline.is_none()) {
+            segment.deadline = Some(deadline);
+        }
+    }
+
+    fn seal_segment(&mut self) {
+        // The copy has the exact size, and `open_calls` keeps its capacity for the next segment.
+        let mut calls = Vec::with_capacity(self.open_calls.len());
+        calls.append(&mut self.open_calls);
+        let first_sequence = self.open_sequence;
+        self.open_sequence += calls.len() as u64;
+        assert!(self.open_sequence < 1 << SEQUENCE_BITS, "sequence numbers are exhausted");
+        self.segments.push_back(Segment {
+            first_sequence,
+            deadline: None,
+            batch: self.open_records.take_batch(),
+            unfinished_count: calls.len(),
+            calls,
+        });
+    }
+
+    /// Starts an attempt on `gateway` for every queued call, resends first.
+    pub fn send_queued(&mut self, gateway: GatewayIndex, send: &mut dyn FnMut(Request)) {
+        self.send_resends(gateway, send);
+        let is_unsent = |segment: &&Segment| segment.first_sequence >= self.unsent_sequence;
+        let first_index =
+            self.segments.len() - self.segments.iter().rev().take_while(is_unsent).count();
+        for segment in self.segments.range_mut(first_index..) {
+            if segment.deadline.is_none() {
+                break;
+            }
+            for call in &mut segment.calls {
+                call.set_phase(Phase::InFlight(gateway), &mut self.in_flight_counts);
+            }
+            self.unsent_sequence = segment.first_sequence + segment.calls.len() as u64;
+            let tags = (segment.first_sequence..self.unsent_sequence).collect();
+            send(Request::Submit { tags, batch: segment.batch.clone() });
+        }
+    }
+
+    fn send_resends(&mut self, gateway: GatewayIndex, send: &mut dyn FnMut(Request)) {
+        let (mut tags, mut records) = (Vec::new(), BatchBuilder::default());
+        for sequence in mem::take(&mut self.resend_queue) {
+            let Some((segment_index, call_index)) = self.find_call(sequence) else { continue };
+            let Segment { batch, calls, .. } = &mut self.segments[segment_index];
+            let call = &mut calls[call_index];
+            call.attempt_number = call.attempt_number.wrapping_add(1);
+            call.set_phase(Phase::InFlight(gateway), &mut self.in_flight_counts);
+
+            let client_id = batch.iter().next().expect("a segment has a call").client_id;
+            let (id, rest) =
+                batch.as_bytes()[call.id_offset as usize..].split_at(usize::from(call.id_bytes));
+            let payload = &rest[..usize::from(call.payload_bytes)];
+            records.push(Transaction { client_id, id, payload });
+            tags.push(u64::from(call.attempt_number) << SEQUENCE_BITS | sequence);
+            if records.get_byte_count() >= FRAME_BATCH_BYTES {
+                send(Request::Submit { tags: mem::take(&mut tags), batch: records.take_batch() });
+            }
+        }
+        if !tags.is_empty() {
+            send(Request::Submit { tags, batch: records.take_batch() });
+        }
+    }
+
+    /// Gives up the attempts in flight on `gateway`, and queues their calls again.
+    pub fn requeue_attempts(&mut self, gateway: GatewayIndex) {
+        if self.in_flight_counts[gateway.to_index()] == 0 {
+            return;
+        }
+        for segment in &mut self.segments {
+            for (sequence, call) in (segment.first_sequence..).zip(&mut segment.calls) {
+                if call.phase == Phase::InFlight(gateway) {
+                    call.is_possibly_recorded = true;
+                    call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
+                    self.resend_queue.push(sequence);
+                }
+            }
+        }
+    }
+
+    /// Applies a gateway's `status`. A position counts from any attempt; a refusal or `Unknown`
+    /// counts only from the attempt in flight, because earlier ones have been replaced.
+    pub fn handle_status(&mut self, attempt: AttemptTag, status: SubmitStatus, retry: RetryPolicy) {
+        let (sequence, attempt_number) = split_attempt_tag(attempt);
+        let Some((segment_index, call_index)) = self.find_call(sequence) else { return };
+        let call = &mut self.segments[segment_index].calls[call_index];
+        let is_in_flight =
+            matches!(call.phase, Phase::InFlight(_)) && call.attempt_number == attempt_number;
+        let event = Event::Status { tag: call.tag, status };
+        match status {
+            SubmitStatus::Ordered(_) | SubmitStatus::Duplicate(_) if !call.is_acknowledged => {
+                call.is_acknowledged = true;
+                self.events.push(event);
+            }
+            SubmitStatus::Conflict(_) if !call.is_acknowledged => {
+                self.finish_call(segment_index, call_index, event);
+            }
+            SubmitStatus::Unknown if is_in_flight => {
+                call.is_possibly_recorded = true;
+                call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
+                self.resend_queue.push(sequence);
+            }
+            SubmitStatus::Refused(refusal) if is_in_flight => {
+                call.latest_refusal = Some(refusal);
+                call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
+                // An acknowledged call is resent only to obtain its result.
+                if call.is_acknowledged || (retry.retry_refusals && refusal.is_transient()) {
+                    let delay = (BACKOFF_INITIAL * (1 << call.refusal_count.min(8)))
+                        .min(BACKOFF_MAX)
+                        .mul_f32(retry.jitter_factor);
+                    call.refusal_count = call.refusal_count.saturating_add(1);
+                    self.backoff_queue.push(Reverse((retry.now + delay, sequence)));
+                } else {
+                    let event = call.build_final_event(refusal);
+                    self.finish_call(segment_index, call_index, event);
+                }
+            }
+            SubmitStatus::Ordered(_)
+            | SubmitStatus::Duplicate(_)
+            | SubmitStatus::Conflict(_)
+            | SubmitStatus::Unknown
+            | SubmitStatus::Refused(_) => {}
+        }
+    }
+
+    /// Finishes an acknowledged call with the `result` of any of its attempts.
+    pub fn handle_result(&mut self, attempt: AttemptTag, result: ResultCode) {
+        let (sequence, _) = split_attempt_tag(attempt);
+        let Some((segment_index, call_index)) = self.find_call(sequence) else { return };
+        let call = &self.segments[segment_index].calls[call_index];
+        if call.is_acknowledged {
+            let event = Event::Result { tag: call.tag, result: Some(result) };
+            self.finish_call(segment_index, call_index, event);
+        }
+    }
+
+    /// Returns the earliest deadline or end of a backoff.
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        let backoff_end = self.backoff_queue.peek().map(|Reverse((end, _))| *end);
+        self.segments.front()?.deadline.into_iter().chain(backoff_end).min()
+    }
+
+    /// Ends the calls whose deadline has passed, and queues those whose backoff has.
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        let is_expired = |segment: &mut Segment| segment.deadline.is_some_and(|it| it <= now);
+        while let Some(segment) = self.segments.pop_front_if(is_expired) {
+            self.abandon_segment(segment, Refusal::Unavailable);
+        }
+        while let Some(&Reverse((end, sequence))) = self.backoff_queue.peek()
+            && end <= now
+        {
+            self.backoff_queue.pop();
+            self.resend_queue.push(sequence);
+        }
+    }
+
+    /// Ends every call. One that was never sent gets `refusal`.
+    pub fn abandon_calls(&mut self, refusal: Refusal) {
+        self.seal_segment();
+        while let Some(segment) = self.segments.pop_front() {
+            self.abandon_segment(segment, refusal);
+        }
+    }
+
+    fn abandon_segment(&mut self, mut segment: Segment, default_refusal: Refusal) {
+        for call in segment.calls.iter_mut().filter(|call| call.phase != Phase::Finished) {
+            let refusal = call.latest_refusal.unwrap_or(default_refusal);
+            self.events.push(call.build_final_event(refusal));
+            call.set_phase(Phase::Finished, &mut self.in_flight_counts);
+        }
+        self.call_bytes -= segment.get_memory_bytes();
+    }
+
+    fn finish_call(&mut self, segment_index: usize, call_index: usize, event: Event) {
+        self.events.push(event);
+        let segment = &mut self.segments[segment_index];
+        segment.calls[call_index].set_phase(Phase::Finished, &mut self.in_flight_counts);
+        segment.unfinished_count -= 1;
+        if segment.unfinished_count == 0 {
+            self.call_bytes -= segment.get_memory_bytes();
+            self.segments.remove(segment_index);
+        }
+    }
+
+    /// Returns the segment index and call index of a call that was sent and is unfinished.
+    fn find_call(&self, sequence: u64) -> Option<(usize, usize)> {
+        let following_index = self.segments.partition_point(|it| it.first_sequence <= sequence);
+        let segment_index = following_index.checked_sub(1)?;
+        let segment = &self.segments[segment_index];
+        let call_index = usize::try_from(sequence - segment.first_sequence).ok()?;
+        let is_unfinished = segment.calls.get(call_index)?.phase != Phase::Finished;
+        (is_unfinished && sequence < self.unsent_sequence).then_some((segment_index, call_index))
+    }
+}
+
+fn split_attempt_tag(attempt: AttemptTag) -> (u64, u16) {
+    (attempt & ((1 << SEQUENCE_BITS) - 1), (attempt >> SEQUENCE_BITS) as u16)
+}

@@ -1,0 +1,275 @@
+//! Which gateways are dialed, which one is active and which are suspected.
+//!
+//! The pool keeps connections to the two best-ranked gateways that work. The active gateway is a
+//! function of their states, so a return to a preferred gateway moves only new attempts and
+//! resends nothing.
+
+use std::time::Duration;
+
+use lanecast_protocol::{ClusterConfig, Endpoint, Request, Role, Timestamp};
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use super::failure_detector::FailureDetector;
+use super::{Action, GatewayIndex};
+use crate::ranking::{compute_dial_stagger, rank_by_distance};
+
+/// One active connection and one standby.
+const CONNECTION_COUNT: usize = 2;
+/// A connection that stays silent for this long after it was suspected is closed.
+const SILENT_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// For this long after it recovers, a gateway ranks last among those at its distance.
+const PROBATION_DURATION: Duration = Duration::from_secs(5);
+/// The longest random delay before a lost connection is replaced while another one works. It keeps
+/// the TLS handshakes of all of a gateway's clients from coinciding with their resends.
+const REPLACEMENT_DELAY_MAX: Duration = Duration::from_secs(1);
+/// The upper bound of the first delay before a redial, which doubles with each failure.
+const REDIAL_DELAY_INITIAL: Duration = Duration::from_millis(50);
+const REDIAL_DELAY_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    Disconnected {
+        redial_time: Timestamp,
+    },
+    /// From `stagger_end`, the next gateway is dialed too.
+    Dialing {
+        stagger_end: Timestamp,
+    },
+    Responsive {
+        probation_end: Timestamp,
+    },
+    Suspected {
+        close_time: Timestamp,
+    },
+}
+
+#[derive(Debug)]
+struct Gateway {
+    endpoint: Endpoint,
+    round_trip: Duration,
+    state: State,
+    detector: FailureDetector,
+    /// The failed dials and lost connections since the last frame.
+    failure_count: u32,
+    /// Whether the last dial failed for a reason that a retry cannot change.
+    is_rejecting: bool,
+    is_write_blocked: bool,
+}
+
+impl Gateway {
+    fn is_responsive(&self) -> bool {
+        matches!(self.state, State::Responsive { .. })
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct GatewayPool {
+    /// In order of rank.
+    gateways: Vec<Gateway>,
+    /// While a connection works, no dial starts before this time.
+    replacement_time: Timestamp,
+    /// The time at which `update_connections` has more to do.
+    update_time: Option<Timestamp>,
+    has_ever_connected: bool,
+    random: Xoshiro256PlusPlus,
+}
+
+impl GatewayPool {
+    pub fn new(
+        config: &ClusterConfig,
+        region: &str,
+        rotation: usize,
+        random: Xoshiro256PlusPlus,
+    ) -> GatewayPool {
+        let ranking = rank_by_distance(config, Role::Gateway, region, rotation);
+        let gateways = (ranking.into_iter())
+            .map(|(endpoint, round_trip)| Gateway {
+                endpoint,
+                round_trip,
+                state: State::Disconnected { redial_time: Timestamp(0) },
+                detector: FailureDetector::new(config.get_failure_timeout(), round_trip),
+                failure_count: 0,
+                is_rejecting: false,
+                is_write_blocked: false,
+            })
+            .collect();
+        GatewayPool {
+            gateways,
+            replacement_time: Timestamp(0),
+            update_time: None,
+            has_ever_connected: false,
+            random,
+        }
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.gateways.len()
+    }
+
+    fn iter_gateways(&self) -> impl Iterator<Item = (GatewayIndex, &Gateway)> {
+        (0..=u16::MAX).map(GatewayIndex).zip(&self.gateways)
+    }
+
+    pub fn get_responsive_count(&self) -> usize {
+        self.gateways.iter().filter(|gateway| gateway.is_responsive()).count()
+    }
+
+    pub fn is_suspected(&self, gateway: GatewayIndex) -> bool {
+        matches!(self.gateways[gateway.to_index()].state, State::Suspected { .. })
+    }
+
+    pub fn is_write_blocked(&self, gateway: GatewayIndex) -> bool {
+        self.gateways[gateway.to_index()].is_write_blocked
+    }
+
+    pub fn set_write_blocked(&mut self, gateway: GatewayIndex, is_blocked: bool) {
+        self.gateways[gateway.to_index()].is_write_blocked = is_blocked;
+    }
+
+    /// Returns the gateway that gets new attempts.
+    pub fn select_active(&self, now: Timestamp) -> Option<GatewayIndex> {
+        let keys = self.iter_gateways().filter_map(|(index, gateway)| match gateway.state {
+            State::Responsive { probation_end } => {
+                Some((gateway.round_trip, now < probation_end, index))
+            }
+            State::Disconnected { .. } | State::Dialing { .. } | State::Suspected { .. } => None,
+        });
+        keys.min().map(|(_, _, index)| index)
+    }
+
+    /// Returns whether the cluster, not just one misconfigured node, rejects this client: most
+    /// gateways do, or one does and no other has ever been reachable.
+    pub fn is_rejected(&self) -> bool {
+        let rejecting_count = self.gateways.iter().filter(|it| it.is_rejecting).count();
+        let has_all_failed =
+            !self.has_ever_connected && self.gateways.iter().all(|it| it.failure_count > 0);
+        self.get_responsive_count() == 0
+            && (2 * rejecting_count > self.gateways.len() || rejecting_count > 0 && has_all_failed)
+    }
+
+    pub fn handle_connected(&mut self, now: Timestamp, gateway: GatewayIndex) {
+        self.has_ever_connected = true;
+        let gateway = &mut self.gateways[gateway.to_index()];
+        let probation_end = if gateway.failure_count > 0 { now + PROBATION_DURATION } else { now };
+        gateway.state = State::Responsive { probation_end };
+        gateway.is_rejecting = false;
+    }
+
+    pub fn handle_frame(&mut self, now: Timestamp, gateway: GatewayIndex) {
+        let gateway = &mut self.gateways[gateway.to_index()];
+        gateway.detector.record_frame(now);
+        gateway.failure_count = 0;
+        if let State::Suspected { .. } = gateway.state {
+            gateway.state = State::Responsive { probation_end: now + PROBATION_DURATION };
+        }
+    }
+
+    /// Records a failed dial or a lost connection.
+    pub fn handle_failure(&mut self, now: Timestamp, gateway: GatewayIndex, is_permanent: bool) {
+        let gateway = &mut self.gateways[gateway.to_index()];
+        if gateway.is_responsive() {
+            self.replacement_time = now + draw_delay(&mut self.random, REPLACEMENT_DELAY_MAX);
+        }
+        let delay =
+            (REDIAL_DELAY_INITIAL * (1 << gateway.failure_count.min(8))).min(REDIAL_DELAY_MAX);
+        gateway.state =
+            State::Disconnected { redial_time: now + draw_delay(&mut self.random, delay) };
+        gateway.failure_count = gateway.failure_count.saturating_add(1);
+        gateway.is_rejecting = is_permanent;
+        gateway.is_write_blocked = false;
+        gateway.detector.stop_timer();
+    }
+
+    /// Suspects the gateways that have been silent for their timeout. Each is sent a status
+    /// request, whose answer ends the suspicion even if no attempt is outstanding any more.
+    pub fn detect_failures(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        for (index, gateway) in (0..=u16::MAX).map(GatewayIndex).zip(&mut self.gateways) {
+            if gateway.is_responsive() && gateway.detector.detect_failure(now) {
+                gateway.state = State::Suspected { close_time: now + SILENT_CONNECTION_TIMEOUT };
+                self.replacement_time = now + draw_delay(&mut self.random, REPLACEMENT_DELAY_MAX);
+                actions.push(Action::Send { gateway: index, request: Request::Status });
+            }
+        }
+    }
+
+    /// Returns a suspected gateway whose connection is due to be closed.
+    pub fn find_silent_gateway(&self, now: Timestamp) -> Option<GatewayIndex> {
+        let is_silent =
+            |it: &Gateway| matches!(it.state, State::Suspected { close_time } if close_time <= now);
+        self.iter_gateways().find(|(_, gateway)| is_silent(gateway)).map(|(index, _)| index)
+    }
+
+    /// Times the silence of each responsive gateway that has attempts in flight.
+    pub fn update_timers(&mut self, now: Timestamp, in_flight_counts: &[usize]) {
+        for (gateway, &in_flight_count) in self.gateways.iter_mut().zip(in_flight_counts) {
+            match (gateway.is_responsive(), in_flight_count) {
+                (true, 0) => gateway.detector.stop_timer(),
+                (true, _) => gateway.detector.start_timer(now),
+                (false, _) => {}
+            }
+        }
+    }
+
+    /// Dials down the ranking until `CONNECTION_COUNT` gateways work or are about to, and closes
+    /// the drained connections beyond those. A failed gateway is redialed only if `is_needed`.
+    pub fn update_connections(
+        &mut self,
+        now: Timestamp,
+        is_needed: bool,
+        in_flight_counts: &[usize],
+        actions: &mut Vec<Action>,
+    ) {
+        let active = self.select_active(now);
+        let earliest_dial_time = if active.is_some() { self.replacement_time } else { now };
+        let (mut responsive_count, mut dialing_count) = (0, 0);
+        let mut update_time = None::<Timestamp>;
+        let mut schedule_update = |time| update_time = Some(update_time.unwrap_or(time).min(time));
+        for (index, gateway) in (0..=u16::MAX).map(GatewayIndex).zip(&mut self.gateways) {
+            let has_vacancy = responsive_count + dialing_count < CONNECTION_COUNT;
+            let may_dial = has_vacancy && (is_needed || gateway.failure_count == 0);
+            match gateway.state {
+                State::Disconnected { redial_time } if may_dial => {
+                    let dial_time = redial_time.max(earliest_dial_time);
+                    if now < dial_time {
+                        schedule_update(dial_time);
+                        continue;
+                    }
+                    let stagger_end = now + compute_dial_stagger(gateway.round_trip);
+                    gateway.state = State::Dialing { stagger_end };
+                    actions.push(Action::Dial { gateway: index, endpoint: gateway.endpoint });
+                    schedule_update(stagger_end);
+                    dialing_count += 1;
+                }
+                State::Dialing { stagger_end } if now < stagger_end => {
+                    schedule_update(stagger_end);
+                    dialing_count += 1;
+                }
+                State::Responsive { .. } => {
+                    let is_unused =
+                        active != Some(index) && in_flight_counts[index.to_index()] == 0;
+                    if responsive_count >= CONNECTION_COUNT && is_unused {
+                        gateway.state = State::Disconnected { redial_time: now };
+                        gateway.is_write_blocked = false;
+                        actions.push(Action::Close { gateway: index });
+                    }
+                    responsive_count += 1;
+                }
+                State::Suspected { close_time } => schedule_update(close_time),
+                State::Disconnected { .. } | State::Dialing { .. } => {}
+            }
+        }
+        self.update_time = update_time.filter(|_| is_needed);
+    }
+
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        let responsive_gateways = self.gateways.iter().filter(|gateway| gateway.is_responsive());
+        let expiries = responsive_gateways.filter_map(|it| it.detector.get_next_timeout());
+        expiries.chain(self.update_time).min()
+    }
+}
+
+/// Returns a random delay from half of `delay_max` to `delay_max`.
+fn draw_delay(random: &mut Xoshiro256PlusPlus, delay_max: Duration) -> Duration {
+    delay_max.mul_f32(random.random_range(0.5..=1.0))
+}

@@ -1,0 +1,273 @@
+//! The sans-I/O logic of a pipeline: batching, retries, deadlines and gateway failover.
+//!
+//! A driver reports what happened through `try_submit` and the `handle_*` methods, then calls
+//! [`PipelineCore::poll_actions`] and executes the actions in order. It calls
+//! [`PipelineCore::handle_timeout`] at [`PipelineCore::get_next_timeout`], after it has reported
+//! all frames that have arrived. An idle core has no timeout.
+
+mod calls;
+mod failure_detector;
+mod gateways;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ClientId, ClientIdentity, ClusterConfig, Endpoint, Refusal, Request, Response, ResultCode,
+    SubmitStatus, Timestamp, Transaction,
+};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use self::calls::{CallTable, RetryPolicy};
+use self::gateways::GatewayPool;
+use crate::ClientOptions;
+
+/// A gateway that sends frames but no position or result for this long may be cut off from the
+/// cluster, and is replaced. The cluster itself resumes delivery within this time after a fault.
+/// The timeout doubles with each replacement, to limit resends while the whole cluster is stalled.
+const PROGRESS_TIMEOUT_INITIAL: Duration = Duration::from_secs(2);
+const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+
+/// What became of a call. `tag` is the value that the caller gave to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// Exactly one per call.
+    Status { tag: u64, status: SubmitStatus },
+    /// Exactly one after an acknowledged status. `result` is `None` if the deadline passed first.
+    Result { tag: u64, result: Option<ResultCode> },
+}
+
+/// A gateway's index in this client's ranking, which also identifies its one connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct GatewayIndex(pub u16);
+
+impl GatewayIndex {
+    /// Returns the index into per-gateway arrays.
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// What the core needs its driver to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Connect, then call `handle_connected` or `handle_disconnected`.
+    Dial {
+        gateway: GatewayIndex,
+        endpoint: Endpoint,
+    },
+    Send {
+        gateway: GatewayIndex,
+        request: Request,
+    },
+    /// Drop the connection, and report nothing more about it.
+    Close {
+        gateway: GatewayIndex,
+    },
+}
+
+/// Unfinished calls and unread events have reached `memory_bytes_max`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("unfinished calls and unread events have reached memory_bytes_max")]
+pub struct MemoryFull;
+
+/// One client's calls and gateway connections, without I/O.
+#[derive(Debug)]
+pub struct PipelineCore {
+    client_id: ClientId,
+    options: ClientOptions,
+    calls: CallTable,
+    pool: GatewayPool,
+    /// The earliest time of the next flush of new calls.
+    flush_time: Timestamp,
+    /// Until this time, failed gateways are redialed even without calls.
+    connect_deadline: Timestamp,
+    /// Since when calls have waited on a connected gateway without a position or result.
+    stall_start: Option<Timestamp>,
+    progress_timeout: Duration,
+    random: Xoshiro256PlusPlus,
+    actions: Vec<Action>,
+}
+
+impl PipelineCore {
+    /// `seed` determines the jitter of backoffs and redials.
+    pub fn new(
+        config: &ClusterConfig,
+        identity: &ClientIdentity,
+        options: ClientOptions,
+        seed: u64,
+    ) -> PipelineCore {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let pool_random = Xoshiro256PlusPlus::seed_from_u64(random.random());
+        let rotation = identity.client_id.0 as usize;
+        let pool = GatewayPool::new(config, options.get_region(identity), rotation, pool_random);
+        PipelineCore {
+            client_id: identity.client_id,
+            options,
+            calls: CallTable::new(pool.get_count()),
+            pool,
+            flush_time: Timestamp(0),
+            connect_deadline: Timestamp(0),
+            stall_start: None,
+            progress_timeout: PROGRESS_TIMEOUT_INITIAL,
+            random,
+            actions: Vec::new(),
+        }
+    }
+
+    pub fn get_gateway_count(&self) -> usize {
+        self.pool.get_count()
+    }
+
+    /// Starts a call. Its deadline runs from the next flush, so this reads no clock.
+    pub fn try_submit(&mut self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), MemoryFull> {
+        let transaction = Transaction { client_id: self.client_id, id, payload };
+        if !self.calls.has_memory_for(transaction, self.options.memory_bytes_max) {
+            return Err(MemoryFull);
+        }
+        self.calls.start_call(tag, transaction);
+        Ok(())
+    }
+
+    /// Returns whether calls wait for a flush, so that one more needs no `poll_actions` of its own.
+    pub fn is_flush_pending(&self) -> bool {
+        self.calls.has_open_calls()
+    }
+
+    pub fn has_unfinished_calls(&self) -> bool {
+        !self.calls.is_empty()
+    }
+
+    pub fn has_events(&self) -> bool {
+        self.calls.has_events()
+    }
+
+    /// Appends the unread events to `events`, and releases their memory.
+    pub fn take_events(&mut self, events: &mut Vec<Event>) {
+        self.calls.take_events(events);
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.pool.get_responsive_count() > 0
+    }
+
+    /// Keeps dialing until a gateway is connected or `deadline` passes, even without calls.
+    pub fn request_connection(&mut self, deadline: Timestamp) {
+        self.connect_deadline = self.connect_deadline.max(deadline);
+    }
+
+    /// Returns whether the cluster permanently rejects this client. The driver then calls
+    /// `abandon_calls` and stops.
+    pub fn is_rejected(&self) -> bool {
+        self.pool.is_rejected()
+    }
+
+    /// Ends every call as its deadline would. One that was never sent gets `refusal`.
+    pub fn abandon_calls(&mut self, refusal: Refusal) {
+        self.calls.abandon_calls(refusal);
+    }
+
+    pub fn handle_connected(&mut self, now: Timestamp, gateway: GatewayIndex) {
+        self.pool.handle_connected(now, gateway);
+    }
+
+    /// Reports a failed dial or a lost connection. `is_permanent` means that a redial will fail too.
+    pub fn handle_disconnected(
+        &mut self,
+        now: Timestamp,
+        gateway: GatewayIndex,
+        is_permanent: bool,
+    ) {
+        self.pool.handle_failure(now, gateway, is_permanent);
+        self.calls.requeue_attempts(gateway);
+    }
+
+    /// Reports whether a connection has unwritten bytes. While it has, calls stay in the core.
+    pub fn handle_write_state(&mut self, gateway: GatewayIndex, is_blocked: bool) {
+        self.pool.set_write_blocked(gateway, is_blocked);
+    }
+
+    pub fn handle_response(&mut self, now: Timestamp, gateway: GatewayIndex, response: Response) {
+        let (statuses, results) = match response {
+            Response::Answers { statuses, results } => (statuses, results),
+            Response::Status(_) => return self.pool.handle_frame(now, gateway),
+            Response::Error { .. } | Response::Query { .. } | Response::Transactions { .. } => {
+                return self.close_connection(now, gateway);
+            }
+        };
+        self.pool.handle_frame(now, gateway);
+        if !results.is_empty() || statuses.iter().any(|(_, it)| it.get_position().is_some()) {
+            (self.stall_start, self.progress_timeout) = (None, PROGRESS_TIMEOUT_INITIAL);
+        }
+        let jitter_factor = self.random.random_range(0.5..=1.0);
+        let retry = RetryPolicy { now, retry_refusals: self.options.retry_refusals, jitter_factor };
+        for (attempt, status) in statuses {
+            self.calls.handle_status(attempt, status, retry);
+        }
+        for (attempt, result) in results {
+            self.calls.handle_result(attempt, result);
+        }
+    }
+
+    /// Returns when to call `handle_timeout`. Valid after `poll_actions`.
+    pub fn get_next_timeout(&self) -> Option<Timestamp> {
+        let timeouts = [
+            self.is_flush_pending().then_some(self.flush_time),
+            self.stall_start.map(|start| start + self.progress_timeout),
+            self.calls.get_next_timeout(),
+            self.pool.get_next_timeout(),
+        ];
+        timeouts.into_iter().flatten().min()
+    }
+
+    pub fn handle_timeout(&mut self, now: Timestamp) {
+        self.calls.handle_timeout(now);
+        self.pool.detect_failures(now, &mut self.actions);
+        while let Some(gateway) = self.pool.find_silent_gateway(now) {
+            self.close_connection(now, gateway);
+        }
+        if self.stall_start.take_if(|start| *start + self.progress_timeout <= now).is_some()
+            && self.pool.get_responsive_count() > 1
+            && let Some(gateway) = self.pool.select_active(now)
+        {
+            self.close_connection(now, gateway);
+            self.progress_timeout = (2 * self.progress_timeout).min(PROGRESS_TIMEOUT_MAX);
+        }
+    }
+
+    /// Appends what the driver must do now.
+    pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        actions.append(&mut self.actions);
+        if self.is_flush_pending() && self.flush_time <= now {
+            self.calls.seal_calls(now + self.options.get_deadline());
+            self.flush_time = now + self.options.get_linger();
+        }
+        let active = self.pool.select_active(now);
+        if let Some(gateway) = active {
+            self.connect_deadline = Timestamp(0);
+            // Attempts stay on a suspected gateway for as long as no other one can take them.
+            for index in (0..=u16::MAX).take(self.pool.get_count()).map(GatewayIndex) {
+                if self.pool.is_suspected(index) {
+                    self.calls.requeue_attempts(index);
+                }
+            }
+            if !self.pool.is_write_blocked(gateway) {
+                let mut send = |request| actions.push(Action::Send { gateway, request });
+                self.calls.send_queued(gateway, &mut send);
+            }
+        }
+        let has_calls = self.has_unfinished_calls();
+        self.stall_start = (has_calls && active.is_some()).then(|| self.stall_start.unwrap_or(now));
+        let in_flight_counts = self.calls.get_in_flight_counts();
+        self.pool.update_timers(now, in_flight_counts);
+        let is_needed = has_calls || now < self.connect_deadline;
+        self.pool.update_connections(now, is_needed, in_flight_counts, actions);
+    }
+
+    fn close_connection(&mut self, now: Timestamp, gateway: GatewayIndex) {
+        self.actions.push(Action::Close { gateway });
+        self.handle_disconnected(now, gateway, false);
+    }
+}

@@ -1,0 +1,186 @@
+//! Queries and the stream of applied transactions, from any replica.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    Batch, ClusterConfig, Position, Request, Response, ResultCode, Role, RoleStatus, Round,
+    Transaction,
+};
+use lanecast_transport::{ClientCredentials, Connector};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::connection::build_connector;
+use crate::error::describe_failure;
+use crate::ranking::rank_by_distance;
+use crate::replica_link::ReplicaLink;
+use crate::{ClientError, ClientOptions, fetch_status};
+
+/// How long after the first gateway has reported its head the others may take.
+const HEAD_COLLECTION_TIMEOUT: Duration = Duration::from_millis(500);
+const HEAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A state machine's answer to a query.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QueryAnswer {
+    /// The number of transactions that the answering state had applied.
+    pub position: Position,
+    pub response: Vec<u8>,
+}
+
+/// Reads from the nearest replica that answers. Each call fails over until the options' deadline.
+pub struct Reader {
+    config: Arc<ClusterConfig>,
+    connector: Connector,
+    deadline: Duration,
+    link: ReplicaLink,
+    /// Whether a query was cancelled, so that its answer may still arrive on `link`.
+    has_unanswered_query: bool,
+    /// The highest position of any answer so far.
+    observed_position: Position,
+}
+
+impl Reader {
+    /// Creates a reader, which connects on first use.
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        credentials: &ClientCredentials,
+        options: ClientOptions,
+    ) -> Result<Reader, ClientError> {
+        options.validate(&config)?;
+        let identity = credentials.get_identity();
+        let rotation = identity.client_id.0 as usize;
+        let replicas =
+            rank_by_distance(&config, Role::Replica, options.get_region(identity), rotation);
+        if replicas.is_empty() {
+            return Err(ClientError::Setup("no node has the role replica".to_owned()));
+        }
+        let connector = build_connector(&config, credentials)?;
+        let deadline = options.get_deadline();
+        Ok(Reader {
+            link: ReplicaLink::new(config.clone(), connector.clone(), replicas, deadline),
+            config,
+            connector,
+            deadline,
+            has_unanswered_query: false,
+            observed_position: Position(0),
+        })
+    }
+
+    /// Answers `request` from a state that has applied all positions below `min_position`, and that
+    /// is no older than that of this reader's earlier answers. Cancel-safe.
+    pub async fn query(
+        &mut self,
+        min_position: Position,
+        request: &[u8],
+    ) -> Result<QueryAnswer, ClientError> {
+        let min_position = min_position.max(self.observed_position);
+        let request = Request::Query { min_position, request: request.to_vec() };
+        if std::mem::replace(&mut self.has_unanswered_query, true) {
+            self.link.close_connection();
+        }
+        self.link.queue_request(request.clone());
+        let parse_response = |response| match response {
+            Response::Query { position, response } if position >= min_position => {
+                Ok(QueryAnswer { position, response })
+            }
+            _ => Err(format!("the frame is not a query answer at min_position={min_position}")),
+        };
+        let answer = self.link.receive_answer(&request, parse_response).await?;
+        (self.has_unanswered_query, self.observed_position) = (false, answer.position);
+        Ok(answer)
+    }
+
+    /// Returns a stream of the transactions that this client may read, from position `from`.
+    pub fn tail(&self, from: Position) -> Tail {
+        Tail { link: self.link.clone_disconnected(), next_position: from }
+    }
+
+    /// Returns the highest end of the order that a gateway reports. It is above the position of
+    /// every transaction that those gateways have acknowledged since they started.
+    pub async fn fetch_head_position(&self) -> Result<Position, ClientError> {
+        let deadline = Instant::now() + self.deadline;
+        let mut cause = "no attempt has completed".to_owned();
+        while Instant::now() < deadline {
+            let mut requests = JoinSet::new();
+            for endpoint in self.config.rank_endpoints(Role::Gateway, &self.config.regions[0], 0) {
+                let connector = self.connector.clone();
+                requests.spawn(async move { (endpoint, fetch_status(&connector, endpoint).await) });
+            }
+            let (mut head, mut rejection, mut collection_end) = (None, None, deadline);
+            while let Ok(Some(Ok((endpoint, status)))) =
+                timeout_at(collection_end, requests.join_next()).await
+            {
+                let describe = |cause: &str| describe_failure(&self.config, endpoint, cause);
+                match status {
+                    Ok(RoleStatus::Gateway(status)) if status.head.round > Round(0) => {
+                        head = head.max(Some(status.head.position));
+                        collection_end =
+                            collection_end.min(Instant::now() + HEAD_COLLECTION_TIMEOUT);
+                    }
+                    Ok(_) => cause = describe("it does not know the end of the order yet"),
+                    Err(ClientError::Rejected(cause)) => rejection = Some(describe(&cause)),
+                    Err(error) => cause = describe(&error.to_string()),
+                }
+            }
+            match (head, rejection) {
+                (Some(head), _) => return Ok(head),
+                (None, Some(rejection)) => return Err(ClientError::Rejected(rejection)),
+                (None, None) => sleep(HEAD_RETRY_DELAY).await,
+            }
+        }
+        Err(ClientError::DeadlineExceeded { role: Role::Gateway, timeout: self.deadline, cause })
+    }
+}
+
+/// Consecutive visible transactions of the global order; possibly none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TailBatch {
+    outcomes: Vec<(Position, ResultCode)>,
+    batch: Batch,
+}
+
+impl TailBatch {
+    /// Returns each transaction with its position and result, in order.
+    pub fn iter(&self) -> impl Iterator<Item = (Position, Transaction<'_>, ResultCode)> {
+        (self.outcomes.iter().zip(self.batch.iter()))
+            .map(|(&(position, result), transaction)| (position, transaction, result))
+    }
+}
+
+/// A stream that yields each visible transaction once and in order, across replica failovers.
+pub struct Tail {
+    link: ReplicaLink,
+    next_position: Position,
+}
+
+impl Tail {
+    /// Returns the position below which all visible transactions have been yielded.
+    pub fn get_next_position(&self) -> Position {
+        self.next_position
+    }
+
+    /// Waits for the next batch. An idle order yields an empty one every second. After an error
+    /// the stream can be read again, and continues where it was. Cancel-safe.
+    pub async fn receive(&mut self) -> Result<TailBatch, ClientError> {
+        let from = self.next_position;
+        let parse_response = |response| {
+            let Response::Transactions { outcomes, end, batch } = response else {
+                return Err("the frame is not a transactions frame".to_owned());
+            };
+            let is_valid = outcomes.len() == batch.get_count() as usize
+                && outcomes.is_sorted_by(|first, second| first.0 < second.0)
+                && outcomes.iter().all(|(position, _)| (from..end).contains(position));
+            if !is_valid {
+                return Err(format!("the frame's positions do not ascend within {from}..{end}"));
+            }
+            Ok((TailBatch { outcomes, batch }, end))
+        };
+        let (batch, end) =
+            self.link.receive_answer(&Request::Tail { from }, parse_response).await?;
+        // A replica that is behind `from` reports its own end.
+        self.next_position = from.max(end);
+        Ok(batch)
+    }
+}

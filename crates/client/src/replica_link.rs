@@ -1,0 +1,136 @@
+//! A connection to whichever replica answers, for one request at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_protocol::{ClusterConfig, Endpoint, ErrorKind, Request, Response, Role};
+use lanecast_transport::Connector;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::ClientError;
+use crate::connection::Connection;
+use crate::error::{describe_error, describe_failure};
+use crate::ranking::compute_dial_stagger;
+
+/// A replica that sends nothing for this long is replaced. A tail gets a frame every second.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// The delay after all dials have failed, and after a replica has failed a request.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) struct ReplicaLink {
+    config: Arc<ClusterConfig>,
+    connector: Connector,
+    /// The replicas and their round trips, in order of preference. One that fails moves to the end.
+    replicas: Vec<(Endpoint, Duration)>,
+    deadline: Duration,
+    connection: Option<(Endpoint, Connection)>,
+    latest_failure: String,
+}
+
+impl ReplicaLink {
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        connector: Connector,
+        replicas: Vec<(Endpoint, Duration)>,
+        deadline: Duration,
+    ) -> ReplicaLink {
+        let latest_failure = "no attempt has completed".to_owned();
+        ReplicaLink { config, connector, replicas, deadline, connection: None, latest_failure }
+    }
+
+    /// Returns a link with the same preferences and no connection.
+    pub fn clone_disconnected(&self) -> ReplicaLink {
+        let ReplicaLink { config, connector, replicas, deadline, .. } = self;
+        ReplicaLink::new(config.clone(), connector.clone(), replicas.clone(), *deadline)
+    }
+
+    pub fn close_connection(&mut self) {
+        self.connection = None;
+    }
+
+    /// Queues `request` on the current connection, if there is one.
+    pub fn queue_request(&mut self, request: Request) {
+        if let Some((_, connection)) = &mut self.connection {
+            connection.writer.queue_message(request);
+        }
+    }
+
+    /// Returns the next frame that `parse_response` accepts. Each new connection is first sent
+    /// `request`. Fails over until the deadline. Cancel-safe.
+    pub async fn receive_answer<T>(
+        &mut self,
+        request: &Request,
+        parse_response: impl Fn(Response) -> Result<T, String>,
+    ) -> Result<T, ClientError> {
+        let deadline = self.deadline;
+        let attempts = async {
+            loop {
+                let (endpoint, connection) = match &mut self.connection {
+                    Some(connection) => connection,
+                    None => {
+                        let (endpoint, mut connection) = self.connect_replica().await?;
+                        connection.writer.queue_message(request.clone());
+                        self.connection.insert((endpoint, connection))
+                    }
+                };
+                let endpoint = *endpoint;
+                let cause = match timeout(SILENCE_TIMEOUT, connection.flush_and_read()).await {
+                    Ok(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
+                    Ok(Ok(Response::Error { kind, message })) => {
+                        self.connection = None;
+                        return Err(ClientError::Request { kind, message });
+                    }
+                    Ok(response) => match response.and_then(&parse_response) {
+                        Ok(answer) => return Ok(answer),
+                        Err(cause) => cause,
+                    },
+                    Err(_) => format!("no answer within {SILENCE_TIMEOUT:?}"),
+                };
+                self.connection = None;
+                self.latest_failure = describe_failure(&self.config, endpoint, &cause);
+                self.replicas.sort_by_key(|&(replica, _)| replica == endpoint);
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        timeout(deadline, attempts).await.unwrap_or_else(|_| {
+            self.connection = None;
+            let cause = self.latest_failure.clone();
+            Err(ClientError::DeadlineExceeded { role: Role::Replica, timeout: deadline, cause })
+        })
+    }
+
+    /// Dials the replicas in order, staggered, and returns the first connection.
+    async fn connect_replica(&mut self) -> Result<(Endpoint, Connection), ClientError> {
+        loop {
+            let mut candidates = self.replicas.iter();
+            let mut dials = JoinSet::new();
+            let mut rejection = None;
+            loop {
+                let stagger = candidates.next().map_or(Duration::MAX, |&(endpoint, round_trip)| {
+                    let dial = Connection::open(self.connector.clone(), endpoint);
+                    dials.spawn(async move { (endpoint, dial.await) });
+                    compute_dial_stagger(round_trip)
+                });
+                let Ok(completed_dial) = timeout(stagger, dials.join_next()).await else {
+                    continue;
+                };
+                let Some(completed_dial) = completed_dial else { break };
+                match completed_dial.map_err(|_| ClientError::Closed)? {
+                    (endpoint, Ok(connection)) => return Ok((endpoint, connection)),
+                    (endpoint, Err(error)) => {
+                        let cause = describe_error(&error);
+                        self.latest_failure = describe_failure(&self.config, endpoint, &cause);
+                        if error.is_permanent() {
+                            rejection = Some(self.latest_failure.clone());
+                        }
+                    }
+                }
+            }
+            if let Some(rejection) = rejection {
+                return Err(ClientError::Rejected(rejection));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
