@@ -1,1 +1,20 @@
+//! The lane role: consensus, skips, takeover and admission. This crate does no I/O.
+//!
+//! [`LaneHost`] runs all lanes of one node. Its caller passes in the time, network inputs and
+//! completed disk work, and carries out the [`Effects`] that it returns.
 
+mod admission;
+mod clock_sync;
+pub mod consensus;
+mod effects;
+mod feed;
+mod host;
+mod id_command;
+mod id_tracker;
+mod lane;
+mod limits;
+mod liveness;
+
+pub use effects::{Completion, DiskRead, Effects, WalWrite};
+pub use host::{LaneHost, LaneRecovery};
+pub use id_command::{IdCommand, IdStore};

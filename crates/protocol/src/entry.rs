@@ -121,7 +121,7 @@ impl Entry {
 }
 
 /// One record of a node's write-ahead log.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WalRecord {
     /// The member of `lane` rejects older terms from here on.
     Term { lane: LaneId, term: Term },

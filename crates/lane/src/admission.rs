@@ -1,0 +1,153 @@
+//! A leader's deduplication and open batch, for one term.
+//!
+//! Invariant: every ID in the leader's log or open batch is either in `pending` or visible to each
+//! look-up that is answered from now on. It holds because ID commands complete in order: an ID
+//! leaves `pending` only when its insert has completed, and look-ups issued before the term began
+//! are refused. The state dies with the term, so an overwritten entry's IDs are forgotten.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry as MapEntry;
+use lanecast_protocol::limits::BATCH_BYTES_MAX;
+use lanecast_protocol::{
+    Batch, BatchBuilder, Entry, IdHasher, IdKey, LogIndex, PayloadHash, Refusal, Relation, Term,
+    Transaction, Verdict,
+};
+
+use crate::limits::PENDING_BATCH_COUNT_MAX;
+
+#[derive(Clone, Copy)]
+struct PendingId {
+    payload_hash: PayloadHash,
+    term: Term,
+    index: LogIndex,
+    offset: u32,
+}
+
+impl PendingId {
+    fn to_verdict(self, relation: Relation) -> Verdict {
+        Verdict::Pending { relation, term: self.term, index: self.index, offset: self.offset }
+    }
+}
+
+struct PendingBatch {
+    index: LogIndex,
+    keys: Vec<IdKey>,
+    byte_count: usize,
+}
+
+pub struct Admission {
+    term: Term,
+    first_look_up_sequence: u64,
+    pending: HashMap<IdKey, PendingId>,
+    pending_batches: VecDeque<PendingBatch>,
+    pending_bytes: usize,
+    pending_bytes_max: usize,
+    /// Becomes the entry at `open_index`, the next one in the log.
+    open_batch: BatchBuilder,
+    open_keys: Vec<IdKey>,
+    open_index: LogIndex,
+}
+
+/// Classifies a transaction whose ID is already known.
+pub fn compare_payloads(original: PayloadHash, retry: PayloadHash) -> Relation {
+    if original == retry { Relation::Duplicate } else { Relation::Conflict }
+}
+
+impl Admission {
+    pub fn new(
+        term: Term,
+        open_index: LogIndex,
+        first_look_up_sequence: u64,
+        pending_bytes_max: usize,
+    ) -> Admission {
+        Admission {
+            term,
+            first_look_up_sequence,
+            pending: HashMap::new(),
+            pending_batches: VecDeque::new(),
+            pending_bytes: 0,
+            pending_bytes_max,
+            open_batch: BatchBuilder::default(),
+            open_keys: Vec::new(),
+            open_index,
+        }
+    }
+
+    pub fn get_term(&self) -> Term {
+        self.term
+    }
+
+    /// Adds a batch of an earlier term for which no insert has been issued. Requires log order.
+    pub fn inherit_batch(&mut self, entry: &Entry, hasher: &IdHasher) {
+        let Entry { term, index, .. } = *entry;
+        let keys = entry.batch.iter().zip(0..).map(|(transaction, offset)| {
+            let (key, payload_hash) = hasher.hash_transaction(transaction);
+            self.pending.insert(key, PendingId { payload_hash, term, index, offset });
+            key
+        });
+        let byte_count = entry.batch.as_bytes().len();
+        self.pending_batches.push_back(PendingBatch { index, keys: keys.collect(), byte_count });
+        self.pending_bytes += byte_count;
+    }
+
+    /// Decides on a transaction that the look-up `look_up_sequence` did not find in the index.
+    #[inline]
+    pub fn admit_transaction(
+        &mut self,
+        look_up_sequence: u64,
+        transaction: Transaction<'_>,
+        (key, payload_hash): (IdKey, PayloadHash),
+    ) -> Verdict {
+        let vacancy = match self.pending.entry(key) {
+            MapEntry::Occupied(occupied) => {
+                let original = occupied.get();
+                return original.to_verdict(compare_payloads(original.payload_hash, payload_hash));
+            }
+            MapEntry::Vacant(vacancy) => vacancy,
+        };
+        if look_up_sequence < self.first_look_up_sequence {
+            return Verdict::Refused(Refusal::Unavailable);
+        }
+        let open_bytes = self.open_batch.get_byte_count() + transaction.get_record_bytes();
+        if open_bytes > BATCH_BYTES_MAX
+            || self.pending_bytes + open_bytes > self.pending_bytes_max
+            || self.pending_batches.len() >= PENDING_BATCH_COUNT_MAX
+        {
+            return Verdict::Refused(Refusal::Busy);
+        }
+        let (term, index, offset) = (self.term, self.open_index, self.open_batch.get_count());
+        self.open_batch.push(transaction);
+        self.open_keys.push(key);
+        vacancy
+            .insert(PendingId { payload_hash, term, index, offset })
+            .to_verdict(Relation::Original)
+    }
+
+    /// Returns the batch, possibly empty, of the entry at `index`. Requires a call for every entry
+    /// of the term, because verdicts have already named that index.
+    pub fn seal_batch(&mut self, index: LogIndex) -> Batch {
+        assert_eq!(index, self.open_index, "an entry was appended without the open batch");
+        self.open_index = index.next();
+        if self.open_batch.is_empty() {
+            return Batch::default();
+        }
+        let byte_count = self.open_batch.get_byte_count();
+        let next_keys = Vec::with_capacity(2 * self.open_keys.len());
+        let keys = std::mem::replace(&mut self.open_keys, next_keys);
+        self.pending_batches.push_back(PendingBatch { index, keys, byte_count });
+        self.pending_bytes += byte_count;
+        self.open_batch.take_batch()
+    }
+
+    /// Forgets the batches through `index`, which the ID index now holds.
+    pub fn release_batches(&mut self, index: LogIndex) {
+        while let Some(batch) = self.pending_batches.pop_front_if(|batch| batch.index <= index) {
+            self.pending_bytes -= batch.byte_count;
+            for key in &batch.keys {
+                self.pending.remove(key);
+            }
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Takeover and elections.
+//!
+//! The fast path takes one message: a follower that suspects the leader pushes its vote to the
+//! designated successor, which holds it until it suspects the leader too. If that fails, members
+//! fall back to a pre-vote round and vote requests at randomized times.
+
+use lanecast_protocol::limits::FRAME_BYTES_MAX;
+use lanecast_protocol::{
+    CONTROL_VOTE_BYTES_MAX, ConsensusMessage, Entry, EntryId, LogIndex, LogPoint, NodeId, Term,
+};
+
+use super::{FollowerProgress, Member, MemberOutput, State};
+
+/// The most entries in a pushed vote. A leader sends each entry to all followers at once, so their
+/// logs end within a few entries of each other.
+const PUSHED_TAIL_COUNT_MAX: usize = 4;
+/// The most entry bytes in a requested vote.
+const REQUESTED_TAIL_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Vote {
+    pub voter: NodeId,
+    pub term: Term,
+    pub last: LogPoint,
+    pub tail: Vec<Entry>,
+}
+
+/// Where the tail of a vote starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum TailStart {
+    /// The vote was not requested, so the owner's log is unknown.
+    Recent,
+    /// The owner's log equals the voter's through this index.
+    After(LogIndex),
+}
+
+impl Member {
+    /// Starts a takeover, because the leader's silence has outlasted the failure timeout.
+    pub fn suspect_leader(&mut self, output: &mut MemberOutput) {
+        if self.is_leader_suspected || !matches!(self.state, State::Follower { .. }) {
+            return;
+        }
+        self.is_leader_suspected = true;
+        let leader = self.term.get_owner();
+        let successor = self.members.iter().find(|&&member| member != leader);
+        match *successor.expect("a follower is a member other than the leader") {
+            successor if successor == self.node => self.use_held_votes(output),
+            successor => self.push_vote(successor, output),
+        }
+    }
+
+    /// Hands the leadership to `successor`, by voting for it.
+    pub fn transfer_leadership(&mut self, successor: NodeId, output: &mut MemberOutput) {
+        assert!(self.is_leader() && successor != self.node, "lane={} cannot transfer", self.lane);
+        self.push_vote(successor, output);
+    }
+
+    /// Stops leading without naming a successor.
+    pub fn resign_leadership(&mut self) {
+        assert!(self.is_leader(), "lane={} is not led by this member", self.lane);
+        self.state = State::Waiting { unsent_vote: None };
+        self.is_leader_suspected = true;
+    }
+
+    /// Returns whether this member neither leads nor hears from a leader.
+    pub fn is_leaderless(&self) -> bool {
+        self.is_leader_suspected
+    }
+
+    /// Asks whether a majority would elect this member. A member that cannot win, such as one that
+    /// is partitioned or has a stalled disk, thereby disturbs nobody.
+    pub fn start_pre_vote(&mut self, output: &mut MemberOutput) {
+        if !self.is_leader_suspected || !self.is_fully_synced() {
+            return;
+        }
+        self.pre_votes = Some(Vec::new());
+        let last = self.log.get_last();
+        self.broadcast(&ConsensusMessage::PreVoteRequest { term: self.term, last }, output);
+        self.handle_pre_vote(self.node, self.term, self.term, output);
+    }
+
+    pub(super) fn handle_pre_vote_request(
+        &mut self,
+        source: NodeId,
+        request_term: Term,
+        last: LogPoint,
+        output: &mut MemberOutput,
+    ) {
+        if self.is_leader_suspected && !last.is_behind(&self.log.get_last()) {
+            let message = ConsensusMessage::PreVote { request_term, term: self.term };
+            output.messages.push((source, message));
+        }
+    }
+
+    pub(super) fn handle_pre_vote(
+        &mut self,
+        source: NodeId,
+        request_term: Term,
+        term: Term,
+        output: &mut MemberOutput,
+    ) {
+        let majority_count = self.get_majority_count();
+        let Some(pre_votes) = self.pre_votes.as_mut().filter(|_| request_term == self.term) else {
+            return;
+        };
+        pre_votes.retain(|&(voter, _)| voter != source);
+        pre_votes.push((source, term));
+        if pre_votes.len() >= majority_count {
+            let highest_term = pre_votes.iter().map(|&(_, term)| term).max().unwrap_or(term);
+            self.start_campaign(highest_term.advance_to_owner(self.node), "pre_vote", output);
+        }
+    }
+
+    pub(super) fn handle_newer_term(
+        &mut self,
+        term: Term,
+        has_leader: bool,
+        output: &mut MemberOutput,
+    ) {
+        if term <= self.term {
+            return;
+        }
+        if self.is_leader() && !has_leader {
+            self.start_campaign(term.advance_to_owner(self.node), "false_suspicion", output);
+        } else {
+            self.enter_term(term, output);
+        }
+    }
+
+    pub(super) fn handle_vote_request(
+        &mut self,
+        source: NodeId,
+        term: Term,
+        commit_index: LogIndex,
+        last: EntryId,
+        output: &mut MemberOutput,
+    ) {
+        if self.accept_term(source, term, output)
+            && let State::Waiting { unsent_vote } = &mut self.state
+        {
+            let common_index = if self.log.contains(last) { last.index } else { commit_index };
+            *unsent_vote = Some(TailStart::After(common_index));
+            self.send_vote_if_synced(output);
+        }
+    }
+
+    pub(super) fn handle_vote(&mut self, vote: Vote, output: &mut MemberOutput) {
+        if vote.term == self.term {
+            self.count_vote(vote, output);
+        } else if vote.term > self.term {
+            let is_transfer = self.get_leader() == Some(vote.voter);
+            self.held_votes.retain(|held| held.voter != vote.voter);
+            self.held_votes.push(vote);
+            if is_transfer || self.is_leader_suspected {
+                self.use_held_votes(output);
+            }
+        }
+    }
+
+    fn push_vote(&mut self, successor: NodeId, output: &mut MemberOutput) {
+        self.enter_term(self.term.advance_to_owner(successor), output);
+        self.state = State::Waiting { unsent_vote: Some(TailStart::Recent) };
+    }
+
+    /// The log cannot change while the member waits, so the sync of the term covers all of it.
+    pub(super) fn send_vote_if_synced(&mut self, output: &mut MemberOutput) {
+        let is_synced = self.synced_term == self.term;
+        let State::Waiting { unsent_vote } = &mut self.state else { return };
+        let Some(tail_start) = unsent_vote.take_if(|_| is_synced) else { return };
+        let (after_index, count_max, bytes_max) = match tail_start {
+            TailStart::Recent => (LogIndex(0), PUSHED_TAIL_COUNT_MAX, CONTROL_VOTE_BYTES_MAX),
+            TailStart::After(index) => (index, usize::MAX, REQUESTED_TAIL_BYTES_MAX),
+        };
+        let mut byte_count = 0;
+        let newest_first = self.log.iter_after(after_index).rev().take(count_max);
+        let within_limit = newest_first.take_while(|entry| {
+            byte_count += entry.estimate_bytes();
+            byte_count <= bytes_max
+        });
+        let mut tail: Vec<Entry> = within_limit.cloned().collect();
+        tail.reverse();
+        let message = ConsensusMessage::Vote { term: self.term, last: self.log.get_last(), tail };
+        output.messages.push((self.term.get_owner(), message));
+    }
+
+    /// Campaigns in the highest later term for which a vote was pushed, if there is one.
+    fn use_held_votes(&mut self, output: &mut MemberOutput) {
+        let votes = std::mem::take(&mut self.held_votes);
+        let highest_term = votes.iter().map(|vote| vote.term).max();
+        if let Some(term) = highest_term.filter(|&term| term > self.term) {
+            self.start_campaign(term, "pushed_vote", output);
+            for vote in votes.into_iter().filter(|vote| vote.term == term) {
+                self.count_vote(vote, output);
+            }
+        }
+    }
+
+    fn start_campaign(&mut self, term: Term, reason: &str, output: &mut MemberOutput) {
+        assert_eq!(term.get_owner(), self.node, "lane={} term={term} has another owner", self.lane);
+        tracing::info!(lane = %self.lane, %term, reason, "election started");
+        self.enter_term(term, output);
+        self.state = State::Candidate { voters: Vec::new() };
+        let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last().id);
+        self.broadcast(&ConsensusMessage::VoteRequest { term, commit_index, last }, output);
+    }
+
+    fn count_vote(&mut self, vote: Vote, output: &mut MemberOutput) {
+        if !matches!(self.state, State::Candidate { .. }) {
+            return;
+        }
+        if self.log.get_last().is_behind(&vote.last) {
+            self.merge_entries(vote.tail, output);
+        }
+        if let State::Candidate { voters } = &mut self.state
+            && !self.log.get_last().is_behind(&vote.last)
+            && !voters.contains(&vote.voter)
+        {
+            voters.push(vote.voter);
+            self.lead_if_elected();
+        }
+    }
+
+    pub(super) fn lead_if_elected(&mut self) {
+        if let State::Candidate { voters } = &self.state
+            && self.synced_term == self.term
+            && voters.len() + 1 >= self.get_majority_count()
+        {
+            let next_index = self.log.get_last().id.index.next();
+            let followers = self.iter_peers().map(|peer| FollowerProgress::new(peer, next_index));
+            self.state = State::Leader { followers: followers.collect() };
+            self.is_leader_suspected = false;
+            self.pre_votes = None;
+        }
+    }
+}

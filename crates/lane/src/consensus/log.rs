@@ -1,0 +1,191 @@
+//! The in-memory part of one member's log.
+//!
+//! Invariants: `base.index <= applied_index <= commit_index <= last index`, and
+//! `base.index <= synced_index`, so an entry that is not in memory is committed and on disk.
+
+use std::collections::VecDeque;
+
+use lanecast_protocol::{BatchHeader, Checkpoint, Entry, EntryId, LogIndex, LogPoint, Round};
+
+/// The most entries that stay cached, however small they are.
+const CACHED_ENTRY_COUNT_MAX: usize = 4096;
+
+/// The result of reading a log from some index.
+#[derive(Debug)]
+pub enum LogRead {
+    /// Consecutive entries; none if the index is past the end.
+    Cached(Vec<Entry>),
+    /// The entries through `last_index` must be read from the write-ahead log.
+    OnDisk { last_index: LogIndex },
+}
+
+/// Totals over the committed log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct CommittedTotals {
+    pub checkpoint: Checkpoint,
+    pub floor: Checkpoint,
+    pub transaction_count: u64,
+    pub term_count: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Log {
+    /// The entry that precedes `entries`.
+    base: LogPoint,
+    entries: VecDeque<Entry>,
+    cached_bytes: usize,
+    last: LogPoint,
+    commit_index: LogIndex,
+    /// The last entry that `take_next_committed` returned.
+    applied_index: LogIndex,
+    synced_index: LogIndex,
+    /// The headers of all batches after `totals.floor.round`, whether cached or not.
+    headers: VecDeque<BatchHeader>,
+    totals: CommittedTotals,
+}
+
+impl Log {
+    pub fn get_last(&self) -> LogPoint {
+        self.last
+    }
+
+    pub fn get_commit_index(&self) -> LogIndex {
+        self.commit_index
+    }
+
+    pub fn get_synced_index(&self) -> LogIndex {
+        self.synced_index
+    }
+
+    pub fn get_totals(&self) -> CommittedTotals {
+        self.totals
+    }
+
+    /// Returns the entry at `index` without its content, unless it has been evicted.
+    pub fn get_point(&self, index: LogIndex) -> Option<LogPoint> {
+        match index.0.checked_sub(self.base.id.index.0)? {
+            0 => Some(self.base),
+            offset => self.entries.get(offset as usize - 1).map(LogPoint::from),
+        }
+    }
+
+    /// Returns whether the log is known to hold `id`, and with it the same entries before `id`.
+    pub fn contains(&self, id: EntryId) -> bool {
+        self.get_point(id.index).is_some_and(|point| point.id == id)
+    }
+
+    /// Iterates over the cached entries after `index`.
+    pub fn iter_after(&self, index: LogIndex) -> impl DoubleEndedIterator<Item = &Entry> + Clone {
+        let offset = index.0.saturating_sub(self.base.id.index.0) as usize;
+        self.entries.range(offset.min(self.entries.len())..)
+    }
+
+    /// Iterates over the entries that `take_next_committed` has not returned.
+    pub fn iter_unapplied(&self) -> impl Iterator<Item = &Entry> {
+        self.iter_after(self.applied_index)
+    }
+
+    /// Reads from `first_index` until the entries reach `bytes_max`.
+    pub fn read_entries(&self, first_index: LogIndex, bytes_max: usize) -> LogRead {
+        if first_index <= self.base.id.index {
+            return LogRead::OnDisk { last_index: self.base.id.index };
+        }
+        let mut byte_count = 0;
+        let entries = self.iter_after(LogIndex(first_index.0 - 1)).take_while(|entry| {
+            byte_count += entry.estimate_bytes();
+            byte_count - entry.estimate_bytes() < bytes_max
+        });
+        LogRead::Cached(entries.cloned().collect())
+    }
+
+    /// Returns the headers of the batches with `after_round < round <= last_round`. Requires
+    /// `after_round >= get_totals().floor.round`.
+    pub fn collect_headers(&self, after_round: Round, last_round: Round) -> Vec<BatchHeader> {
+        let start = self.headers.partition_point(|header| header.round <= after_round);
+        self.headers
+            .range(start..)
+            .take_while(|header| header.round <= last_round)
+            .copied()
+            .collect()
+    }
+
+    /// Returns the last checkpoint in the log, committed or not.
+    pub fn find_last_checkpoint(&self) -> Checkpoint {
+        let mut uncommitted = self.iter_after(self.commit_index).rev();
+        let progress = uncommitted.find_map(|entry| entry.progress.as_ref());
+        progress.map_or(self.totals.checkpoint, |progress| progress.checkpoint)
+    }
+
+    /// Replaces the entries from `entry.index` on, which must be uncommitted, with `entry`.
+    pub(super) fn put_entry(&mut self, entry: Entry) {
+        let (lane, index, previous_id) = (entry.lane, entry.index, entry.get_previous_id());
+        assert!(index > self.commit_index, "lane={lane} overwrites committed index={index}");
+        assert!(self.contains(previous_id), "lane={lane} index={index} does not chain to the log");
+        while let Some(removed) = self.entries.pop_back_if(|last| last.index >= index) {
+            self.cached_bytes -= removed.estimate_bytes();
+            self.headers.pop_back_if(|header| header.index == removed.index);
+        }
+        self.synced_index = self.synced_index.min(previous_id.index);
+
+        let previous_round = self.entries.back().map_or(self.base.round, |last| last.round);
+        let Entry { term, round, .. } = entry;
+        let count = entry.batch.get_count();
+        assert!(
+            round > previous_round || (round == previous_round && count == 0),
+            "lane={lane} index={index} has round={round} after closed round={previous_round}"
+        );
+        if count > 0 {
+            self.headers.push_back(BatchHeader { term, index, round, count });
+        }
+        let commit_index = entry.progress.as_ref().map(|progress| progress.commit_index);
+        self.last = LogPoint::from(&entry);
+        self.cached_bytes += entry.estimate_bytes();
+        self.entries.push_back(entry);
+        self.advance_commit(commit_index.unwrap_or_default());
+    }
+
+    /// Requires that the log through `index` is committed.
+    pub(super) fn advance_commit(&mut self, index: LogIndex) {
+        if index <= self.commit_index {
+            return;
+        }
+        let mut totals = self.totals;
+        let mut term = self.get_point(self.commit_index).expect("commit_index is cached").term;
+        for entry in self.iter_after(self.commit_index).take_while(|entry| entry.index <= index) {
+            totals.transaction_count += u64::from(entry.batch.get_count());
+            totals.term_count += u64::from(std::mem::replace(&mut term, entry.term) != entry.term);
+            if let Some(progress) = &entry.progress {
+                totals.checkpoint = progress.checkpoint;
+                totals.floor = totals.floor.max(progress.floor);
+            }
+        }
+        assert!(index <= self.last.id.index, "commit index={index} is past the end of the log");
+        (self.commit_index, self.totals) = (index, totals);
+        while self.headers.pop_front_if(|header| header.round <= totals.floor.round).is_some() {}
+    }
+
+    pub(super) fn set_synced_index(&mut self, index: LogIndex) {
+        self.synced_index = index;
+    }
+
+    /// Returns each committed entry once, in order.
+    pub(super) fn take_next_committed(&mut self) -> Option<&Entry> {
+        let previous_index = self.applied_index;
+        if previous_index == self.commit_index {
+            return None;
+        }
+        self.applied_index = previous_index.next();
+        self.iter_after(previous_index).next()
+    }
+
+    /// Evicts applied and synced entries until at most `bytes_max` are cached.
+    pub(super) fn evict_entries(&mut self, bytes_max: usize) {
+        let evictable_index = self.applied_index.min(self.synced_index);
+        while (self.cached_bytes > bytes_max || self.entries.len() > CACHED_ENTRY_COUNT_MAX)
+            && let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= evictable_index)
+        {
+            self.cached_bytes -= entry.estimate_bytes();
+            self.base = LogPoint::from(&entry);
+        }
+    }
+}

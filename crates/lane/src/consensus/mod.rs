@@ -1,0 +1,304 @@
+//! One member's share of one lane's consensus. It has no clock: timeouts are calls from outside.
+//!
+//! The protocol is Raft's log replication with a different election. Every term has one owner, the
+//! only node that may lead it, so a vote is just a promise to reject older terms and may be sent
+//! unasked. A vote carries the voter's log tail, which the owner adopts if it is more up to date.
+//!
+//! Safety rests on these rules:
+//! - A vote leaves only after its term and the log that it describes are synced.
+//! - An owner counts its own vote only once it is synced, and counts another only if its own log is
+//!   at least as up to date. A restarted member is a follower, so it never leads a term twice.
+//! - No entry of a term exists before that term's election is won.
+//! - An entry is committed by a majority that synced it, or a later entry, during that entry's term.
+
+mod election;
+mod log;
+mod replication;
+
+use lanecast_protocol::{
+    ConsensusMessage, Entry, LaneId, LogIndex, MarkReport, NodeId, Round, Term, WalRecord,
+};
+
+use election::Vote;
+pub use log::{Log, LogRead};
+pub use replication::FollowerProgress;
+
+/// What a member asks its host to do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct MemberOutput {
+    pub messages: Vec<(NodeId, ConsensusMessage)>,
+    /// Write these in order; [`Member::create_sync_token`] tracks their completion.
+    pub records: Vec<WalRecord>,
+    /// The lowest index whose entry was replaced.
+    pub truncated_index: Option<LogIndex>,
+}
+
+/// Describes a member's state when its records were handed to the disk. The host returns it to
+/// [`Member::handle_synced`] once those records and all earlier ones are synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SyncToken {
+    term: Term,
+    last_index: LogIndex,
+    truncation_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum State {
+    /// No leader of the current term is known.
+    Waiting {
+        unsent_vote: Option<election::TailStart>,
+    },
+    /// The log equals the leader's through `matched_index`.
+    Follower {
+        matched_index: LogIndex,
+        leader_commit_index: LogIndex,
+    },
+    /// This member owns the current term; `voters` excludes itself.
+    Candidate {
+        voters: Vec<NodeId>,
+    },
+    Leader {
+        followers: Vec<FollowerProgress>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Member {
+    lane: LaneId,
+    node: NodeId,
+    /// All members, this one included, in order of preference as leader.
+    members: Vec<NodeId>,
+    term: Term,
+    synced_term: Term,
+    log: Log,
+    /// Tells a sync of the current log from a sync of entries that have since been replaced.
+    truncation_count: u32,
+    state: State,
+    /// Whether the leader's silence has outlasted the failure timeout, or there is no leader.
+    is_leader_suspected: bool,
+    /// Votes for a later term that were pushed while this member still heard from its leader.
+    held_votes: Vec<Vote>,
+    /// The members that granted the current pre-vote round, each with its term.
+    pre_votes: Option<Vec<(NodeId, Term)>>,
+}
+
+impl Member {
+    /// Creates a member with an empty log. `members` is in order of preference as leader.
+    pub fn new(lane: LaneId, node: NodeId, members: Vec<NodeId>) -> Member {
+        Member {
+            lane,
+            node,
+            members,
+            term: Term::default(),
+            synced_term: Term::default(),
+            log: Log::default(),
+            truncation_count: 0,
+            state: State::Waiting { unsent_vote: None },
+            is_leader_suspected: true,
+            held_votes: Vec::new(),
+            pre_votes: None,
+        }
+    }
+
+    /// Replays a synced record of the write-ahead log, before the member handles anything else.
+    pub fn restore_record(&mut self, record: WalRecord) {
+        match record {
+            WalRecord::Term { term, .. } => (self.term, self.synced_term) = (term, term),
+            WalRecord::Entry(entry) => {
+                let index = entry.index;
+                self.log.put_entry(entry);
+                self.log.set_synced_index(index);
+            }
+        }
+    }
+
+    pub fn get_lane(&self) -> LaneId {
+        self.lane
+    }
+
+    pub fn get_node(&self) -> NodeId {
+        self.node
+    }
+
+    /// Returns all members in order of preference as leader.
+    pub fn get_members(&self) -> &[NodeId] {
+        &self.members
+    }
+
+    pub fn get_term(&self) -> Term {
+        self.term
+    }
+
+    pub fn get_log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn is_leader(&self) -> bool {
+        matches!(self.state, State::Leader { .. })
+    }
+
+    /// Returns the leader of the current term, if this member is it or has heard from it.
+    pub fn get_leader(&self) -> Option<NodeId> {
+        let has_leader = matches!(self.state, State::Leader { .. } | State::Follower { .. });
+        has_leader.then(|| self.term.get_owner())
+    }
+
+    /// Returns whether the term and the whole log are on disk.
+    pub fn is_fully_synced(&self) -> bool {
+        self.synced_term == self.term && self.log.get_synced_index() == self.log.get_last().id.index
+    }
+
+    /// Returns each committed entry once, in order.
+    pub fn take_next_committed(&mut self) -> Option<&Entry> {
+        self.log.take_next_committed()
+    }
+
+    /// Evicts taken and synced entries until at most `bytes_max` are cached.
+    pub fn evict_entries(&mut self, bytes_max: usize) {
+        self.log.evict_entries(bytes_max);
+    }
+
+    pub fn handle_message(
+        &mut self,
+        source: NodeId,
+        message: ConsensusMessage,
+        output: &mut MemberOutput,
+    ) {
+        if source == self.node || !self.members.contains(&source) {
+            return;
+        }
+        match message {
+            ConsensusMessage::Heartbeat { term, commit_index } => {
+                self.handle_heartbeat(source, term, commit_index, output);
+            }
+            ConsensusMessage::Append { term, epoch, entries } => {
+                self.handle_append(source, term, epoch, entries, output);
+            }
+            ConsensusMessage::Synced { term, index } => {
+                self.handle_follower_synced(source, term, index);
+            }
+            ConsensusMessage::Rejected { term, epoch, commit_index, last } => {
+                self.handle_rejected(source, term, epoch, commit_index, last);
+            }
+            ConsensusMessage::NewerTerm { term, has_leader } => {
+                self.handle_newer_term(term, has_leader, output);
+            }
+            ConsensusMessage::PreVoteRequest { term, last } => {
+                self.handle_pre_vote_request(source, term, last, output);
+            }
+            ConsensusMessage::PreVote { request_term, term } => {
+                self.handle_pre_vote(source, request_term, term, output);
+            }
+            ConsensusMessage::VoteRequest { term, commit_index, last } => {
+                self.handle_vote_request(source, term, commit_index, last, output);
+            }
+            ConsensusMessage::Vote { term, last, tail } => {
+                self.handle_vote(Vote { voter: source, term, last, tail }, output);
+            }
+        }
+    }
+
+    /// Returns the token for all records that this member has output so far.
+    pub fn create_sync_token(&self) -> SyncToken {
+        SyncToken {
+            term: self.term,
+            last_index: self.log.get_last().id.index,
+            truncation_count: self.truncation_count,
+        }
+    }
+
+    /// Requires that tokens are returned in the order of their creation.
+    pub fn handle_synced(&mut self, token: SyncToken, output: &mut MemberOutput) {
+        self.synced_term = token.term;
+        if token.truncation_count == self.truncation_count {
+            self.log.set_synced_index(token.last_index);
+        }
+        match self.state {
+            State::Waiting { .. } => self.send_vote_if_synced(output),
+            State::Follower { .. } => self.report_synced_index(output),
+            State::Candidate { .. } => self.lead_if_elected(),
+            State::Leader { .. } => self.advance_leader_commit(),
+        }
+    }
+
+    /// Returns this member's mark with its headers after `after_round`, or after its floor if that
+    /// is later. There is no mark unless the last synced entry is of the current term.
+    pub fn build_mark_report(&self, after_round: Round) -> Option<MarkReport> {
+        let mark = self.log.get_point(self.log.get_synced_index())?;
+        if mark.term != self.term || mark.term == Term::default() {
+            return None;
+        }
+        let totals = self.log.get_totals();
+        let after_round = after_round.max(totals.floor.round);
+        Some(MarkReport {
+            lane: self.lane,
+            mark,
+            after_round,
+            headers: self.log.collect_headers(after_round, mark.round),
+            checkpoint: totals.checkpoint,
+            floor: totals.floor,
+        })
+    }
+
+    fn get_majority_count(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+
+    fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().copied().filter(|&member| member != self.node)
+    }
+
+    fn broadcast(&self, message: &ConsensusMessage, output: &mut MemberOutput) {
+        output.messages.extend(self.iter_peers().map(|peer| (peer, message.clone())));
+    }
+
+    /// Moves to the later `term`, and from now on rejects older ones.
+    fn enter_term(&mut self, term: Term, output: &mut MemberOutput) {
+        assert!(term > self.term, "lane={} term={term} is not after {}", self.lane, self.term);
+        self.term = term;
+        self.state = State::Waiting { unsent_vote: None };
+        self.is_leader_suspected = true;
+        self.pre_votes = None;
+        output.records.push(WalRecord::Term { lane: self.lane, term });
+    }
+
+    /// Handles the term of a message from its owner. Returns false, and says so, if it is outdated.
+    fn accept_term(&mut self, source: NodeId, term: Term, output: &mut MemberOutput) -> bool {
+        if term < self.term {
+            let has_leader = self.get_leader().is_some();
+            let message = ConsensusMessage::NewerTerm { term: self.term, has_leader };
+            output.messages.push((source, message));
+        } else if term > self.term {
+            self.enter_term(term, output);
+        }
+        term == self.term
+    }
+
+    /// Makes the log hold the consecutive `entries`, which come from the current leader's log or a
+    /// more up-to-date one. Returns false, with the log unchanged, if they do not connect to it or
+    /// conflict with a committed entry.
+    fn merge_entries(&mut self, entries: Vec<Entry>, output: &mut MemberOutput) -> bool {
+        for entry in entries {
+            let is_committed = entry.index <= self.log.get_commit_index();
+            let is_evicted = is_committed && self.log.get_point(entry.index).is_none();
+            if is_evicted || self.log.contains(entry.compute_id()) {
+                continue;
+            }
+            if is_committed || !self.log.contains(entry.get_previous_id()) {
+                return false;
+            }
+            self.write_entry(entry, output);
+        }
+        true
+    }
+
+    fn write_entry(&mut self, entry: Entry, output: &mut MemberOutput) {
+        if entry.index <= self.log.get_last().id.index {
+            self.truncation_count += 1;
+            let index = output.truncated_index.map_or(entry.index, |index| index.min(entry.index));
+            output.truncated_index = Some(index);
+        }
+        output.records.push(WalRecord::Entry(entry.clone()));
+        self.log.put_entry(entry);
+    }
+}

@@ -1,0 +1,252 @@
+//! Log replication within one term, on the leader's side and on the followers'.
+
+use std::collections::VecDeque;
+
+use lanecast_merge::find_majority_value;
+use lanecast_protocol::{
+    Batch, ConsensusMessage, Entry, EntryId, LogIndex, NodeId, Progress, Round, Term,
+};
+
+use super::{LogRead, Member, MemberOutput, State};
+use crate::limits::MESSAGE_ENTRY_BYTES;
+
+/// What the leader knows about one follower.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct FollowerProgress {
+    pub node: NodeId,
+    /// The follower has synced the leader's log through this index.
+    pub synced_index: LogIndex,
+    next_index: LogIndex,
+    /// Counts the rewinds, so that the rejections of one gap cause only one.
+    epoch: u32,
+    /// The last index and size of each append that the follower has not synced.
+    in_flight: VecDeque<(LogIndex, usize)>,
+    in_flight_bytes: usize,
+    is_waiting_for_disk: bool,
+}
+
+impl FollowerProgress {
+    pub(super) fn new(node: NodeId, next_index: LogIndex) -> FollowerProgress {
+        FollowerProgress {
+            node,
+            synced_index: LogIndex(0),
+            next_index,
+            epoch: 0,
+            in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
+            is_waiting_for_disk: false,
+        }
+    }
+
+    fn send_entries(&mut self, term: Term, entries: Vec<Entry>, output: &mut MemberOutput) {
+        let last_index = entries.last().expect("entries is not empty").index;
+        let byte_count = entries.iter().map(Entry::estimate_bytes).sum();
+        self.next_index = last_index.next();
+        self.in_flight.push_back((last_index, byte_count));
+        self.in_flight_bytes += byte_count;
+        let message = ConsensusMessage::Append { term, epoch: self.epoch, entries };
+        output.messages.push((self.node, message));
+    }
+}
+
+impl Member {
+    /// Returns the followers if this member leads, and none otherwise.
+    pub fn get_followers(&self) -> &[FollowerProgress] {
+        match &self.state {
+            State::Leader { followers } => followers,
+            _ => &[],
+        }
+    }
+
+    /// Appends the entry that closes `round`. Requires that this member leads, and that `round` is
+    /// after the last entry's round, or equal to it for an empty `batch`.
+    pub fn append_entry(
+        &mut self,
+        round: Round,
+        progress: Option<Progress>,
+        batch: Batch,
+        output: &mut MemberOutput,
+    ) {
+        assert!(self.is_leader(), "lane={} is not led by this member", self.lane);
+        let previous = self.log.get_last().id;
+        self.write_entry(
+            Entry::new(self.lane, self.term, previous, round, progress, batch),
+            output,
+        );
+    }
+
+    pub fn send_heartbeats(&self, output: &mut MemberOutput) {
+        let commit_index = self.log.get_commit_index();
+        self.broadcast(&ConsensusMessage::Heartbeat { term: self.term, commit_index }, output);
+    }
+
+    /// Sends each follower its next entries, with about `window_bytes` in flight at most. Evicted
+    /// entries are requested with `read_from_disk(follower, first_index, last_index)`.
+    pub fn send_appends(
+        &mut self,
+        window_bytes: usize,
+        output: &mut MemberOutput,
+        mut read_from_disk: impl FnMut(NodeId, LogIndex, LogIndex),
+    ) {
+        let State::Leader { followers } = &mut self.state else { return };
+        for follower in followers {
+            while follower.next_index <= self.log.get_last().id.index
+                && follower.in_flight_bytes < window_bytes
+                && !follower.is_waiting_for_disk
+            {
+                match self.log.read_entries(follower.next_index, MESSAGE_ENTRY_BYTES) {
+                    LogRead::Cached(entries) => follower.send_entries(self.term, entries, output),
+                    LogRead::OnDisk { last_index } => {
+                        follower.is_waiting_for_disk = true;
+                        read_from_disk(follower.node, follower.next_index, last_index);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Completes a read that `send_appends` requested. Its entries are committed, so they are valid
+    /// in any later term.
+    pub fn handle_disk_read(
+        &mut self,
+        node: NodeId,
+        entries: Vec<Entry>,
+        output: &mut MemberOutput,
+    ) {
+        let term = self.term;
+        let Some(follower) = self.state.find_follower(node) else { return };
+        follower.is_waiting_for_disk = false;
+        if entries.first().is_some_and(|first| first.index == follower.next_index) {
+            follower.send_entries(term, entries, output);
+        }
+    }
+
+    /// Asks a follower where its log ends, in case appends or their replies were lost. The probe
+    /// follows the appends on their connection, so a follower that is only slow gets no duplicates.
+    pub fn probe_follower(&mut self, node: NodeId, output: &mut MemberOutput) {
+        if let Some(&mut FollowerProgress { epoch, .. }) = self.state.find_follower(node) {
+            let message = ConsensusMessage::Append { term: self.term, epoch, entries: Vec::new() };
+            output.messages.push((node, message));
+        }
+    }
+
+    pub(super) fn handle_follower_synced(&mut self, source: NodeId, term: Term, index: LogIndex) {
+        let Some(follower) = self.state.find_follower(source).filter(|_| term == self.term) else {
+            return;
+        };
+        follower.synced_index = follower.synced_index.max(index);
+        follower.next_index = follower.next_index.max(index.next());
+        while let Some((_, byte_count)) = follower.in_flight.pop_front_if(|sent| sent.0 <= index) {
+            follower.in_flight_bytes -= byte_count;
+        }
+        self.advance_leader_commit();
+    }
+
+    pub(super) fn handle_rejected(
+        &mut self,
+        source: NodeId,
+        term: Term,
+        epoch: u32,
+        commit_index: LogIndex,
+        last: EntryId,
+    ) {
+        let Some(follower) = self.state.find_follower(source) else { return };
+        if term != self.term || epoch != follower.epoch {
+            return;
+        }
+        let common_index = if self.log.contains(last) { last.index } else { commit_index };
+        follower.next_index = common_index.max(follower.synced_index).next();
+        follower.epoch += 1;
+        follower.in_flight.clear();
+        follower.in_flight_bytes = 0;
+    }
+
+    pub(super) fn advance_leader_commit(&mut self) {
+        let follower_indexes = self.get_followers().iter().map(|follower| follower.synced_index);
+        let index = find_majority_value(follower_indexes.chain([self.log.get_synced_index()]));
+        if self.log.get_point(index).is_some_and(|point| point.term == self.term) {
+            self.log.advance_commit(index);
+        }
+    }
+
+    pub(super) fn handle_heartbeat(
+        &mut self,
+        source: NodeId,
+        term: Term,
+        commit_index: LogIndex,
+        output: &mut MemberOutput,
+    ) {
+        if self.follow_leader(source, term, output) {
+            self.advance_follower(LogIndex(0), commit_index);
+        }
+    }
+
+    pub(super) fn handle_append(
+        &mut self,
+        source: NodeId,
+        term: Term,
+        epoch: u32,
+        entries: Vec<Entry>,
+        output: &mut MemberOutput,
+    ) {
+        if !self.follow_leader(source, term, output) {
+            return;
+        }
+        let record_count = output.records.len();
+        match entries.last().map(|last| last.index) {
+            Some(last_index) if self.merge_entries(entries, output) => {
+                self.advance_follower(last_index, LogIndex(0));
+            }
+            _ => {
+                let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last().id);
+                let message = ConsensusMessage::Rejected { term, epoch, commit_index, last };
+                output.messages.push((source, message));
+            }
+        }
+        if output.records.len() == record_count {
+            self.report_synced_index(output);
+        }
+    }
+
+    pub(super) fn report_synced_index(&self, output: &mut MemberOutput) {
+        if let State::Follower { matched_index, .. } = self.state
+            && self.synced_term == self.term
+        {
+            let index = matched_index.min(self.log.get_synced_index());
+            let message = ConsensusMessage::Synced { term: self.term, index };
+            output.messages.push((self.term.get_owner(), message));
+        }
+    }
+
+    /// Accepts `source` as the live leader of `term`, unless that term is outdated.
+    fn follow_leader(&mut self, source: NodeId, term: Term, output: &mut MemberOutput) -> bool {
+        if !self.accept_term(source, term, output) {
+            return false;
+        }
+        if !matches!(self.state, State::Follower { .. }) {
+            let index = LogIndex(0);
+            self.state = State::Follower { matched_index: index, leader_commit_index: index };
+            self.held_votes.retain(|vote| vote.term > term);
+        }
+        self.is_leader_suspected = false;
+        self.pre_votes = None;
+        true
+    }
+
+    fn advance_follower(&mut self, new_matched_index: LogIndex, new_commit_index: LogIndex) {
+        if let State::Follower { matched_index, leader_commit_index } = &mut self.state {
+            *matched_index = new_matched_index.max(*matched_index);
+            *leader_commit_index = new_commit_index.max(*leader_commit_index);
+            self.log.advance_commit((*matched_index).min(*leader_commit_index));
+        }
+    }
+}
+
+impl State {
+    fn find_follower(&mut self, node: NodeId) -> Option<&mut FollowerProgress> {
+        match self {
+            State::Leader { followers } => followers.iter_mut().find(|other| other.node == node),
+            _ => None,
+        }
+    }
+}

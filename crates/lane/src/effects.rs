@@ -1,0 +1,62 @@
+//! The work that a [`crate::LaneHost`] hands to its caller, and the completions that come back.
+
+use lanecast_protocol::{Entry, LaneId, LogIndex, NodeId, Outbox, WalRecord};
+
+use crate::IdCommand;
+use crate::consensus::SyncToken;
+use crate::id_command::LookUpReply;
+use crate::limits::MESSAGE_ENTRY_BYTES;
+
+#[derive(Debug, Default)]
+pub struct Effects {
+    pub outbox: Outbox,
+    pub wal_write: WalWrite,
+    /// Execute these in order, and return their completions in the same order.
+    pub id_commands: Vec<IdCommand>,
+    pub disk_reads: Vec<DiskRead>,
+}
+
+/// Append and sync `records`, then return `tokens` in [`Completion::Synced`]. Writes complete in
+/// order.
+#[derive(Debug, Default)]
+pub struct WalWrite {
+    pub records: Vec<WalRecord>,
+    pub tokens: Vec<WriteToken>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct WriteToken {
+    pub(crate) lane: LaneId,
+    pub(crate) token: SyncToken,
+    pub(crate) byte_count: usize,
+}
+
+/// Read committed entries from `first_index`, until `last_index` or [`DiskRead::BYTES_MAX`].
+#[derive(Clone, Copy, Debug)]
+pub struct DiskRead {
+    pub lane: LaneId,
+    pub first_index: LogIndex,
+    pub last_index: LogIndex,
+    pub(crate) consumer: Consumer,
+}
+
+impl DiskRead {
+    pub const BYTES_MAX: usize = MESSAGE_ENTRY_BYTES;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Consumer {
+    Follower(NodeId),
+    Feed(StreamKey),
+}
+
+/// A replica and one of its stream IDs.
+pub type StreamKey = (NodeId, u64);
+
+#[derive(Debug)]
+pub enum Completion {
+    Synced(Vec<WriteToken>),
+    Read { read: DiskRead, entries: Vec<Entry> },
+    LookedUp(LookUpReply),
+    Inserted { lane: LaneId, index: LogIndex, byte_count: usize },
+}

@@ -1,0 +1,331 @@
+//! All lanes of one node: routes inputs to them and gathers their work into one group commit.
+
+use std::time::Duration;
+
+use lanecast_merge::{OrderView, RoundClock};
+use lanecast_protocol::{
+    Batch, ClusterConfig, Endpoint, IdHasher, Input, LaneId, LogIndex, NodeConfig, NodeId,
+    NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL, Timestamp, Verdict, WalRecord,
+};
+use rand::SeedableRng;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use crate::admission::compare_payloads;
+use crate::clock_sync::ClockSync;
+use crate::consensus::Member;
+use crate::effects::{Completion, Consumer, Effects, WriteToken};
+use crate::feed::Feed;
+use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
+use crate::id_tracker::IdTracker;
+use crate::lane::{Lane, Shared};
+use crate::limits::{ID_QUEUE_BYTES_MAX, LaneLimits};
+
+/// Rebuilds a node's members from its write-ahead log.
+pub struct LaneRecovery {
+    /// Indexed by lane; `None` for the lanes of other nodes.
+    lanes: Vec<Option<(Member, IdTracker)>>,
+    limits: LaneLimits,
+}
+
+impl LaneRecovery {
+    /// `get_indexed_through` returns the last batch of a lane that the ID index holds.
+    pub fn new(
+        config: &ClusterConfig,
+        node: NodeId,
+        get_indexed_through: impl Fn(LaneId) -> LogIndex,
+    ) -> LaneRecovery {
+        let lanes: Vec<_> = (config.iter_lanes())
+            .map(|(lane, lane_config)| {
+                lane_config.members.contains(&node).then(|| {
+                    let member = Member::new(lane, node, lane_config.members.clone());
+                    (member, IdTracker::new(get_indexed_through(lane)))
+                })
+            })
+            .collect();
+        LaneRecovery { limits: LaneLimits::new(config, lanes.iter().flatten().count()), lanes }
+    }
+
+    /// Replays the next record. Execute `id_commands` before [`LaneHost::new`], and discard their
+    /// completions.
+    pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
+        let lane = match &record {
+            WalRecord::Term { lane, .. } => *lane,
+            WalRecord::Entry(entry) => entry.lane,
+        };
+        let Some(Some((member, id_tracker))) = self.lanes.get_mut(lane.to_index()) else {
+            panic!("the write-ahead log holds lane={lane}, of which this node is not a member");
+        };
+        member.restore_record(record);
+        while let Some(entry) = member.take_next_committed() {
+            id_tracker.handle_committed(entry, id_commands);
+        }
+        member.evict_entries(self.limits.cache_bytes);
+    }
+}
+
+pub struct LaneHost {
+    lanes: Vec<(Lane, Feed)>,
+    /// The index in `lanes` of each lane of the cluster.
+    lane_indexes: Vec<Option<usize>>,
+    shared: Shared,
+    clock_sync: ClockSync,
+    aggregators: Vec<Endpoint>,
+    gateways: Vec<Endpoint>,
+    /// A tick that is later than this shows that the process was paused.
+    pause_threshold: Duration,
+    last_tick: Timestamp,
+    next_tick: Timestamp,
+    next_announcement: Timestamp,
+    /// Verdicts wait for the end of the round, so that each gateway gets one write per round.
+    unsent_verdicts: Vec<(Endpoint, NodeMessage)>,
+    id_queue_bytes: usize,
+}
+
+impl LaneHost {
+    /// `seed` randomizes election delays and should differ between nodes.
+    pub fn new(
+        config: &ClusterConfig,
+        node: &NodeConfig,
+        recovery: LaneRecovery,
+        hasher: IdHasher,
+        seed: u64,
+        now: Timestamp,
+    ) -> LaneHost {
+        let mut lanes = Vec::new();
+        let lane_indexes = (recovery.lanes.into_iter())
+            .map(|recovered| {
+                let (member, id_tracker) = recovered?;
+                let feed = Feed::new(member.get_lane());
+                lanes.push((Lane::new(config, member, id_tracker, now), feed));
+                Some(lanes.len() - 1)
+            })
+            .collect();
+        // After a restart of the whole cluster, only the logs know how far the clock had run.
+        let rounds = lanes.iter().map(|(lane, _)| lane.get_member().get_log().get_last().round);
+        let clock =
+            RoundClock::new(config.get_round_duration(), rounds.max().unwrap_or_default(), now);
+        let aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
+        LaneHost {
+            lanes,
+            lane_indexes,
+            shared: Shared {
+                limits: recovery.limits,
+                hasher,
+                order: OrderView::new(config, node, now),
+                random: Xoshiro256PlusPlus::seed_from_u64(seed),
+                look_up_count: 0,
+            },
+            clock_sync: ClockSync::new(clock, &aggregators, now),
+            aggregators,
+            gateways: config.rank_endpoints_for_node(Role::Gateway, node),
+            pause_threshold: config.get_failure_timeout() / 2,
+            last_tick: now,
+            next_tick: now,
+            next_announcement: now,
+            unsent_verdicts: Vec::new(),
+            id_queue_bytes: 0,
+        }
+    }
+
+    /// Returns when [`LaneHost::poll`] must next be called, if nothing arrives before.
+    pub fn get_next_tick(&self) -> Timestamp {
+        self.next_tick
+    }
+
+    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        self.lanes.iter().map(|(lane, _)| lane.get_member())
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, input: Input, effects: &mut Effects) {
+        match input {
+            Input::Message { source, message } => {
+                self.handle_message(now, source, message, effects)
+            }
+            Input::Request { session, request } => {
+                effects.outbox.answer_status_request(session, &request, || {
+                    RoleStatus::Lane(self.lanes.iter().map(|(lane, _)| lane.get_status()).collect())
+                });
+            }
+            Input::SessionOpened { .. } | Input::SessionClosed { .. } => {}
+        }
+    }
+
+    pub fn handle_completion(&mut self, completion: Completion, effects: &mut Effects) {
+        match completion {
+            Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
+            Completion::LookedUp(reply) => self.admit_transactions(reply),
+            Completion::Inserted { lane, index, byte_count } => {
+                self.id_queue_bytes -= byte_count;
+                if let Some(admission) =
+                    self.find_lane(lane).and_then(|lane| lane.0.get_admission())
+                {
+                    admission.release_batches(index);
+                }
+            }
+            Completion::Read { read, entries } => {
+                let (lane, feed) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+                match read.consumer {
+                    Consumer::Follower(node) => lane.handle_follower_read(node, entries),
+                    Consumer::Feed(stream) => {
+                        let log = lane.get_member().get_log();
+                        feed.handle_disk_read(stream, entries, log, &mut effects.outbox);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Runs the timers that are due and outputs all pending work. Call it after each group of
+    /// inputs and completions, and at [`LaneHost::get_next_tick`].
+    pub fn poll(&mut self, now: Timestamp, effects: &mut Effects) {
+        let is_tick_due = now >= self.next_tick;
+        let was_paused = now.duration_since(self.last_tick) > self.pause_threshold;
+        let ended_round = self.clock_sync.get_clock().get_ended_round(now);
+        let id_command_count = effects.id_commands.len();
+        let mut has_leadership_changed = false;
+        for (lane, feed) in &mut self.lanes {
+            has_leadership_changed |= lane.update_leadership(now, ended_round, &self.shared);
+            if is_tick_due {
+                lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
+            }
+            if let Some(index) = lane.drain_output(&self.shared.limits, effects) {
+                feed.handle_truncation(index);
+            }
+            feed.poll(now, lane.get_member().get_log(), effects);
+        }
+        for command in &effects.id_commands[id_command_count..] {
+            if let IdCommand::Insert { batch, .. } = command {
+                self.id_queue_bytes += batch.as_bytes().len();
+            }
+        }
+        if is_tick_due {
+            (self.last_tick, self.next_tick) =
+                (now, self.clock_sync.get_clock().get_next_round_end(now));
+            effects.outbox.messages.append(&mut self.unsent_verdicts);
+            self.clock_sync.poll(now, &mut effects.outbox);
+            self.shared.order.poll(now, &mut effects.outbox);
+        }
+        if has_leadership_changed || (is_tick_due && now >= self.next_announcement) {
+            self.announce_leaderships(now, effects);
+        }
+    }
+
+    fn find_lane(&mut self, lane: LaneId) -> Option<&mut (Lane, Feed)> {
+        Some(&mut self.lanes[(*self.lane_indexes.get(lane.to_index())?)?])
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        source: Endpoint,
+        message: NodeMessage,
+        effects: &mut Effects,
+    ) {
+        match message {
+            NodeMessage::Consensus { lane, message } => {
+                let (limits, is_full) =
+                    (self.shared.limits, self.id_queue_bytes > ID_QUEUE_BYTES_MAX);
+                if let Some((lane, _)) = self.find_lane(lane) {
+                    lane.handle_message(now, source.node, message, &limits, is_full);
+                }
+            }
+            NodeMessage::Forward { request_id, lanes, batch } => {
+                self.handle_forward(source, request_id, lanes, batch, effects);
+            }
+            NodeMessage::Summary(summary) => {
+                self.shared.order.handle_summary(now, source, &summary);
+            }
+            NodeMessage::ClockReply { clock_us, sent_at } => {
+                self.clock_sync.handle_reply(now, source, clock_us, sent_at);
+            }
+            NodeMessage::MarkRequest { lane, after_round } => {
+                let member = self.find_lane(lane).map(|(lane, _)| lane.get_member());
+                if let Some(report) =
+                    member.and_then(|member| member.build_mark_report(after_round))
+                {
+                    effects.outbox.send_message(source, NodeMessage::Marks(vec![report]));
+                }
+            }
+            NodeMessage::FeedRequest { stream_id, cursors } => {
+                for (lane, feed) in &mut self.lanes {
+                    let lane = lane.get_member().get_lane();
+                    let cursor = cursors.iter().find(|cursor| cursor.lane == lane);
+                    feed.handle_request(now, (source.node, stream_id), cursor);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_forward(
+        &mut self,
+        gateway: Endpoint,
+        request_id: u64,
+        lanes: Vec<LaneId>,
+        batch: Batch,
+        effects: &mut Effects,
+    ) {
+        assert_eq!(
+            lanes.len(),
+            batch.get_count() as usize,
+            "gateway={} omitted lanes",
+            gateway.node
+        );
+        // Half of the queue is reserved for inserts, which followers need in order to make progress.
+        if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
+            let verdicts = vec![Verdict::Refused(Refusal::Busy); lanes.len()];
+            effects.outbox.send_message(gateway, NodeMessage::Verdicts { request_id, verdicts });
+            return;
+        }
+        self.id_queue_bytes += batch.as_bytes().len();
+        let (sequence, gateway) = (self.shared.look_up_count, gateway.node);
+        self.shared.look_up_count += 1;
+        let request = LookUpRequest { sequence, gateway, request_id, lanes, batch };
+        effects.id_commands.push(IdCommand::LookUp(request));
+    }
+
+    fn admit_transactions(&mut self, LookUpReply { request, hashes, records }: LookUpReply) {
+        self.id_queue_bytes -= request.batch.as_bytes().len();
+        let mut verdicts = Vec::with_capacity(records.len());
+        for (index, transaction) in request.batch.iter().enumerate() {
+            let lane = self.find_lane(request.lanes[index]);
+            verdicts.push(match (records[index], lane.and_then(|lane| lane.0.get_admission())) {
+                (Some(record), _) => Verdict::Final {
+                    relation: compare_payloads(record.payload_hash, hashes[index].1),
+                    position: record.position,
+                },
+                (None, Some(admission)) => {
+                    admission.admit_transaction(request.sequence, transaction, hashes[index])
+                }
+                (None, None) => Verdict::Refused(Refusal::Unavailable),
+            });
+        }
+        let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
+        let message = NodeMessage::Verdicts { request_id: request.request_id, verdicts };
+        self.unsent_verdicts.push((gateway, message));
+    }
+
+    fn handle_synced(&mut self, tokens: &[WriteToken], effects: &mut Effects) {
+        let mut reports = Vec::with_capacity(tokens.len());
+        for &token in tokens {
+            let (lane, _) = self.find_lane(token.lane).expect("the token is of a hosted lane");
+            lane.handle_synced(token);
+            reports.extend(lane.take_mark_report());
+        }
+        if !reports.is_empty() {
+            for &aggregator in &self.aggregators {
+                effects.outbox.send_message(aggregator, NodeMessage::Marks(reports.clone()));
+            }
+        }
+    }
+
+    fn announce_leaderships(&mut self, now: Timestamp, effects: &mut Effects) {
+        self.next_announcement = now + SUBSCRIPTION_RENEWAL;
+        let leaderships: Vec<_> = (self.iter_members().filter(|member| member.is_leader()))
+            .map(|member| (member.get_lane(), member.get_term()))
+            .collect();
+        for &gateway in &self.gateways {
+            effects.outbox.send_message(gateway, NodeMessage::Leaderships(leaderships.clone()));
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Hashing and ID index access, which run off the consensus thread because they may wait for disk.
+
+use lanecast_protocol::{
+    Batch, IdHasher, IdKey, IdRecord, LaneId, LogIndex, NodeId, PayloadHash, Position,
+};
+
+use crate::Completion;
+
+/// The IDs whose positions are fixed.
+pub trait IdStore {
+    type Error;
+
+    /// Adds the IDs of the batch at `index` of `lane`.
+    fn insert_batch(
+        &mut self,
+        lane: LaneId,
+        index: LogIndex,
+        records: &[(IdKey, IdRecord)],
+    ) -> Result<(), Self::Error>;
+
+    /// Appends one element per key to `records`.
+    fn look_up(
+        &mut self,
+        keys: &[(LaneId, IdKey)],
+        records: &mut Vec<Option<IdRecord>>,
+    ) -> Result<(), Self::Error>;
+}
+
+#[derive(Debug)]
+pub enum IdCommand {
+    Insert { lane: LaneId, index: LogIndex, first_position: Position, batch: Batch },
+    LookUp(LookUpRequest),
+}
+
+/// Transactions that a gateway forwarded.
+#[derive(Debug)]
+pub struct LookUpRequest {
+    /// The number of look-ups that the host had issued before this one.
+    pub(crate) sequence: u64,
+    pub(crate) gateway: NodeId,
+    pub(crate) request_id: u64,
+    pub(crate) lanes: Vec<LaneId>,
+    pub(crate) batch: Batch,
+}
+
+/// Each vector has one element per transaction of the request.
+#[derive(Debug)]
+pub struct LookUpReply {
+    pub(crate) request: LookUpRequest,
+    pub(crate) hashes: Vec<(IdKey, PayloadHash)>,
+    pub(crate) records: Vec<Option<IdRecord>>,
+}
+
+impl IdCommand {
+    pub fn execute<S: IdStore>(
+        self,
+        hasher: &IdHasher,
+        store: &mut S,
+    ) -> Result<Completion, S::Error> {
+        match self {
+            IdCommand::Insert { lane, index, first_position, batch } => {
+                let mut records = Vec::with_capacity(batch.get_count() as usize);
+                for (transaction, position) in batch.iter().zip((first_position.0..).map(Position))
+                {
+                    let (key, payload_hash) = hasher.hash_transaction(transaction);
+                    records.push((key, IdRecord { position, payload_hash }));
+                }
+                store.insert_batch(lane, index, &records)?;
+                Ok(Completion::Inserted { lane, index, byte_count: batch.as_bytes().len() })
+            }
+            IdCommand::LookUp(request) => {
+                let mut hashes = Vec::with_capacity(request.lanes.len());
+                hashes.extend(request.batch.iter().map(|item| hasher.hash_transaction(item)));
+                let keys: Vec<(LaneId, IdKey)> =
+                    request.lanes.iter().zip(&hashes).map(|(&lane, hash)| (lane, hash.0)).collect();
+                let mut records = Vec::with_capacity(keys.len());
+                store.look_up(&keys, &mut records)?;
+                Ok(Completion::LookedUp(LookUpReply { request, hashes, records }))
+            }
+        }
+    }
+}

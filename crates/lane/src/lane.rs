@@ -1,0 +1,252 @@
+//! One lane on one node: joins its consensus member to timers, admission and the ID index.
+
+use lanecast_merge::OrderView;
+use lanecast_protocol::{
+    Checkpoint, ClusterConfig, ConsensusMessage, Endpoint, Entry, IdHasher, LogIndex, MarkReport,
+    MemberStatus, NodeId, NodeMessage, Progress, Role, Round, Term, Timestamp, WalRecord,
+};
+use rand::rngs::Xoshiro256PlusPlus;
+
+use crate::admission::Admission;
+use crate::consensus::{Member, MemberOutput};
+use crate::effects::{Consumer, DiskRead, Effects, WriteToken};
+use crate::id_tracker::IdTracker;
+use crate::limits::LaneLimits;
+use crate::liveness::Liveness;
+
+/// A leader with no positions to state still records a checkpoint after this many rounds. That
+/// bounds what aggregators and members retain, and what a cold start recomputes.
+const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
+
+/// What all lanes of a node share.
+pub struct Shared {
+    pub limits: LaneLimits,
+    pub hasher: IdHasher,
+    pub order: OrderView,
+    pub random: Xoshiro256PlusPlus,
+    /// The number of look-ups issued so far.
+    pub look_up_count: u64,
+}
+
+/// What a member holds while it leads one term.
+struct Leadership {
+    admission: Admission,
+    /// The last checkpoint in the log.
+    checkpoint: Checkpoint,
+}
+
+pub struct Lane {
+    member: Member,
+    output: MemberOutput,
+    liveness: Liveness,
+    id_tracker: IdTracker,
+    leadership: Option<Leadership>,
+    /// The term and round of the last mark sent to the aggregators.
+    reported_mark: (Term, Round),
+    unsynced_bytes: usize,
+}
+
+impl Lane {
+    pub fn new(
+        config: &ClusterConfig,
+        member: Member,
+        id_tracker: IdTracker,
+        now: Timestamp,
+    ) -> Lane {
+        Lane {
+            liveness: Liveness::new(config, &member, now),
+            member,
+            output: MemberOutput::default(),
+            id_tracker,
+            leadership: None,
+            reported_mark: Default::default(),
+            unsynced_bytes: 0,
+        }
+    }
+
+    pub fn get_member(&self) -> &Member {
+        &self.member
+    }
+
+    /// Returns the admission state if this member leads the lane.
+    #[inline]
+    pub fn get_admission(&mut self) -> Option<&mut Admission> {
+        let admission = &mut self.leadership.as_mut()?.admission;
+        (self.member.is_leader() && admission.get_term() == self.member.get_term())
+            .then_some(admission)
+    }
+
+    /// Handles `message`. Appends are dropped while the disk or the ID index is behind; the leader
+    /// sends them again after its next probe.
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        message: ConsensusMessage,
+        limits: &LaneLimits,
+        is_id_queue_full: bool,
+    ) {
+        if matches!(message, ConsensusMessage::Append { .. })
+            && (is_id_queue_full || self.unsynced_bytes > limits.unsynced_bytes)
+        {
+            return;
+        }
+        if let ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } =
+            message
+        {
+            self.liveness.record_leader_contact(now, term);
+        }
+        self.member.handle_message(source, message, &mut self.output);
+    }
+
+    pub fn handle_synced(&mut self, token: WriteToken) {
+        self.unsynced_bytes -= token.byte_count;
+        self.member.handle_synced(token.token, &mut self.output);
+    }
+
+    pub fn handle_follower_read(&mut self, follower: NodeId, entries: Vec<Entry>) {
+        self.member.handle_disk_read(follower, entries, &mut self.output);
+    }
+
+    /// Returns the current mark with the headers that the previous report lacked.
+    pub fn take_mark_report(&mut self) -> Option<MarkReport> {
+        let (term, round) = self.reported_mark;
+        let after_round = if term == self.member.get_term() { round } else { Round(0) };
+        let report = self.member.build_mark_report(after_round)?;
+        self.reported_mark = (report.mark.term, report.mark.round);
+        Some(report)
+    }
+
+    /// Starts or ends the leadership to match the member's state. Returns whether it changed.
+    pub fn update_leadership(
+        &mut self,
+        now: Timestamp,
+        ended_round: Round,
+        shared: &Shared,
+    ) -> bool {
+        if self.get_admission().is_some() {
+            return false;
+        }
+        if !self.member.is_leader() {
+            return self.leadership.take().is_some();
+        }
+        let (log, term) = (self.member.get_log(), self.member.get_term());
+        tracing::info!(lane = %self.member.get_lane(), %term, "leader elected");
+        let last = log.get_last();
+        let (sequence, bytes_max) = (shared.look_up_count, shared.limits.pending_bytes);
+        let mut admission = Admission::new(term, last.id.index.next(), sequence, bytes_max);
+        for entry in self.id_tracker.iter_unpositioned().chain(log.iter_unapplied()) {
+            if !entry.batch.is_empty() {
+                admission.inherit_batch(entry, &shared.hasher);
+            }
+        }
+        self.leadership = Some(Leadership { admission, checkpoint: log.find_last_checkpoint() });
+        self.liveness.handle_elected(now, &self.member);
+        // The first entry of the term commits the inherited ones and skips the missed rounds.
+        self.close_round(ended_round.max(last.round), &shared.order);
+        self.member.send_heartbeats(&mut self.output);
+        true
+    }
+
+    /// Runs at the end of each round. Requires that `update_leadership` has just run.
+    pub fn handle_tick(
+        &mut self,
+        now: Timestamp,
+        ended_round: Round,
+        was_paused: bool,
+        shared: &mut Shared,
+    ) {
+        if was_paused {
+            self.liveness.restart_timeouts(now);
+        }
+        if self.member.is_leader() {
+            if ended_round > self.member.get_log().get_last().round {
+                self.close_round(ended_round, &shared.order);
+            }
+            self.member.send_heartbeats(&mut self.output);
+        }
+        self.liveness.handle_tick(now, &mut shared.random, &mut self.member, &mut self.output);
+    }
+
+    /// Moves all pending work into `effects`. Returns the lowest index whose entry was replaced.
+    pub fn drain_output(&mut self, limits: &LaneLimits, effects: &mut Effects) -> Option<LogIndex> {
+        let lane = self.member.get_lane();
+        self.member.send_appends(limits.window_bytes, &mut self.output, |node, first, last| {
+            let consumer = Consumer::Follower(node);
+            effects.disk_reads.push(DiskRead {
+                lane,
+                first_index: first,
+                last_index: last,
+                consumer,
+            });
+        });
+        while let Some(entry) = self.member.take_next_committed() {
+            self.id_tracker.handle_committed(entry, &mut effects.id_commands);
+        }
+        self.member.evict_entries(limits.cache_bytes);
+
+        for (node, message) in self.output.messages.drain(..) {
+            let destination = Endpoint { node, role: Role::Lane };
+            effects.outbox.send_message(destination, NodeMessage::Consensus { lane, message });
+        }
+        if !self.output.records.is_empty() {
+            let entry_bytes = self.output.records.iter().map(|record| match record {
+                WalRecord::Term { .. } => 0,
+                WalRecord::Entry(entry) => entry.estimate_bytes(),
+            });
+            let (token, byte_count) = (self.member.create_sync_token(), entry_bytes.sum());
+            self.unsynced_bytes += byte_count;
+            effects.wal_write.records.append(&mut self.output.records);
+            effects.wal_write.tokens.push(WriteToken { lane, token, byte_count });
+        }
+        self.output.truncated_index.take()
+    }
+
+    pub fn get_status(&self) -> MemberStatus {
+        let log = self.member.get_log();
+        MemberStatus {
+            lane: self.member.get_lane(),
+            term: self.member.get_term(),
+            leader: self.member.get_leader(),
+            is_admitting: self.member.is_leader(),
+            last_index: log.get_last().id.index,
+            commit_index: log.get_commit_index(),
+            closed_round: log.get_last().round,
+            transaction_count: log.get_totals().transaction_count,
+            term_count: log.get_totals().term_count,
+        }
+    }
+
+    /// Appends the open batch, or a skip if it is empty, as the entry that closes `round`.
+    fn close_round(&mut self, round: Round, order: &OrderView) {
+        let leadership = self.leadership.as_mut().expect("only a leader closes rounds");
+        let progress = build_progress(&self.member, leadership.checkpoint, order);
+        if let Some(progress) = &progress {
+            leadership.checkpoint = progress.checkpoint;
+        }
+        let batch =
+            leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
+        self.member.append_entry(round, progress, batch, &mut self.output);
+    }
+}
+
+/// Returns what the summaries have established since `checkpoint`, if it is worth recording.
+fn build_progress(member: &Member, checkpoint: Checkpoint, order: &OrderView) -> Option<Progress> {
+    let (floor, end) = (order.get_floor(), order.get_end());
+    // A floor past this log's checkpoint means that a later leader exists.
+    if floor.round > checkpoint.round || end.round <= checkpoint.round {
+        return None;
+    }
+    let slots = order.get_slots(member.get_lane());
+    let new_slots =
+        slots.range(slots.partition_point(|slot| slot.header.round <= checkpoint.round)..);
+    let positions: Vec<_> = new_slots.map(|slot| (slot.header.index, slot.position)).collect();
+    let is_due = end.round.0 - checkpoint.round.0 >= CHECKPOINT_INTERVAL_ROUNDS;
+    let commit_index = member.get_log().get_commit_index();
+    (is_due || !positions.is_empty()).then_some(Progress {
+        commit_index,
+        checkpoint: end,
+        floor,
+        positions,
+    })
+}

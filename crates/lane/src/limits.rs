@@ -1,0 +1,37 @@
+//! Bounds on the memory of a lane node. Each lane has its own share, so that lanes which are full
+//! never block the one that the merge is waiting for. Skips and votes are exempt from admission.
+
+use lanecast_protocol::ClusterConfig;
+use lanecast_protocol::limits::BATCH_BYTES_MAX;
+
+/// Entries are added to one message or disk read until they reach this size.
+pub const MESSAGE_ENTRY_BYTES: usize = 1 << 20;
+/// The most batches of one lane that may be waiting for their positions.
+pub const PENDING_BATCH_COUNT_MAX: usize = 1024;
+/// The most batch bytes that may be waiting for the ID index.
+pub const ID_QUEUE_BYTES_MAX: usize = 128 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct LaneLimits {
+    /// The entry bytes in flight to one follower.
+    pub window_bytes: usize,
+    /// The bytes admitted but not yet in the ID index. Past it, new IDs are refused as `busy`.
+    pub pending_bytes: usize,
+    /// The bytes waiting for this member's disk. Past it, a follower drops appends.
+    pub unsynced_bytes: usize,
+    /// The bytes of committed entries that stay in memory.
+    pub cache_bytes: usize,
+}
+
+impl LaneLimits {
+    pub fn new(config: &ClusterConfig, hosted_lane_count: usize) -> LaneLimits {
+        let window_bytes = ((256 << 20) / config.lanes.len()).clamp(BATCH_BYTES_MAX, 64 << 20);
+        LaneLimits {
+            window_bytes,
+            pending_bytes: 2 * window_bytes,
+            unsynced_bytes: 2 * window_bytes,
+            cache_bytes: ((config.settings.log_cache_mib as usize) << 20)
+                / hosted_lane_count.max(1),
+        }
+    }
+}
