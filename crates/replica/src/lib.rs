@@ -1,20 +1,26 @@
-//! The replica role.
-#![allow(unused)]
-use std::path::PathBuf;
-use std::sync::Arc;
-use lanecast_protocol::*;
-use lanecast_transport::BusHandle;
+//! The replica role: merges the lanes into the global order and applies it to a [`StateMachine`].
+//!
+//! To run an application, implement [`StateMachine`] and pass it to [`run_state_machine`];
+//! `examples/key_value.rs` is a complete one. [`run_replica`] runs the role inside a node, and
+//! [`Replica`] is its logic without I/O, for tests and simulation.
 
-#[derive(Debug, thiserror::Error)]
-pub enum ReplicaError {}
+mod applied_state;
+mod audit;
+mod cursor_table;
+mod driver;
+mod error;
+mod query_queue;
+mod replica;
+mod result_log;
+mod stream;
+mod tail;
+mod tail_set;
 
-pub struct ReplicaOptions {
-    pub data_directory: PathBuf,
-    pub trace_directory: Option<PathBuf>,
-    pub history_directory: Option<PathBuf>,
-    pub get_result_name: fn(ResultCode) -> &'static str,
-}
-
-pub fn run_replica<S: StateMachine>(config: Arc<ClusterConfig>, node: NodeId, bus: BusHandle, state_machine: S, options: ReplicaOptions) -> Result<(), ReplicaError> {
-    todo!()
-}
+pub use applied_state::AppliedBatch;
+pub use driver::{ReplicaOptions, run_replica, run_state_machine};
+pub use error::ReplicaError;
+pub use lanecast_protocol::{
+    Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
+};
+pub use replica::{Replica, ReplicaHost};
+pub use result_log::ResultStorage;

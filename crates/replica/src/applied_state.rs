@@ -1,0 +1,121 @@
+//! The state machine and everything derived from applying the order to it.
+//!
+//! Invariants:
+//! - Batches are applied gap-free, and the chain hash depends only on the applied sequence.
+//! - `recent` is a gap-free suffix of the applied batches, bounded in bytes and in rounds.
+
+use std::collections::VecDeque;
+use std::io;
+
+use lanecast_protocol::{Batch, Position, ResultCode, Round, StateMachine};
+
+use crate::result_log::{ResultLog, ResultStorage};
+use crate::stream::OrderedBatch;
+
+const RECENT_BYTES_MAX: usize = 32 << 20;
+/// A batch shares the receive buffer that it arrived in, so small batches are also limited by age.
+const RECENT_ROUND_COUNT_MAX: u64 = 1000;
+
+/// A batch that the state machine has just applied.
+#[derive(Clone, Copy, Debug)]
+pub struct AppliedBatch<'a> {
+    pub first_position: Position,
+    pub batch: &'a Batch,
+    /// One element per transaction of `batch`.
+    pub results: &'a [ResultCode],
+}
+
+pub(crate) struct AppliedState<S> {
+    pub state_machine: S,
+    pub result_log: ResultLog,
+    position: Position,
+    chain_hash: [u8; 32],
+    recent: VecDeque<OrderedBatch>,
+    recent_bytes: usize,
+    /// Buffers that are reused for each batch.
+    results: Vec<ResultCode>,
+    chain_input: Vec<u8>,
+}
+
+impl<S: StateMachine> AppliedState<S> {
+    pub fn new(state_machine: S, result_storage: Box<dyn ResultStorage>) -> AppliedState<S> {
+        AppliedState {
+            state_machine,
+            result_log: ResultLog::new(result_storage),
+            position: Position(0),
+            chain_hash: [0; 32],
+            recent: VecDeque::new(),
+            recent_bytes: 0,
+            results: Vec::new(),
+            chain_input: Vec::new(),
+        }
+    }
+
+    /// Returns the number of applied transactions.
+    pub fn get_position(&self) -> Position {
+        self.position
+    }
+
+    pub fn get_chain_hash(&self) -> [u8; 32] {
+        self.chain_hash
+    }
+
+    /// Returns the first position that `find_recent_batch` can return.
+    pub fn get_recent_start(&self) -> Position {
+        self.recent.front().map_or(self.position, |first| first.first_position)
+    }
+
+    /// Returns the batch that holds `position`, if it is applied and still in memory.
+    pub fn find_recent_batch(&self, position: Position) -> Option<&OrderedBatch> {
+        let index = self.recent.partition_point(|batch| batch.get_end_position() <= position);
+        self.recent.get(index).filter(|batch| batch.first_position <= position)
+    }
+
+    /// Applies the next batch and appends its refusals to `refusals`.
+    pub fn apply_batch(
+        &mut self,
+        ordered: OrderedBatch,
+        refusals: &mut Vec<(Position, ResultCode)>,
+    ) -> io::Result<AppliedBatch<'_>> {
+        let first_position = ordered.first_position;
+        assert_eq!(first_position, self.position, "gap in the applied order");
+        self.results.clear();
+        self.state_machine.apply_batch(first_position, &ordered.batch, &mut self.results);
+        assert_eq!(
+            self.results.len(),
+            ordered.batch.get_count() as usize,
+            "apply_batch at position={first_position} must append one result per transaction"
+        );
+        for (position, &result) in (first_position.0..).map(Position).zip(&self.results) {
+            if result != ResultCode::SUCCESS {
+                self.result_log.append_refusal(position, result)?;
+                refusals.push((position, result));
+            }
+        }
+        self.extend_chain(&ordered);
+        self.position = ordered.get_end_position();
+        self.evict_recent_batches(ordered.round);
+        self.recent_bytes += ordered.batch.as_bytes().len();
+        let batch = &self.recent.push_back_mut(ordered).batch;
+        Ok(AppliedBatch { first_position, batch, results: &self.results })
+    }
+
+    /// The entry's hash stands for its transactions, which are therefore not hashed again.
+    fn extend_chain(&mut self, ordered: &OrderedBatch) {
+        self.chain_input.clear();
+        self.chain_input.extend(self.chain_hash);
+        self.chain_input.extend(ordered.first_position.0.to_le_bytes());
+        self.chain_input.extend(ordered.entry_hash.0.to_le_bytes());
+        self.chain_input.extend(self.results.iter().flat_map(|result| result.0.to_le_bytes()));
+        self.chain_hash = blake3::hash(&self.chain_input).into();
+    }
+
+    fn evict_recent_batches(&mut self, round: Round) {
+        while let Some(evicted) = self.recent.pop_front_if(|oldest| {
+            self.recent_bytes > RECENT_BYTES_MAX
+                || round.0 - oldest.round.0 > RECENT_ROUND_COUNT_MAX
+        }) {
+            self.recent_bytes -= evicted.batch.as_bytes().len();
+        }
+    }
+}

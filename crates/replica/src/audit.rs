@@ -1,0 +1,171 @@
+//! The trace and history files, from which a checker can audit every applied transaction.
+//!
+//! Each file gets one write per apply pass, before the results of that pass are published. The
+//! files are not synced, and a killed replica may leave a partial last block or line.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use lanecast_protocol::{ResultCode, Timestamp};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{AppliedBatch, ReplicaError, ReplicaOptions};
+
+const TRACE_HEADER_BYTES: usize = 20;
+const TRACE_RECORD_BYTES: usize = 16;
+const HISTORY_HEADER: &str = "position,client_id,transaction_id,payload_hash,result,applied_us\n";
+
+/// A new file and the bytes of its next write.
+struct AuditFile {
+    path: PathBuf,
+    file: File,
+    buffer: Vec<u8>,
+}
+
+impl AuditFile {
+    /// Creates `directory/PREFIX-N.EXTENSION` with the first unused N.
+    fn create(directory: &Path, prefix: &str, extension: &str) -> Result<AuditFile, ReplicaError> {
+        fs::create_dir_all(directory).map_err(ReplicaError::wrap_file_error(directory))?;
+        let mut number = 0;
+        loop {
+            let path = directory.join(format!("{prefix}-{number}.{extension}"));
+            match File::create_new(&path) {
+                Ok(file) => return Ok(AuditFile { path, file, buffer: Vec::new() }),
+                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => number += 1,
+                Err(source) => return Err(ReplicaError::File { path, source }),
+            }
+        }
+    }
+
+    fn write_buffer(&mut self) -> Result<(), ReplicaError> {
+        self.file.write_all(&self.buffer).map_err(ReplicaError::wrap_file_error(&self.path))?;
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+pub(crate) struct AuditLog {
+    trace: Option<AuditFile>,
+    history: Option<AuditFile>,
+    get_result_name: fn(ResultCode) -> &'static str,
+}
+
+impl AuditLog {
+    /// Creates the files that `options` asks for, for the replica `name`.
+    pub fn create(name: &str, options: &ReplicaOptions) -> Result<AuditLog, ReplicaError> {
+        let create_file = |directory: &Option<PathBuf>, kind, extension| {
+            (directory.as_deref())
+                .map(|directory| AuditFile::create(directory, &format!("{kind}-{name}"), extension))
+                .transpose()
+        };
+        let trace = create_file(&options.trace_directory, "trace", "bin")?;
+        let mut history = create_file(&options.history_directory, "applied", "csv")?;
+        if let Some(history) = &mut history {
+            history.buffer.extend(HISTORY_HEADER.as_bytes());
+            history.write_buffer()?;
+        }
+        Ok(AuditLog { trace, history, get_result_name: options.get_result_name })
+    }
+
+    /// Buffers the records of `applied`, which must follow the previous batch.
+    pub fn record_batch(&mut self, applied: AppliedBatch<'_>, read_clock: impl Fn() -> Timestamp) {
+        if let Some(trace) = &mut self.trace {
+            append_trace_records(applied, read_clock(), &mut trace.buffer);
+        }
+        if let Some(history) = &mut self.history {
+            append_history_rows(applied, read_clock(), self.get_result_name, &mut history.buffer);
+        }
+    }
+
+    /// Writes what was recorded since the last call.
+    pub fn write_records(&mut self) -> Result<(), ReplicaError> {
+        self.trace.iter_mut().chain(&mut self.history).try_for_each(AuditFile::write_buffer)
+    }
+}
+
+/// Extends the one block in `block`, whose time becomes `applied_at`.
+fn append_trace_records(applied: AppliedBatch<'_>, applied_at: Timestamp, block: &mut Vec<u8>) {
+    if block.is_empty() {
+        block.extend(applied.first_position.0.to_le_bytes());
+        block.resize(TRACE_HEADER_BYTES, 0);
+    }
+    for (transaction, result) in applied.batch.iter().zip(applied.results) {
+        let id_fingerprint = xxh3_64_with_seed(transaction.id, transaction.client_id.0.into());
+        block.extend_from_slice(&id_fingerprint.to_le_bytes());
+        block.extend_from_slice(&xxh3_64(transaction.payload).to_le_bytes()[..6]);
+        block.extend_from_slice(&result.0.to_le_bytes());
+    }
+    let record_count = ((block.len() - TRACE_HEADER_BYTES) / TRACE_RECORD_BYTES) as u32;
+    block[8..16].copy_from_slice(&applied_at.0.to_le_bytes());
+    block[16..20].copy_from_slice(&record_count.to_le_bytes());
+}
+
+fn append_history_rows(
+    applied: AppliedBatch<'_>,
+    applied_at: Timestamp,
+    get_result_name: fn(ResultCode) -> &'static str,
+    rows: &mut Vec<u8>,
+) {
+    let transactions = applied.batch.iter().zip(applied.results);
+    for (position, (transaction, &result)) in (applied.first_position.0..).zip(transactions) {
+        write!(rows, "{position},{},", transaction.client_id).expect("a Vec accepts all writes");
+        append_hex(transaction.id, rows);
+        rows.push(b',');
+        append_hex(&blake3::hash(transaction.payload).as_bytes()[..16], rows);
+        writeln!(rows, ",{},{}", get_result_name(result), applied_at.0)
+            .expect("a Vec accepts all writes");
+    }
+}
+
+fn append_hex(bytes: &[u8], output: &mut Vec<u8>) {
+    let start = output.len();
+    output.resize(start + 2 * bytes.len(), 0);
+    hex::encode_to_slice(bytes, &mut output[start..]).expect("the output has two digits per byte");
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{Batch, ClientId, Position, Transaction};
+
+    use super::*;
+
+    #[test]
+    fn files_have_the_documented_names_and_bytes() {
+        let directory = tempfile::tempdir().unwrap();
+        let options = ReplicaOptions {
+            trace_directory: Some(directory.path().to_owned()),
+            history_directory: Some(directory.path().to_owned()),
+            ..ReplicaOptions::new(directory.path())
+        };
+        AuditLog::create("r", &options).unwrap();
+        let mut log = AuditLog::create("r", &options).unwrap();
+        let batch =
+            Batch::from_iter([Transaction { client_id: ClientId(7), id: b"k", payload: b"" }]);
+        for (position, result) in [(5, 0), (6, 3)] {
+            let (first_position, results) = (Position(position), &[ResultCode(result)]);
+            let applied = AppliedBatch { first_position, batch: &batch, results };
+            log.record_batch(applied, || Timestamp(position * 10));
+        }
+        log.write_records().unwrap();
+        log.write_records().unwrap();
+
+        let read_file = |name| fs::read(directory.path().join(name)).unwrap();
+        assert_eq!(read_file("trace-r-0.bin"), []);
+        let id_fingerprint = hex::encode(xxh3_64_with_seed(b"k", 7).to_le_bytes());
+        assert_eq!(
+            hex::encode(read_file("trace-r-1.bin")),
+            format!(
+                "05000000000000003c0000000000000002000000\
+                 {id_fingerprint}c294d33805800000{id_fingerprint}c294d33805800300"
+            )
+        );
+        assert_eq!(
+            String::from_utf8(read_file("applied-r-1.csv")).unwrap(),
+            format!(
+                "{HISTORY_HEADER}5,7,6b,af1349b9f5f9a1a6a0404dea36dcc949,posted,50\n\
+                 6,7,6b,af1349b9f5f9a1a6a0404dea36dcc949,refused,60\n"
+            )
+        );
+    }
+}

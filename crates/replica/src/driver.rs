@@ -1,0 +1,162 @@
+//! Runs a [`Replica`] on the network and the file system.
+
+use std::fs::{self, File, TryLockError};
+use std::hash::{BuildHasher, RandomState};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lanecast_protocol::{
+    Channel, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, ResultCode, Role, SessionId,
+    StateMachine,
+};
+use lanecast_transport::{
+    Bus, BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, load_cluster_config, read_clock,
+};
+use tokio::time::MissedTickBehavior;
+
+use crate::audit::AuditLog;
+use crate::{AppliedBatch, Replica, ReplicaError, ReplicaHost};
+
+/// Where a replica keeps its files.
+#[derive(Clone, Debug)]
+pub struct ReplicaOptions {
+    /// The replica uses the subdirectory `replica`, which it creates and can always rebuild.
+    pub data_directory: PathBuf,
+    /// If set, receives `trace-NAME-N.bin`: 16 bytes per applied transaction.
+    pub trace_directory: Option<PathBuf>,
+    /// If set, receives `applied-NAME-N.csv`: one row per applied transaction.
+    pub history_directory: Option<PathBuf>,
+    /// Names a result in the history file. A name must not contain commas, quotes or line breaks.
+    pub get_result_name: fn(ResultCode) -> &'static str,
+}
+
+impl ReplicaOptions {
+    /// Returns options without audit files, which name each result `posted` or `refused`.
+    pub fn new(data_directory: impl Into<PathBuf>) -> ReplicaOptions {
+        ReplicaOptions {
+            data_directory: data_directory.into(),
+            trace_directory: None,
+            history_directory: None,
+            get_result_name: |result| match result {
+                ResultCode::SUCCESS => "posted",
+                _ => "refused",
+            },
+        }
+    }
+}
+
+/// Runs `state_machine` as the replica `name` of the cluster that `lanecast init` wrote to
+/// `cluster_directory`, instead of `lanecast node`. Blocks, and returns only on an error.
+pub fn run_state_machine(
+    cluster_directory: impl AsRef<Path>,
+    name: &str,
+    state_machine: impl StateMachine,
+) -> Result<(), ReplicaError> {
+    let directory = ClusterDirectory::new(cluster_directory);
+    let config = load_cluster_config(directory.get_config_path())?;
+    let node = require_replica(config.find_node_by_name(name), || format!("name={name:?}"))?.id;
+    let credentials = NodeCredentials::load(directory.get_node_credentials_path(name))?;
+    let mut network = NodeNetwork::bind(config.clone(), node, &credentials, None)?;
+    let options = ReplicaOptions::new(directory.get_node_data_path(name));
+    run_replica(config, node, network.take_bus_handle(Role::Replica), state_machine, options)
+}
+
+/// Runs the replica role of `node` on the calling thread, from the initial `state_machine`.
+/// Blocks, and returns only on an error.
+pub fn run_replica<S: StateMachine>(
+    config: Arc<ClusterConfig>,
+    node: NodeId,
+    bus: BusHandle,
+    state_machine: S,
+    options: ReplicaOptions,
+) -> Result<(), ReplicaError> {
+    let node = require_replica(config.find_node(node), || format!("id={node}"))?;
+    let (result_path, result_file) = create_result_file(&options.data_directory)?;
+    let audit_log = AuditLog::create(&node.name, &options)?;
+    // The standard library seeds each `RandomState` from the operating system.
+    let first_stream_id = u64::from(RandomState::new().hash_one(()) as u32) << 16;
+    let storage = Box::new(result_file);
+    let replica =
+        Replica::new(read_clock(), config.clone(), node, first_stream_id, state_machine, storage);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    runtime.map_err(ReplicaError::Runtime)?.block_on(async {
+        let driver = Driver { bus: Bus::start(bus), audit_log, result_path };
+        driver.run_loop(&config, replica).await
+    })
+}
+
+fn require_replica(
+    node: Option<&NodeConfig>,
+    describe_node: impl FnOnce() -> String,
+) -> Result<&NodeConfig, ReplicaError> {
+    node.filter(|node| node.roles.contains(&Role::Replica))
+        .ok_or_else(|| ReplicaError::UnknownReplica(describe_node()))
+}
+
+/// Locks and empties the result log.
+fn create_result_file(data_directory: &Path) -> Result<(PathBuf, File), ReplicaError> {
+    let directory = data_directory.join("replica");
+    fs::create_dir_all(&directory).map_err(ReplicaError::wrap_file_error(&directory))?;
+    let path = directory.join("results");
+    let file = (File::options().read(true).write(true).create(true).truncate(false).open(&path))
+        .map_err(ReplicaError::wrap_file_error(&path))?;
+    match file.try_lock() {
+        Ok(()) => file.set_len(0).map_err(ReplicaError::wrap_file_error(&path))?,
+        Err(TryLockError::WouldBlock) => return Err(ReplicaError::Locked(path)),
+        Err(TryLockError::Error(source)) => return Err(ReplicaError::File { path, source }),
+    }
+    Ok((path, file))
+}
+
+struct Driver {
+    bus: Bus,
+    audit_log: AuditLog,
+    result_path: PathBuf,
+}
+
+impl Driver {
+    async fn run_loop(
+        mut self,
+        config: &ClusterConfig,
+        mut replica: Replica<impl StateMachine>,
+    ) -> Result<(), ReplicaError> {
+        // A failover to another source then costs no handshake.
+        for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane)) {
+            for channel in [Channel::Control, Channel::Bulk] {
+                self.bus.connect_eagerly(Endpoint { node: node.id, role: Role::Lane }, channel);
+            }
+        }
+        let mut timer = tokio::time::interval(config.get_round_duration());
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
+        loop {
+            let now = read_clock();
+            let has_work = (inputs.drain(..))
+                .try_for_each(|input| replica.handle_input(now, input, &mut outbox))
+                .and_then(|()| replica.run_pass(now, &mut self, &mut outbox))
+                .map_err(ReplicaError::wrap_file_error(&self.result_path))?;
+            self.audit_log.write_records()?;
+            self.bus.send(&mut outbox);
+            if has_work {
+                // Lets the connections of this thread read and write between two passes.
+                tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                () = self.bus.receive(&mut inputs) => {}
+                () = std::future::ready(()), if has_work => {}
+                _ = timer.tick() => {}
+            }
+        }
+    }
+}
+
+impl ReplicaHost for Driver {
+    fn get_queued_bytes(&self, session: SessionId) -> usize {
+        self.bus.get_queued_bytes(session)
+    }
+
+    fn record_batch(&mut self, applied: AppliedBatch<'_>) {
+        self.audit_log.record_batch(applied, read_clock);
+    }
+}

@@ -1,0 +1,297 @@
+//! The replica role without I/O: time and inputs in, an [`Outbox`] out.
+//!
+//! The caller alternates between [`Replica::handle_input`] for all that has arrived and one
+//! [`Replica::run_pass`]. A pass does a bounded amount of work, so a replay never keeps the caller
+//! from its sockets. Equal calls give equal outputs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use lanecast_merge::{Subscribers, Subscription};
+use lanecast_protocol::{
+    Checkpoint, ClientId, ClusterConfig, Endpoint, ErrorKind, Input, NodeConfig, NodeMessage,
+    Outbox, Position, ReplicaStatus, Request, Response, ResultCode, Role, RoleStatus, Round,
+    SessionId, StateMachine, Summary, Timestamp,
+};
+
+use crate::applied_state::{AppliedBatch, AppliedState};
+use crate::query_queue::{QueryContext, QueryQueue};
+use crate::result_log::ResultStorage;
+use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamOptions};
+use crate::tail_set::TailSet;
+
+/// A pass applies whole rounds until their batches reach this size.
+const APPLY_BYTES_MAX: usize = 1 << 20;
+/// The credit of the applied stream over all lanes, and the limits of one lane's share.
+const CREDIT_BYTES: usize = 256 << 20;
+const LANE_CREDIT_BYTES_MIN: usize = 2 << 20;
+const LANE_CREDIT_BYTES_MAX: usize = 32 << 20;
+/// A `Results` message ends with the batch that brings its refusals to this count.
+const PUBLISHED_REFUSAL_COUNT_MAX: usize = 1 << 16;
+/// The most positions of one `ResultLookup` that are answered.
+const LOOKUP_POSITION_COUNT_MAX: usize = 1 << 14;
+
+/// What [`Replica::run_pass`] needs from its caller besides the time.
+pub trait ReplicaHost {
+    /// Returns the size of the responses that `session`'s connection has not yet written.
+    fn get_queued_bytes(&self, session: SessionId) -> usize;
+
+    /// Observes each batch right after it is applied.
+    fn record_batch(&mut self, applied: AppliedBatch<'_>);
+}
+
+/// The protocol logic of one replica. After any `Err`, which comes from the result log, the
+/// replica must be discarded.
+pub struct Replica<S> {
+    stream: OrderedStream,
+    state: AppliedState<S>,
+    aggregators: Subscription,
+    /// The end of the latest summary, and the position at the end of the first.
+    head: Option<Checkpoint>,
+    catch_up_position: Option<Position>,
+    gateways: Subscribers,
+    clients: BTreeMap<SessionId, ClientId>,
+    /// The sessions that have waiting queries.
+    query_queues: BTreeMap<SessionId, QueryQueue>,
+    tails: TailSet,
+    /// A buffer that is reused for each pass.
+    batches: VecDeque<OrderedBatch>,
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Creates a replica that replays the order from position 0 into the initial `state_machine`.
+    ///
+    /// Its streams take consecutive IDs from `first_stream_id`. They must differ from those that
+    /// `node` used before a restart, which a lane may still remember.
+    pub fn new(
+        now: Timestamp,
+        config: Arc<ClusterConfig>,
+        node: &NodeConfig,
+        first_stream_id: u64,
+        state_machine: S,
+        result_storage: Box<dyn ResultStorage>,
+    ) -> Replica<S> {
+        let start = StreamCursor::new(config.lanes.len());
+        let options = StreamOptions {
+            stream_id: first_stream_id,
+            lane_credit_bytes: (CREDIT_BYTES / config.lanes.len())
+                .clamp(LANE_CREDIT_BYTES_MIN, LANE_CREDIT_BYTES_MAX),
+            failure_timeout: config.get_failure_timeout(),
+        };
+        let ranked_aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
+        Replica {
+            stream: OrderedStream::new(now, &config, node, &start, options),
+            state: AppliedState::new(state_machine, result_storage),
+            aggregators: Subscription::new(ranked_aggregators, now),
+            head: None,
+            catch_up_position: None,
+            gateways: Subscribers::default(),
+            clients: BTreeMap::new(),
+            query_queues: BTreeMap::new(),
+            tails: TailSet::new(config, node.clone(), start, first_stream_id),
+            batches: VecDeque::new(),
+        }
+    }
+
+    pub fn get_state_machine(&self) -> &S {
+        &self.state.state_machine
+    }
+
+    pub fn build_status(&self) -> ReplicaStatus {
+        let applied = self.stream.get_checkpoint();
+        ReplicaStatus {
+            applied,
+            head_position: self.head.unwrap_or_default().position.max(applied.position),
+            chain_hash: self.state.get_chain_hash(),
+            state_digest: self.state.state_machine.compute_digest(),
+        }
+    }
+
+    pub fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        match input {
+            Input::Message { source, message } => {
+                self.handle_message(now, source, message, outbox)?;
+            }
+            Input::SessionOpened { session, identity } => {
+                self.clients.insert(session, identity.client_id);
+            }
+            Input::Request { session, request } => {
+                self.handle_request(now, session, request, outbox);
+            }
+            Input::SessionClosed { session } => {
+                self.clients.remove(&session);
+                self.query_queues.remove(&session);
+                self.tails.close_tail(session, outbox);
+            }
+        }
+        Ok(())
+    }
+
+    /// Applies complete rounds, serves sessions and runs timers. Returns whether work remains, in
+    /// which case the next pass should not wait for an input. Otherwise it is due after the next
+    /// input or after one round, whichever is first.
+    pub fn run_pass(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<bool> {
+        self.apply_rounds(now, host, outbox)?;
+        self.stream.poll_sources(now, outbox);
+        for aggregator in self.aggregators.poll_renewals(now) {
+            // Only the frontiers and the end of a summary are used, never its slots.
+            let after_round = self.head.map_or(Round(u64::MAX), |head| head.round);
+            outbox.send_message(aggregator, NodeMessage::SummaryRequest { after_round });
+        }
+        self.answer_queries(now, .., outbox);
+        let get_queued_bytes = |session| host.get_queued_bytes(session);
+        let has_tail_work =
+            self.tails.poll_tails(now, &mut self.state, &get_queued_bytes, outbox)?;
+        Ok(has_tail_work || self.stream.has_ready_batches())
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Timestamp,
+        source: Endpoint,
+        message: NodeMessage,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        match (source.role, message) {
+            (Role::Lane, NodeMessage::Feed(feed)) => {
+                let mut streams =
+                    std::iter::once(&mut self.stream).chain(self.tails.iter_history_streams());
+                if let Some(stream) =
+                    streams.find(|stream| stream.get_stream_id() == feed.stream_id)
+                {
+                    stream.handle_feed(source.node, feed);
+                }
+            }
+            (Role::Aggregator, NodeMessage::Summary(summary)) => {
+                self.handle_summary(now, source, &summary);
+            }
+            (Role::Gateway, NodeMessage::ResultsRequest) => {
+                self.gateways.renew_lease(now, source);
+                let end = self.state.get_position();
+                let refusals = Vec::new();
+                outbox.send_message(source, NodeMessage::Results { start: end, end, refusals });
+            }
+            (Role::Gateway, NodeMessage::ResultLookup(positions)) => {
+                let results = self.look_up_results(&positions)?;
+                outbox.send_message(source, NodeMessage::ResultLookupReply(results));
+            }
+            _ => tracing::debug!(?source, "ignored a message that is not for a replica"),
+        }
+        Ok(())
+    }
+
+    fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
+        self.aggregators.record_message(now, source, summary.end.round.0);
+        self.head = self.head.max(Some(summary.end));
+        self.catch_up_position.get_or_insert(summary.end.position);
+        self.stream.handle_summary(summary);
+        self.tails.iter_history_streams().for_each(|stream| stream.handle_summary(summary));
+    }
+
+    fn look_up_results(
+        &mut self,
+        positions: &[Position],
+    ) -> io::Result<Vec<(Position, ResultCode)>> {
+        let end = self.state.get_position();
+        let mut results = Vec::new();
+        (positions.iter().filter(|&&position| position < end))
+            .take(LOOKUP_POSITION_COUNT_MAX)
+            .map(|&position| {
+                self.state.result_log.read_results(position, 1, &mut results)?;
+                Ok((position, results[0]))
+            })
+            .collect()
+    }
+
+    fn handle_request(
+        &mut self,
+        now: Timestamp,
+        session: SessionId,
+        request: Request,
+        outbox: &mut Outbox,
+    ) {
+        let client_id = self.clients[&session];
+        let position = self.state.get_position();
+        let is_replaying = self.catch_up_position.is_some_and(|end| position < end);
+        match request {
+            Request::Submit { .. } => {
+                let message = "the role replica does not accept Submit; use a gateway".to_owned();
+                outbox
+                    .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
+            }
+            Request::Status => {
+                let status = RoleStatus::Replica(self.build_status());
+                outbox.send_response(session, Response::Status(status));
+            }
+            Request::Query { min_position, request } => {
+                let queue = self.query_queues.entry(session).or_insert(QueryQueue::new(client_id));
+                queue.push_query(now, min_position, request);
+                self.answer_queries(now, session..=session, outbox);
+            }
+            Request::Tail { from } if is_replaying && from > position => {
+                let message = format!(
+                    "the replica is catching up after its start, at position={position}, below \
+                     from={from}"
+                );
+                let kind = ErrorKind::Unavailable;
+                outbox.send_response(session, Response::Error { kind, message });
+            }
+            Request::Tail { from } => self.tails.open_tail(session, client_id, from, outbox),
+        }
+    }
+
+    fn answer_queries(
+        &mut self,
+        now: Timestamp,
+        sessions: impl RangeBounds<SessionId>,
+        outbox: &mut Outbox,
+    ) {
+        let position = self.state.get_position();
+        let is_caught_up = self.catch_up_position.is_some_and(|end| position >= end);
+        let state_machine = &self.state.state_machine;
+        let context = QueryContext { state_machine, position, is_caught_up };
+        let emptied_queues = self.query_queues.extract_if(sessions, |&session, queue| {
+            while let Some(response) = queue.pop_response(now, &context) {
+                outbox.send_response(session, response);
+            }
+            queue.is_empty()
+        });
+        emptied_queues.for_each(drop);
+    }
+
+    fn apply_rounds(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let entry_bytes = self.stream.take_rounds(APPLY_BYTES_MAX, &mut self.batches);
+        self.tails.cursor_table.record_progress(entry_bytes, || self.stream.build_cursor());
+        let mut start = self.state.get_position();
+        let mut refusals = Vec::new();
+        while let Some(ordered) = self.batches.pop_front() {
+            host.record_batch(self.state.apply_batch(ordered, &mut refusals)?);
+            if self.batches.is_empty() || refusals.len() >= PUBLISHED_REFUSAL_COUNT_MAX {
+                let end = self.state.get_position();
+                let results = NodeMessage::Results { start, end, refusals };
+                for gateway in self.gateways.iter_live(now) {
+                    outbox.send_message(gateway, results.clone());
+                }
+                (start, refusals) = (end, Vec::new());
+            }
+        }
+        Ok(())
+    }
+}

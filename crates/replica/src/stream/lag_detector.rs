@@ -1,0 +1,81 @@
+//! Decides when a responsive source does not keep up with a lane's committed frontier.
+//!
+//! This covers a member that is cut off from its leader, is itself catching up, or holds a diverged
+//! tail. It does not fire for a lane without a leader, whose frontier stands still, nor during a
+//! replay that gains on the frontier.
+
+use std::time::Duration;
+
+use lanecast_protocol::{LogIndex, Timestamp};
+
+use super::source::DetectorTime;
+
+/// The most that a large gap extends an observation window, since history arrives in bursts.
+const WINDOW_EXTENSION_MAX: Duration = Duration::from_secs(1);
+/// Each detection doubles the tolerance, up to this many times, which bounds flapping.
+const BACKOFF_EXPONENT_MAX: u32 = 4;
+/// The tolerance returns to its base value this long after the last detection.
+const BACKOFF_DURATION: Duration = Duration::from_secs(5);
+
+/// How far a lane has committed, and how far it is known to be committed.
+#[derive(Clone, Copy)]
+pub(super) struct LaneProgress {
+    pub committed: LogIndex,
+    pub frontier: LogIndex,
+}
+
+pub(super) struct LagDetector {
+    round_duration: Duration,
+    /// The start of the observation window, while the lane is behind its frontier.
+    window: Option<(DetectorTime, LaneProgress)>,
+    backoff_exponent: u32,
+    detected_at: DetectorTime,
+}
+
+impl LagDetector {
+    pub fn new(round_duration: Duration) -> LagDetector {
+        LagDetector { round_duration, window: None, backoff_exponent: 0, detected_at: Timestamp(0) }
+    }
+
+    /// Ends the observation window without a verdict.
+    pub fn reset_window(&mut self) {
+        self.window = None;
+    }
+
+    /// Returns whether, over a window that ends now, the lane committed nothing or stayed more than
+    /// `tolerance` behind without gaining.
+    pub fn poll_lag(
+        &mut self,
+        time: DetectorTime,
+        progress: LaneProgress,
+        tolerance: Duration,
+    ) -> bool {
+        if progress.committed >= progress.frontier {
+            self.window = None;
+            return false;
+        }
+        if time >= self.detected_at + BACKOFF_DURATION {
+            self.backoff_exponent = 0;
+        }
+        let tolerance = tolerance * (1 << self.backoff_exponent);
+        let (started_at, start) = *self.window.get_or_insert((time, progress));
+        let start_gap = self.estimate_gap(start);
+        if time < started_at + tolerance + start_gap.min(WINDOW_EXTENSION_MAX) {
+            return false;
+        }
+        self.window = None;
+        let is_lagging = progress.committed == start.committed
+            || self.estimate_gap(progress) >= start_gap.max(tolerance);
+        if is_lagging {
+            self.backoff_exponent = BACKOFF_EXPONENT_MAX.min(self.backoff_exponent + 1);
+            self.detected_at = time;
+        }
+        is_lagging
+    }
+
+    /// Returns the time in which a leader, at one entry per round, appends the missing entries.
+    fn estimate_gap(&self, progress: LaneProgress) -> Duration {
+        let entry_count = progress.frontier.0 - progress.committed.0;
+        self.round_duration * u32::try_from(entry_count).unwrap_or(u32::MAX)
+    }
+}

@@ -1,0 +1,172 @@
+//! The entries that a stream holds for one lane, and the rule that commits them.
+//!
+//! Invariants:
+//! - `tail` is a chain of entries that starts at `committed`. Any part of it may be replaced.
+//! - An entry leaves `tail` as committed only when a committed [`EntryId`] equals its own ID or
+//!   that of a later entry of the chain. No timeout commits anything.
+//! - Each entry counts against the lane's credit until the stream's consumer has passed its round.
+
+use std::collections::VecDeque;
+
+use lanecast_protocol::{Entry, EntryId, LaneId, LogIndex, Round};
+
+use super::BatchMerger;
+
+/// The most frontiers that are remembered until their entries arrive. A lane that is further
+/// behind commits through the ID that accompanies each feed message.
+const PENDING_FRONTIER_COUNT_MAX: usize = 64;
+
+/// The reason why a feed message cannot extend what a lane holds.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum FeedError {
+    #[error("sent_bytes={sent_bytes} differs from received_bytes={received_bytes}")]
+    LostMessage { sent_bytes: u64, received_bytes: u64 },
+    #[error("the entry at index={0} does not chain to a held entry")]
+    BrokenChain(LogIndex),
+    #[error("the entry at index={0} has a wrong checksum or lane")]
+    InvalidContent(LogIndex),
+}
+
+/// A committed entry whose round the consumer has not passed.
+struct UnconsumedEntry {
+    id: EntryId,
+    round: Round,
+    byte_count: usize,
+}
+
+pub(super) struct LaneBuffer {
+    lane: LaneId,
+    /// The last entry of the rounds that the consumer has passed.
+    consumed: EntryId,
+    unconsumed: VecDeque<UnconsumedEntry>,
+    unconsumed_bytes: usize,
+    committed: EntryId,
+    tail: VecDeque<(EntryId, Entry)>,
+    tail_bytes: usize,
+    /// IDs above `committed` that summaries have named as committed, ascending.
+    pending_frontiers: VecDeque<EntryId>,
+}
+
+impl LaneBuffer {
+    /// Creates an empty buffer for the entries after `start`.
+    pub fn new(lane: LaneId, start: EntryId) -> LaneBuffer {
+        LaneBuffer {
+            lane,
+            consumed: start,
+            unconsumed: VecDeque::new(),
+            unconsumed_bytes: 0,
+            committed: start,
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            pending_frontiers: VecDeque::new(),
+        }
+    }
+
+    pub fn get_consumed(&self) -> EntryId {
+        self.consumed
+    }
+
+    pub fn get_committed(&self) -> EntryId {
+        self.committed
+    }
+
+    /// Returns the highest ID that is known to be committed, whether or not its entry has arrived.
+    pub fn get_frontier(&self) -> EntryId {
+        self.pending_frontiers.back().copied().unwrap_or(self.committed)
+    }
+
+    /// Returns the size of the committed entries that wait for the consumer or for other lanes.
+    pub fn get_unconsumed_bytes(&self) -> usize {
+        self.unconsumed_bytes
+    }
+
+    /// Returns the size of all entries that count against the credit.
+    pub fn get_held_bytes(&self) -> usize {
+        self.unconsumed_bytes + self.tail_bytes
+    }
+
+    /// Replaces the uncommitted entries from `entry.index` on. Ignores a committed index.
+    pub fn insert_entry(&mut self, entry: Entry) -> Result<(), FeedError> {
+        if entry.index <= self.committed.index {
+            return Ok(());
+        }
+        let previous = entry.get_previous_id();
+        if !self.holds_id(previous) {
+            return Err(FeedError::BrokenChain(entry.index));
+        }
+        if entry.lane != self.lane || !entry.has_valid_content() {
+            return Err(FeedError::InvalidContent(entry.index));
+        }
+        self.truncate_tail(previous.index);
+        self.tail_bytes += entry.estimate_bytes();
+        self.tail.push_back((entry.compute_id(), entry));
+        Ok(())
+    }
+
+    /// Discards the uncommitted entries after `last_index`.
+    pub fn truncate_tail(&mut self, last_index: LogIndex) {
+        while let Some((_, entry)) = self.tail.pop_back_if(|(id, _)| id.index > last_index) {
+            self.tail_bytes -= entry.estimate_bytes();
+        }
+    }
+
+    /// Records that `frontier` is committed, and commits through it now or when it arrives.
+    pub fn record_frontier(&mut self, frontier: EntryId, merger: &mut BatchMerger) {
+        if frontier.index > self.get_frontier().index {
+            if self.pending_frontiers.len() == PENDING_FRONTIER_COUNT_MAX {
+                self.pending_frontiers.pop_front();
+            }
+            self.pending_frontiers.push_back(frontier);
+        }
+        self.commit_through(frontier, merger);
+    }
+
+    /// Commits through the highest remembered frontier whose entry is now held.
+    pub fn commit_pending_frontiers(&mut self, merger: &mut BatchMerger) {
+        if let Some(&frontier) = self.pending_frontiers.iter().rfind(|&&id| self.holds_id(id)) {
+            self.commit_through(frontier, merger);
+        }
+    }
+
+    /// Passes the entries through the committed ID `commit` to `merger`, if the tail holds that ID.
+    pub fn commit_through(&mut self, commit: EntryId, merger: &mut BatchMerger) {
+        let lane = self.lane;
+        if commit.index == self.committed.index {
+            assert_eq!(commit, self.committed, "lane={lane} has committed two entries at an index");
+        }
+        if !self.holds_id(commit) {
+            return;
+        }
+        while let Some((id, entry)) = self.tail.pop_front_if(|(id, _)| id.index <= commit.index) {
+            let byte_count = entry.estimate_bytes();
+            self.tail_bytes -= byte_count;
+            self.unconsumed_bytes += byte_count;
+            self.unconsumed.push_back(UnconsumedEntry { id, round: entry.round, byte_count });
+            match entry.batch.get_count() {
+                0 => merger.close_lane(lane, entry.round),
+                count => merger.push_batch(lane, entry.round, count, (id.hash, entry.batch)),
+            }
+        }
+        self.committed = commit;
+        while self.pending_frontiers.pop_front_if(|id| id.index <= commit.index).is_some() {}
+    }
+
+    /// Frees the credit of the committed entries through `round`, and returns its size.
+    pub fn consume_through(&mut self, round: Round) -> usize {
+        let mut freed_bytes = 0;
+        while let Some(entry) = self.unconsumed.pop_front_if(|entry| entry.round <= round) {
+            freed_bytes += entry.byte_count;
+            self.consumed = entry.id;
+        }
+        self.unconsumed_bytes -= freed_bytes;
+        freed_bytes
+    }
+
+    /// Returns whether `id` is `committed` or the ID of an entry in the tail.
+    fn holds_id(&self, id: EntryId) -> bool {
+        match id.index.0.checked_sub(self.committed.index.0 + 1) {
+            Some(offset) => self.tail.get(offset as usize).is_some_and(|held| held.0 == id),
+            None => id == self.committed,
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! One lane's subscription: its source, its epoch and its credit.
+//!
+//! Invariants:
+//! - Epochs rise across all sources and probes, so a message of an earlier one is never accepted.
+//! - A new epoch discards the uncommitted tail, so a diverged tail cannot keep the credit.
+//! - The lane that blocks the merge has no committed entry beyond the complete rounds. Once those
+//!   are consumed it has its whole credit again, so credit cannot deadlock the merge.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanecast_protocol::{Entry, EntryId, FeedCursor, FeedEntries, LaneId, NodeId, Round};
+
+use super::BatchMerger;
+use super::lag_detector::{LagDetector, LaneProgress};
+use super::lane_buffer::{FeedError, LaneBuffer};
+use super::source::{DetectorTime, Source};
+
+/// The interval between probes of a nearer member.
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// The consecutive successful probes after which a lane returns to a nearer member.
+const PROBE_SUCCESS_COUNT_MIN: u32 = 2;
+
+/// The lane nodes of a stream.
+pub(super) struct Sources(pub BTreeMap<NodeId, Source>);
+
+impl Sources {
+    fn get_source(&mut self, node: NodeId) -> &mut Source {
+        self.0.get_mut(&node).expect("every lane member is a source")
+    }
+}
+
+/// A request for the lane's frontier entry alone. Only a current member can answer it in time.
+struct Probe {
+    epoch: u32,
+    frontier: EntryId,
+    deadline: DetectorTime,
+}
+
+/// The search for a nearer member that is current again.
+#[derive(Default)]
+struct ReturnSearch {
+    candidate_rank: usize,
+    probe: Option<Probe>,
+    success_count: u32,
+    next_probe_at: DetectorTime,
+}
+
+pub(super) struct LaneFeed {
+    lane: LaneId,
+    pub buffer: LaneBuffer,
+    credit_bytes: usize,
+    /// The lane's members, nearest first, and the index of the one in use.
+    members: Vec<NodeId>,
+    source_rank: usize,
+    epoch: u32,
+    highest_epoch: u32,
+    received_bytes: u64,
+    /// The credit limit in the last request.
+    granted_end_bytes: u64,
+    /// What was committed at the last feed error.
+    committed_at_error: Option<EntryId>,
+    lag_detector: LagDetector,
+    return_search: ReturnSearch,
+}
+
+impl LaneFeed {
+    pub fn new(
+        lane: LaneId,
+        start: EntryId,
+        members: Vec<NodeId>,
+        credit_bytes: usize,
+        round_duration: Duration,
+        sources: &mut Sources,
+    ) -> LaneFeed {
+        sources.get_source(members[0]).schedule_request();
+        LaneFeed {
+            lane,
+            buffer: LaneBuffer::new(lane, start),
+            credit_bytes,
+            members,
+            source_rank: 0,
+            epoch: 1,
+            highest_epoch: 1,
+            received_bytes: 0,
+            granted_end_bytes: 0,
+            committed_at_error: None,
+            lag_detector: LagDetector::new(round_duration),
+            return_search: ReturnSearch::default(),
+        }
+    }
+
+    pub fn get_source_node(&self) -> NodeId {
+        self.members[self.source_rank]
+    }
+
+    /// Returns this lane's cursor for a request to `node`, if it has one there.
+    pub fn build_cursor(&mut self, node: NodeId) -> Option<FeedCursor> {
+        if node == self.get_source_node() {
+            self.granted_end_bytes = self.compute_credit_end();
+            return Some(FeedCursor {
+                lane: self.lane,
+                epoch: self.epoch,
+                next_index: self.buffer.get_committed().index.next(),
+                received_bytes: self.received_bytes,
+                credit_end_bytes: self.granted_end_bytes,
+            });
+        }
+        let probe = self.return_search.probe.as_ref()?;
+        (node == self.members[self.return_search.candidate_rank]).then_some(FeedCursor {
+            lane: self.lane,
+            epoch: probe.epoch,
+            next_index: probe.frontier.index,
+            received_bytes: 0,
+            credit_end_bytes: 1,
+        })
+    }
+
+    pub fn handle_feed(
+        &mut self,
+        time: DetectorTime,
+        feed: FeedEntries,
+        merger: &mut BatchMerger,
+        sources: &mut Sources,
+    ) {
+        if feed.epoch != self.epoch {
+            return self.handle_probe_reply(time, &feed, sources);
+        }
+        let commit = feed.commit;
+        let result = self.insert_entries(feed);
+        self.buffer.commit_through(commit, merger);
+        self.buffer.commit_pending_frontiers(merger);
+        if let Err(error) = result {
+            let source = self.get_source_node();
+            tracing::debug!(lane = %self.lane, %source, %error, "feed restarted");
+            self.start_epoch();
+            // A source that repeats an error is retried only at each renewal.
+            let committed = self.buffer.get_committed();
+            if self.committed_at_error.replace(committed) != Some(committed) {
+                sources.get_source(source).schedule_request();
+            }
+        }
+    }
+
+    /// Frees the credit of the entries through `round` and returns its size. The source is told
+    /// early once a quarter of the credit is free.
+    pub fn consume_through(&mut self, round: Round, sources: &mut Sources) -> usize {
+        let freed_bytes = self.buffer.consume_through(round);
+        if freed_bytes > 0
+            && self.compute_credit_end() >= self.granted_end_bytes + self.credit_bytes as u64 / 4
+        {
+            sources.get_source(self.get_source_node()).schedule_request();
+        }
+        freed_bytes
+    }
+
+    /// Leaves a source that lags, and probes nearer members.
+    pub fn poll_timers(&mut self, time: DetectorTime, sources: &mut Sources) {
+        let progress = LaneProgress {
+            committed: self.buffer.get_committed().index,
+            frontier: self.buffer.get_frontier().index,
+        };
+        let tolerance = sources.get_source(self.get_source_node()).get_lag_tolerance();
+        if self.buffer.get_unconsumed_bytes() >= self.credit_bytes / 2 {
+            // The consumer or another lane limits the rate, not the source.
+            self.lag_detector.reset_window();
+        } else if self.lag_detector.poll_lag(time, progress, tolerance) {
+            self.fail_over(time, "source_lagging", sources);
+        }
+        if self.source_rank > 0 {
+            self.poll_probe(time, sources);
+        }
+    }
+
+    /// Switches to the next member by distance that is not suspected, or else to the next one.
+    pub fn fail_over(&mut self, time: DetectorTime, reason: &str, sources: &mut Sources) {
+        let member_count = self.members.len();
+        let rank = (1..member_count)
+            .map(|offset| (self.source_rank + offset) % member_count)
+            .find(|&rank| !sources.get_source(self.members[rank]).is_suspected(time))
+            .unwrap_or((self.source_rank + 1) % member_count);
+        self.switch_source(time, rank, reason, sources);
+    }
+
+    fn switch_source(
+        &mut self,
+        time: DetectorTime,
+        rank: usize,
+        reason: &str,
+        sources: &mut Sources,
+    ) {
+        let (previous_source, source) = (self.get_source_node(), self.members[rank]);
+        tracing::debug!(lane = %self.lane, %previous_source, %source, reason, "source switched");
+        sources.get_source(previous_source).schedule_request();
+        sources.get_source(source).schedule_request();
+        self.source_rank = rank;
+        self.start_epoch();
+        self.lag_detector.reset_window();
+        self.return_search =
+            ReturnSearch { next_probe_at: time + PROBE_INTERVAL, ..Default::default() };
+    }
+
+    fn start_epoch(&mut self) {
+        self.highest_epoch += 1;
+        self.epoch = self.highest_epoch;
+        self.received_bytes = 0;
+        self.buffer.truncate_tail(self.buffer.get_committed().index);
+        self.granted_end_bytes = self.compute_credit_end();
+    }
+
+    fn compute_credit_end(&self) -> u64 {
+        self.received_bytes + self.credit_bytes.saturating_sub(self.buffer.get_held_bytes()) as u64
+    }
+
+    fn insert_entries(&mut self, feed: FeedEntries) -> Result<(), FeedError> {
+        let (sent_bytes, received_bytes) = (feed.sent_bytes, self.received_bytes);
+        if sent_bytes != received_bytes {
+            return Err(FeedError::LostMessage { sent_bytes, received_bytes });
+        }
+        for entry in feed.entries {
+            self.received_bytes += entry.estimate_bytes() as u64;
+            self.buffer.insert_entry(entry)?;
+        }
+        Ok(())
+    }
+
+    fn poll_probe(&mut self, time: DetectorTime, sources: &mut Sources) {
+        let search = &mut self.return_search;
+        if search.probe.take_if(|probe| time >= probe.deadline).is_some() {
+            search.success_count = 0;
+            search.candidate_rank = (search.candidate_rank + 1) % self.source_rank;
+        }
+        let frontier = self.buffer.get_frontier();
+        if search.probe.is_none() && time >= search.next_probe_at && frontier.index.0 > 0 {
+            let candidate = sources.get_source(self.members[search.candidate_rank]);
+            candidate.schedule_request();
+            self.highest_epoch += 1;
+            let deadline = time + candidate.get_lag_tolerance();
+            search.probe = Some(Probe { epoch: self.highest_epoch, frontier, deadline });
+            search.next_probe_at = time + PROBE_INTERVAL;
+        }
+    }
+
+    fn handle_probe_reply(
+        &mut self,
+        time: DetectorTime,
+        feed: &FeedEntries,
+        sources: &mut Sources,
+    ) {
+        let search = &mut self.return_search;
+        let is_answered = |probe: &mut Probe| {
+            probe.epoch == feed.epoch
+                && feed.entries.first().map(Entry::compute_id) == Some(probe.frontier)
+        };
+        if search.probe.take_if(is_answered).is_some() {
+            search.success_count += 1;
+            if search.success_count >= PROBE_SUCCESS_COUNT_MIN {
+                let rank = search.candidate_rank;
+                self.switch_source(time, rank, "nearer_source_current", sources);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! A stream's view of one lane node: when to send it a request, and when it has failed.
+//!
+//! A source answers every request at once, so only an unanswered request shows a failure. A source
+//! that has merely stopped sending entries, because its lanes have no leader or no credit, is sent
+//! an early request and stays in use.
+
+use std::time::Duration;
+
+use lanecast_protocol::{SUBSCRIPTION_RENEWAL, Timestamp};
+
+/// The response timeout of a source that has never answered, and the limit of its adaptation.
+const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
+/// Failover avoids a source for this long after a failure, unless it answers.
+const SUSPICION_DURATION: Duration = Duration::from_secs(2);
+
+/// A time on the stream's failure detection clock, which omits this process's own stalls.
+pub(super) type DetectorTime = Timestamp;
+
+pub(super) struct Source {
+    round_trip: Duration,
+    failure_timeout: Duration,
+    /// A decaying maximum of the time that responses took beyond `round_trip`.
+    peak_delay: Duration,
+    last_message_at: Option<DetectorTime>,
+    /// The time of the oldest request since the last message.
+    unanswered_since: Option<DetectorTime>,
+    suspected_until: DetectorTime,
+    /// The time at which the last request must be renewed, if it had any cursor.
+    renew_at: Option<Timestamp>,
+    /// Whether a cursor has changed enough to be sent before the next renewal.
+    is_request_due: bool,
+}
+
+impl Source {
+    pub fn new(round_trip: Duration, failure_timeout: Duration) -> Source {
+        Source {
+            round_trip,
+            failure_timeout,
+            peak_delay: Duration::ZERO,
+            last_message_at: None,
+            unanswered_since: None,
+            suspected_until: Timestamp(0),
+            renew_at: None,
+            is_request_due: false,
+        }
+    }
+
+    /// Returns how much later than a summary this source may deliver the entries that it names.
+    pub fn get_lag_tolerance(&self) -> Duration {
+        self.round_trip + self.failure_timeout.max(2 * self.peak_delay)
+    }
+
+    pub fn is_suspected(&self, time: DetectorTime) -> bool {
+        time < self.suspected_until
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        self.renew_at.is_some()
+    }
+
+    /// Makes the next poll send a request.
+    pub fn schedule_request(&mut self) {
+        self.is_request_due = true;
+    }
+
+    pub fn record_message(&mut self, time: DetectorTime) {
+        if let Some(sent_at) = self.unanswered_since.take()
+            && self.last_message_at.is_some()
+        {
+            self.record_delay(time.duration_since(sent_at).saturating_sub(self.round_trip));
+        }
+        self.last_message_at = Some(time);
+        self.suspected_until = time;
+    }
+
+    /// Returns whether a request is due: a cursor changed, the lease needs renewal, or the source
+    /// has been silent for half of the failure timeout.
+    pub fn needs_request(&self, now: Timestamp, time: DetectorTime) -> bool {
+        let is_idle = self.unanswered_since.is_none()
+            && !self.is_suspected(time)
+            && self.is_silent_for(time, self.failure_timeout / 2);
+        self.is_request_due || self.renew_at.is_some_and(|renew_at| now >= renew_at || is_idle)
+    }
+
+    /// Records a request, which has cursors if `is_subscribed`.
+    pub fn record_request(&mut self, now: Timestamp, time: DetectorTime, is_subscribed: bool) {
+        self.is_request_due = false;
+        self.peak_delay -= self.peak_delay / 64;
+        self.renew_at = is_subscribed.then(|| now + SUBSCRIPTION_RENEWAL);
+        self.unanswered_since = is_subscribed.then(|| self.unanswered_since.unwrap_or(time));
+    }
+
+    /// Returns whether a request has just timed out.
+    pub fn poll_failure(&mut self, time: DetectorTime) -> bool {
+        let timeout = self.round_trip + self.get_response_timeout();
+        let has_failed = self.unanswered_since.is_some_and(|sent_at| time >= sent_at + timeout)
+            && self.is_silent_for(time, self.failure_timeout);
+        if has_failed {
+            self.unanswered_since = None;
+            self.suspected_until = time + SUSPICION_DURATION;
+        }
+        has_failed
+    }
+
+    /// Doubles the response timeout, so that a slow source is not suspected for ever.
+    pub fn increase_timeout(&mut self) {
+        if self.last_message_at.is_some() {
+            self.record_delay(self.get_response_timeout());
+        }
+    }
+
+    fn get_response_timeout(&self) -> Duration {
+        let timeout = self.last_message_at.map_or(RESPONSE_TIMEOUT_MAX, |_| 2 * self.peak_delay);
+        timeout.max(self.failure_timeout / 2)
+    }
+
+    fn is_silent_for(&self, time: DetectorTime, duration: Duration) -> bool {
+        self.last_message_at.is_none_or(|message_at| time >= message_at + duration)
+    }
+
+    fn record_delay(&mut self, delay: Duration) {
+        self.peak_delay = self.peak_delay.max(delay).min(RESPONSE_TIMEOUT_MAX / 2);
+    }
+}
