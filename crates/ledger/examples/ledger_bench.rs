@@ -1,0 +1,210 @@
+//! Measures the ledger on one core, and checks every result and balance against a plain array.
+//!
+//! `cargo run --release -p lanecast-ledger --example ledger_bench -- [ACCOUNT_COUNT] [ID_STRIDE]`
+//!
+//! With an `ID_STRIDE` above 1, account IDs are that far apart and are opened one at a time.
+
+use std::error::Error;
+use std::hint::black_box;
+use std::time::{Duration, Instant};
+
+use lanecast_ledger::{
+    AccountId, BusinessDate, Ledger, OPEN_COUNT_MAX, Operation, Rejection, decode_balance_response,
+    encode_balance_query,
+};
+use lanecast_protocol::{
+    Batch, BatchBuilder, ClientId, Position, ResultCode, StateMachine, Transaction,
+};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
+
+/// The allocator of the `lanecast` binary. It requests huge pages, which saves TLB misses.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const BANK_COUNT: u64 = 900;
+const OVERDRAFT_LIMIT: u64 = 1_000_000_000;
+const FUNDING_ACCOUNT: AccountId = AccountId(u64::MAX);
+const BATCH_TRANSACTION_COUNT: usize = 80;
+/// Batches are generated, then applied, in groups of this many: one per lane.
+const ROUND_BATCH_COUNT: usize = 64;
+const ROUND_COUNT: usize = 1_000;
+const ID_BYTES: usize = 16;
+const MEMO_BYTES: usize = 250 - ID_BYTES - Operation::TRANSFER_BYTES;
+
+struct Benchmark {
+    ledger: Ledger,
+    id_stride: u64,
+    bank_account_count: u64,
+    /// By account index. Its length is the account count.
+    expected_balances: Vec<i64>,
+    rng: Xoshiro256PlusPlus,
+}
+
+fn measure_duration(function: impl FnOnce()) -> Duration {
+    let start = Instant::now();
+    function();
+    start.elapsed()
+}
+
+fn push_operation(builder: &mut BatchBuilder, client_id: ClientId, operation: Operation) {
+    let mut payload = Vec::with_capacity(Operation::TRANSFER_BYTES + MEMO_BYTES);
+    operation.encode(&[0; MEMO_BYTES], &mut payload);
+    builder.push(Transaction { client_id, id: &[0; ID_BYTES], payload: &payload });
+}
+
+impl Benchmark {
+    fn get_account_id(&self, account_index: u64) -> AccountId {
+        AccountId(account_index * self.id_stride)
+    }
+
+    fn get_owner(&self, account_index: u64) -> ClientId {
+        ClientId(1 + (account_index / self.bank_account_count) as u32)
+    }
+
+    /// Posts `operation` as the operator, and returns the duration of `apply_batch`.
+    fn post_operation(&mut self, operation: Operation) -> Duration {
+        let mut builder = BatchBuilder::default();
+        push_operation(&mut builder, ClientId::OPERATOR, operation);
+        let (batch, mut results) = (builder.take_batch(), Vec::new());
+        let duration =
+            measure_duration(|| self.ledger.apply_batch(Position(0), &batch, &mut results));
+        assert_eq!(results, [ResultCode::SUCCESS]);
+        duration
+    }
+
+    fn measure_opening(&mut self) {
+        let account_count = self.expected_balances.len() as u64;
+        let count_max = if self.id_stride == 1 { OPEN_COUNT_MAX.into() } else { 1 };
+        let (mut total, mut longest, mut index) = (Duration::ZERO, Duration::ZERO, 0);
+        while index < account_count {
+            let bank_end = (index + 1).next_multiple_of(self.bank_account_count);
+            let count = (bank_end.min(account_count) - index).min(count_max);
+            let duration = self.post_operation(Operation::OpenAccounts {
+                first: self.get_account_id(index),
+                count: count as u32,
+                owner: self.get_owner(index),
+                overdraft_limit: OVERDRAFT_LIMIT,
+            });
+            (total, longest, index) = (total + duration, longest.max(duration), index + count);
+        }
+        println!("open {account_count} accounts: {total:.1?}, longest operation {longest:.1?}");
+    }
+
+    /// Appends the expected results of the returned batch to `expected_results`.
+    fn generate_batch(&mut self, zipf: Zipf<f64>, expected_results: &mut Vec<ResultCode>) -> Batch {
+        let account_count = self.expected_balances.len() as u64;
+        let mut builder = BatchBuilder::default();
+        while (builder.get_count() as usize) < BATCH_TRANSACTION_COUNT {
+            // A prime multiplier scatters the ranks, so that busy accounts share no cache line.
+            let [debit, credit] =
+                [(); 2].map(|()| self.rng.sample(zipf) as u64 * 2_654_435_761 % account_count);
+            if debit == credit {
+                continue;
+            }
+            let is_excessive = self.rng.random_bool(0.01);
+            let amount = if is_excessive { 1 << 50 } else { self.rng.random_range(1..10_000) };
+            let balances = &mut self.expected_balances;
+            if balances[debit as usize] - amount < -(OVERDRAFT_LIMIT as i64) {
+                expected_results.push(Rejection::OverdraftLimitExceeded.into());
+            } else {
+                balances[debit as usize] -= amount;
+                balances[credit as usize] += amount;
+                expected_results.push(ResultCode::SUCCESS);
+            }
+            let owner = self.get_owner(debit);
+            let [debit, credit] = [debit, credit].map(|index| self.get_account_id(index));
+            let transfer = Operation::Transfer { debit, credit, amount: amount as u64 };
+            push_operation(&mut builder, owner, transfer);
+        }
+        builder.take_batch()
+    }
+
+    fn measure_transfers(&mut self, zipf_exponent: f64) -> Result<(), Box<dyn Error>> {
+        let zipf = Zipf::new(self.expected_balances.len() as f64, zipf_exponent)?;
+        let (mut results, mut expected_results) = (Vec::new(), Vec::new());
+        let mut duration = Duration::ZERO;
+        for _ in 0..ROUND_COUNT {
+            let batches =
+                [(); ROUND_BATCH_COUNT].map(|()| self.generate_batch(zipf, &mut expected_results));
+            duration += measure_duration(|| {
+                for batch in &batches {
+                    self.ledger.apply_batch(Position(0), batch, &mut results);
+                }
+            });
+            assert!(results.drain(..).eq(expected_results.drain(..)), "the results differ");
+        }
+        let transfer_count = ROUND_COUNT * ROUND_BATCH_COUNT * BATCH_TRANSACTION_COUNT;
+        let transfer_ns = duration.as_secs_f64() * 1e9 / transfer_count as f64;
+        let million_per_s = 1e3 / transfer_ns;
+        println!("transfers, Zipf {zipf_exponent}: {million_per_s:.1} M/s, {transfer_ns:.1} ns");
+        Ok(())
+    }
+
+    fn measure_interest_run(&mut self, business_date: BusinessDate) {
+        let (rate_ppb, funding_account) = (12_345_678, FUNDING_ACCOUNT);
+        let operation = Operation::InterestRun { rate_ppb, business_date, funding_account };
+        println!("interest run: {:.1?}", self.post_operation(operation));
+        for balance in &mut self.expected_balances {
+            // Exact here, because the product stays below 2^53.
+            *balance += (*balance as f64 * f64::from(rate_ppb) / 1e9).round_ties_even() as i64;
+        }
+    }
+
+    fn measure_digest_and_snapshot(&mut self) -> Result<(), Box<dyn Error>> {
+        let duration = measure_duration(|| {
+            for _ in 0..1_000 {
+                black_box(black_box(&self.ledger).compute_digest());
+            }
+        });
+        println!("digest: {:.1?}", duration / 1_000);
+        let (mut snapshot, start) = (Vec::new(), Instant::now());
+        self.ledger.write_snapshot(&mut snapshot)?;
+        println!("write snapshot to memory: {:.1?}, {} bytes", start.elapsed(), snapshot.len());
+        let start = Instant::now();
+        self.ledger.restore_snapshot(&mut &snapshot[..])?;
+        println!("restore snapshot: {:.1?}", start.elapsed());
+        Ok(())
+    }
+
+    fn check_balances(&self) -> Result<(), Box<dyn Error>> {
+        for (index, &expected_balance) in (0..).zip(&self.expected_balances) {
+            let request = encode_balance_query(&[self.get_account_id(index)]);
+            let response = self.ledger.answer_query(ClientId::OPERATOR, &request)?;
+            let balance = decode_balance_response(&response)?[0].balance;
+            assert_eq!(balance, expected_balance, "account_index={index}");
+        }
+        println!("all results and balances are correct");
+        Ok(())
+    }
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let mut arguments = std::env::args().skip(1).map(|argument| argument.parse::<u64>());
+    let account_count = arguments.next().transpose()?.unwrap_or(10_000_000);
+    let id_stride = arguments.next().transpose()?.unwrap_or(1);
+    if account_count < 2 || id_stride == 0 {
+        return Err("ACCOUNT_COUNT must be at least 2, and ID_STRIDE at least 1".into());
+    }
+    let mut benchmark = Benchmark {
+        ledger: Ledger::default(),
+        id_stride,
+        bank_account_count: account_count.div_ceil(BANK_COUNT),
+        expected_balances: vec![0; account_count as usize],
+        rng: Xoshiro256PlusPlus::seed_from_u64(1),
+    };
+    let (first, owner) = (FUNDING_ACCOUNT, ClientId::OPERATOR);
+    benchmark.post_operation(Operation::OpenAccounts {
+        first,
+        count: 1,
+        owner,
+        overdraft_limit: 0,
+    });
+    benchmark.measure_opening();
+    benchmark.measure_transfers(1.0)?;
+    benchmark.measure_transfers(0.0)?;
+    (0..3).for_each(|day_number| benchmark.measure_interest_run(BusinessDate(day_number)));
+    benchmark.measure_digest_and_snapshot()?;
+    benchmark.check_balances()
+}

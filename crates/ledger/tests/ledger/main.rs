@@ -1,0 +1,9 @@
+//! Tests of the ledger through its public interface.
+
+mod equivalence;
+mod formats;
+#[path = "../reference/mod.rs"]
+mod reference;
+mod rules;
+mod snapshots;
+mod support;
