@@ -1,1 +1,12 @@
+//! A node process: one thread per role, each running that role's sans-I/O logic on its own bus.
 
+mod error;
+mod event_loop;
+mod gateway;
+mod lane_storage;
+mod process;
+mod timer;
+
+pub use error::NodeError;
+pub use gateway::Gateway;
+pub use process::{NodeOptions, run_node};

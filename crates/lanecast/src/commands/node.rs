@@ -1,8 +1,52 @@
+//! `lanecast node`: runs one node of a cluster, with the ledger as its state machine.
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use lanecast_ledger::{Ledger, get_result_name};
+use lanecast_node::{NodeOptions, run_node};
+use lanecast_transport::{ClusterDirectory, load_cluster_config};
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("this command is not implemented")
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster file.
+    #[arg(long, env = "LANECAST_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
+    /// The node's name in the cluster file.
+    #[arg(long)]
+    name: String,
+    /// The node's credentials [default: nodes/NAME/credentials beside the cluster file].
+    #[arg(long, value_name = "DIR")]
+    credentials: Option<PathBuf>,
+    /// The node's data [default: nodes/NAME/data beside the cluster file].
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+    /// The address to listen on [default: the node's address in the cluster file].
+    #[arg(long, value_name = "HOST:PORT")]
+    listen: Option<String>,
+    /// On a replica, write a fingerprint of each applied transaction to this directory.
+    #[arg(long, value_name = "DIR")]
+    trace_dir: Option<PathBuf>,
+    /// On a replica, write each applied transaction as CSV to this directory.
+    #[arg(long, value_name = "DIR")]
+    history_dir: Option<PathBuf>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let config = load_cluster_config(&arguments.cluster)?;
+    let directory = ClusterDirectory::from_config_path(&arguments.cluster);
+    let name = arguments.name;
+    let options = NodeOptions {
+        credentials_directory: (arguments.credentials)
+            .unwrap_or_else(|| directory.get_node_credentials_path(&name)),
+        data_directory: (arguments.data_directory)
+            .unwrap_or_else(|| directory.get_node_data_path(&name)),
+        name,
+        listen_address: arguments.listen,
+        trace_directory: arguments.trace_dir,
+        history_directory: arguments.history_dir,
+        get_result_name,
+    };
+    run_node(config, options, Ledger::default())?;
+    Ok(ExitCode::SUCCESS)
 }

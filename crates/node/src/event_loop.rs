@@ -1,0 +1,94 @@
+//! The loop of each role: wait for inputs or a deadline, run the logic, send what it returned.
+
+use std::sync::Arc;
+
+use lanecast_lane::{Effects, LaneHost, LaneRecovery};
+use lanecast_merge::Aggregator;
+use lanecast_protocol::{Channel, ClusterConfig, Endpoint, IdHasher, NodeConfig, Outbox, Role};
+use lanecast_transport::{Bus, BusHandle, read_clock};
+
+use crate::lane_storage::StorageWorkers;
+use crate::timer::Timer;
+use crate::{Gateway, NodeError};
+
+fn run_on_this_thread(role: impl Future<Output = Result<(), NodeError>>) -> Result<(), NodeError> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(role)
+}
+
+pub fn run_lanes(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+    recovery: LaneRecovery,
+    hasher: IdHasher,
+    mut workers: StorageWorkers,
+    bus: BusHandle,
+) -> Result<(), NodeError> {
+    run_on_this_thread(async {
+        let (mut bus, mut timer) = (Bus::start(bus), Timer::new()?);
+        let mut host = LaneHost::new(config, node, recovery, hasher, rand::random(), read_clock());
+        // A takeover must not wait for a handshake.
+        for &peer in host.iter_members().flat_map(|member| member.get_members()) {
+            for channel in [Channel::Control, Channel::Bulk].into_iter().filter(|_| peer != node.id)
+            {
+                bus.connect_eagerly(Endpoint { node: peer, role: Role::Lane }, channel);
+            }
+        }
+        let (mut inputs, mut completions, mut effects) =
+            (Vec::new(), Vec::new(), Effects::default());
+        loop {
+            tokio::select! {
+                () = bus.receive(&mut inputs) => {}
+                1.. = workers.completions.recv_many(&mut completions, usize::MAX) => {}
+                result = timer.wait_until(host.get_next_tick()) => result?,
+            }
+            let now = read_clock();
+            inputs.drain(..).for_each(|input| host.handle_input(now, input, &mut effects));
+            for completion in completions.drain(..).flatten() {
+                host.handle_completion(completion, &mut effects);
+            }
+            host.poll(now, &mut effects);
+            workers.submit_work(&mut effects);
+            bus.send(&mut effects.outbox);
+        }
+    })
+}
+
+pub fn run_gateway(
+    config: Arc<ClusterConfig>,
+    node: &NodeConfig,
+    bus: BusHandle,
+) -> Result<(), NodeError> {
+    run_on_this_thread(async {
+        let (mut bus, mut timer) = (Bus::start(bus), Timer::new()?);
+        for lane_node in config.rank_endpoints_for_node(Role::Lane, node) {
+            bus.connect_eagerly(lane_node, Channel::Bulk);
+        }
+        let mut gateway = Gateway::new(config, node, rand::random::<u64>() >> 1, read_clock());
+        let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
+        loop {
+            tokio::select! {
+                () = bus.receive(&mut inputs) => {}
+                result = timer.wait_until(gateway.get_next_poll()) => result?,
+            }
+            let now = read_clock();
+            inputs.drain(..).for_each(|input| gateway.handle_input(now, input, &mut outbox));
+            gateway.poll(now, &mut outbox);
+            bus.send(&mut outbox);
+        }
+    })
+}
+
+pub fn run_aggregator(config: &ClusterConfig, bus: BusHandle) -> Result<(), NodeError> {
+    run_on_this_thread(async {
+        let mut bus = Bus::start(bus);
+        let mut aggregator = Aggregator::new(config, read_clock());
+        let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
+        loop {
+            bus.receive(&mut inputs).await;
+            let now = read_clock();
+            inputs.drain(..).for_each(|input| aggregator.handle_input(now, input, &mut outbox));
+            aggregator.poll(now, &mut outbox);
+            bus.send(&mut outbox);
+        }
+    })
+}

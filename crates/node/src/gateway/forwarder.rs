@@ -1,0 +1,175 @@
+//! Sends transactions to their lanes' leaders, and remembers each request until it is answered.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    BatchBuilder, Endpoint, LaneId, NodeId, NodeMessage, Outbox, Refusal, Role, Term, Timestamp,
+    Transaction,
+};
+
+use super::sessions::Attempt;
+
+/// The shortest interval between two flushes. It trades latency for fewer system calls.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(1);
+/// A request is sent as soon as it reaches this size.
+const REQUEST_BYTES_MAX: usize = 256 << 10;
+/// The most unanswered bytes per leader. Past it, its lanes are `busy`.
+const LEADER_BYTES_MAX: usize = 64 << 20;
+/// A request without an answer for this long was lost, or its leader is stopped.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// A leader that has not announced itself for this long is unreachable.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Default)]
+struct Leadership {
+    /// The highest term announced; its owner is the leader.
+    term: Term,
+    lease_end: Timestamp,
+}
+
+/// What is being gathered for, or is in flight to, one leader.
+#[derive(Default)]
+struct LeaderQueue {
+    batch: BatchBuilder,
+    attempts: Vec<(LaneId, Option<Attempt>)>,
+    unanswered_bytes: usize,
+}
+
+struct SentRequest {
+    leader: NodeId,
+    sent_at: Timestamp,
+    byte_count: usize,
+    /// One element per transaction; `None` once the gateway has given up on the attempt.
+    attempts: Vec<(LaneId, Option<Attempt>)>,
+}
+
+pub struct Forwarder {
+    leaderships: Vec<Leadership>,
+    queues: BTreeMap<NodeId, LeaderQueue>,
+    requests: BTreeMap<u64, SentRequest>,
+    next_request_id: u64,
+    next_flush: Timestamp,
+}
+
+impl Forwarder {
+    pub fn new(lane_count: usize, first_request_id: u64) -> Forwarder {
+        Forwarder {
+            leaderships: vec![Leadership::default(); lane_count],
+            queues: BTreeMap::new(),
+            requests: BTreeMap::new(),
+            next_request_id: first_request_id,
+            next_flush: Timestamp::default(),
+        }
+    }
+
+    pub fn count_leaderless_lanes(&self, now: Timestamp) -> usize {
+        self.leaderships.iter().filter(|leadership| now >= leadership.lease_end).count()
+    }
+
+    /// Records that `source` leads exactly `announced`. Returns the lanes that have a new term.
+    pub fn handle_leaderships(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        announced: &[(LaneId, Term)],
+    ) -> Vec<LaneId> {
+        for leadership in self.leaderships.iter_mut().filter(|old| old.term.get_owner() == source) {
+            leadership.lease_end = now;
+        }
+        let mut changed_lanes = Vec::new();
+        for &(lane, term) in announced {
+            let leadership = &mut self.leaderships[lane.to_index()];
+            if term > leadership.term {
+                changed_lanes.push(lane);
+            }
+            if term >= leadership.term {
+                *leadership = Leadership { term, lease_end: now + LEADER_TIMEOUT };
+            }
+        }
+        changed_lanes
+    }
+
+    /// Queues `transaction` for the leader of `lane`.
+    #[inline]
+    pub fn forward_transaction(
+        &mut self,
+        now: Timestamp,
+        lane: LaneId,
+        attempt: Attempt,
+        transaction: Transaction<'_>,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        let leadership = self.leaderships[lane.to_index()];
+        if now >= leadership.lease_end {
+            return Err(Refusal::Unavailable);
+        }
+        let leader = leadership.term.get_owner();
+        let queue = self.queues.entry(leader).or_default();
+        if queue.unanswered_bytes >= LEADER_BYTES_MAX {
+            return Err(Refusal::Busy);
+        }
+        queue.batch.push(transaction);
+        queue.attempts.push((lane, Some(attempt)));
+        if queue.batch.get_byte_count() >= REQUEST_BYTES_MAX {
+            self.send_request(now, leader, outbox);
+        }
+        Ok(())
+    }
+
+    /// Returns when queued transactions are to be sent, if there are any.
+    pub fn get_flush_time(&self) -> Option<Timestamp> {
+        self.queues.values().any(|queue| !queue.batch.is_empty()).then_some(self.next_flush)
+    }
+
+    pub fn flush_requests(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        if now < self.next_flush {
+            return;
+        }
+        while let Some((&leader, _)) = self.queues.iter().find(|(_, queue)| !queue.batch.is_empty())
+        {
+            self.send_request(now, leader, outbox);
+            self.next_flush = now + FLUSH_INTERVAL;
+        }
+    }
+
+    /// Removes the request and returns the lane and attempt of each of its transactions.
+    pub fn take_request(&mut self, request_id: u64) -> Option<Vec<(LaneId, Option<Attempt>)>> {
+        let request = self.requests.remove(&request_id)?;
+        self.queues.entry(request.leader).or_default().unanswered_bytes -= request.byte_count;
+        Some(request.attempts)
+    }
+
+    /// Gives up on the attempts that were forwarded in `lanes`, passing each to `abandon`.
+    pub fn abandon_lanes(&mut self, lanes: &[LaneId], mut abandon: impl FnMut(Attempt)) {
+        for (lane, attempt) in self.requests.values_mut().flat_map(|request| &mut request.attempts)
+        {
+            if let Some(attempt) = attempt.take_if(|_| lanes.contains(lane)) {
+                abandon(attempt);
+            }
+        }
+    }
+
+    /// Gives up on the requests that have timed out, passing each attempt to `abandon`.
+    pub fn abandon_expired(&mut self, now: Timestamp, mut abandon: impl FnMut(Attempt)) {
+        while let Some((&request_id, request)) = self.requests.first_key_value()
+            && now.duration_since(request.sent_at) >= REQUEST_TIMEOUT
+        {
+            let attempts = self.take_request(request_id).into_iter().flatten();
+            attempts.filter_map(|(_, attempt)| attempt).for_each(&mut abandon);
+        }
+    }
+
+    fn send_request(&mut self, now: Timestamp, leader: NodeId, outbox: &mut Outbox) {
+        let queue = self.queues.entry(leader).or_default();
+        let (byte_count, request_id) = (queue.batch.get_byte_count(), self.next_request_id);
+        self.next_request_id += 1;
+        queue.unanswered_bytes += byte_count;
+        let attempts: Vec<_> = queue.attempts.drain(..).collect();
+        let lanes = attempts.iter().map(|&(lane, _)| lane).collect();
+        let message = NodeMessage::Forward { request_id, lanes, batch: queue.batch.take_batch() };
+        outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
+        self.requests
+            .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
+    }
+}

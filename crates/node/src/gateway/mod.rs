@@ -1,0 +1,279 @@
+//! The gateway role, without I/O: routes submissions to lane leaders and answers clients.
+//!
+//! A leader's verdict names the entry that will hold a transaction. The gateway acknowledges only
+//! when a summary names that same entry, by term and index, in a complete round. It keeps no
+//! payloads and never retries: when in doubt it answers `unknown`, and the client submits again.
+//! It passes on a refusal only for an attempt that no leader has admitted.
+
+mod forwarder;
+mod results;
+mod sessions;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_merge::OrderView;
+use lanecast_protocol::{
+    AttemptTag, Batch, ClusterConfig, Endpoint, ErrorKind, GatewayStatus, Input, LaneId, LogIndex,
+    NodeConfig, NodeMessage, Outbox, Position, Refusal, Relation, Request, Response, Role,
+    RoleStatus, SUBSCRIPTION_RENEWAL, SessionId, SubmitStatus, Summary, Term, Timestamp, Verdict,
+};
+
+use forwarder::Forwarder;
+use results::ResultTracker;
+use sessions::{Attempt, Sessions};
+
+/// Answers are flushed with each summary, and after this long without one.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(6);
+/// An entry that no summary names for this long may have been replaced by a skip.
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most unanswered attempts of one session. Further ones are refused as `busy`.
+const SESSION_ATTEMPT_COUNT_MAX: usize = 1 << 20;
+/// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
+const WAITER_COUNT_MAX: usize = 1 << 23;
+
+/// The attempts whose IDs are in one entry.
+struct EntryWaiters {
+    created_at: Timestamp,
+    /// Each attempt, with its ID's offset in the entry's batch.
+    attempts: Vec<(Attempt, Relation, u32)>,
+}
+
+pub struct Gateway {
+    config: Arc<ClusterConfig>,
+    sessions: Sessions,
+    forwarder: Forwarder,
+    order: OrderView,
+    results: ResultTracker,
+    /// Per lane, the entries that leaders have named and summaries have not.
+    entries: Vec<BTreeMap<(LogIndex, Term), EntryWaiters>>,
+    waiter_count: usize,
+    next_flush: Timestamp,
+    next_expiry: Timestamp,
+}
+
+impl Gateway {
+    /// `first_request_id` must be random and below 2^63, so that a restarted gateway does not take
+    /// the verdicts meant for its predecessor as its own.
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        node: &NodeConfig,
+        first_request_id: u64,
+        now: Timestamp,
+    ) -> Gateway {
+        Gateway {
+            sessions: Sessions::default(),
+            forwarder: Forwarder::new(config.lanes.len(), first_request_id),
+            order: OrderView::new(&config, node, now),
+            results: ResultTracker::new(config.rank_endpoints_for_node(Role::Replica, node), now),
+            entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
+            waiter_count: 0,
+            next_flush: now,
+            next_expiry: now,
+            config,
+        }
+    }
+
+    /// Returns when [`Gateway::poll`] must next be called, if nothing arrives before.
+    pub fn get_next_poll(&self) -> Timestamp {
+        self.forwarder.get_flush_time().map_or(self.next_flush, |time| time.min(self.next_flush))
+    }
+
+    pub fn handle_input(&mut self, now: Timestamp, input: Input, outbox: &mut Outbox) {
+        match input {
+            Input::Message { source, message } => self.handle_message(now, source, message),
+            Input::SessionOpened { session, identity } => {
+                let router = self.config.build_lane_router(&identity);
+                self.sessions.open_session(session, identity.client_id, router);
+            }
+            Input::Request { session, request: Request::Submit { tags, batch } } => {
+                self.handle_submit(now, session, &tags, &batch, outbox);
+            }
+            Input::Request { session, request } => {
+                outbox.answer_status_request(session, &request, || self.get_status(now));
+            }
+            Input::SessionClosed { session } => self.sessions.close_session(session),
+        }
+    }
+
+    /// Sends what is due. Call it after each group of inputs, and at [`Gateway::get_next_poll`].
+    pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.forwarder.flush_requests(now, outbox);
+        if now < self.next_flush {
+            return;
+        }
+        if now >= self.next_expiry {
+            self.next_expiry = now + SUBSCRIPTION_RENEWAL;
+            self.abandon_expired(now);
+        }
+        self.order.poll(now, outbox);
+        self.results.poll(now, outbox);
+        let is_any_waiting = self.sessions.flush_answers(now, outbox);
+        self.next_flush = now + if is_any_waiting { FLUSH_TIMEOUT } else { SUBSCRIPTION_RENEWAL };
+    }
+
+    fn handle_submit(
+        &mut self,
+        now: Timestamp,
+        session_id: SessionId,
+        tags: &[AttemptTag],
+        batch: &Batch,
+        outbox: &mut Outbox,
+    ) {
+        let Some(session) = self.sessions.find_session(session_id) else { return };
+        let (tag_count, count) = (tags.len(), batch.get_count());
+        if tag_count != count as usize {
+            let message = format!("Submit has {tag_count} tags for {count} transactions");
+            outbox
+                .send_response(session_id, Response::Error { kind: ErrorKind::Malformed, message });
+            return;
+        }
+        for (&tag, transaction) in tags.iter().zip(batch.iter()) {
+            let result = Refusal::check_sizes(transaction.id, transaction.payload).and_then(|()| {
+                if transaction.client_id != session.client_id {
+                    return Err(Refusal::Unauthorized);
+                }
+                if session.unanswered_count >= SESSION_ATTEMPT_COUNT_MAX
+                    || self.waiter_count >= WAITER_COUNT_MAX
+                {
+                    return Err(Refusal::Busy);
+                }
+                let lane = session.router.select_lane(transaction.id);
+                let attempt = Attempt { session: session_id, tag };
+                self.forwarder.forward_transaction(now, lane, attempt, transaction, outbox)
+            });
+            match result {
+                Ok(()) => session.unanswered_count += 1,
+                Err(refusal) => session.statuses.push((tag, SubmitStatus::Refused(refusal))),
+            }
+        }
+        self.next_flush = self.next_flush.min(now + FLUSH_TIMEOUT);
+    }
+
+    fn handle_message(&mut self, now: Timestamp, source: Endpoint, message: NodeMessage) {
+        match message {
+            NodeMessage::Verdicts { request_id, verdicts } => {
+                let attempts = self.forwarder.take_request(request_id).into_iter().flatten();
+                for ((lane, attempt), verdict) in attempts.zip(verdicts) {
+                    if let Some(attempt) = attempt {
+                        self.handle_verdict(now, lane, attempt, verdict);
+                    }
+                }
+            }
+            NodeMessage::Summary(summary) => self.handle_summary(now, source, &summary),
+            NodeMessage::Leaderships(announced) => {
+                let changed_lanes = self.forwarder.handle_leaderships(now, source.node, &announced);
+                if !changed_lanes.is_empty() {
+                    self.handle_new_leaders(now, &changed_lanes);
+                }
+            }
+            NodeMessage::Results { start, end, refusals } => {
+                self.results.handle_results(now, source, start..end, &refusals, &mut self.sessions);
+            }
+            NodeMessage::ResultLookupReply(results) => {
+                self.results.handle_look_up_reply(&results, &mut self.sessions);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_verdict(&mut self, now: Timestamp, lane: LaneId, attempt: Attempt, verdict: Verdict) {
+        let (relation, term, index, offset) = match verdict {
+            Verdict::Pending { relation, term, index, offset } => (relation, term, index, offset),
+            Verdict::Final { relation, position } => {
+                return self.answer_attempt(attempt, relation, Some(position));
+            }
+            Verdict::Refused(refusal) => {
+                return self.sessions.finish_status(attempt, SubmitStatus::Refused(refusal));
+            }
+        };
+        let slots = self.order.get_slots(lane);
+        if slots.back().is_some_and(|last| last.header.index >= index) {
+            let slot = slots[slots.partition_point(|slot| slot.header.index < index)];
+            let is_named = (slot.header.index, slot.header.term) == (index, term);
+            let position = is_named.then(|| Position(slot.position.0 + u64::from(offset)));
+            return self.answer_attempt(attempt, relation, position);
+        }
+        let waiters = (self.entries[lane.to_index()].entry((index, term)))
+            .or_insert_with(|| EntryWaiters { created_at: now, attempts: Vec::with_capacity(32) });
+        waiters.attempts.push((attempt, relation, offset));
+        self.waiter_count += 1;
+    }
+
+    fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
+        let Some(slots) = self.order.handle_summary(now, source, summary) else { return };
+        for slot in slots {
+            let named_entry = (slot.header.index, slot.header.term);
+            while let Some(entry) = self.entries[slot.lane.to_index()].first_entry()
+                && entry.key().0 <= slot.header.index
+            {
+                let (key, waiters) = entry.remove_entry();
+                self.answer_waiters(waiters, (key == named_entry).then_some(slot.position));
+            }
+        }
+        self.next_flush = now;
+    }
+
+    /// Makes clients resend what the previous leaders of `lanes` may have lost. The entries that
+    /// those leaders named may still commit, so their waiters remain.
+    fn handle_new_leaders(&mut self, now: Timestamp, lanes: &[LaneId]) {
+        self.forwarder.abandon_lanes(lanes, |attempt| {
+            self.sessions.finish_status(attempt, SubmitStatus::Unknown);
+        });
+        for waiters in lanes.iter().flat_map(|lane| self.entries[lane.to_index()].values()) {
+            waiters
+                .attempts
+                .iter()
+                .for_each(|&(attempt, ..)| self.sessions.request_resend(attempt));
+        }
+        self.next_flush = now;
+    }
+
+    fn abandon_expired(&mut self, now: Timestamp) {
+        self.forwarder.abandon_expired(now, |attempt| {
+            self.sessions.finish_status(attempt, SubmitStatus::Unknown);
+        });
+        let is_expired = |_: &_, waiters: &mut EntryWaiters| {
+            now.duration_since(waiters.created_at) >= ENTRY_TIMEOUT
+        };
+        let expired: Vec<_> = self
+            .entries
+            .iter_mut()
+            .flat_map(|entries| entries.extract_if(.., is_expired))
+            .collect();
+        expired.into_iter().for_each(|(_, waiters)| self.answer_waiters(waiters, None));
+    }
+
+    /// Answers the waiters of an entry whose batch starts at `first_position`, if that is known.
+    fn answer_waiters(&mut self, waiters: EntryWaiters, first_position: Option<Position>) {
+        self.waiter_count -= waiters.attempts.len();
+        for (attempt, relation, offset) in waiters.attempts {
+            let position = first_position.map(|first| Position(first.0 + u64::from(offset)));
+            self.answer_attempt(attempt, relation, position);
+        }
+    }
+
+    fn answer_attempt(&mut self, attempt: Attempt, relation: Relation, position: Option<Position>) {
+        let Some(position) = position else {
+            return self.sessions.finish_status(attempt, SubmitStatus::Unknown);
+        };
+        let status = match relation {
+            Relation::Original => SubmitStatus::Ordered(position),
+            Relation::Duplicate => SubmitStatus::Duplicate(position),
+            Relation::Conflict => SubmitStatus::Conflict(position),
+        };
+        self.sessions.finish_status(attempt, status);
+        if status.is_acknowledged() {
+            self.results.request_result(position, attempt, &mut self.sessions);
+        }
+    }
+
+    fn get_status(&self, now: Timestamp) -> RoleStatus {
+        RoleStatus::Gateway(GatewayStatus {
+            head: self.order.get_end(),
+            session_count: self.sessions.get_session_count() as u32,
+            leaderless_lane_count: self.forwarder.count_leaderless_lanes(now) as u32,
+        })
+    }
+}

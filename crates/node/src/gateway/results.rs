@@ -1,0 +1,132 @@
+//! Finds the state machine's result for each acknowledged position.
+//!
+//! Recent results come from a subscription to replicas. Older ones, which retries need, are looked
+//! up. Nothing here ever delays an acknowledgement.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::ops::Range;
+
+use lanecast_merge::Subscription;
+use lanecast_protocol::{Endpoint, NodeMessage, Outbox, Position, ResultCode, Timestamp};
+
+use super::sessions::{Attempt, Sessions};
+
+/// The most refusals in the window of recent results.
+const REFUSAL_COUNT_MAX: usize = 1 << 18;
+/// The most attempts that wait for the replicas to apply them. Later ones get no result.
+const WAITER_COUNT_MAX: usize = 1 << 22;
+/// The most attempts that wait for a look-up. Later ones get no result.
+const LOOK_UP_COUNT_MAX: usize = 1 << 20;
+/// The most positions in one look-up message.
+const LOOK_UP_MESSAGE_COUNT_MAX: usize = 1 << 14;
+
+pub struct ResultTracker {
+    subscription: Subscription,
+    /// The results of these positions are known: success, except for `refusals`.
+    window: Range<Position>,
+    refusals: VecDeque<(Position, ResultCode)>,
+    /// The attempts at or past the end of the window.
+    waiters: BinaryHeap<Reverse<(Position, Attempt)>>,
+    /// The attempts before the start of the window.
+    look_ups: BTreeMap<Position, Vec<Attempt>>,
+    look_up_count: usize,
+    unsent_look_ups: Vec<Position>,
+}
+
+impl ResultTracker {
+    pub fn new(ranked_replicas: Vec<Endpoint>, now: Timestamp) -> ResultTracker {
+        ResultTracker {
+            subscription: Subscription::new(ranked_replicas, now),
+            window: Position(0)..Position(0),
+            refusals: VecDeque::new(),
+            waiters: BinaryHeap::new(),
+            look_ups: BTreeMap::new(),
+            look_up_count: 0,
+            unsent_look_ups: Vec::new(),
+        }
+    }
+
+    /// Sends `attempt` the result of `position`, now or once it is known.
+    pub fn request_result(
+        &mut self,
+        position: Position,
+        attempt: Attempt,
+        sessions: &mut Sessions,
+    ) {
+        if self.window.contains(&position) {
+            let refusal = self.refusals.binary_search_by_key(&position, |refusal| refusal.0);
+            let result = refusal.map_or(ResultCode::SUCCESS, |index| self.refusals[index].1);
+            sessions.finish_result(attempt, Some(result));
+        } else if position >= self.window.end && self.waiters.len() < WAITER_COUNT_MAX {
+            self.waiters.push(Reverse((position, attempt)));
+        } else if position < self.window.start && self.look_up_count < LOOK_UP_COUNT_MAX {
+            self.look_ups.entry(position).or_default().push(attempt);
+            self.look_up_count += 1;
+            self.unsent_look_ups.push(position);
+        } else {
+            sessions.finish_result(attempt, None);
+        }
+    }
+
+    pub fn handle_results(
+        &mut self,
+        now: Timestamp,
+        source: Endpoint,
+        range: Range<Position>,
+        refusals: &[(Position, ResultCode)],
+        sessions: &mut Sessions,
+    ) {
+        self.subscription.record_message(now, source, range.end.0);
+        if range.end <= self.window.end {
+            return;
+        }
+        if range.start > self.window.end {
+            self.window = range.start..range.start;
+            self.refusals.clear();
+        }
+        self.refusals.extend(refusals.iter().filter(|refusal| refusal.0 >= self.window.end));
+        self.window.end = range.end;
+        while let Some(&Reverse((position, attempt))) = self.waiters.peek()
+            && position < self.window.end
+        {
+            self.waiters.pop();
+            self.request_result(position, attempt, sessions);
+        }
+        if let Some(excess_count) = self.refusals.len().checked_sub(REFUSAL_COUNT_MAX) {
+            self.refusals.drain(..excess_count);
+            self.window.start = self.refusals[0].0;
+        }
+    }
+
+    pub fn handle_look_up_reply(
+        &mut self,
+        results: &[(Position, ResultCode)],
+        sessions: &mut Sessions,
+    ) {
+        for (position, result) in results {
+            for attempt in self.look_ups.remove(position).into_iter().flatten() {
+                self.look_up_count -= 1;
+                sessions.finish_result(attempt, Some(*result));
+            }
+        }
+    }
+
+    /// Renews the subscription and sends look-ups. Unanswered ones are repeated at each renewal.
+    pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let renewals = self.subscription.poll_renewals(now);
+        if !renewals.is_empty() {
+            self.unsent_look_ups.clear();
+            self.unsent_look_ups.extend(self.look_ups.keys().take(4 * LOOK_UP_MESSAGE_COUNT_MAX));
+        }
+        for replica in renewals {
+            outbox.send_message(replica, NodeMessage::ResultsRequest);
+        }
+        for positions in self.unsent_look_ups.chunks(LOOK_UP_MESSAGE_COUNT_MAX) {
+            for replica in self.subscription.iter_current(now).take(2) {
+                outbox.send_message(replica, NodeMessage::ResultLookup(positions.to_vec()));
+            }
+        }
+        self.unsent_look_ups.clear();
+    }
+}

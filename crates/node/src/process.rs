@@ -1,0 +1,115 @@
+//! Starts the threads of a node's roles, and stops the node when any of them fails.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use lanecast_protocol::{ClusterConfig, IdHasher, ResultCode, Role, StateMachine};
+use lanecast_replica::{ReplicaOptions, run_replica};
+use lanecast_storage::{DataDirectory, NodeIdentity};
+use lanecast_transport::{NodeCredentials, NodeNetwork};
+
+use crate::NodeError;
+use crate::event_loop::{run_aggregator, run_gateway, run_lanes};
+use crate::lane_storage::RecoveredStorage;
+
+pub struct NodeOptions {
+    /// The node's name in the cluster file.
+    pub name: String,
+    pub credentials_directory: PathBuf,
+    pub data_directory: PathBuf,
+    /// Defaults to the node's address in the cluster file.
+    pub listen_address: Option<String>,
+    /// See [`ReplicaOptions`] for this field and the next two.
+    pub trace_directory: Option<PathBuf>,
+    pub history_directory: Option<PathBuf>,
+    pub get_result_name: fn(ResultCode) -> &'static str,
+}
+
+/// Spawns threads whose failure ends [`run_node`].
+pub(crate) struct Threads {
+    failures: mpsc::Sender<NodeError>,
+}
+
+impl Threads {
+    pub fn spawn_thread(
+        &self,
+        name: &'static str,
+        run: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
+    ) -> Result<(), NodeError> {
+        let failures = self.failures.clone();
+        thread::Builder::new().name(name.to_owned()).spawn(move || {
+            let result = catch_unwind(AssertUnwindSafe(run));
+            if let Err(error) = result.unwrap_or(Err(NodeError::ThreadPanicked(name))) {
+                // The receiver is gone only if another thread has already failed.
+                let _ = failures.send(error);
+            }
+        })?;
+        Ok(())
+    }
+}
+
+/// Runs all roles of a node until one of them fails; the process must then exit. There is no
+/// orderly shutdown, because a node must survive being killed at any point.
+///
+/// `state_machine` is used only if the node has the role `replica`.
+pub fn run_node<S: StateMachine>(
+    config: Arc<ClusterConfig>,
+    options: NodeOptions,
+    state_machine: S,
+) -> Result<(), NodeError> {
+    let node = config.find_node_by_name(&options.name).cloned();
+    let node = node.ok_or_else(|| NodeError::UnknownNode(options.name.clone()))?;
+    let credentials = NodeCredentials::load(&options.credentials_directory)?;
+    let (failures, first_failure) = mpsc::channel();
+    let threads = Threads { failures };
+
+    // Recovery comes first, so that peers never queue messages for a node that is not reading.
+    let mut lane_state = None;
+    let mut _locked_directory = None;
+    if node.roles.contains(&Role::Lane) {
+        let hasher =
+            IdHasher::new(&credentials.get_id_hash_key().ok_or(NodeError::MissingIdHashKey)?);
+        let identity = NodeIdentity::new(&config, node.id);
+        let directory =
+            _locked_directory.insert(DataDirectory::open(&options.data_directory, identity)?);
+        lane_state =
+            Some((RecoveredStorage::recover(&config, node.id, directory, hasher)?, hasher));
+    }
+    let listen_address = options.listen_address.as_deref();
+    let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address)?;
+
+    if let Some(((storage, recovery), hasher)) = lane_state {
+        let (config, node, bus) =
+            (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
+        let workers = storage.spawn_workers(&threads)?;
+        threads.spawn_thread("lane", move || {
+            run_lanes(&config, &node, recovery, hasher, workers, bus)
+        })?;
+    }
+    if node.roles.contains(&Role::Aggregator) {
+        let (config, bus) = (config.clone(), network.take_bus_handle(Role::Aggregator));
+        threads.spawn_thread("aggregator", move || run_aggregator(&config, bus))?;
+    }
+    if node.roles.contains(&Role::Gateway) {
+        let (config, node, bus) =
+            (config.clone(), node.clone(), network.take_bus_handle(Role::Gateway));
+        threads.spawn_thread("gateway", move || run_gateway(config, &node, bus))?;
+    }
+    if node.roles.contains(&Role::Replica) {
+        let bus = network.take_bus_handle(Role::Replica);
+        let NodeOptions {
+            data_directory, trace_directory, history_directory, get_result_name, ..
+        } = options;
+        let options =
+            ReplicaOptions { data_directory, trace_directory, history_directory, get_result_name };
+        let node = node.id;
+        threads.spawn_thread("replica", move || {
+            Ok(run_replica(config, node, bus, state_machine, options)?)
+        })?;
+    }
+    tracing::info!(name = node.name, address = node.address, roles = ?node.roles, "node started");
+    drop(threads);
+    first_failure.recv().map_or(Ok(()), Err)
+}

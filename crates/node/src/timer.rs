@@ -1,0 +1,48 @@
+//! A timer with microsecond resolution. Tokio's rounds up to the next millisecond, which would add
+//! a fifth of a round to every acknowledgement.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use lanecast_protocol::Timestamp;
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+pub struct Timer {
+    descriptor: AsyncFd<OwnedFd>,
+    armed_for: Option<Timestamp>,
+}
+
+impl Timer {
+    /// Requires a tokio runtime.
+    pub fn new() -> io::Result<Timer> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        Ok(Timer {
+            descriptor: AsyncFd::with_interest(descriptor, Interest::READABLE)?,
+            armed_for: None,
+        })
+    }
+
+    /// Waits until `deadline` on [`lanecast_transport::read_clock`], or less: an earlier deadline
+    /// stays armed, which saves a system call each time a deadline is postponed. Cancel-safe.
+    pub async fn wait_until(&mut self, deadline: Timestamp) -> io::Result<()> {
+        if self.armed_for.is_none_or(|armed_for| deadline < armed_for) {
+            let it_value = Timespec {
+                tv_sec: (deadline.0 / 1_000_000) as i64,
+                tv_nsec: (deadline.0 % 1_000_000 * 1000).max(1) as i64,
+            };
+            let setting = Itimerspec { it_interval: Timespec::default(), it_value };
+            timerfd_settime(&self.descriptor, TimerfdTimerFlags::ABSTIME, &setting)?;
+            self.armed_for = Some(deadline);
+        }
+        // Setting the timer resets its expiration count, so the descriptor needs no read.
+        self.descriptor.readable().await?.clear_ready();
+        self.armed_for = None;
+        Ok(())
+    }
+}
