@@ -5,7 +5,6 @@ pub mod disk;
 mod id_index;
 mod wal;
 
-pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan};
-
 pub use data_directory::{DataDirectory, DataDirectoryError, NodeIdentity};
-pub use wal::{Wal, WalError, WalReader};
+pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan};
+pub use wal::{Wal, WalError, WalOptions, WalReader};

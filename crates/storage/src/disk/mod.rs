@@ -4,12 +4,14 @@
 //! renames may remain. A sector is written atomically, writing it leaves other sectors intact, and
 //! a sector that was never written reads as zeros.
 
+mod memory;
 mod system;
 
 use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 
+pub use memory::MemoryDisk;
 pub use system::SystemDisk;
 
 /// The unit of atomic writes, and the alignment of offsets and lengths under [`OpenMode::Append`].

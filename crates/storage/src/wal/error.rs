@@ -39,7 +39,6 @@ impl<T> IoContext<T> for io::Result<T> {
             let path = path.to_owned();
             match error.kind() {
                 ErrorKind::NotFound => WalError::Missing { path },
-                ErrorKind::WouldBlock => WalError::Locked { path },
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
                     WalError::OutOfSpace { operation, path, error }
                 }

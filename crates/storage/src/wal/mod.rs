@@ -1,45 +1,28 @@
-//! The node's write-ahead log.
-#![allow(unused)]
+//! The node's write-ahead log, shared by all its lanes. `docs/storage.md` specifies the format.
+//!
+//! The log is a sequence of segment files, each a sequence of checksummed groups of records.
+//!
+//! - A group is written only after the previous one is synced, so at most one group is ever torn.
+//! - A group goes to sectors that read as zeros, and is never overwritten.
+//! - The last group of a segment says so, and is written only after the next segment is durable.
+//! - Readers see an entry only after it is synced.
 
 mod error;
+mod group;
+mod locations;
+mod reader;
+mod record;
+mod recovery;
+mod segment;
+mod writer;
 
 pub use error::WalError;
-use lanecast_protocol::{Entry, LaneId, LogIndex, WalRecord};
+pub use reader::WalReader;
+pub use writer::{Wal, WalOptions};
 
 use crate::DataDirectory;
 
+/// Creates the empty log of a new data directory.
 pub(crate) fn initialize_log(directory: &DataDirectory) -> Result<(), WalError> {
-    Ok(())
-}
-
-pub struct Wal;
-
-impl Wal {
-    pub fn open(
-        directory: &DataDirectory,
-        on_record: &mut dyn FnMut(WalRecord),
-    ) -> Result<(Wal, WalReader), WalError> {
-        todo!()
-    }
-    pub fn append(&mut self, record: WalRecord) {
-        todo!()
-    }
-    pub fn sync(&mut self) -> Result<(), WalError> {
-        todo!()
-    }
-}
-
-#[derive(Clone)]
-pub struct WalReader;
-
-impl WalReader {
-    pub fn read_entries(
-        &self,
-        lane: LaneId,
-        first: LogIndex,
-        last: LogIndex,
-        bytes_max: usize,
-    ) -> Result<Vec<Entry>, WalError> {
-        todo!()
-    }
+    segment::SegmentDirectory::new(directory).initialize()
 }
