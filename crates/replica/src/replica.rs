@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use lanecast_merge::{Subscribers, Subscription};
 use lanecast_protocol::{
-    Checkpoint, ClientId, ClusterConfig, Endpoint, ErrorKind, Input, NodeConfig, NodeMessage,
-    Outbox, Position, ReplicaStatus, Request, Response, ResultCode, Role, RoleStatus, Round,
-    SessionId, StateMachine, Summary, Timestamp,
+    Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, ErrorKind, Input, NodeConfig,
+    NodeMessage, Outbox, Position, ReplicaStatus, Request, Response, ResultCode, Role, RoleStatus,
+    Round, SessionId, StateMachine, Summary, Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
@@ -48,8 +48,9 @@ pub struct Replica<S> {
     stream: OrderedStream,
     state: AppliedState<S>,
     aggregators: Subscription,
-    /// The end of the latest summary, and the position at the end of the first.
+    /// The end of the latest summary.
     head: Option<Checkpoint>,
+    /// The end of the order when this replica started. It answers no query from an earlier state.
     catch_up_position: Option<Position>,
     gateways: Subscribers,
     clients: BTreeMap<SessionId, ClientId>,
@@ -195,7 +196,10 @@ impl<S: StateMachine> Replica<S> {
     fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         self.aggregators.record_message(now, source, summary.end.round.0);
         self.head = self.head.max(Some(summary.end));
-        self.catch_up_position.get_or_insert(summary.end.position);
+        // An aggregator that has not heard from every lane since its start reports an old end.
+        if !summary.frontiers.contains(&EntryId::default()) {
+            self.catch_up_position.get_or_insert(summary.end.position);
+        }
         self.stream.handle_summary(summary);
         self.tails.iter_history_streams().for_each(|stream| stream.handle_summary(summary));
     }

@@ -134,7 +134,7 @@ impl LaneFeed {
             let source = self.get_source_node();
             tracing::debug!(lane = %self.lane, %source, %error, "feed restarted");
             self.start_epoch();
-            // A source that repeats an error is retried only at each renewal.
+            // After a repeated error the retry waits for the next request, so it cannot spin.
             let committed = self.buffer.get_committed();
             if self.committed_at_error.replace(committed) != Some(committed) {
                 sources.get_source(source).schedule_request();

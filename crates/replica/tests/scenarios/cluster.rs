@@ -1,0 +1,336 @@
+//! A replica in the region `east`, one scripted source per region, and a network between them.
+//! Every applied transaction is compared with an order computed here, as it is applied.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use lanecast_protocol::*;
+use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::source::ScriptedSource;
+
+pub const NEAR: usize = 0;
+pub const MIDDLE: usize = 1;
+pub const FAR: usize = 2;
+pub const ROUND_MS: u64 = 5;
+pub const GATEWAY: Endpoint = Endpoint { node: NodeId(0), role: Role::Gateway };
+const AGGREGATOR: Endpoint = Endpoint { node: NodeId(0), role: Role::Aggregator };
+const ONE_WAY_DELAYS_MS: [u64; 3] = [0, 15, 40];
+
+/// Refuses every third position, and echoes queries.
+#[derive(Default)]
+pub struct Counter(u64);
+
+pub fn compute_expected_result(position: Position) -> ResultCode {
+    ResultCode(if position.0.is_multiple_of(3) { 1 + (position.0 % 7) as u16 } else { 0 })
+}
+
+impl StateMachine for Counter {
+    fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
+        for _ in batch.iter() {
+            results.push(compute_expected_result(Position(self.0)));
+            self.0 += 1;
+        }
+    }
+
+    fn compute_digest(&self) -> StateDigest {
+        blake3::hash(&self.0.to_le_bytes()).into()
+    }
+
+    fn write_snapshot(&self, _: &mut dyn io::Write) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn restore_snapshot(&mut self, _: &mut dyn io::Read) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn answer_query(&self, _: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
+        Ok(request.to_vec())
+    }
+}
+
+#[derive(Default)]
+pub struct Host {
+    /// The client and ID of each transaction of the complete rounds, in global order.
+    pub expected_order: Vec<(ClientId, Vec<u8>)>,
+    pub queued_bytes: BTreeMap<SessionId, usize>,
+    applied_count: usize,
+}
+
+impl ReplicaHost for Host {
+    fn get_queued_bytes(&self, session: SessionId) -> usize {
+        self.queued_bytes.get(&session).copied().unwrap_or(0)
+    }
+
+    fn record_batch(&mut self, applied: AppliedBatch<'_>) {
+        assert_eq!(applied.first_position.0, self.applied_count as u64);
+        for transaction in applied.batch.iter() {
+            let actual = (transaction.client_id, transaction.id.to_vec());
+            assert_eq!(Some(&actual), self.expected_order.get(self.applied_count));
+            self.applied_count += 1;
+        }
+    }
+}
+
+enum Delivery {
+    ToSource(usize, NodeMessage),
+    ToReplica(Endpoint, NodeMessage),
+}
+
+pub struct Cluster {
+    config: Arc<ClusterConfig>,
+    pub replica: Replica<Counter>,
+    pub host: Host,
+    pub sources: Vec<ScriptedSource>,
+    /// The committed log of each lane.
+    pub logs: Vec<Vec<Entry>>,
+    round: Round,
+    pub now_ms: u64,
+    /// Keyed by delivery time and send order.
+    in_flight: BTreeMap<(u64, u64), Delivery>,
+    message_count: u64,
+    random: StdRng,
+    /// The probability that a message is lost, and also that it is duplicated.
+    pub loss_ratio: f64,
+    pub jitter_ms: u64,
+    pub payload_bytes: usize,
+    pub is_replica_paused: bool,
+    pub responses: BTreeMap<SessionId, Vec<Response>>,
+    pub gateway_messages: Vec<NodeMessage>,
+}
+
+fn build_config(lane_count: usize) -> Arc<ClusterConfig> {
+    let lane = "{ home_region = 'east', members = [2, 1, 0] },".repeat(lane_count);
+    let text = format!(
+        "format_version = 1
+        cluster_id = '00000000000000000000000000000000'
+        regions = ['east', 'central', 'west']
+        rtt_ms = {{ east-central = 30, east-west = 80 }}
+        lanes = [{lane}]
+        nodes = [
+          {{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator'] }},
+          {{ id = 1, name = 'b', region = 'central', address = '127.0.0.1:2', roles = ['lane'] }},
+          {{ id = 2, name = 'c', region = 'west', address = '127.0.0.1:3', roles = ['lane'] }},
+          {{ id = 3, name = 'r', region = 'east', address = '127.0.0.1:4', roles = ['replica'] }},
+        ]"
+    );
+    Arc::new(ClusterConfig::from_toml(&text).unwrap())
+}
+
+fn create_replica(config: &Arc<ClusterConfig>, now_ms: u64) -> Replica<Counter> {
+    let (now, storage) = (Timestamp(now_ms * 1000), Box::new(Vec::new()));
+    Replica::new(now, config.clone(), &config.nodes[3], now_ms << 16, Counter::default(), storage)
+}
+
+impl Cluster {
+    pub fn new(lane_count: usize, seed: u64) -> Cluster {
+        let config = build_config(lane_count);
+        Cluster {
+            replica: create_replica(&config, 0),
+            config,
+            host: Host::default(),
+            sources: (0..3).map(|_| ScriptedSource::new(lane_count)).collect(),
+            logs: vec![Vec::new(); lane_count],
+            round: Round(0),
+            now_ms: 0,
+            in_flight: BTreeMap::new(),
+            message_count: 0,
+            random: StdRng::seed_from_u64(seed),
+            loss_ratio: 0.0,
+            jitter_ms: 0,
+            payload_bytes: 8,
+            is_replica_paused: false,
+            responses: BTreeMap::new(),
+            gateway_messages: Vec::new(),
+        }
+    }
+
+    pub fn restart_replica(&mut self) {
+        self.replica = create_replica(&self.config, self.now_ms);
+        self.host.applied_count = 0;
+        self.sources.iter_mut().for_each(ScriptedSource::clear_cursors);
+    }
+
+    pub fn get_head(&self) -> Position {
+        Position(self.host.expected_order.len() as u64)
+    }
+
+    pub fn get_applied(&self) -> Position {
+        Position(self.host.applied_count as u64)
+    }
+
+    /// Returns the number of lanes that each source streams.
+    pub fn count_feeds(&self) -> Vec<usize> {
+        self.sources.iter().map(ScriptedSource::count_feeds).collect()
+    }
+
+    /// Returns an entry of `count` transactions that follows `previous`.
+    pub fn build_entry(
+        &self,
+        lane: LaneId,
+        term: u64,
+        previous: Option<&Entry>,
+        count: u64,
+    ) -> Entry {
+        let round = Round(previous.map_or(1, |entry| entry.round.0 + 1));
+        let payload = vec![0; self.payload_bytes];
+        let mut builder = BatchBuilder::default();
+        for offset in 0..count {
+            let id = format!("{lane}-{term}-{round}-{offset}");
+            let client_id = ClientId(1 + offset as u32);
+            builder.push(Transaction { client_id, id: id.as_bytes(), payload: &payload });
+        }
+        let previous = previous.map_or(EntryId::default(), Entry::compute_id);
+        Entry::new(lane, Term(term), previous, round, None, builder.take_batch())
+    }
+
+    /// Commits the next entry of `lane`, a skip or up to 3 transactions, and replicates it.
+    pub fn commit_entry(&mut self, lane: LaneId) {
+        let log = &self.logs[lane.to_index()];
+        let count = (log.len() as u64 * 3 + u64::from(lane.0)) % 4;
+        let entry = self.build_entry(lane, 2, log.last(), count);
+        self.logs[lane.to_index()].push(entry);
+        for source in &mut self.sources {
+            source.replicate_log(lane, &self.logs[lane.to_index()]);
+        }
+    }
+
+    /// Completes the next round and sends its summary.
+    pub fn complete_round(&mut self) {
+        let (lane_count, index) = (self.logs.len(), self.round.0 as usize);
+        self.round.0 += 1;
+        for lane in (0..lane_count).map(|rank| (index + 1 + rank) % lane_count) {
+            if self.logs[lane].len() == index {
+                self.commit_entry(LaneId(lane as u16));
+            }
+            let transactions = self.logs[lane][index].batch.iter();
+            (self.host.expected_order)
+                .extend(transactions.map(|item| (item.client_id, item.id.to_vec())));
+        }
+        self.send_summary();
+    }
+
+    /// Runs with one new round every `ROUND_MS`.
+    pub fn run_rounds(&mut self, round_count: u64) {
+        for _ in 0..round_count {
+            self.complete_round();
+            self.advance_time(ROUND_MS);
+        }
+    }
+
+    /// Runs without new rounds.
+    pub fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now_ms += 1;
+            self.run_step();
+        }
+    }
+
+    /// Runs without new rounds until all complete ones are applied.
+    #[track_caller]
+    pub fn wait_until_applied(&mut self, timeout_ms: u64) {
+        let deadline_ms = self.now_ms + timeout_ms;
+        while self.replica.build_status().applied.round < self.round {
+            assert!(self.now_ms < deadline_ms, "applied={}", self.get_applied());
+            self.advance_time(1);
+        }
+        assert_eq!(self.get_applied(), self.get_head());
+    }
+
+    pub fn open_session(&mut self, session: u64, client_id: ClientId) -> SessionId {
+        let identity = ClientIdentity { client_id, home_region: "east".to_owned() };
+        self.deliver_input(Input::SessionOpened { session: SessionId(session), identity });
+        SessionId(session)
+    }
+
+    pub fn send_request(&mut self, session: SessionId, request: Request) {
+        self.deliver_input(Input::Request { session, request });
+    }
+
+    pub fn take_responses(&mut self, session: SessionId) -> Vec<Response> {
+        self.responses.remove(&session).unwrap_or_default()
+    }
+
+    pub fn deliver_input(&mut self, input: Input) {
+        let mut outbox = Outbox::default();
+        self.replica.handle_input(Timestamp(self.now_ms * 1000), input, &mut outbox).unwrap();
+        self.route_outbox(outbox);
+    }
+
+    fn run_step(&mut self) {
+        // The pass comes first, so that a resumed replica sees its timers before its sockets.
+        if !self.is_replica_paused {
+            let mut outbox = Outbox::default();
+            self.replica
+                .run_pass(Timestamp(self.now_ms * 1000), &mut self.host, &mut outbox)
+                .unwrap();
+            self.route_outbox(outbox);
+        }
+        for index in 0..self.sources.len() {
+            if !self.sources[index].is_paused {
+                let source = Endpoint { node: NodeId(index as u16), role: Role::Lane };
+                for feed in self.sources[index].poll_feeds() {
+                    let message = NodeMessage::Feed(feed);
+                    self.transmit(index, || Delivery::ToReplica(source, message.clone()));
+                }
+            }
+        }
+        let due: Vec<_> = (self.in_flight)
+            .extract_if(..(self.now_ms + 1, 0), |_, delivery| match delivery {
+                Delivery::ToSource(index, _) => !self.sources[*index].is_paused,
+                Delivery::ToReplica(..) => !self.is_replica_paused,
+            })
+            .collect();
+        for (_, delivery) in due {
+            match delivery {
+                Delivery::ToSource(index, NodeMessage::FeedRequest { stream_id, cursors }) => {
+                    self.sources[index].handle_request(stream_id, &cursors);
+                }
+                Delivery::ToSource(_, message) => panic!("unexpected message {message:?}"),
+                Delivery::ToReplica(source, message) => {
+                    self.deliver_input(Input::Message { source, message });
+                }
+            }
+        }
+    }
+
+    fn route_outbox(&mut self, outbox: Outbox) {
+        for (destination, message) in outbox.messages {
+            let index = usize::from(destination.node.0);
+            match destination.role {
+                Role::Lane => self.transmit(index, || Delivery::ToSource(index, message.clone())),
+                Role::Aggregator => self.send_summary(),
+                Role::Gateway | Role::Replica => self.gateway_messages.push(message),
+            }
+        }
+        for (session, response) in outbox.responses {
+            self.responses.entry(session).or_default().push(response);
+        }
+    }
+
+    fn send_summary(&mut self) {
+        let get_frontier = |log: &Vec<Entry>| log.last().map(Entry::compute_id).unwrap_or_default();
+        let message = NodeMessage::Summary(Summary {
+            after_round: self.round,
+            end: Checkpoint { round: self.round, position: self.get_head() },
+            floor: Checkpoint::default(),
+            slots: Vec::new(),
+            frontiers: self.logs.iter().map(get_frontier).collect(),
+        });
+        self.transmit(NEAR, || Delivery::ToReplica(AGGREGATOR, message.clone()));
+    }
+
+    fn transmit(&mut self, region: usize, build_delivery: impl Fn() -> Delivery) {
+        let is_lost = self.random.random_bool(self.loss_ratio);
+        let is_duplicated = self.random.random_bool(self.loss_ratio);
+        for _ in 0..usize::from(!is_lost) + usize::from(is_duplicated) {
+            let delay_ms = ONE_WAY_DELAYS_MS[region] + self.random.random_range(0..=self.jitter_ms);
+            self.message_count += 1;
+            self.in_flight.insert((self.now_ms + delay_ms, self.message_count), build_delivery());
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! Which member each lane is read from.
+
+use crate::cluster::{Cluster, FAR, MIDDLE, NEAR};
+
+const LANE_COUNT: usize = 4;
+
+fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::new(LANE_COUNT, 0);
+    cluster.run_rounds(100);
+    assert_eq!(cluster.count_feeds(), [LANE_COUNT, 0, 0]);
+    cluster
+}
+
+#[track_caller]
+fn assert_no_failover(cluster: &Cluster) {
+    assert_eq!(cluster.sources[MIDDLE].epoch_count + cluster.sources[FAR].epoch_count, 0);
+}
+
+#[test]
+fn paused_source_is_left_after_the_failure_timeout_and_used_again_later() {
+    let mut cluster = start_cluster();
+    cluster.sources[NEAR].is_paused = true;
+    // Without new rounds no frontier advances, so only the silence shows the failure.
+    cluster.advance_time(40 + 15 + 2);
+    assert_eq!(cluster.sources[MIDDLE].count_feeds(), LANE_COUNT);
+    cluster.run_rounds(400);
+    cluster.wait_until_applied(20);
+
+    cluster.sources[NEAR].is_paused = false;
+    cluster.run_rounds(300);
+    assert_eq!(cluster.count_feeds(), [LANE_COUNT, 0, 0]);
+    cluster.wait_until_applied(1);
+    assert_eq!(cluster.sources[MIDDLE].epoch_count, LANE_COUNT);
+}
+
+#[test]
+fn last_live_member_is_found() {
+    let mut cluster = start_cluster();
+    cluster.sources[NEAR].is_paused = true;
+    cluster.sources[MIDDLE].is_paused = true;
+    cluster.run_rounds(80);
+    cluster.wait_until_applied(45);
+
+    cluster.sources[MIDDLE].is_paused = false;
+    cluster.run_rounds(600);
+    assert_eq!(cluster.count_feeds()[MIDDLE..], [LANE_COUNT, 0]);
+}
+
+#[test]
+fn source_that_answers_but_lags_is_left_until_it_is_current() {
+    for lag_entry_count in [30, usize::MAX] {
+        let mut cluster = start_cluster();
+        cluster.sources[NEAR].lag_entry_count = lag_entry_count;
+        cluster.run_rounds(25);
+        assert_eq!(cluster.count_feeds(), [0, LANE_COUNT, 0]);
+        cluster.run_rounds(1000);
+        assert_eq!(cluster.sources[MIDDLE].epoch_count, LANE_COUNT);
+
+        cluster.sources[NEAR].lag_entry_count = 0;
+        cluster.run_rounds(300);
+        assert_eq!(cluster.count_feeds(), [LANE_COUNT, 0, 0]);
+    }
+}
+
+#[test]
+fn source_that_lags_from_the_start_is_left() {
+    let mut cluster = start_cluster();
+    cluster.sources[NEAR].lag_entry_count = 30;
+    cluster.run_rounds(100);
+    cluster.restart_replica();
+    cluster.run_rounds(400);
+    assert_eq!(cluster.count_feeds(), [0, LANE_COUNT, 0]);
+}
+
+#[test]
+fn lanes_without_a_leader_keep_their_source() {
+    let mut cluster = start_cluster();
+    cluster.advance_time(10_000);
+    assert_no_failover(&cluster);
+}
+
+#[test]
+fn own_pause_is_not_attributed_to_the_source() {
+    for offset_ms in 0..25 {
+        let mut cluster = start_cluster();
+        cluster.advance_time(offset_ms);
+        cluster.is_replica_paused = true;
+        cluster.run_rounds(60);
+        cluster.is_replica_paused = false;
+        cluster.run_rounds(60);
+        cluster.wait_until_applied(1);
+        assert_no_failover(&cluster);
+    }
+}
+
+#[test]
+fn slow_replay_keeps_its_source() {
+    let mut cluster = start_cluster();
+    cluster.run_rounds(4000);
+    cluster.sources[NEAR].entry_rate = 1;
+    cluster.restart_replica();
+    cluster.run_rounds(1200);
+    cluster.wait_until_applied(1);
+    assert_no_failover(&cluster);
+}

@@ -1,0 +1,7 @@
+//! Scenarios in virtual time: one replica against scripted lane members and summaries.
+
+mod cluster;
+mod failover;
+mod ordering;
+mod sessions;
+mod source;

@@ -1,0 +1,139 @@
+//! What is applied: commit rule, unreliable networks, credit and the hash chain.
+
+use lanecast_protocol::*;
+
+use crate::cluster::{Cluster, NEAR};
+
+/// Writes `entry_count` entries of a deposed leader after lane 0's committed log on the near source.
+fn write_stale_tail(cluster: &mut Cluster, entry_count: usize) {
+    let mut previous = cluster.logs[0].last().cloned();
+    for _ in 0..entry_count {
+        let entry = cluster.build_entry(LaneId(0), 1, previous.as_ref(), 3);
+        cluster.sources[NEAR].write_entry(entry.clone());
+        previous = Some(entry);
+    }
+}
+
+#[test]
+fn uncommitted_tail_is_not_applied_and_is_replaced_in_the_same_epoch() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.run_rounds(10);
+    write_stale_tail(&mut cluster, 5);
+    cluster.advance_time(3000);
+    assert_eq!(cluster.get_applied(), cluster.get_head());
+
+    cluster.run_rounds(10);
+    cluster.wait_until_applied(5);
+    assert_eq!(cluster.sources[NEAR].epoch_count, 1);
+}
+
+#[test]
+fn diverged_tail_that_holds_all_credit_is_discarded() {
+    let mut cluster = Cluster::new(128, 0);
+    cluster.run_rounds(4);
+    cluster.payload_bytes = 32_000;
+    write_stale_tail(&mut cluster, 40);
+    cluster.payload_bytes = 8;
+    cluster.advance_time(50);
+
+    cluster.run_rounds(10);
+    cluster.wait_until_applied(100);
+}
+
+#[test]
+fn frontier_that_precedes_its_entry_commits_it() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.run_rounds(4);
+    cluster.sources[NEAR].lag_entry_count = usize::MAX;
+    cluster.run_rounds(2);
+    assert!(cluster.get_applied() < cluster.get_head());
+
+    // The source gets the entries but does not learn that they are committed.
+    for entry in &cluster.logs[0][4..] {
+        cluster.sources[NEAR].write_entry(entry.clone());
+    }
+    cluster.wait_until_applied(3);
+}
+
+#[test]
+fn entry_with_altered_content_is_not_applied() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.run_rounds(5);
+    cluster.sources[NEAR].lag_entry_count = usize::MAX;
+    cluster.complete_round();
+    let mut altered = cluster.logs[0][5].clone();
+    altered.batch = cluster.build_entry(LaneId(0), 9, None, 3).batch;
+    cluster.sources[NEAR].write_entry(altered);
+
+    cluster.wait_until_applied(100);
+    // The first epoch, one immediate retry, then one per half failure timeout until the failover.
+    assert_eq!(cluster.sources[NEAR].epoch_count, 4);
+}
+
+#[test]
+fn lane_without_a_committed_entry_blocks_its_round_for_ever() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.run_rounds(3);
+    (0..20).for_each(|_| cluster.commit_entry(LaneId(1)));
+    cluster.advance_time(60_000);
+    assert_eq!(cluster.replica.build_status().applied.round, Round(3));
+}
+
+#[test]
+fn unreliable_networks_and_a_replay_give_the_same_chain() {
+    let run_cluster = |seed: u64| {
+        let mut cluster = Cluster::new(5, seed);
+        cluster.loss_ratio = (seed % 4) as f64 * 0.05;
+        cluster.jitter_ms = seed % 5 * 4;
+        for index in 0..6 {
+            cluster.run_rounds(50);
+            cluster.sources[index % 3].clear_cursors();
+        }
+        cluster.wait_until_applied(30_000);
+        cluster
+    };
+    let mut reference = run_cluster(0);
+    let expected = reference.replica.build_status();
+    for seed in 1..60 {
+        assert_eq!(run_cluster(seed).replica.build_status(), expected, "seed={seed}");
+    }
+    reference.restart_replica();
+    reference.wait_until_applied(100);
+    assert_eq!(reference.replica.build_status(), expected);
+}
+
+#[test]
+fn chain_hash_depends_on_payloads() {
+    let compute_chain_hash = |payload_bytes| {
+        let mut cluster = Cluster::new(2, 0);
+        cluster.payload_bytes = payload_bytes;
+        cluster.run_rounds(5);
+        cluster.replica.build_status().chain_hash
+    };
+    assert_ne!(compute_chain_hash(8), compute_chain_hash(9));
+}
+
+#[test]
+fn credit_bounds_a_lane_that_is_ahead_and_is_returned_when_the_merge_resumes() {
+    let mut cluster = Cluster::new(128, 0);
+    cluster.payload_bytes = 32_000;
+    (0..200).for_each(|_| cluster.commit_entry(LaneId(7)));
+    cluster.payload_bytes = 8;
+    cluster.advance_time(1000);
+    let credit_bytes = 2 << 20;
+    assert!((credit_bytes..credit_bytes + 100_000).contains(&cluster.sources[NEAR].sent_bytes));
+
+    // Less than one renewal interval, so freed credit must have been announced early.
+    (0..200).for_each(|_| cluster.complete_round());
+    cluster.wait_until_applied(60);
+    assert_eq!(cluster.sources[NEAR].epoch_count, 128);
+}
+
+#[test]
+#[should_panic(expected = "the merge disagrees with a summary")]
+fn summary_with_another_position_stops_the_replica() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.run_rounds(3);
+    cluster.host.expected_order.push((ClientId(1), Vec::new()));
+    cluster.advance_time(200);
+}

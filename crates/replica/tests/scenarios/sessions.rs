@@ -1,0 +1,224 @@
+//! What gateways and clients get: results, queries and tails.
+
+use lanecast_protocol::*;
+
+use crate::cluster::{Cluster, GATEWAY, NEAR, compute_expected_result};
+
+/// More rounds than a replica keeps in memory.
+const HISTORY_ROUND_COUNT: u64 = 1500;
+
+/// Checks that the frames of `session` hold exactly what `client_id` may read from `from` to the head.
+#[track_caller]
+fn assert_complete_tail(cluster: &mut Cluster, session: SessionId, client_id: ClientId, from: u64) {
+    let (mut actual, mut last_end) = (Vec::new(), Position(from));
+    for response in cluster.take_responses(session) {
+        let Response::Transactions { outcomes, end, batch } = response else {
+            panic!("unexpected response {response:?}");
+        };
+        assert!(outcomes.iter().all(|(position, _)| (last_end..end).contains(position)));
+        actual.extend(outcomes.into_iter().zip(batch.iter().map(|item| item.id.to_vec())));
+        last_end = end;
+    }
+    let expected: Vec<_> = ((0..).map(Position).zip(&cluster.host.expected_order))
+        .skip(from as usize)
+        .filter(|(_, (owner, _))| client_id == ClientId::OPERATOR || client_id == *owner)
+        .map(|(position, (_, id))| ((position, compute_expected_result(position)), id.clone()))
+        .collect();
+    assert!(actual == expected, "got {} of {} transactions", actual.len(), expected.len());
+    assert_eq!(last_end, cluster.get_head());
+}
+
+fn start_tail(cluster: &mut Cluster, session: u64, client_id: ClientId, from: u64) -> SessionId {
+    let session = cluster.open_session(session, client_id);
+    cluster.send_request(session, Request::Tail { from: Position(from) });
+    session
+}
+
+fn send_query(cluster: &mut Cluster, session: SessionId, min_position: u64, label: u8) {
+    let request = Request::Query { min_position: Position(min_position), request: vec![label] };
+    cluster.send_request(session, request);
+}
+
+/// Returns the label of each answered query, or the kind of its error.
+fn take_answers(cluster: &mut Cluster, session: SessionId) -> Vec<Result<u8, ErrorKind>> {
+    let parse_response = |response| match response {
+        Response::Query { response, .. } => Ok(response[0]),
+        Response::Error { kind, .. } => Err(kind),
+        _ => panic!("unexpected response {response:?}"),
+    };
+    cluster.take_responses(session).into_iter().map(parse_response).collect()
+}
+
+#[test]
+fn gateway_gets_gap_free_results_while_its_lease_lasts() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(10);
+    let mut position = cluster.get_applied();
+    cluster.deliver_input(Input::Message { source: GATEWAY, message: NodeMessage::ResultsRequest });
+    cluster.run_rounds(100);
+    for message in cluster.gateway_messages.drain(..) {
+        let NodeMessage::Results { start, end, refusals } = message else { panic!("{message:?}") };
+        let mut expected: Vec<_> = (start.0..end.0)
+            .map(|position| (Position(position), compute_expected_result(Position(position))))
+            .collect();
+        expected.retain(|&(_, result)| result != ResultCode::SUCCESS);
+        assert_eq!((start, refusals), (position, expected));
+        position = end;
+    }
+    assert_eq!(position, cluster.get_head());
+
+    cluster.advance_time(1000);
+    cluster.run_rounds(10);
+    assert_eq!(cluster.gateway_messages, []);
+}
+
+#[test]
+fn lookup_answers_only_applied_positions() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(1000);
+    let head = cluster.get_head().0;
+    let message = NodeMessage::ResultLookup((0..head + 5).rev().map(Position).collect());
+    cluster.deliver_input(Input::Message { source: GATEWAY, message });
+    let expected = (0..head).rev().map(Position).map(|item| (item, compute_expected_result(item)));
+    assert_eq!(cluster.gateway_messages, [NodeMessage::ResultLookupReply(expected.collect())]);
+}
+
+#[test]
+fn queries_wait_for_their_position_and_are_answered_in_order() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(10);
+    let (session, head) = (cluster.open_session(1, ClientId(1)), cluster.get_head().0);
+    for (label, min_position) in [(1, head), (2, head + 1), (3, u64::MAX), (4, 0)] {
+        send_query(&mut cluster, session, min_position, label);
+    }
+    assert_eq!(take_answers(&mut cluster, session), [Ok(1)]);
+    cluster.run_rounds(1);
+    assert_eq!(take_answers(&mut cluster, session), [Ok(2)]);
+    cluster.advance_time(2000);
+    assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Unavailable), Ok(4)]);
+}
+
+#[test]
+fn waiting_queries_are_limited() {
+    let mut cluster = Cluster::new(1, 0);
+    let session = cluster.open_session(1, ClientId(1));
+    (0..1030).for_each(|_| send_query(&mut cluster, session, u64::MAX, 0));
+    assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Unavailable); 6]);
+}
+
+#[test]
+fn restarted_replica_answers_no_query_before_it_has_caught_up() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(500);
+    cluster.restart_replica();
+    let session = cluster.open_session(1, ClientId(1));
+    send_query(&mut cluster, session, 0, 1);
+    cluster.advance_time(5);
+    let head = cluster.get_head();
+    let tail_session = start_tail(&mut cluster, 2, ClientId(1), head.0);
+    assert_eq!(take_answers(&mut cluster, tail_session), [Err(ErrorKind::Unavailable)]);
+
+    cluster.wait_until_applied(100);
+    let expected = Response::Query { position: head, response: vec![1] };
+    assert_eq!(cluster.take_responses(session), [expected]);
+}
+
+#[test]
+fn submission_is_refused() {
+    let mut cluster = Cluster::new(1, 0);
+    let session = cluster.open_session(1, ClientId(1));
+    cluster.send_request(session, Request::Submit { tags: Vec::new(), batch: Batch::default() });
+    assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Invalid)]);
+}
+
+#[test]
+fn tails_cross_from_history_to_live_without_a_gap() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.payload_bytes = 6000;
+    cluster.run_rounds(HISTORY_ROUND_COUNT);
+    let head = cluster.get_head().0;
+    let tails =
+        [(0, 0), (2, 1), (0, head / 5), (3, head / 4), (1, head - 3), (0, head + 100), (9, 7)];
+    for (session, (client_id, from)) in (0..).zip(tails) {
+        start_tail(&mut cluster, session, ClientId(client_id), from);
+    }
+    cluster.run_rounds(200);
+    cluster.advance_time(20);
+    for (session, (client_id, from)) in (0..).zip(tails) {
+        assert_complete_tail(&mut cluster, SessionId(session), ClientId(client_id), from);
+    }
+    assert_eq!(cluster.count_feeds(), [3, 0, 0], "history streams must be closed");
+}
+
+#[test]
+fn history_starts_near_the_requested_position() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.payload_bytes = 10_000;
+    cluster.run_rounds(2000);
+    let (stream_bytes, head) = (cluster.sources[NEAR].sent_bytes, cluster.get_head().0);
+    let session = start_tail(&mut cluster, 1, ClientId(3), head / 2);
+    cluster.advance_time(200);
+    assert_complete_tail(&mut cluster, session, ClientId(3), head / 2);
+    assert!(cluster.sources[NEAR].sent_bytes - stream_bytes < stream_bytes / 2);
+}
+
+#[test]
+fn slow_reader_holds_bounded_memory_and_does_not_delay_apply() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.payload_bytes = 10_000;
+    let session = start_tail(&mut cluster, 1, ClientId(3), 0);
+    cluster.run_rounds(20);
+    cluster.host.queued_bytes.insert(session, 1 << 20);
+    let frame_count = cluster.responses[&session].len();
+    cluster.run_rounds(HISTORY_ROUND_COUNT);
+    cluster.wait_until_applied(1);
+    assert_eq!(cluster.responses[&session].len(), frame_count);
+    let stream_bytes: usize = cluster.logs.iter().flatten().map(Entry::estimate_bytes).sum();
+    assert!(cluster.sources[NEAR].sent_bytes - stream_bytes < 17 << 20);
+
+    cluster.host.queued_bytes.clear();
+    cluster.advance_time(200);
+    assert_complete_tail(&mut cluster, session, ClientId(3), 0);
+}
+
+#[test]
+fn tail_survives_loss_and_a_paused_source() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::new(3, seed);
+        cluster.run_rounds(HISTORY_ROUND_COUNT);
+        let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 10);
+        (cluster.loss_ratio, cluster.sources[NEAR].is_paused) = (0.02, true);
+        cluster.run_rounds(200);
+        cluster.advance_time(5000);
+        assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 10);
+    }
+}
+
+#[test]
+fn idle_tail_gets_a_frame_every_second() {
+    let mut cluster = Cluster::new(1, 0);
+    let session = start_tail(&mut cluster, 1, ClientId(1), 0);
+    for _ in 0..3 {
+        cluster.advance_time(1000);
+        assert!((1..=3).contains(&cluster.take_responses(session).len()));
+    }
+}
+
+#[test]
+fn tails_are_limited_per_session_client_and_replica() {
+    let mut cluster = Cluster::new(1, 0);
+    for session in 0..64 {
+        start_tail(&mut cluster, session, ClientId(session as u32 / 8), 0);
+    }
+    assert!(cluster.responses.is_empty());
+    cluster.send_request(SessionId(0), Request::Tail { from: Position(0) });
+    assert_eq!(take_answers(&mut cluster, SessionId(0)), [Err(ErrorKind::Invalid)]);
+    let session = start_tail(&mut cluster, 64, ClientId(99), 0);
+    assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Unavailable)]);
+
+    cluster.deliver_input(Input::SessionClosed { session: SessionId(0) });
+    let session = start_tail(&mut cluster, 65, ClientId(1), 0);
+    assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Unavailable)]);
+    let session = start_tail(&mut cluster, 66, ClientId(99), 0);
+    assert_eq!(take_answers(&mut cluster, session), []);
+}
