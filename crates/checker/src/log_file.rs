@@ -1,0 +1,101 @@
+//! The applied log of one incarnation of one replica, independent of its file format.
+
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+use crate::CheckError;
+use crate::attempt::PAYLOAD_FINGERPRINT_MASK;
+
+/// Positions are below this limit, so that no sum of a position and a count overflows.
+pub(crate) const POSITION_LIMIT: u64 = 1 << 62;
+
+/// The size of the buffer through which a file is read.
+pub(crate) const READ_BUFFER_BYTES: usize = 256 << 10;
+
+/// One applied transaction.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Record {
+    pub id_fingerprint: u64,
+    /// The payload fingerprint in the low 48 bits, and the result code in the high 16 bits.
+    pub payload_and_result: u64,
+}
+
+impl Record {
+    pub fn new(id_fingerprint: u64, payload_fingerprint: u64, result: u16) -> Record {
+        Record { id_fingerprint, payload_and_result: payload_fingerprint | u64::from(result) << 48 }
+    }
+
+    pub fn get_payload_fingerprint(self) -> u64 {
+        self.payload_and_result & PAYLOAD_FINGERPRINT_MASK
+    }
+
+    pub fn get_result(self) -> u16 {
+        (self.payload_and_result >> 48) as u16
+    }
+}
+
+/// One or more records at consecutive positions that were applied at the same time.
+pub(crate) struct Block<'a> {
+    pub first_position: u64,
+    pub applied_us: u64,
+    pub records: &'a [Record],
+}
+
+/// The parts of a check that depend on the file format.
+pub(crate) trait HistoryFormat: Sync {
+    /// Passes each block of the log at `path` to `visit`. A partial end of the file is ignored.
+    fn read_blocks(&self, path: &Path, visit: &mut dyn FnMut(Block<'_>)) -> Result<(), CheckError>;
+
+    /// Tells the reader of a violation where to find the attempt at `attempt_index`.
+    fn describe_attempt(&self, attempt_index: usize) -> String;
+
+    fn describe_result(&self, result: u16) -> String;
+
+    fn describe_record(&self, record: Record) -> String {
+        format!(
+            "id_fingerprint={:016x} payload_fingerprint={:012x} result={}",
+            record.id_fingerprint,
+            record.get_payload_fingerprint(),
+            self.describe_result(record.get_result())
+        )
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LogFile {
+    pub replica: String,
+    pub incarnation: u32,
+    pub path: PathBuf,
+}
+
+impl fmt::Display for LogFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} (incarnation {})", self.replica, self.incarnation)
+    }
+}
+
+/// Lists the files named `prefix`, `NAME-N`, `suffix`, ordered by `NAME` and then by `N`.
+pub(crate) fn find_log_files(
+    directory: &Path,
+    prefix: &str,
+    suffix: &str,
+) -> Result<Vec<LogFile>, CheckError> {
+    let wrap_error = |cause| CheckError::from_io(directory, cause);
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory).map_err(wrap_error)? {
+        let entry = entry.map_err(wrap_error)?;
+        let (path, file_name) = (entry.path(), entry.file_name());
+        let stem =
+            file_name.to_str().and_then(|name| name.strip_prefix(prefix)?.strip_suffix(suffix));
+        let Some(stem) = stem else { continue };
+        let Some((replica, Ok(incarnation))) =
+            stem.rsplit_once('-').map(|(replica, number)| (replica, number.parse()))
+        else {
+            let pattern = format!("{prefix}NAME-N{suffix}");
+            return Err(CheckError::MalformedFileName { path, pattern });
+        };
+        files.push(LogFile { replica: replica.to_owned(), incarnation, path });
+    }
+    files.sort();
+    Ok(files)
+}

@@ -1,0 +1,168 @@
+//! The checks on the replicas' logs: coverage, and P2 (no gap, no divergence).
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+
+use crate::applied_order::AppliedOrder;
+use crate::findings::ViolationSet;
+use crate::log_file::{HistoryFormat, LogFile};
+use crate::submissions::Submissions;
+use crate::{Attempt, CheckError, Timeline, TimelinePoint, ViolationKind};
+
+/// A log whose extent is known.
+pub(crate) struct ScannedLog<'a> {
+    pub file: &'a LogFile,
+    /// The positions from the log's first record to its first gap or its end.
+    pub consecutive_range: Range<u64>,
+    pub timeline: Timeline,
+}
+
+impl ScannedLog<'_> {
+    fn get_end_position(&self) -> u64 {
+        self.timeline.points.last().map_or(0, |point| point.end_position)
+    }
+}
+
+/// Reads all `files`, and reports their gaps.
+pub(crate) fn scan_logs<'a>(
+    format: &dyn HistoryFormat,
+    files: &'a [LogFile],
+) -> Result<(Vec<ScannedLog<'a>>, ViolationSet), CheckError> {
+    let results: Vec<_> = files.par_iter().map(|file| scan_log(format, file)).collect();
+    let (logs, violations): (_, Vec<_>) = results.into_iter().collect::<Result<_, _>>()?;
+    Ok((logs, violations.into_iter().fold(ViolationSet::default(), ViolationSet::merge)))
+}
+
+fn scan_log<'a>(
+    format: &dyn HistoryFormat,
+    file: &'a LogFile,
+) -> Result<(ScannedLog<'a>, ViolationSet), CheckError> {
+    let mut violations = ViolationSet::default();
+    let mut points: Vec<TimelinePoint> = Vec::new();
+    let (mut consecutive_range, mut has_gap) = (0..0, false);
+    format.read_blocks(&file.path, &mut |block| {
+        let position = block.first_position;
+        let end_position = position + block.records.len() as u64;
+        match points.last().map(|point| point.end_position) {
+            None => consecutive_range = position..end_position,
+            Some(expected) if position != expected => {
+                has_gap = true;
+                violations.record(ViolationKind::Gap, || {
+                    format!("{file} applied position={position}; expected position={expected}")
+                });
+            }
+            Some(_) if !has_gap => consecutive_range.end = end_position,
+            Some(_) => {}
+        }
+        points.push(TimelinePoint { end_position, applied_us: block.applied_us });
+    })?;
+    let first_position = consecutive_range.start;
+    // A later incarnation may start from a snapshot.
+    if file.incarnation == 0 && first_position != 0 {
+        violations.record(ViolationKind::Gap, || {
+            format!("{file} starts at position={first_position}; expected position=0")
+        });
+    }
+    let (replica, incarnation) = (file.replica.clone(), file.incarnation);
+    let timeline = Timeline { replica, incarnation, first_position, points };
+    Ok((ScannedLog { file, consecutive_range, timeline }, violations))
+}
+
+/// Checks that the history holds enough evidence for the other checks to be meaningful.
+pub(crate) fn check_coverage(
+    attempts: &[Attempt],
+    logs: &[ScannedLog<'_>],
+    order: &AppliedOrder<'_>,
+    expected_replicas: &[&str],
+) -> ViolationSet {
+    let mut violations = ViolationSet::default();
+    let applied_count = order.get_records().len() as u64;
+    let highest_position = (attempts.par_iter())
+        .filter_map(|attempt| attempt.position.filter(|_| attempt.status.has_position()))
+        .max();
+    if highest_position.is_none() {
+        violations.record(ViolationKind::EmptyHistory, || {
+            format!("none of attempt_count={} attempts was acknowledged", attempts.len())
+        });
+    }
+    if let Some(log) = logs.iter().find(|log| log.get_end_position() > applied_count) {
+        violations.record(ViolationKind::Gap, || {
+            format!(
+                "no log reaches position={applied_count} without a gap, but {} continues to \
+                 end_position={}",
+                log.file,
+                log.get_end_position()
+            )
+        });
+    }
+    if logs.is_empty() && expected_replicas.is_empty() {
+        violations.record(ViolationKind::MissingReplica, || "there is no applied log".to_owned());
+    }
+    for &replica in expected_replicas {
+        let Some(log) = logs.iter().rfind(|log| log.file.replica == replica) else {
+            violations.record(ViolationKind::MissingReplica, || format!("{replica} has no log"));
+            continue;
+        };
+        let end_position = log.get_end_position();
+        if let Some(position) = highest_position.filter(|&position| position >= end_position) {
+            violations.record(ViolationKind::IncompleteReplica, || {
+                format!(
+                    "{} ends before position={end_position}, but position={position} was \
+                     acknowledged",
+                    log.file
+                )
+            });
+        }
+    }
+    violations
+}
+
+/// Compares every record of every log with `order`, and its time with that of its submission.
+pub(crate) fn compare_logs(
+    format: &dyn HistoryFormat,
+    logs: &[ScannedLog<'_>],
+    order: &AppliedOrder<'_>,
+    submissions: &Submissions,
+) -> Result<ViolationSet, CheckError> {
+    (logs.par_iter())
+        .map(|log| compare_log(format, log.file, order, submissions))
+        .try_reduce(ViolationSet::default, |earlier, later| Ok(earlier.merge(later)))
+}
+
+fn compare_log(
+    format: &dyn HistoryFormat,
+    file: &LogFile,
+    order: &AppliedOrder<'_>,
+    submissions: &Submissions,
+) -> Result<ViolationSet, CheckError> {
+    let mut violations = ViolationSet::default();
+    let expected_records = order.get_records();
+    format.read_blocks(&file.path, &mut |block| {
+        // Records beyond the order follow a gap, which is already reported.
+        let positions = block.first_position as usize..expected_records.len();
+        for (position, &record) in positions.zip(block.records) {
+            if record != expected_records[position] {
+                violations.record(ViolationKind::Divergence, || {
+                    format!(
+                        "at position={position}, {file} applied {} and {} applied {}",
+                        format.describe_record(record),
+                        order.get_source(position),
+                        format.describe_record(expected_records[position]),
+                    )
+                });
+            } else if let Some(start_us) = submissions.get_unrefused_start_us(position)
+                && block.applied_us < start_us
+            {
+                violations.record(ViolationKind::AppliedBeforeSubmission, || {
+                    format!(
+                        "{file} applied position={position} at applied_us={}, but its first \
+                         attempt that was not refused has start_us={start_us}",
+                        block.applied_us
+                    )
+                });
+            }
+        }
+    })?;
+    Ok(violations)
+}

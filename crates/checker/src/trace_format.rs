@@ -1,0 +1,70 @@
+//! Reads binary traces. `docs/checker.md` specifies the format.
+
+use std::fs::File;
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use crate::CheckError;
+use crate::log_file::{Block, HistoryFormat, POSITION_LIMIT, READ_BUFFER_BYTES, Record};
+
+const HEADER_BYTES: usize = 20;
+const RECORD_BYTES: usize = 16;
+const BLOCK_RECORD_COUNT_MAX: u64 = 1 << 24;
+
+pub(crate) struct TraceFormat;
+
+impl HistoryFormat for TraceFormat {
+    fn read_blocks(&self, path: &Path, visit: &mut dyn FnMut(Block<'_>)) -> Result<(), CheckError> {
+        let file = File::open(path).map_err(|cause| CheckError::from_io(path, cause))?;
+        let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
+        let mut try_fill = |buffer: &mut [u8]| match reader.read_exact(buffer) {
+            Ok(()) => Ok(true),
+            Err(cause) if cause.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+            Err(cause) => Err(CheckError::from_io(path, cause)),
+        };
+        let (mut header, mut body, mut records) = ([0; HEADER_BYTES], Vec::new(), Vec::new());
+        let mut offset = 0;
+        while try_fill(&mut header)? {
+            let first_position = decode_integer(&header[..8]);
+            let applied_us = decode_integer(&header[8..16]);
+            let count = decode_integer(&header[16..]);
+            if first_position >= POSITION_LIMIT || count > BLOCK_RECORD_COUNT_MAX {
+                let reason = format!(
+                    "first_position={first_position} must be below {POSITION_LIMIT}, and \
+                     count={count} at most {BLOCK_RECORD_COUNT_MAX}"
+                );
+                return Err(CheckError::MalformedBlock { path: path.to_owned(), offset, reason });
+            }
+            body.resize(count as usize, [0; RECORD_BYTES]);
+            if !try_fill(body.as_flattened_mut())? {
+                break;
+            }
+            records.clear();
+            records.extend(body.iter().map(|bytes| Record {
+                id_fingerprint: decode_integer(&bytes[..8]),
+                payload_and_result: decode_integer(&bytes[8..]),
+            }));
+            if count > 0 {
+                visit(Block { first_position, applied_us, records: &records });
+            }
+            offset += (HEADER_BYTES + body.len() * RECORD_BYTES) as u64;
+        }
+        Ok(())
+    }
+
+    fn describe_attempt(&self, attempt_index: usize) -> String {
+        format!("attempt {attempt_index}")
+    }
+
+    fn describe_result(&self, result: u16) -> String {
+        result.to_string()
+    }
+}
+
+/// Decodes a little-endian integer of at most 8 bytes.
+#[inline]
+fn decode_integer(bytes: &[u8]) -> u64 {
+    let mut padded = [0; 8];
+    padded[..bytes.len()].copy_from_slice(bytes);
+    u64::from_le_bytes(padded)
+}
