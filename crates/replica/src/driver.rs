@@ -120,11 +120,10 @@ impl Driver {
         config: &ClusterConfig,
         mut replica: Replica<impl StateMachine>,
     ) -> Result<(), ReplicaError> {
-        // A failover to another source then costs no handshake.
+        // The request of a failover to another source then waits for no handshake.
         for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane)) {
-            for channel in [Channel::Control, Channel::Bulk] {
-                self.bus.connect_eagerly(Endpoint { node: node.id, role: Role::Lane }, channel);
-            }
+            self.bus
+                .connect_eagerly(Endpoint { node: node.id, role: Role::Lane }, Channel::Control);
         }
         let mut timer = tokio::time::interval(config.get_round_duration());
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);

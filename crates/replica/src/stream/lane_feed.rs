@@ -155,13 +155,18 @@ impl LaneFeed {
     }
 
     /// Leaves a source that lags, and probes nearer members.
-    pub fn poll_timers(&mut self, time: DetectorTime, sources: &mut Sources) {
+    pub fn poll_timers(
+        &mut self,
+        time: DetectorTime,
+        is_consumer_behind: bool,
+        sources: &mut Sources,
+    ) {
         let progress = LaneProgress {
             committed: self.buffer.get_committed().index,
             frontier: self.buffer.get_frontier().index,
         };
         let tolerance = sources.get_source(self.get_source_node()).get_lag_tolerance();
-        if self.buffer.get_unconsumed_bytes() >= self.credit_bytes / 2 {
+        if is_consumer_behind || self.buffer.get_unconsumed_bytes() >= self.credit_bytes / 2 {
             // The consumer or another lane limits the rate, not the source.
             self.lag_detector.reset_window();
         } else if self.lag_detector.poll_lag(time, progress, tolerance) {

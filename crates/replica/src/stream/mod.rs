@@ -198,7 +198,7 @@ impl OrderedStream {
 
         self.replace_silent_sources();
         for lane in &mut self.lanes {
-            lane.poll_timers(time, &mut self.sources);
+            lane.poll_timers(time, !self.ready.is_empty(), &mut self.sources);
         }
         for (&node, source) in &mut self.sources.0 {
             if source.needs_request(now, time) {
