@@ -1,8 +1,89 @@
+//! `lanecast balance`: reads accounts from one replica state.
+
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use anyhow::Context;
+use lanecast_client::ClientError;
+use lanecast_ledger::{AccountBalance, AccountId, decode_balance_response, encode_balance_query};
+use lanecast_protocol::Position;
+use serde::Serialize;
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("this command is not implemented")
+use super::client_flags::{ClientFlags, build_runtime};
+use super::output::{Format, escape_message, ignore_closed_pipe, write_json_line, write_table};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The account numbers.
+    #[arg(value_name = "ACCOUNT", required = true)]
+    accounts: Vec<u64>,
+    /// Read a state that has applied all positions below this one [default: the current end of the
+    /// order]. To include the posting at position P, give P + 1. With 0, a replica answers at once,
+    /// possibly from an old state.
+    #[arg(long, value_name = "POSITION")]
+    min_position: Option<u64>,
+    #[arg(long, value_enum, default_value_t = Format::Text)]
+    format: Format,
+    #[command(flatten)]
+    client: ClientFlags,
+}
+
+#[derive(Serialize)]
+struct BalanceObject {
+    #[serde(flatten)]
+    balance: AccountBalance,
+    position: Position,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    ignore_closed_pipe(build_runtime()?.block_on(print_balances(arguments)))
+}
+
+async fn print_balances(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let accounts: Vec<AccountId> = arguments.accounts.into_iter().map(AccountId).collect();
+    anyhow::ensure!(
+        accounts.len() <= lanecast_ledger::QUERY_ACCOUNT_COUNT_MAX,
+        "account_count={} exceeds the limit of {}",
+        accounts.len(),
+        lanecast_ledger::QUERY_ACCOUNT_COUNT_MAX
+    );
+    let mut reader = arguments.client.open_reader()?;
+    let min_position = match arguments.min_position {
+        Some(position) => Position(position),
+        None => reader.fetch_head_position().await?,
+    };
+    let answer = match reader.query(min_position, &encode_balance_query(&accounts)).await {
+        Err(ClientError::Request { message, .. }) => {
+            eprintln!("error: {}", escape_message(&message));
+            return Ok(ExitCode::FAILURE);
+        }
+        answer => answer.with_context(|| format!("cannot read at min_position={min_position}"))?,
+    };
+    let balances = decode_balance_response(&answer.response)
+        .context("the replica's answer is not a list of balances")?;
+
+    let (position, mut output) = (answer.position, io::stdout().lock());
+    match arguments.format {
+        Format::Jsonl => {
+            for balance in balances {
+                write_json_line(&mut output, &BalanceObject { balance, position })?;
+            }
+        }
+        Format::Text => {
+            let mut rows =
+                vec![["ACCOUNT", "OWNER", "BALANCE", "OVERDRAFT_LIMIT"].map(String::from)];
+            rows.extend(balances.iter().map(|it| {
+                let AccountBalance { account, owner, balance, overdraft_limit } = it;
+                [
+                    account.to_string(),
+                    owner.to_string(),
+                    balance.to_string(),
+                    overdraft_limit.to_string(),
+                ]
+            }));
+            write_table(&mut output, &rows)?;
+            writeln!(output, "At position {position}: all lower positions are applied.")?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
 }

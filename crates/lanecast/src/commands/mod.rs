@@ -1,12 +1,15 @@
-//! One module per subcommand.
+//! One public module per subcommand, and what several of them share.
 
 pub mod balance;
 pub mod bench;
+mod client_flags;
 pub mod demo;
 pub mod init;
 pub mod link_emulator;
 pub mod local;
 pub mod node;
+mod output;
+mod posting_input;
 pub mod status;
 pub mod submit;
 pub mod tail;

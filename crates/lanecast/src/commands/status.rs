@@ -1,8 +1,265 @@
+//! `lanecast status`: asks every role of every node for its status.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use lanecast_client::{ClientError, fetch_status};
+use lanecast_protocol::{
+    ClusterConfig, Endpoint, LaneId, MemberStatus, NodeId, Position, Role, RoleStatus, Round, Term,
+};
+use lanecast_transport::Connector;
+use serde::Serialize;
+use tokio::task::JoinSet;
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("this command is not implemented")
+use super::client_flags::{IdentityFlags, build_runtime};
+use super::output::{escape_message, ignore_closed_pipe, write_json_line, write_table};
+
+/// The hex digits of a hash that the text form shows.
+const HASH_PREFIX_DIGITS: usize = 16;
+
+type Answers = BTreeMap<Endpoint, Result<RoleStatus, ClientError>>;
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 1 if a role does not answer or a lane has no leader.")]
+pub struct Arguments {
+    /// Print one JSON object, with every lane and whole hashes.
+    #[arg(long)]
+    json: bool,
+    /// List every lane, not only those without a leader.
+    #[arg(long)]
+    lanes: bool,
+    #[command(flatten)]
+    identity: IdentityFlags,
+}
+
+#[derive(Serialize)]
+struct ClusterReport<'a> {
+    cluster_id: String,
+    is_healthy: bool,
+    nodes: Vec<NodeReport<'a>>,
+    lanes: Vec<LaneReport<'a>>,
+}
+
+#[derive(Serialize)]
+struct NodeReport<'a> {
+    name: &'a str,
+    region: &'a str,
+    address: &'a str,
+    /// Whether all of its roles answered.
+    is_reachable: bool,
+    roles: BTreeMap<Role, RoleReport>,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum RoleReport {
+    Unreachable {
+        error: String,
+    },
+    Lane {
+        lane_count: usize,
+        led_lane_count: usize,
+    },
+    Gateway {
+        head_position: Position,
+        head_round: Round,
+        session_count: u32,
+        leaderless_lane_count: u32,
+    },
+    Aggregator {
+        head_position: Position,
+        head_round: Round,
+    },
+    Replica {
+        position: Position,
+        head_position: Position,
+        chain_hash: String,
+        state_digest: String,
+    },
+}
+
+#[derive(Serialize)]
+struct LaneReport<'a> {
+    lane: LaneId,
+    home_region: &'a str,
+    /// The member that says that it leads the highest term that any member reports.
+    leader: Option<&'a str>,
+    is_admitting: bool,
+    term: Option<Term>,
+    member_count: usize,
+    reachable_member_count: usize,
+    transaction_count: Option<u64>,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let (config, credentials) = arguments.identity.load_files()?;
+    let connector = Connector::new(config.clone(), &credentials)?;
+    let answers = build_runtime()?.block_on(fetch_answers(&config, &connector));
+    if answers.values().all(Result::is_err)
+        && let Some(Err(rejection)) =
+            answers.values().find(|answer| matches!(answer, Err(ClientError::Rejected(_))))
+    {
+        return Err(rejection.clone().into());
+    }
+    let report = build_report(&config, &answers);
+    let mut output = io::stdout().lock();
+    let writing = if arguments.json {
+        write_json_line(&mut output, &report)
+    } else {
+        write_text(&mut output, &report, arguments.lanes)
+    };
+    let exit_code = if report.is_healthy { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    ignore_closed_pipe(writing.map(|()| exit_code).map_err(Into::into))
+}
+
+async fn fetch_answers(config: &ClusterConfig, connector: &Connector) -> Answers {
+    let mut requests = JoinSet::new();
+    for node in &config.nodes {
+        for &role in &node.roles {
+            let (connector, endpoint) = (connector.clone(), Endpoint { node: node.id, role });
+            requests.spawn(async move { (endpoint, fetch_status(&connector, endpoint).await) });
+        }
+    }
+    requests.join_all().await.into_iter().collect()
+}
+
+fn build_report<'a>(config: &'a ClusterConfig, answers: &Answers) -> ClusterReport<'a> {
+    let lanes = build_lane_reports(config, answers);
+    let mut nodes = Vec::new();
+    for node in &config.nodes {
+        let led_lane_count = lanes.iter().filter(|lane| lane.leader == Some(&node.name)).count();
+        let node_answers = answers.iter().filter(|(endpoint, _)| endpoint.node == node.id);
+        nodes.push(NodeReport {
+            name: &node.name,
+            region: &node.region,
+            address: &node.address,
+            is_reachable: node_answers.clone().all(|(_, answer)| answer.is_ok()),
+            roles: node_answers
+                .map(|(endpoint, answer)| {
+                    (endpoint.role, build_role_report(answer, led_lane_count))
+                })
+                .collect(),
+        });
+    }
+    let is_healthy =
+        nodes.iter().all(|node| node.is_reachable) && lanes.iter().all(|it| it.leader.is_some());
+    ClusterReport { cluster_id: config.cluster_id.to_string(), is_healthy, nodes, lanes }
+}
+
+fn build_lane_reports<'a>(config: &'a ClusterConfig, answers: &Answers) -> Vec<LaneReport<'a>> {
+    let mut members_by_lane = BTreeMap::<LaneId, Vec<(NodeId, &MemberStatus)>>::new();
+    for (endpoint, answer) in answers {
+        if let Ok(RoleStatus::Lane(members)) = answer {
+            for member in members {
+                members_by_lane.entry(member.lane).or_default().push((endpoint.node, member));
+            }
+        }
+    }
+    let mut reports = Vec::new();
+    for (lane, lane_config) in config.iter_lanes() {
+        let members = members_by_lane.remove(&lane).unwrap_or_default();
+        let term = members.iter().map(|(_, member)| member.term).max();
+        let leader = (members.iter())
+            .find(|(node, member)| Some(member.term) == term && member.leader == Some(*node));
+        reports.push(LaneReport {
+            lane,
+            home_region: &lane_config.home_region,
+            leader: leader.and_then(|&(node, _)| Some(&*config.find_node(node)?.name)),
+            is_admitting: leader.is_some_and(|(_, member)| member.is_admitting),
+            term,
+            member_count: lane_config.members.len(),
+            reachable_member_count: members.len(),
+            transaction_count: members.iter().map(|(_, member)| member.transaction_count).max(),
+        });
+    }
+    reports
+}
+
+fn build_role_report(
+    answer: &Result<RoleStatus, ClientError>,
+    led_lane_count: usize,
+) -> RoleReport {
+    match answer {
+        Err(error) => RoleReport::Unreachable { error: error.to_string() },
+        Ok(RoleStatus::Lane(members)) => {
+            RoleReport::Lane { lane_count: members.len(), led_lane_count }
+        }
+        Ok(RoleStatus::Gateway(status)) => RoleReport::Gateway {
+            head_position: status.head.position,
+            head_round: status.head.round,
+            session_count: status.session_count,
+            leaderless_lane_count: status.leaderless_lane_count,
+        },
+        Ok(RoleStatus::Aggregator(status)) => RoleReport::Aggregator {
+            head_position: status.head.position,
+            head_round: status.head.round,
+        },
+        Ok(RoleStatus::Replica(status)) => RoleReport::Replica {
+            position: status.applied.position,
+            head_position: status.head_position,
+            chain_hash: hex::encode(status.chain_hash),
+            state_digest: hex::encode(status.state_digest),
+        },
+    }
+}
+
+fn describe_role(report: &RoleReport) -> String {
+    match report {
+        RoleReport::Unreachable { error } => format!("unreachable: {}", escape_message(error)),
+        RoleReport::Lane { lane_count, led_lane_count } => {
+            format!("leads {led_lane_count} of its {lane_count} lanes")
+        }
+        RoleReport::Gateway { head_position, session_count, leaderless_lane_count, .. } => format!(
+            "head_position={head_position} sessions={session_count} leaderless_lanes={leaderless_lane_count}"
+        ),
+        RoleReport::Aggregator { head_position, head_round } => {
+            format!("head_position={head_position} head_round={head_round}")
+        }
+        RoleReport::Replica { position, head_position, chain_hash, state_digest } => format!(
+            "position={position} lag={} chain_hash={} state_digest={}",
+            head_position.0.saturating_sub(position.0),
+            &chain_hash[..HASH_PREFIX_DIGITS],
+            &state_digest[..HASH_PREFIX_DIGITS],
+        ),
+    }
+}
+
+fn write_text(
+    output: &mut impl Write,
+    report: &ClusterReport,
+    has_all_lanes: bool,
+) -> io::Result<()> {
+    let mut rows = vec![["NODE", "REGION", "ADDRESS", "ROLE", "STATUS"].map(String::from)];
+    for node in &report.nodes {
+        let mut labels = [node.name, node.region, node.address].map(escape_message);
+        for (role, role_report) in &node.roles {
+            let [name, region, address] = std::mem::take(&mut labels);
+            rows.push([name, region, address, role.to_string(), describe_role(role_report)]);
+        }
+    }
+    write_table(output, &rows)?;
+
+    let mut rows = vec![["LANE", "HOME", "LEADER", "REACHABLE", "TRANSACTIONS"].map(String::from)];
+    for lane in report.lanes.iter().filter(|lane| has_all_lanes || lane.leader.is_none()) {
+        rows.push([
+            lane.lane.to_string(),
+            lane.home_region.to_owned(),
+            lane.leader.unwrap_or("none").to_owned(),
+            format!("{}/{}", lane.reachable_member_count, lane.member_count),
+            lane.transaction_count.map_or_else(|| "-".to_owned(), |count| count.to_string()),
+        ]);
+    }
+    let reachable_count = report.nodes.iter().filter(|node| node.is_reachable).count();
+    if rows.len() > 1 && (has_all_lanes || reachable_count > 0) {
+        writeln!(output)?;
+        write_table(output, &rows)?;
+    }
+    let led_lane_count = report.lanes.iter().filter(|lane| lane.leader.is_some()).count();
+    writeln!(
+        output,
+        "\n{reachable_count} of {} nodes are reachable. {led_lane_count} of {} lanes have a leader.",
+        report.nodes.len(),
+        report.lanes.len()
+    )
 }
