@@ -192,6 +192,10 @@ impl CallTable {
     }
 
     fn seal_segment(&mut self) {
+        if self.segments.is_empty() {
+            // These belong to finished calls, and no timer ran to remove them.
+            self.backoff_queue.clear();
+        }
         // The copy has the exact size, and `open_calls` keeps its capacity for the next segment.
         let mut calls = Vec::with_capacity(self.open_calls.len());
         calls.append(&mut self.open_calls);

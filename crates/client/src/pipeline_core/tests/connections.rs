@@ -1,0 +1,203 @@
+//! Dialing, failure detection, failover and the return to a preferred gateway.
+
+use super::*;
+
+#[test]
+fn two_gateways_are_connected_and_only_the_first_is_used() {
+    let mut harness = Harness::connect_default();
+    assert_eq!(harness.core.get_next_timeout(), None);
+    harness.submit_call(0);
+    harness.advance_time_with_frames(1000);
+    assert_eq!(harness.dials, [FIRST, SECOND]);
+    assert_eq!(harness.get_routes(), [(0, FIRST)]);
+}
+
+#[test]
+fn a_disconnect_resends_only_unfinished_calls_on_the_standby() {
+    let mut harness = Harness::connect_default();
+    (0..3).for_each(|tag| harness.submit_call(tag));
+    harness.finish_attempt(1);
+    harness.disconnect_gateway(FIRST);
+    let resends: Vec<_> = harness.attempts[3..].iter().map(|it| (it.gateway, &it.id[..])).collect();
+    assert_eq!(resends, [(SECOND, &b"id-0"[..]), (SECOND, b"id-2")]);
+}
+
+#[test]
+fn silence_for_the_failure_timeout_fails_over() {
+    let mut harness = Harness::connect_default();
+    harness.advance_time(1000);
+    harness.submit_call(0);
+    harness.advance_time_with_frames(100);
+    harness.advance_time(60);
+    assert_eq!(harness.get_routes(), [(1000, FIRST), (1141, SECOND)]);
+    assert_eq!(harness.probes, [FIRST]);
+}
+
+#[test]
+fn a_suspected_gateway_may_still_answer_first() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    harness.advance_time(50);
+    harness.finish_attempt(0);
+    harness.deliver_status(1, DUPLICATE);
+    assert_eq!(harness.take_events(), [build_status(0, ORDERED), build_result(0, POSTED)]);
+}
+
+#[test]
+fn after_its_own_stall_the_client_reads_before_it_suspects() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    harness.now = Timestamp(500_000);
+    harness.core.handle_timeout(harness.now);
+    harness.execute_actions();
+    harness.advance_time_with_frames(100);
+    assert_eq!(harness.get_routes(), [(0, FIRST)]);
+}
+
+#[test]
+fn the_timeout_includes_the_round_trip_to_a_remote_gateway() {
+    let mut harness = Harness::connect(&["west"; 2], build_options());
+    harness.submit_call(0);
+    harness.advance_time(200);
+    assert_eq!(harness.get_routes(), [(0, FIRST), (121, SECOND)]);
+}
+
+/// Returns the time that the only gateway may now be silent before it is suspected.
+fn measure_timeout_ms(harness: &mut Harness) -> u64 {
+    let (start, probe_count) = (harness.now, harness.probes.len());
+    while harness.probes.len() == probe_count {
+        harness.advance_time(1);
+    }
+    harness.now.duration_since(start).as_millis() as u64
+}
+
+#[test]
+fn the_timeout_rises_with_gaps_to_a_limit_and_decays() {
+    let options = ClientOptions { deadline: Duration::MAX, ..build_options() };
+    let mut harness = Harness::connect(&["east"], options);
+    harness.submit_call(0);
+    let mut timeouts_ms = Vec::new();
+    for _ in 0..7 {
+        timeouts_ms.push(measure_timeout_ms(&mut harness));
+        harness.deliver_answers(FIRST, Vec::new(), Vec::new());
+    }
+    assert_eq!(timeouts_ms, [41, 81, 161, 321, 641, 1001, 1001]);
+    harness.advance_time_with_frames(30_000);
+    assert_eq!(measure_timeout_ms(&mut harness), 41);
+    assert_eq!(harness.attempts.len(), 1, "there was no other gateway to resend to");
+}
+
+#[test]
+fn a_silent_connection_is_replaced_after_a_delay_and_then_closed() {
+    let mut harness = Harness::connect_default();
+    harness.dial_behaviors.insert(FIRST, DialBehavior::Hang);
+    harness.submit_call(0);
+    harness.advance_time(50);
+    for elapsed_ms in (10..=3100).step_by(10) {
+        harness.advance_time(10);
+        harness.deliver_status(1, ORDERED);
+        if elapsed_ms == 400 {
+            assert_eq!(harness.dials, [FIRST, SECOND]);
+        }
+    }
+    assert_eq!(harness.connections, [SECOND, THIRD].into());
+}
+
+#[test]
+fn with_both_connections_silent_a_third_gateway_is_dialed_at_once() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    harness.advance_time(100);
+    assert_eq!(harness.get_routes(), [(0, FIRST), (41, SECOND), (82, THIRD)]);
+}
+
+#[test]
+fn refused_and_hung_dials_move_down_the_ranking() {
+    for (behavior, expected_time_ms) in [(DialBehavior::Refuse, 0), (DialBehavior::Hang, 250)] {
+        let mut harness = Harness::new(&["east", "east", "west"], build_options());
+        harness.dial_behaviors = [(FIRST, behavior), (SECOND, behavior)].into();
+        harness.submit_call(0);
+        harness.advance_time(300);
+        assert_eq!(harness.get_routes(), [(expected_time_ms, THIRD)]);
+    }
+}
+
+#[test]
+fn new_calls_return_to_the_home_region_without_a_resend() {
+    let mut harness = Harness::new(&["east", "west", "west"], build_options());
+    harness.dial_behaviors.insert(FIRST, DialBehavior::Refuse);
+    harness.submit_call(0);
+    harness.dial_behaviors.clear();
+    harness.advance_time_with_frames(100);
+    harness.submit_call(1);
+    assert_eq!(harness.get_routes(), [(0, SECOND), (100, FIRST)]);
+    assert_eq!(harness.connections, [FIRST, SECOND].into());
+}
+
+#[test]
+fn a_recovered_gateway_is_preferred_again_after_its_probation() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    harness.advance_time(50);
+    harness.finish_attempt(0);
+    harness.advance_time(4900);
+    harness.submit_call(1);
+    assert_eq!(harness.get_latest_gateway(), SECOND);
+    harness.advance_time_with_frames(100);
+    harness.submit_call(2);
+    assert_eq!((harness.get_latest_gateway(), harness.attempts.len()), (FIRST, 4));
+}
+
+#[test]
+fn a_gateway_that_sends_frames_but_no_positions_is_replaced() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    harness.advance_time_with_frames(5900);
+    assert_eq!(harness.get_routes(), [(0, FIRST), (2000, SECOND)]);
+}
+
+#[test]
+fn an_unexpected_frame_closes_the_connection() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    let response = Response::Query { position: Position(0), response: Vec::new() };
+    harness.core.handle_response(harness.now, FIRST, response);
+    harness.execute_actions();
+    assert_eq!(harness.connections, [SECOND].into());
+    assert_eq!(harness.get_latest_gateway(), SECOND);
+}
+
+#[test]
+fn failed_gateways_are_redialed_only_while_a_call_or_caller_waits() {
+    let mut harness = Harness::new(&["east"], build_options());
+    harness.dial_behaviors.insert(FIRST, DialBehavior::Refuse);
+    harness.execute_actions();
+    assert_eq!((harness.dials.len(), harness.core.get_next_timeout()), (1, None));
+
+    harness.core.request_connection(Timestamp(10_000_000));
+    harness.execute_actions();
+    harness.advance_time(11_000);
+    assert!((12..30).contains(&harness.dials.len()), "{} dials", harness.dials.len());
+    assert_eq!(harness.core.get_next_timeout(), None);
+
+    harness.dial_behaviors.clear();
+    harness.submit_call(0);
+    assert_eq!(harness.get_routes(), [(11_000, FIRST)]);
+}
+
+#[test]
+fn a_rejection_is_final_only_if_no_other_gateway_can_accept() {
+    use DialBehavior::{Accept, Hang, Refuse, Reject};
+    for (behaviors, expected) in [
+        ([Reject, Reject, Hang], true),
+        ([Reject, Refuse, Refuse], true),
+        ([Reject, Refuse, Hang], false),
+        ([Reject, Accept, Accept], false),
+        ([Refuse, Refuse, Refuse], false),
+    ] {
+        let mut harness = Harness::new(EAST_GATEWAYS, build_options());
+        harness.dial_behaviors = [FIRST, SECOND, THIRD].into_iter().zip(behaviors).collect();
+        harness.execute_actions();
+        assert_eq!(harness.core.is_rejected(), expected);
+    }
+}
