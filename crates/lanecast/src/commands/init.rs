@@ -1,8 +1,124 @@
+//! `lanecast init`: generates a cluster's configuration, credentials and data directories.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-#[derive(clap::Args)]
-pub struct Arguments {}
+use anyhow::{Context, ensure};
+use lanecast_protocol::{ProxyConfig, ProxyScope, Settings};
+use lanecast_storage::{DataDirectory, NodeIdentity};
+use lanecast_transport::{ClusterDirectory, InitOptions, initialize_cluster};
 
-pub fn run_command(_arguments: Arguments) -> anyhow::Result<ExitCode> {
-    anyhow::bail!("this command is not implemented")
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The output directory. It must not contain a cluster.
+    #[arg(long)]
+    dir: PathBuf,
+    /// Region names. Lane nodes, replicas and banks are each assigned to them in rotation.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',', default_values_t = InitOptions::default().regions)]
+    regions: Vec<String>,
+    /// The round trip between two regions, such as east-west=80. It ranks peers by distance.
+    #[arg(long, value_name = "REGION-REGION=MS", value_delimiter = ',', value_parser = parse_round_trip)]
+    rtt_ms: Vec<(String, f64)>,
+    /// The number of lanes. It cannot be changed later.
+    #[arg(long, default_value_t = InitOptions::default().lane_count)]
+    lane_count: usize,
+    /// The number of nodes that host lanes, gateways and aggregators.
+    #[arg(long, default_value_t = InitOptions::default().lane_node_count)]
+    lane_node_count: usize,
+    /// The number of nodes that apply the order to the ledger.
+    #[arg(long, default_value_t = InitOptions::default().replica_count)]
+    replica_count: usize,
+    /// The members of each lane: 1, 3 or 5.
+    #[arg(long, default_value_t = InitOptions::default().member_count)]
+    member_count: usize,
+    /// The number of banks that get a certificate.
+    #[arg(long, default_value_t = InitOptions::default().bank_count)]
+    bank_count: u32,
+    /// One address per node: lane nodes, then replicas [default: 127.0.0.1 from --base-port].
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "base_port")]
+    addresses: Vec<String>,
+    /// The port of the first node, if --addresses is not given.
+    #[arg(long, default_value_t = InitOptions::default().base_port)]
+    base_port: u16,
+    /// An HTTP CONNECT proxy through which nodes and clients dial.
+    #[arg(long, value_name = "HOST:PORT")]
+    proxy: Option<String>,
+    /// The connections that use the proxy.
+    #[arg(long, value_enum, default_value_t = ProxyScopeArgument::CrossRegion, requires = "proxy")]
+    proxy_scope: ProxyScopeArgument,
+    /// The duration of a round. It cannot be changed later.
+    #[arg(long, default_value_t = Settings::default().round_ms)]
+    round_ms: u64,
+    /// The shortest silence after which a leader or gateway is suspected.
+    #[arg(long, default_value_t = Settings::default().failure_timeout_ms)]
+    failure_timeout_ms: u64,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum ProxyScopeArgument {
+    /// Connections between different regions.
+    #[value(alias = "cross_region")]
+    CrossRegion,
+    /// All connections except those of a node to itself.
+    All,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let directory = ClusterDirectory::new(&arguments.dir);
+    let options = build_options(arguments)?;
+    let config = initialize_cluster(&directory, &options)?;
+    for node in &config.nodes {
+        let path = directory.get_node_data_path(&node.name);
+        DataDirectory::initialize(&path, NodeIdentity::new(&config, node.id))
+            .with_context(|| format!("cannot initialize the data directory of {}", node.name))?;
+    }
+
+    println!(
+        "Created cluster {} with {} lanes, {} nodes, the operator and {} banks. Start each node:",
+        config.cluster_id,
+        config.lanes.len(),
+        config.nodes.len(),
+        options.bank_count
+    );
+    let config_path = directory.get_config_path();
+    for node in &config.nodes {
+        println!("  lanecast node --cluster {} --name {}", config_path.display(), node.name);
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
+    let mut rtt_ms = BTreeMap::new();
+    for (pair, value) in arguments.rtt_ms {
+        ensure!(!rtt_ms.contains_key(&pair), "--rtt-ms lists {pair} twice");
+        rtt_ms.insert(pair, value);
+    }
+    let scope = match arguments.proxy_scope {
+        ProxyScopeArgument::CrossRegion => ProxyScope::CrossRegion,
+        ProxyScopeArgument::All => ProxyScope::All,
+    };
+    Ok(InitOptions {
+        regions: arguments.regions,
+        rtt_ms,
+        lane_count: arguments.lane_count,
+        lane_node_count: arguments.lane_node_count,
+        replica_count: arguments.replica_count,
+        member_count: arguments.member_count,
+        bank_count: arguments.bank_count,
+        addresses: arguments.addresses,
+        base_port: arguments.base_port,
+        proxy: arguments.proxy.map(|address| ProxyConfig { address, scope }),
+        settings: Settings {
+            round_ms: arguments.round_ms,
+            failure_timeout_ms: arguments.failure_timeout_ms,
+            ..Settings::default()
+        },
+    })
+}
+
+fn parse_round_trip(text: &str) -> Result<(String, f64), String> {
+    (text.split_once('='))
+        .and_then(|(pair, value)| Some((pair.to_owned(), value.parse().ok()?)))
+        .ok_or_else(|| "expected REGION-REGION=MILLISECONDS, such as east-west=80".to_owned())
 }

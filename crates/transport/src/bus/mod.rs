@@ -1,0 +1,183 @@
+//! One role's connections to other roles and to its clients.
+//!
+//! The role's own task does nearly all I/O: [`Bus::receive`] reads the sockets and [`Bus::send`]
+//! writes them. There is no input queue, so a slow role exerts backpressure through TCP. Background
+//! tasks on the same runtime only dial, write what a socket did not accept, and close.
+
+mod inbound;
+mod link;
+mod ready_list;
+mod shared_connection;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use hashbrown::HashMap;
+use lanecast_protocol::{Channel, Endpoint, Input, Outbox, Role, SessionId};
+use tokio::sync::mpsc;
+
+use self::inbound::{InboundConnection, Turn};
+use self::link::Link;
+use self::ready_list::{ReadyList, TrafficClass};
+use self::shared_connection::SharedConnection;
+use crate::admission::Permit;
+use crate::dialer::Dialer;
+use crate::hello::Peer;
+use crate::wire::Connection;
+
+/// One `receive` call starts no further read of a traffic class after this many bytes.
+const RECEIVE_BYTES_MAX: usize = 2 << 20;
+/// A session is closed when a response finds this many bytes queued.
+const SESSION_QUEUE_BYTES_MAX: usize = 32 << 20;
+
+/// An authenticated connection on its way from the listener to a role.
+pub(crate) struct AcceptedConnection {
+    pub connection: Connection<std::net::TcpStream>,
+    pub peer: Peer,
+    pub permit: Permit,
+}
+
+/// What a role's thread needs to start its [`Bus`].
+pub struct BusHandle {
+    pub(crate) role: Role,
+    pub(crate) dialer: Arc<Dialer>,
+    pub(crate) accepted: mpsc::UnboundedReceiver<AcceptedConnection>,
+}
+
+/// Sends and receives the messages of one role. Dropping it closes its connections.
+pub struct Bus {
+    handle: BusHandle,
+    links: HashMap<(Endpoint, Channel), Link>,
+    /// Connections from nodes have IDs too, which the role never sees.
+    inbound: HashMap<SessionId, InboundConnection>,
+    ready_list: Arc<ReadyList>,
+    /// Sessions whose `SessionClosed` has not been delivered yet.
+    closed_sessions: Vec<SessionId>,
+    /// Whether the last pass left input unread, so that the next one would not wait for events.
+    has_unread_input: bool,
+    /// The connections to write at the end of `send`, by traffic class; kept for their capacity.
+    unflushed: [Vec<Arc<SharedConnection>>; TrafficClass::ALL.len()],
+}
+
+impl Bus {
+    /// Creates the bus. All its methods must be called within the role's runtime.
+    pub fn start(handle: BusHandle) -> Bus {
+        Bus {
+            handle,
+            links: HashMap::new(),
+            inbound: HashMap::new(),
+            ready_list: Arc::default(),
+            closed_sessions: Vec::new(),
+            has_unread_input: false,
+            unflushed: Default::default(),
+        }
+    }
+
+    /// Waits for input, and appends what is ready to `inputs`: one read per connection, in rotation,
+    /// up to a byte limit per traffic class. Control connections are read first. Cancel-safe.
+    pub async fn receive(&mut self, inputs: &mut Vec<Input>) {
+        let initial_count = inputs.len();
+        while inputs.len() == initial_count {
+            if std::mem::take(&mut self.has_unread_input) {
+                // Lets the runtime poll for events, so a backlog cannot hide other connections.
+                tokio::task::yield_now().await;
+            }
+            // The byte limits replace tokio's budget, which would end a pass after 64 connections.
+            tokio::task::coop::unconstrained(poll_fn(|context| self.poll_pass(context, inputs)))
+                .await;
+        }
+    }
+
+    /// Drains `outbox` without blocking, with one write system call per connection. A message is
+    /// dropped if its queue is full or its dial fails; a response, if its session has closed.
+    pub fn send(&mut self, outbox: &mut Outbox) {
+        for (destination, message) in outbox.messages.drain(..) {
+            let channel = message.get_channel();
+            let connection = self.get_or_start_link(destination, channel).queue_message(message);
+            self.unflushed[TrafficClass::from(channel) as usize].extend(connection);
+        }
+        for (session, response) in outbox.responses.drain(..) {
+            let Some(inbound) = self.inbound.get(&session) else { continue };
+            let mut state = inbound.shared.lock_state();
+            if state.get_queued_bytes() >= SESSION_QUEUE_BYTES_MAX {
+                tracing::warn!(
+                    peer = ?inbound.peer,
+                    queued_bytes = state.get_queued_bytes(),
+                    "closing a session that does not read its responses"
+                );
+                state.disconnect();
+                drop(state);
+                self.close_session(session);
+            } else if state.queue_message(response) {
+                self.unflushed[TrafficClass::Session as usize].push(inbound.shared.clone());
+            }
+        }
+        for connection in self.unflushed.iter_mut().flat_map(|list| list.drain(..)) {
+            connection.flush_inline();
+        }
+    }
+
+    /// Keeps a connection to `destination` established from now on, also while it is unused.
+    pub fn connect_eagerly(&mut self, destination: Endpoint, channel: Channel) {
+        self.get_or_start_link(destination, channel).keep_connected();
+    }
+
+    /// Returns the bytes of responses that the socket has not accepted; 0 for a closed session.
+    pub fn get_queued_bytes(&self, session: SessionId) -> usize {
+        self.inbound
+            .get(&session)
+            .map_or(0, |inbound| inbound.shared.lock_state().get_queued_bytes())
+    }
+
+    /// Closes `session` after the responses already passed to `send`. As for any session,
+    /// `receive` then delivers one `SessionClosed`.
+    pub fn close_session(&mut self, session: SessionId) {
+        if self.inbound.remove(&session).is_some() {
+            self.closed_sessions.push(session);
+        }
+    }
+
+    fn get_or_start_link(&mut self, destination: Endpoint, channel: Channel) -> &Link {
+        let BusHandle { role, dialer, .. } = &self.handle;
+        (self.links.entry((destination, channel)))
+            .or_insert_with(|| Link::start(dialer.clone(), *role, destination, channel))
+    }
+
+    /// Gives each ready connection one turn. Returns `Ready` if input was appended or is left.
+    fn poll_pass(&mut self, context: &mut Context<'_>, inputs: &mut Vec<Input>) -> Poll<()> {
+        let initial_count = inputs.len();
+        inputs
+            .extend(self.closed_sessions.drain(..).map(|session| Input::SessionClosed { session }));
+        while let Poll::Ready(Some(accepted)) = self.handle.accepted.poll_recv(context) {
+            match InboundConnection::start(accepted, &self.ready_list, inputs) {
+                Ok(connection) => drop(self.inbound.insert(connection.id, connection)),
+                Err(error) => tracing::warn!(%error, "cannot register an incoming connection"),
+            }
+        }
+        for class in TrafficClass::ALL {
+            self.read_class(class, inputs);
+        }
+        if inputs.len() > initial_count {
+            self.has_unread_input = !self.ready_list.is_empty();
+            return Poll::Ready(());
+        }
+        self.has_unread_input = self.ready_list.poll_ready(context).is_ready();
+        if self.has_unread_input { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    fn read_class(&mut self, class: TrafficClass, inputs: &mut Vec<Input>) {
+        let mut received_bytes = 0;
+        for _ in 0..self.ready_list.get_count(class) {
+            if received_bytes >= RECEIVE_BYTES_MAX {
+                return;
+            }
+            let id = self.ready_list.pop_connection(class).expect("only this task pops");
+            let Some(connection) = self.inbound.get(&id) else { continue };
+            match connection.read_inputs(inputs) {
+                Turn::Open { byte_count } => received_bytes += byte_count,
+                Turn::Closed => drop(self.inbound.remove(&id)),
+            }
+        }
+    }
+}

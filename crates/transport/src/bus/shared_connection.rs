@@ -1,0 +1,96 @@
+//! A connection and its send queue, shared by the role's task and one background task.
+//!
+//! The role writes inline. If the socket does not accept everything, the background task takes over
+//! until the queue is empty. Both run on one thread, so the lock is never contended.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::{Mutex, MutexGuard};
+use std::task::{Context, Poll, ready};
+
+use lanecast_protocol::Message;
+use tokio::sync::Notify;
+
+use crate::wire::{Connection, FrameQueue};
+
+#[derive(Default)]
+pub(super) struct SharedConnection {
+    state: Mutex<State>,
+    /// Notified when the background task may have work.
+    pub changed: Notify,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    pub connection: Option<Connection>,
+    pub queue: FrameQueue,
+    /// Whether a write has failed inline. The stream then has a gap, so no write may follow.
+    has_failed: bool,
+}
+
+impl State {
+    /// Returns whether the queue was empty, in which case the caller must flush. Otherwise a
+    /// flush is already due, inline or in the background task.
+    pub fn queue_message(&mut self, message: impl Message) -> bool {
+        let was_empty = self.queue.is_empty();
+        self.queue.push_message(message);
+        was_empty
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.queue.get_byte_count()
+            + self.connection.as_ref().map_or(0, Connection::get_unsent_bytes)
+    }
+
+    /// Closes the socket and discards the queue, which may start within a frame.
+    pub fn disconnect(&mut self) {
+        *self = State::default();
+    }
+
+    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let connection = self.connection.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        ready!(connection.poll_writable(context))?;
+        Poll::Ready(connection.write_once(&mut self.queue))
+    }
+}
+
+impl SharedConnection {
+    pub fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("the connection's other task panicked")
+    }
+
+    /// Writes once if connected, and leaves the remainder to the background task.
+    pub fn flush_inline(&self) {
+        let state = &mut *self.lock_state();
+        if let Some(connection) = &mut state.connection
+            && !state.has_failed
+        {
+            state.has_failed = connection.write_once(&mut state.queue).is_err();
+        }
+        if state.has_failed || state.get_queued_bytes() > 0 {
+            self.changed.notify_one();
+        }
+    }
+
+    /// Writes whatever is left queued, until a write fails. Cancel-safe.
+    pub async fn write_backlog(&self) -> io::Error {
+        loop {
+            let (has_failed, queued_bytes) = {
+                let state = self.lock_state();
+                (state.has_failed, state.get_queued_bytes())
+            };
+            if has_failed {
+                return io::ErrorKind::BrokenPipe.into();
+            }
+            if queued_bytes == 0 {
+                self.changed.notified().await;
+                continue;
+            }
+            if let Err(error) = poll_fn(|context| self.lock_state().poll_write(context)).await {
+                return error;
+            }
+            // The role runs between writes, however fast the peer reads.
+            tokio::task::yield_now().await;
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! A node's listener. One thread performs all incoming handshakes, so that they never delay a role,
+//! and passes each authenticated connection to the bus of the role that it dialed.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use lanecast_protocol::limits::{FRAME_BYTES_MAX, REQUEST_FRAME_BYTES_MAX};
+use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Role};
+use rustls::ServerConfig;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::admission::{ConnectionLimits, Handshakes, Permit};
+use crate::bus::AcceptedConnection;
+use crate::dialer::{Dialer, HANDSHAKE_TIMEOUT};
+use crate::hello::{HelloReply, Peer, verify_hello};
+use crate::setup::Identity;
+use crate::wire::{
+    Connection, FrameQueue, TlsSession, bind_listener, configure_stream, get_open_file_limit,
+    raise_open_file_limit,
+};
+use crate::{BusHandle, ConnectError, NodeCredentials, ReadError, SetupError};
+
+/// The delay after a failed `accept`, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Unauthenticated peers can cause failures at any rate, so the log has at most one per interval.
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The listener of one node. Dropping it closes the listener, but no established connection.
+pub struct NodeNetwork {
+    bus_handles: BTreeMap<Role, BusHandle>,
+    /// Dropping the sender stops the thread.
+    thread: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl NodeNetwork {
+    /// Listens on `listen_address`, or by default on the node's address in `config`.
+    pub fn bind(
+        config: Arc<ClusterConfig>,
+        node: NodeId,
+        credentials: &NodeCredentials,
+        listen_address: Option<&str>,
+    ) -> Result<NodeNetwork, SetupError> {
+        let node = config
+            .find_node(node)
+            .cloned()
+            .ok_or_else(|| SetupError::WrongCredentials(format!("no node has node_id={node}")))?;
+        let expected = Identity::for_node(config.cluster_id, &node);
+        if credentials.identity != expected {
+            let cause = format!("expected {expected}, found {}", credentials.identity);
+            return Err(SetupError::WrongCredentials(cause));
+        }
+        raise_open_file_limit();
+
+        let tls_config = credentials.client_config.clone();
+        let dialer = Arc::new(Dialer::for_node(config.clone(), tls_config, &node));
+        let (mut buses, mut bus_handles) = (BTreeMap::new(), BTreeMap::new());
+        for &role in &node.roles {
+            let (sender, accepted) = mpsc::unbounded_channel();
+            buses.insert(role, sender);
+            bus_handles.insert(role, BusHandle { role, dialer: dialer.clone(), accepted });
+        }
+        let address = listen_address.unwrap_or(&node.address).to_owned();
+        let acceptor = Acceptor {
+            layout_hash: config.compute_layout_hash(),
+            config,
+            node,
+            tls_config: credentials.server_config.clone(),
+            limits: Mutex::new(ConnectionLimits::new(get_open_file_limit())),
+            buses,
+        };
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = spawn_accept_thread(&address, acceptor, stop_receiver)
+            .map_err(|cause| SetupError::Listen { address, cause })?;
+        Ok(NodeNetwork { bus_handles, thread: Some((stop_sender, thread)) })
+    }
+
+    /// Requires that the node has `role`, and that its handle has not been taken.
+    pub fn take_bus_handle(&mut self, role: Role) -> BusHandle {
+        (self.bus_handles.remove(&role))
+            .unwrap_or_else(|| panic!("the node has no unused bus handle for role={role}"))
+    }
+}
+
+impl Drop for NodeNetwork {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.thread.take() {
+            drop(stop_sender);
+            // The address is free once the thread has ended. A panic has already been printed.
+            let _ = thread.join();
+        }
+    }
+}
+
+fn spawn_accept_thread(
+    address: &str,
+    acceptor: Acceptor,
+    stop_receiver: oneshot::Receiver<()>,
+) -> io::Result<thread::JoinHandle<()>> {
+    let listener = bind_listener(address)?;
+    thread::Builder::new().name("accept".to_owned()).spawn(move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.expect("cannot create the runtime of the listener").block_on(async {
+            let listener = TcpListener::from_std(listener).expect("cannot register the listener");
+            tokio::select! {
+                () = accept_connections(listener, Arc::new(acceptor)) => {}
+                _ = stop_receiver => {}
+            }
+        });
+    })
+}
+
+async fn accept_connections(listener: TcpListener, acceptor: Arc<Acceptor>) {
+    let mut handshakes = Handshakes::<(SocketAddr, _)>::new(get_open_file_limit());
+    let mut failure_log = FailureLog { next_line: Instant::now(), omitted_count: 0 };
+    loop {
+        tokio::select! {
+            result = listener.accept() => match result {
+                Ok((stream, address)) => {
+                    let acceptor = acceptor.clone();
+                    let task = async move { (address, acceptor.serve_handshake(stream).await) };
+                    handshakes.spawn_task(address.ip(), task);
+                }
+                Err(error) => {
+                    failure_log.record_failure(None, &error.into());
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            },
+            Some((address, result)) = handshakes.join_next() => {
+                if let Err(error) = result {
+                    failure_log.record_failure(Some(address), &error);
+                }
+            }
+        }
+    }
+}
+
+struct FailureLog {
+    next_line: Instant,
+    omitted_count: u64,
+}
+
+impl FailureLog {
+    fn record_failure(&mut self, address: Option<SocketAddr>, error: &ConnectError) {
+        let now = Instant::now();
+        if now < self.next_line {
+            self.omitted_count += 1;
+            return;
+        }
+        let address = address.map(tracing::field::display);
+        tracing::warn!(address, %error, self.omitted_count, "incoming connection failed");
+        *self = FailureLog { next_line: now + FAILURE_LOG_INTERVAL, omitted_count: 0 };
+    }
+}
+
+struct Acceptor {
+    config: Arc<ClusterConfig>,
+    layout_hash: u64,
+    node: NodeConfig,
+    tls_config: Arc<ServerConfig>,
+    limits: Mutex<ConnectionLimits>,
+    /// The permits bound the length of these channels.
+    buses: BTreeMap<Role, mpsc::UnboundedSender<AcceptedConnection>>,
+}
+
+impl Acceptor {
+    async fn serve_handshake(&self, stream: TcpStream) -> Result<(), ConnectError> {
+        configure_stream(&stream)?;
+        let tls = TlsSession::start_server(self.tls_config.clone())?;
+        let mut connection = Connection::new(stream, tls, REQUEST_FRAME_BYTES_MAX);
+        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, self.admit_peer(&mut connection))
+            .await
+            .map_err(|_| ConnectError::Timeout(HANDSHAKE_TIMEOUT))?;
+        match result {
+            Ok((peer, role, permit)) => {
+                let connection = connection.detach_from_runtime()?;
+                // If the role has stopped, this closes the connection.
+                let _ = self.buses[&role].send(AcceptedConnection { connection, peer, permit });
+                Ok(())
+            }
+            Err(error) => {
+                let mut queue = FrameQueue::default();
+                match &error {
+                    ConnectError::Rejected(cause) => {
+                        queue.push_message(HelloReply::Rejected(cause.clone()));
+                    }
+                    ConnectError::Busy(cause) => {
+                        queue.push_message(HelloReply::Busy(cause.clone()))
+                    }
+                    _ => {}
+                }
+                connection.close_gracefully(queue).await;
+                Err(error)
+            }
+        }
+    }
+
+    async fn admit_peer(
+        &self,
+        connection: &mut Connection,
+    ) -> Result<(Peer, Role, Permit), ConnectError> {
+        let identity = connection.complete_handshake().await?;
+        let frame = match poll_fn(|context| connection.poll_frame(context)).await {
+            Err(error @ ReadError::FrameTooLarge { .. }) => {
+                return Err(ConnectError::Rejected(error.to_string()));
+            }
+            result => result?.ok_or(ReadError::Truncated)?,
+        };
+        let (peer, role) =
+            verify_hello(&frame, &identity, &self.config, self.layout_hash, &self.node)
+                .map_err(ConnectError::Rejected)?;
+        let permit = (self.limits.lock().expect("a handshake task panicked"))
+            .acquire_permit(&peer)
+            .map_err(ConnectError::Busy)?;
+        if matches!(peer, Peer::Node { .. }) {
+            connection.set_frame_bytes_max(FRAME_BYTES_MAX);
+        }
+        let mut queue = FrameQueue::default();
+        queue.push_message(HelloReply::Accepted);
+        connection.flush_queue(&mut queue).await?;
+        Ok((peer, role, permit))
+    }
+}

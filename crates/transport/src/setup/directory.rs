@@ -1,0 +1,70 @@
+//! The layout of the directory that `lanecast init` writes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lanecast_protocol::ClusterConfig;
+
+use crate::SetupError;
+
+pub(super) const AUTHORITY_CERTIFICATE_FILE: &str = "ca.pem";
+pub(super) const CERTIFICATE_FILE: &str = "certificate.pem";
+pub(super) const PRIVATE_KEY_FILE: &str = "private-key.pem";
+pub(super) const ID_HASH_KEY_FILE: &str = "id-hash-key";
+
+/// Reads and validates a cluster file.
+pub fn load_cluster_config(path: impl AsRef<Path>) -> Result<Arc<ClusterConfig>, SetupError> {
+    let path = path.as_ref();
+    let text = fs::read_to_string(path).map_err(|error| SetupError::for_file(path, error))?;
+    ClusterConfig::from_toml(&text).map(Arc::new).map_err(|error| SetupError::for_file(path, error))
+}
+
+/// The paths within a cluster's directory.
+#[derive(Clone, Debug)]
+pub struct ClusterDirectory(PathBuf);
+
+impl ClusterDirectory {
+    pub fn new(path: impl AsRef<Path>) -> ClusterDirectory {
+        ClusterDirectory(path.as_ref().to_owned())
+    }
+
+    /// Returns the directory that contains the cluster file at `path`.
+    pub fn from_config_path(path: impl AsRef<Path>) -> ClusterDirectory {
+        let parent = path.as_ref().parent().filter(|parent| !parent.as_os_str().is_empty());
+        ClusterDirectory::new(parent.unwrap_or(Path::new(".")))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.0.join("cluster.toml")
+    }
+
+    pub fn get_node_credentials_path(&self, name: &str) -> PathBuf {
+        self.get_nodes_path().join(name).join("credentials")
+    }
+
+    pub fn get_node_data_path(&self, name: &str) -> PathBuf {
+        self.get_nodes_path().join(name).join("data")
+    }
+
+    /// Returns the credentials directory of the client `name`: `operator`, `bank-1`, and so on.
+    pub fn get_client_path(&self, name: &str) -> PathBuf {
+        self.get_clients_path().join(name)
+    }
+
+    pub(super) fn get_authority_path(&self) -> PathBuf {
+        self.0.join("authority")
+    }
+
+    pub(super) fn get_nodes_path(&self) -> PathBuf {
+        self.0.join("nodes")
+    }
+
+    pub(super) fn get_clients_path(&self) -> PathBuf {
+        self.0.join("clients")
+    }
+}

@@ -1,0 +1,240 @@
+//! Generates a new cluster's configuration and credentials.
+//!
+//! Nothing is written until the options are known to be valid, no file is overwritten, and the
+//! cluster file is written only after all credentials are durable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::thread;
+
+use lanecast_protocol::limits::LANE_COUNT_MAX;
+use lanecast_protocol::{
+    CLUSTER_FORMAT_VERSION, ClientId, ClientIdentity, ClusterConfig, ClusterId, ConfigError,
+    NodeConfig, NodeId, ProxyConfig, Role, Settings, place_lanes,
+};
+
+use super::authority::{Authority, KeyMaterial};
+use super::directory::{
+    AUTHORITY_CERTIFICATE_FILE, CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE,
+};
+use super::{ClusterDirectory, Subject};
+use crate::SetupError;
+
+const AGGREGATOR_COUNT_PER_REGION: usize = 3;
+const REGION_COUNT_MAX: usize = 64;
+/// The limit on lane nodes, and separately on replicas.
+const NODE_COUNT_MAX: usize = 4096;
+const BANK_COUNT_MAX: usize = 100_000;
+/// Concurrent `fsync` calls share the file system's journal commits.
+const SYNC_THREAD_COUNT: usize = 32;
+const SECRET_FILE_MODE: u32 = 0o600;
+const PUBLIC_FILE_MODE: u32 = 0o644;
+
+/// The shape of a new cluster.
+#[derive(Clone, Debug)]
+pub struct InitOptions {
+    /// Lane nodes, replicas and banks are each assigned to these in rotation.
+    pub regions: Vec<String>,
+    /// Round trips keyed by `"REGION-REGION"`.
+    pub rtt_ms: BTreeMap<String, f64>,
+    pub lane_count: usize,
+    pub lane_node_count: usize,
+    pub replica_count: usize,
+    /// The members of each lane: 1, 3 or 5.
+    pub member_count: usize,
+    pub bank_count: u32,
+    /// One `HOST:PORT` per node: lane nodes, then replicas. If empty, 127.0.0.1 from `base_port`.
+    pub addresses: Vec<String>,
+    pub base_port: u16,
+    pub proxy: Option<ProxyConfig>,
+    pub settings: Settings,
+}
+
+impl Default for InitOptions {
+    fn default() -> InitOptions {
+        InitOptions {
+            regions: ["east", "central", "west"].map(String::from).into(),
+            rtt_ms: BTreeMap::new(),
+            lane_count: 64,
+            lane_node_count: 9,
+            replica_count: 6,
+            member_count: 3,
+            bank_count: 9,
+            addresses: Vec::new(),
+            base_port: 7400,
+            proxy: None,
+            settings: Settings::default(),
+        }
+    }
+}
+
+/// Writes the cluster file and all credentials. It does not initialize the data directories.
+pub fn initialize_cluster(
+    directory: &ClusterDirectory,
+    options: &InitOptions,
+) -> Result<Arc<ClusterConfig>, SetupError> {
+    let config = build_config(options)?;
+    let paths = [
+        directory.get_config_path(),
+        directory.get_authority_path(),
+        directory.get_nodes_path(),
+        directory.get_clients_path(),
+    ];
+    if let Some(path) = paths.into_iter().find(|path| path.exists()) {
+        return Err(SetupError::ClusterExists(path));
+    }
+    let credentials = generate_credentials(directory, &config, options.bank_count)
+        .map_err(SetupError::Certificate)?;
+    write_files(directory, &credentials)?;
+    let config_file =
+        NewFile::new(directory.get_config_path(), PUBLIC_FILE_MODE, &config.to_toml());
+    write_files(directory, &[config_file])?;
+    Ok(Arc::new(config))
+}
+
+fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
+    for (name, value, range) in [
+        ("region_count", options.regions.len(), 1..=REGION_COUNT_MAX),
+        ("lane_count", options.lane_count, 1..=LANE_COUNT_MAX),
+        ("lane_node_count", options.lane_node_count, 1..=NODE_COUNT_MAX),
+        ("replica_count", options.replica_count, 0..=NODE_COUNT_MAX),
+        ("bank_count", options.bank_count as usize, 0..=BANK_COUNT_MAX),
+    ] {
+        if !range.contains(&value) {
+            return Err(ConfigError::Invalid(format!("{name}={value} is outside {range:?}")));
+        }
+    }
+    let mut config = ClusterConfig {
+        format_version: CLUSTER_FORMAT_VERSION,
+        cluster_id: ClusterId(rand::random()),
+        regions: options.regions.clone(),
+        rtt_ms: options.rtt_ms.clone(),
+        settings: options.settings.clone(),
+        proxy: options.proxy.clone(),
+        nodes: build_nodes(options)?,
+        lanes: Vec::new(),
+    };
+    config.lanes = place_lanes(&config, options.lane_count, options.member_count)?;
+    config.validate()?;
+    Ok(config)
+}
+
+fn build_nodes(options: &InitOptions) -> Result<Vec<NodeConfig>, ConfigError> {
+    let lane_nodes = (0..options.lane_node_count).map(|index| (Role::Lane, index));
+    let replicas = (0..options.replica_count).map(|index| (Role::Replica, index));
+    let nodes = lane_nodes.chain(replicas).zip(list_addresses(options)?).zip(1..);
+    let nodes = nodes.map(|(((role, index), address), id)| {
+        let region = options.regions[index % options.regions.len()].clone();
+        let number = index / options.regions.len() + 1;
+        let mut roles = vec![role];
+        if role == Role::Lane {
+            roles.push(Role::Gateway);
+            roles.extend((number <= AGGREGATOR_COUNT_PER_REGION).then_some(Role::Aggregator));
+        }
+        let name = format!("{role}-{region}-{number}");
+        NodeConfig { id: NodeId(id), name, region, address, roles }
+    });
+    Ok(nodes.collect())
+}
+
+fn list_addresses(options: &InitOptions) -> Result<Vec<String>, ConfigError> {
+    let node_count = options.lane_node_count + options.replica_count;
+    let base_port = usize::from(options.base_port);
+    match options.addresses.len() {
+        0 if base_port == 0 || base_port + node_count > 1 << 16 => Err(ConfigError::Invalid(
+            format!("{node_count} ports from base_port={base_port} are not within 1..=65535"),
+        )),
+        0 => Ok((base_port..).take(node_count).map(|port| format!("127.0.0.1:{port}")).collect()),
+        count if count == node_count => Ok(options.addresses.clone()),
+        count => Err(ConfigError::Invalid(format!(
+            "addresses has {count} elements; expected {node_count}, one per lane node and replica"
+        ))),
+    }
+}
+
+struct NewFile {
+    path: PathBuf,
+    mode: u32,
+    contents: Vec<u8>,
+}
+
+impl NewFile {
+    fn new(path: PathBuf, mode: u32, contents: &impl AsRef<[u8]>) -> NewFile {
+        NewFile { path, mode, contents: contents.as_ref().to_vec() }
+    }
+
+    fn write_contents(&self) -> std::io::Result<()> {
+        fs::create_dir_all(self.path.parent().expect("a file has a parent directory"))?;
+        let mut file =
+            File::options().write(true).create_new(true).mode(self.mode).open(&self.path)?;
+        file.write_all(&self.contents)
+    }
+}
+
+fn generate_credentials(
+    directory: &ClusterDirectory,
+    config: &ClusterConfig,
+    bank_count: u32,
+) -> Result<Vec<NewFile>, rcgen::Error> {
+    let authority = Authority::generate(config.cluster_id)?;
+    let root = authority.export_key_material();
+    let build_files = |path: PathBuf, material: KeyMaterial| {
+        [
+            (AUTHORITY_CERTIFICATE_FILE, PUBLIC_FILE_MODE, &root.certificate),
+            (CERTIFICATE_FILE, PUBLIC_FILE_MODE, &material.certificate),
+            (PRIVATE_KEY_FILE, SECRET_FILE_MODE, &material.private_key),
+        ]
+        .map(|(name, mode, contents)| NewFile::new(path.join(name), mode, contents))
+    };
+    let path = directory.get_authority_path();
+    let mut files = vec![
+        NewFile::new(path.join(AUTHORITY_CERTIFICATE_FILE), PUBLIC_FILE_MODE, &root.certificate),
+        NewFile::new(path.join(PRIVATE_KEY_FILE), SECRET_FILE_MODE, &root.private_key),
+    ];
+    let id_hash_key: [u8; 16] = rand::random();
+    for NodeConfig { id, name, roles, .. } in &config.nodes {
+        let path = directory.get_node_credentials_path(name);
+        if roles.contains(&Role::Lane) {
+            files.push(NewFile::new(path.join(ID_HASH_KEY_FILE), SECRET_FILE_MODE, &id_hash_key));
+        }
+        let subject = Subject::Node { id: *id, name: name.clone() };
+        files.extend(build_files(path, authority.issue_certificate(name, subject)?));
+    }
+    for client_id in (0..=bank_count).map(ClientId) {
+        let (name, region_index) = match client_id {
+            ClientId::OPERATOR => ("operator".to_owned(), 0),
+            ClientId(id) => (format!("bank-{id}"), (id as usize - 1) % config.regions.len()),
+        };
+        let home_region = config.regions[region_index].clone();
+        let subject = Subject::Client(ClientIdentity { client_id, home_region });
+        let material = authority.issue_certificate(&name, subject)?;
+        files.extend(build_files(directory.get_client_path(&name), material));
+    }
+    Ok(files)
+}
+
+/// Writes `files`, and syncs them and their ancestors up to `directory`.
+fn write_files(directory: &ClusterDirectory, files: &[NewFile]) -> Result<(), SetupError> {
+    let mut paths = BTreeSet::<&Path>::new();
+    for file in files {
+        file.write_contents().map_err(|error| SetupError::for_file(&file.path, error))?;
+        let is_inside =
+            |path: &&Path| path.starts_with(directory.get_path()) && !path.as_os_str().is_empty();
+        paths.extend(file.path.ancestors().take_while(is_inside));
+    }
+    let paths = Vec::from_iter(paths);
+    let sync_path = |path: &&Path| {
+        (File::open(path).and_then(|file| file.sync_all()))
+            .map_err(|error| SetupError::for_file(path, error))
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = (paths.chunks(paths.len().div_ceil(SYNC_THREAD_COUNT)))
+            .map(|chunk| scope.spawn(|| chunk.iter().try_for_each(sync_path)))
+            .collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync thread panicked"))
+    })
+}

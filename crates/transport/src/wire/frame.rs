@@ -1,0 +1,167 @@
+//! Framing: a little-endian `u32` length, followed by that many bytes of one encoded message.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::{Buf, Bytes};
+use lanecast_protocol::{Message, encode_message};
+
+use crate::ReadError;
+
+const LENGTH_BYTES: usize = 4;
+/// A smaller batch is copied next to its neighbors, which costs less than a TLS record of its own.
+const SHARED_BATCH_BYTES_MIN: usize = 8 << 10;
+/// The queue's contiguous tail becomes a chunk at this size, so that it is never reallocated much.
+const TAIL_BYTES_MAX: usize = 64 << 10;
+/// The capacities that an idle connection keeps.
+const IDLE_TAIL_BYTES_MAX: usize = 8 << 10;
+const IDLE_FRAME_COUNT_MAX: usize = 32;
+
+/// Splits a byte stream into frames. Each frame has its own allocation of exactly its length, so a
+/// retained batch holds no memory beyond its own message.
+pub(super) struct FrameDecoder {
+    pub frame_bytes_max: usize,
+    state: DecoderState,
+    frames: VecDeque<Bytes>,
+}
+
+enum DecoderState {
+    Length { bytes: [u8; LENGTH_BYTES], filled_bytes: usize },
+    Body { bytes: Vec<u8>, frame_bytes: usize },
+}
+
+impl DecoderState {
+    const FRAME_START: DecoderState =
+        DecoderState::Length { bytes: [0; LENGTH_BYTES], filled_bytes: 0 };
+}
+
+impl FrameDecoder {
+    pub fn new(frame_bytes_max: usize) -> FrameDecoder {
+        FrameDecoder { frame_bytes_max, state: DecoderState::FRAME_START, frames: VecDeque::new() }
+    }
+
+    /// Consumes `input`. After an error, the frames that preceded it can still be popped.
+    pub fn push_bytes(&mut self, mut input: &[u8]) -> Result<(), ReadError> {
+        loop {
+            match &mut self.state {
+                DecoderState::Length { bytes, filled_bytes } => {
+                    let count = input.len().min(LENGTH_BYTES - *filled_bytes);
+                    input.copy_to_slice(&mut bytes[*filled_bytes..][..count]);
+                    *filled_bytes += count;
+                    if *filled_bytes < LENGTH_BYTES {
+                        return Ok(());
+                    }
+                    let frame_bytes = u32::from_le_bytes(*bytes) as usize;
+                    let frame_bytes_max = self.frame_bytes_max;
+                    if frame_bytes > frame_bytes_max {
+                        return Err(ReadError::FrameTooLarge { frame_bytes, frame_bytes_max });
+                    }
+                    let bytes = Vec::with_capacity(frame_bytes);
+                    self.state = DecoderState::Body { bytes, frame_bytes };
+                }
+                DecoderState::Body { bytes, frame_bytes } => {
+                    let body;
+                    (body, input) = input.split_at(input.len().min(*frame_bytes - bytes.len()));
+                    bytes.extend_from_slice(body);
+                    if bytes.len() < *frame_bytes {
+                        return Ok(());
+                    }
+                    self.frames.push_back(mem::take(bytes).into());
+                    self.state = DecoderState::FRAME_START;
+                }
+            }
+        }
+    }
+
+    pub fn pop_frame(&mut self) -> Option<Bytes> {
+        let frame = self.frames.pop_front();
+        if self.frames.is_empty() {
+            self.frames.shrink_to(IDLE_FRAME_COUNT_MAX);
+        }
+        frame
+    }
+
+    pub fn has_frames(&self) -> bool {
+        !self.frames.is_empty()
+    }
+
+    pub fn is_at_frame_boundary(&self) -> bool {
+        matches!(self.state, DecoderState::Length { filled_bytes: 0, .. })
+    }
+}
+
+/// Encoded frames that wait for encryption: `chunks`, then `tail`. Large batches are not copied.
+#[derive(Default)]
+pub(crate) struct FrameQueue {
+    chunks: VecDeque<Bytes>,
+    chunk_bytes: usize,
+    tail: Vec<u8>,
+    /// Empty between calls; kept for its capacity.
+    batches: Vec<Bytes>,
+}
+
+impl FrameQueue {
+    pub fn push_message(&mut self, message: impl Message) {
+        let start = self.tail.len();
+        self.tail.extend_from_slice(&[0; LENGTH_BYTES]);
+        let mut batches = mem::take(&mut self.batches);
+        encode_message(message, &mut self.tail, &mut batches);
+        let batch_bytes: usize = batches.iter().map(Bytes::len).sum();
+        let frame_bytes = self.tail.len() - start - LENGTH_BYTES + batch_bytes;
+        // The receiver enforces the frame limit, and reports the violation to both sides.
+        let length = u32::try_from(frame_bytes).unwrap_or(u32::MAX).to_le_bytes();
+        self.tail[start..][..LENGTH_BYTES].copy_from_slice(&length);
+
+        for batch in batches.drain(..) {
+            if batch.len() < SHARED_BATCH_BYTES_MIN {
+                self.tail.extend_from_slice(&batch);
+            } else {
+                self.freeze_tail();
+                self.push_chunk(batch);
+            }
+        }
+        self.batches = batches;
+        if self.tail.len() >= TAIL_BYTES_MAX {
+            self.freeze_tail();
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.chunk_bytes + self.tail.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.get_byte_count() == 0
+    }
+
+    /// Returns the first contiguous bytes.
+    pub(super) fn get_front(&self) -> &[u8] {
+        self.chunks.front().map_or(&self.tail, |chunk| chunk)
+    }
+
+    /// Removes `byte_count` bytes. Requires `byte_count <= get_front().len()`.
+    pub(super) fn advance_front(&mut self, byte_count: usize) {
+        if let Some(chunk) = self.chunks.front_mut() {
+            chunk.advance(byte_count);
+            self.chunk_bytes -= byte_count;
+            self.chunks.pop_front_if(|chunk| chunk.is_empty());
+        } else {
+            self.tail.drain(..byte_count);
+        }
+        if self.is_empty() && self.tail.capacity() > IDLE_TAIL_BYTES_MAX {
+            self.tail = Vec::new();
+        }
+    }
+
+    fn freeze_tail(&mut self) {
+        if !self.tail.is_empty() {
+            self.push_chunk(Bytes::copy_from_slice(&self.tail));
+            self.tail.clear();
+        }
+    }
+
+    fn push_chunk(&mut self, chunk: Bytes) {
+        self.chunk_bytes += chunk.len();
+        self.chunks.push_back(chunk);
+    }
+}

@@ -1,0 +1,12 @@
+//! Frames over TLS over TCP.
+
+mod connection;
+mod frame;
+mod socket;
+mod tls;
+
+pub(crate) use connection::Connection;
+pub(crate) use frame::FrameQueue;
+pub use socket::raise_open_file_limit;
+pub(crate) use socket::{bind_listener, configure_stream, get_open_file_limit, set_user_timeout};
+pub(crate) use tls::TlsSession;

@@ -1,0 +1,194 @@
+//! A TLS session on rustls' unbuffered API. It does no I/O.
+//!
+//! Records are decrypted in the caller's buffer and encrypted into the caller's buffer. The session
+//! stores only what could not be processed or written, so an idle one holds no buffer.
+
+use std::sync::Arc;
+
+use bytes::BytesMut;
+use rustls::client::UnbufferedClientConnection;
+use rustls::pki_types::ServerName;
+use rustls::server::UnbufferedServerConnection;
+use rustls::unbuffered::{ConnectionState, EncodeError, UnbufferedStatus};
+use rustls::{ClientConfig, CommonState, Error, ServerConfig};
+
+use crate::ReadError;
+
+/// The limit on an incomplete record or handshake message, with the headers of its fragments.
+pub(super) const PENDING_INPUT_BYTES_MAX: usize = 64 << 10;
+
+pub(crate) struct TlsSession {
+    side: Side,
+    /// Received bytes that end within a record or handshake message. rustls holds offsets into
+    /// them, so they must start the input of every call to it.
+    pending_input: Vec<u8>,
+    /// Records that must be written before any that are encrypted later.
+    pub(super) pending_output: BytesMut,
+    /// Whether rustls has returned an error, after which it must process nothing.
+    has_failed: bool,
+}
+
+enum Side {
+    Client(Box<UnbufferedClientConnection>),
+    Server(Box<UnbufferedServerConnection>),
+}
+
+/// Evaluates `$body` with `$status` bound to the result of processing `$input`. The type of that
+/// result differs between the two sides.
+macro_rules! process_records {
+    ($side:expr, $input:expr, |$status:ident| $body:expr) => {
+        match $side {
+            Side::Client(connection) => {
+                let $status = connection.process_tls_records($input);
+                $body
+            }
+            Side::Server(connection) => {
+                let $status = connection.process_tls_records($input);
+                $body
+            }
+        }
+    };
+}
+
+#[derive(PartialEq)]
+pub(super) enum Progress {
+    Advanced,
+    NeedsInput,
+    PeerClosed,
+}
+
+impl TlsSession {
+    /// Creates a session whose pending output is the ClientHello.
+    pub fn start_client(config: Arc<ClientConfig>, name: String) -> Result<TlsSession, ReadError> {
+        let name = ServerName::try_from(name).expect("node server names are valid DNS names");
+        let connection = UnbufferedClientConnection::new(config, name)?;
+        let mut session = TlsSession::new(Side::Client(Box::new(connection)));
+        session.decrypt_records(&mut [], |_| Ok(()))?;
+        Ok(session)
+    }
+
+    pub fn start_server(config: Arc<ServerConfig>) -> Result<TlsSession, ReadError> {
+        Ok(TlsSession::new(Side::Server(Box::new(UnbufferedServerConnection::new(config)?))))
+    }
+
+    fn new(side: Side) -> TlsSession {
+        let (pending_input, pending_output) = Default::default();
+        TlsSession { side, pending_input, pending_output, has_failed: false }
+    }
+
+    pub(super) fn get_state(&self) -> &CommonState {
+        match &self.side {
+            Side::Client(connection) => connection,
+            Side::Server(connection) => connection,
+        }
+    }
+
+    pub(super) fn get_pending_input(&self) -> &[u8] {
+        &self.pending_input
+    }
+
+    /// Processes `input`, which must start with a copy of the pending input, and passes the
+    /// application data to `on_plaintext`. After a TLS error, the pending output holds the alert.
+    pub(super) fn decrypt_records(
+        &mut self,
+        mut input: &mut [u8],
+        mut on_plaintext: impl FnMut(&[u8]) -> Result<(), ReadError>,
+    ) -> Result<Progress, ReadError> {
+        // After `on_plaintext` fails, the records are still processed, so that the session remains
+        // able to encrypt the error response.
+        let mut plaintext_result = Ok(());
+        let mut deliver = |plaintext: &[u8]| {
+            if plaintext_result.is_ok() {
+                plaintext_result = on_plaintext(plaintext);
+            }
+        };
+        let mut result = Ok(Progress::Advanced);
+        while result == Ok(Progress::Advanced) {
+            let discard;
+            (discard, result) = self.advance_state(input, &mut deliver);
+            input = &mut input[discard..];
+        }
+        if result.is_ok() && input.len() > PENDING_INPUT_BYTES_MAX {
+            result = Err(Error::PeerSentOversizedRecord);
+        }
+        if result.is_ok() {
+            self.pending_input = input.to_vec();
+        } else {
+            self.has_failed = true;
+            while self.get_state().wants_write() && self.advance_state(input, &mut |_| {}).1.is_ok()
+            {
+            }
+        }
+        plaintext_result?;
+        Ok(result?)
+    }
+
+    /// Encrypts `plaintext` into `output`, and returns the number of bytes written. Requires a
+    /// completed handshake and `output.len() >= compute_ciphertext_bytes_max(plaintext.len())`.
+    pub(super) fn encrypt_records(
+        &mut self,
+        plaintext: &[u8],
+        output: &mut [u8],
+    ) -> Result<usize, Error> {
+        if self.has_failed {
+            return Err(Error::EncryptError);
+        }
+        let result = process_records!(&mut self.side, &mut self.pending_input, |status| {
+            match (status.discard, status.state) {
+                (0, Ok(ConnectionState::WriteTraffic(mut traffic))) => (traffic)
+                    .encrypt(plaintext, output)
+                    .map_err(|error| Error::General(error.to_string())),
+                (_, state) => Err(state.err().unwrap_or(Error::EncryptError)),
+            }
+        });
+        self.has_failed = result.is_err();
+        result
+    }
+
+    /// Returns the number of bytes consumed from `input`, and the outcome.
+    fn advance_state(
+        &mut self,
+        input: &mut [u8],
+        deliver: &mut impl FnMut(&[u8]),
+    ) -> (usize, Result<Progress, Error>) {
+        let output = &mut self.pending_output;
+        process_records!(&mut self.side, input, |status| handle_status(status, output, deliver))
+    }
+}
+
+/// Returns an upper bound: 22 bytes per record of 16 KiB, and space for key updates.
+pub(super) const fn compute_ciphertext_bytes_max(plaintext_bytes: usize) -> usize {
+    plaintext_bytes + plaintext_bytes / 512 + 256
+}
+
+fn handle_status<Data>(
+    UnbufferedStatus { mut discard, state }: UnbufferedStatus<'_, '_, Data>,
+    output: &mut BytesMut,
+    deliver: &mut impl FnMut(&[u8]),
+) -> (usize, Result<Progress, Error>) {
+    let result = state.and_then(|state| {
+        match state {
+            ConnectionState::ReadTraffic(mut traffic) => {
+                while let Some(record) = traffic.next_record().transpose()? {
+                    discard += record.discard;
+                    deliver(record.payload);
+                }
+            }
+            ConnectionState::EncodeTlsData(mut record) => {
+                let start = output.len();
+                while let Err(EncodeError::InsufficientSize(error)) =
+                    record.encode(&mut output[start..])
+                {
+                    output.resize(start + error.required_size, 0);
+                }
+            }
+            ConnectionState::TransmitTlsData(records) => records.done(),
+            ConnectionState::PeerClosed | ConnectionState::Closed => {
+                return Ok(Progress::PeerClosed);
+            }
+            _ => return Ok(Progress::NeedsInput),
+        }
+        Ok(Progress::Advanced)
+    });
+    (discard, result)
+}
