@@ -192,3 +192,75 @@ fn handle_status<Data>(
     });
     (discard, result)
 }
+
+#[cfg(test)]
+mod tests {
+    use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs};
+    use rustls::pki_types::PrivatePkcs8KeyDer;
+    use rustls::version::TLS13;
+    use rustls::{RootCertStore, Tls13CipherSuite};
+
+    use super::*;
+
+    /// Returns a client and a server whose keys must be updated after `record_count` records.
+    fn start_sessions(record_count: u64) -> (TlsSession, TlsSession) {
+        let suite = aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256.tls13().unwrap();
+        let common = CipherSuiteCommon { confidentiality_limit: record_count, ..suite.common };
+        let suite: &Tls13CipherSuite = Box::leak(Box::new(Tls13CipherSuite { common, ..*suite }));
+        let cipher_suites = vec![suite.into()];
+        let provider = Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() });
+        let key = rcgen::generate_simple_self_signed(["server".to_owned()]).unwrap();
+        let mut roots = RootCertStore::empty();
+        roots.add(key.cert.der().clone()).unwrap();
+        let client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let private_key = PrivatePkcs8KeyDer::from(key.signing_key.serialize_der());
+        let server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(vec![key.cert.der().clone()], private_key.into())
+            .unwrap();
+        let client = TlsSession::start_client(client.into(), "server".to_owned()).unwrap();
+        (client, TlsSession::start_server(server.into()).unwrap())
+    }
+
+    /// Delivers the pending output and then `plaintext` in pieces. Returns what was decrypted.
+    fn transfer(sender: &mut TlsSession, receiver: &mut TlsSession, plaintext: &[u8]) -> Vec<u8> {
+        let mut records = sender.pending_output.split().to_vec();
+        if !plaintext.is_empty() {
+            let mut buffer = vec![0; compute_ciphertext_bytes_max(plaintext.len())];
+            let length = sender.encrypt_records(plaintext, &mut buffer).unwrap();
+            records.extend(&buffer[..length]);
+        }
+        let mut received = Vec::new();
+        for piece in records.chunks(999) {
+            let mut input = [receiver.get_pending_input(), piece].concat();
+            let on_plaintext = |bytes: &[u8]| {
+                received.extend(bytes);
+                Ok(())
+            };
+            receiver.decrypt_records(&mut input, on_plaintext).unwrap();
+        }
+        received
+    }
+
+    #[test]
+    fn updates_keys_at_the_confidentiality_limit() {
+        let (mut client, mut server) = start_sessions(10);
+        for _ in 0..2 {
+            transfer(&mut client, &mut server, &[]);
+            transfer(&mut server, &mut client, &[]);
+        }
+        for index in 1..100 {
+            let plaintext = vec![index as u8; index * 500];
+            assert!(transfer(&mut client, &mut server, &plaintext) == plaintext, "index={index}");
+            if index > 50 {
+                assert_eq!(transfer(&mut server, &mut client, b"reply"), b"reply");
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Generating and loading a cluster's files.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use lanecast_protocol::*;
+use lanecast_transport::*;
+use tempfile::TempDir;
+
+use crate::cluster::TestCluster;
+
+#[test]
+fn writes_a_loadable_cluster_with_private_keys() {
+    let root = TempDir::new().unwrap();
+    let directory = ClusterDirectory::new(root.path().join("new/cluster"));
+    let options = InitOptions { lane_node_count: 12, ..InitOptions::default() };
+    let config = initialize_cluster(&directory, &options).unwrap();
+    assert_eq!(load_cluster_config(directory.get_config_path()).unwrap(), config);
+    let get_roles = |name| config.find_node_by_name(name).unwrap().roles.clone();
+    assert_eq!(get_roles("lane-west-3"), [Role::Lane, Role::Gateway, Role::Aggregator]);
+    assert_eq!(get_roles("lane-west-4"), [Role::Lane, Role::Gateway]);
+    assert_eq!(get_roles("replica-central-2"), [Role::Replica]);
+
+    let load_key = |name| {
+        NodeCredentials::load(directory.get_node_credentials_path(name)).unwrap().get_id_hash_key()
+    };
+    assert_eq!(load_key("lane-east-1").unwrap(), load_key("lane-west-4").unwrap());
+    assert_eq!(load_key("replica-east-1"), None);
+    for (name, id, region) in
+        [("operator", 0, "east"), ("bank-1", 1, "east"), ("bank-9", 9, "west")]
+    {
+        let credentials = ClientCredentials::load(directory.get_client_path(name)).unwrap();
+        let expected = ClientIdentity { client_id: ClientId(id), home_region: region.to_owned() };
+        assert_eq!(*credentials.get_identity(), expected);
+    }
+    for path in [
+        "authority/private-key.pem",
+        "clients/bank-1/private-key.pem",
+        "nodes/lane-east-1/credentials/private-key.pem",
+        "nodes/lane-east-1/credentials/id-hash-key",
+    ] {
+        let mode = fs::metadata(directory.get_path().join(path)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o600, "{path}");
+    }
+}
+
+#[test]
+fn refuses_to_overwrite_a_cluster() {
+    let cluster = TestCluster::create();
+    for _ in 0..2 {
+        let error = initialize_cluster(&cluster.directory, &InitOptions::default()).unwrap_err();
+        assert!(matches!(error, SetupError::ClusterExists(_)), "{error}");
+        // The credentials alone also count as a cluster.
+        fs::remove_file(cluster.directory.get_config_path()).ok();
+    }
+}
+
+#[test]
+fn invalid_options_name_the_cause_and_write_nothing() {
+    let default = InitOptions::default;
+    let cases = [
+        (InitOptions { regions: vec![], ..default() }, "region_count=0"),
+        (InitOptions { regions: vec!["../east".into()], ..default() }, "\"../east\""),
+        (InitOptions { lane_count: usize::MAX, ..default() }, "lane_count="),
+        (InitOptions { member_count: 2, ..default() }, "member_count=2"),
+        (InitOptions { lane_node_count: 2, ..default() }, "lane_node_count=2"),
+        (InitOptions { bank_count: u32::MAX, ..default() }, "bank_count="),
+        (InitOptions { base_port: 65_530, ..default() }, "base_port=65530"),
+        (InitOptions { addresses: vec!["a:1".into()], ..default() }, "expected 15"),
+        (InitOptions { rtt_ms: [("east-north".into(), 1.0)].into(), ..default() }, "east-north"),
+    ];
+    let root = TempDir::new().unwrap();
+    for (options, expected_cause) in cases {
+        let error = initialize_cluster(&ClusterDirectory::new(&root), &options).unwrap_err();
+        assert!(error.to_string().contains(expected_cause), "{error}");
+        assert_eq!(fs::read_dir(&root).unwrap().count(), 0);
+    }
+}
+
+#[test]
+fn wrong_credentials_name_the_cause() {
+    let (cluster, foreign) = (TestCluster::create(), TestCluster::create());
+    let client_path = cluster.directory.get_client_path("bank-1");
+    let node_path = cluster.directory.get_node_credentials_path("lane-east-1");
+    let client = ClientCredentials::load(&client_path).unwrap();
+    let node = NodeCredentials::load(&node_path).unwrap();
+    fs::copy(node_path.join("private-key.pem"), client_path.join("private-key.pem")).unwrap();
+    let cases = [
+        (NodeCredentials::load(&client_path).err(), "expected a node certificate"),
+        (ClientCredentials::load(&node_path).err(), "expected a client certificate"),
+        (ClientCredentials::load(&client_path).err(), "KeyMismatch"),
+        (ClientCredentials::load(cluster.directory.get_client_path("bank-3")).err(), "bank-3"),
+        (Connector::new(foreign.config.clone(), &client).err(), "cluster_id="),
+        (NodeNetwork::bind(cluster.config.clone(), NodeId(2), &node, None).err(), "lane-west-1"),
+    ];
+    for (error, expected_cause) in cases {
+        let message = error.unwrap().to_string();
+        assert!(message.contains(expected_cause), "{message}");
+    }
+}

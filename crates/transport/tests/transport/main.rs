@@ -1,0 +1,8 @@
+//! Tests of the public API over loopback sockets.
+
+mod bus;
+mod cluster;
+mod handshake;
+mod init;
+mod raw_client;
+mod session;
