@@ -22,10 +22,11 @@ impl Timer {
     pub fn new() -> io::Result<Timer> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        Ok(Timer {
-            descriptor: AsyncFd::with_interest(descriptor, Interest::READABLE)?,
-            armed_for: None,
-        })
+        #[allow(unsafe_code)]
+        // SAFETY: the `AsyncFd` owns the `OwnedFd`, which is never replaced or closed before it.
+        let descriptor =
+            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        Ok(Timer { descriptor, armed_for: None })
     }
 
     /// Waits until `deadline` on [`lanecast_transport::read_clock`], or less: an earlier deadline

@@ -1,0 +1,95 @@
+//! The encoding round-trips, is pinned to fixed bytes, and rejects damaged input without a panic.
+
+use bytes::Bytes;
+use lanecast_protocol::*;
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn generate_batch() -> impl Strategy<Value = Batch> {
+    let record = (any::<u32>(), vec(any::<u8>(), 0..70), vec(any::<u8>(), 0..300));
+    vec(record, 0..6).prop_map(|records| {
+        (records.iter())
+            .map(|(client_id, id, payload)| Transaction {
+                client_id: ClientId(*client_id),
+                id,
+                payload,
+            })
+            .collect()
+    })
+}
+
+fn create_feed(batches: Vec<Batch>) -> NodeMessage {
+    let mut previous = EntryId::default();
+    let entries = batches.into_iter().zip(1..).map(|(batch, round)| {
+        let entry = Entry::new(LaneId(3), Term(1), previous, Round(round), None, batch);
+        previous = entry.compute_id();
+        entry
+    });
+    let (entries, commit) = (entries.collect(), previous);
+    NodeMessage::Feed(FeedEntries {
+        stream_id: 1,
+        lane: LaneId(3),
+        epoch: 0,
+        sent_bytes: 0,
+        commit,
+        entries,
+    })
+}
+
+proptest! {
+    #[test]
+    fn message_with_batches_round_trips(batches in vec(generate_batch(), 0..4)) {
+        let message = create_feed(batches);
+        let frame = Bytes::from(encode_to_vec(message.clone()));
+        prop_assert_eq!(decode_message(&frame), Ok(message));
+    }
+
+    #[test]
+    fn truncated_or_extended_frame_is_rejected(batches in vec(generate_batch(), 0..4), cut: prop::sample::Index) {
+        let mut frame = encode_to_vec(create_feed(batches));
+        let truncated = Bytes::copy_from_slice(&frame[..cut.index(frame.len())]);
+        prop_assert!(decode_message::<NodeMessage>(&truncated).is_err());
+        frame.push(0);
+        prop_assert!(decode_message::<NodeMessage>(&frame.into()).is_err());
+    }
+
+    #[test]
+    fn damaged_request_is_rejected_or_holds_whole_records(batch in generate_batch(), offset: prop::sample::Index, byte: u8) {
+        let mut frame = encode_to_vec(Request::Submit { tags: vec![7; batch.get_count() as usize], batch });
+        let offset = offset.index(frame.len());
+        frame[offset] = byte;
+        if let Ok(Request::Submit { batch, .. }) = decode_message(&frame.into()) {
+            let record_bytes: usize = batch.iter().map(|record| record.get_record_bytes()).sum();
+            prop_assert_eq!(record_bytes, batch.as_bytes().len());
+            prop_assert_eq!(batch.iter().count(), batch.get_count() as usize);
+        }
+    }
+}
+
+#[test]
+fn client_frames_have_fixed_bytes() {
+    let batch =
+        Batch::from_iter([Transaction { client_id: ClientId(7), id: b"id", payload: b"pay" }]);
+    let request = encode_to_vec(Request::Submit { tags: vec![300], batch });
+    assert_eq!(hex::encode(request), "0001ac020c000000070000000203006964706179");
+    let statuses = vec![
+        (300, SubmitStatus::Duplicate(Position(5))),
+        (1, SubmitStatus::Refused(Refusal::Busy)),
+    ];
+    let response =
+        encode_to_vec(Response::Answers { statuses, results: vec![(300, ResultCode(2))] });
+    assert_eq!(hex::encode(response), "0002ac02010501030401ac0202");
+}
+
+#[test]
+fn chain_hash_covers_the_batch() {
+    let create_entry = |payload| {
+        let batch = Batch::from_iter([Transaction { client_id: ClientId(1), id: b"id", payload }]);
+        Entry::new(LaneId(0), Term(1), EntryId::default(), Round(1), None, batch)
+    };
+    let (mut first, second) = (create_entry(b"a"), create_entry(b"b"));
+    assert_ne!(first.compute_id(), second.compute_id());
+    assert!(first.has_valid_content());
+    first.batch = second.batch;
+    assert!(!first.has_valid_content());
+}
