@@ -254,6 +254,19 @@ struct MemoryFile {
     mode: OpenMode,
 }
 
+impl MemoryFile {
+    fn check_alignment(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let is_aligned = (offset as usize | bytes.len()).is_multiple_of(SECTOR_BYTES)
+            && bytes.as_ptr().addr().is_multiple_of(BUFFER_ALIGNMENT_BYTES);
+        match self.mode {
+            OpenMode::Append | OpenMode::Recover if !is_aligned => {
+                Err(ErrorKind::InvalidInput.into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl DiskFile for MemoryFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.disk.lock_state().inodes[self.inode].bytes.len() as u64)
@@ -267,6 +280,7 @@ impl DiskFile for MemoryFile {
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.check_alignment(buffer, offset)?;
         let state = self.disk.lock_state();
         let range = offset as usize..offset as usize + buffer.len();
         let bytes = state.inodes[self.inode].bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?;
@@ -275,11 +289,7 @@ impl DiskFile for MemoryFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let is_aligned = (offset as usize | bytes.len()).is_multiple_of(SECTOR_BYTES)
-            && bytes.as_ptr().addr().is_multiple_of(BUFFER_ALIGNMENT_BYTES);
-        if self.mode == OpenMode::Append && !is_aligned {
-            return Err(ErrorKind::InvalidInput.into());
-        }
+        self.check_alignment(bytes, offset)?;
         let mut state = self.disk.lock_state();
         let result = state.begin_modification();
         let half_length = bytes.len() / SECTOR_BYTES / 2 * SECTOR_BYTES;

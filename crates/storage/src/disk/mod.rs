@@ -4,6 +4,7 @@
 //! renames may remain. A sector is written atomically, writing it leaves other sectors intact, and
 //! a sector that was never written reads as zeros.
 
+mod aligned_buffer;
 mod memory;
 mod system;
 
@@ -11,13 +12,14 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 
+pub(crate) use aligned_buffer::AlignedBuffer;
 pub use memory::MemoryDisk;
 pub use system::SystemDisk;
 
-/// The unit of atomic writes, and the alignment of offsets and lengths under [`OpenMode::Append`].
+/// The unit of atomic writes, and the alignment of offsets and lengths in aligned I/O.
 pub const SECTOR_BYTES: usize = 512;
 
-/// The alignment of memory that is written under [`OpenMode::Append`].
+/// The alignment of memory in aligned I/O.
 pub const BUFFER_ALIGNMENT_BYTES: usize = 4096;
 
 /// How a file is going to be used.
@@ -27,7 +29,7 @@ pub enum OpenMode {
     Create,
     /// Aligned writes to an existing file, which bypass the page cache where possible.
     Append,
-    /// Reads from start to end of what is on the device: opening syncs the file.
+    /// Aligned reads of what is durable: opening syncs the file, and reads bypass the page cache.
     Recover,
     /// Reads at arbitrary offsets, without read-ahead.
     Read,

@@ -46,17 +46,13 @@ impl Disk for SystemDisk {
         };
         match mode {
             OpenMode::Create => {}
-            OpenMode::Append => {
-                if !enable_direct_io(&file) {
-                    tracing::debug!(path = %path.display(), "direct I/O is not available");
-                }
-            }
+            OpenMode::Append => enable_direct_io(&file, path),
             OpenMode::Recover => {
                 // After a failed sync, Linux keeps pages that never reached the device and marks
-                // them clean. Evicting them makes the reads return what is durable.
+                // them clean. Evicting them makes even buffered reads return what is durable.
                 file.sync_data()?;
                 fadvise(&file, 0, None, Advice::DontNeed)?;
-                fadvise(&file, 0, None, Advice::Sequential)?;
+                enable_direct_io(&file, path);
             }
             OpenMode::Read => fadvise(&file, 0, None, Advice::Random)?,
         }
@@ -68,14 +64,16 @@ impl Disk for SystemDisk {
     }
 }
 
-/// Sets `O_DIRECT` if the file system reports that it accepts sector-aligned direct writes.
-fn enable_direct_io(file: &File) -> bool {
-    let Ok(status) = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN) else {
-        return false;
-    };
-    (1..=SECTOR_BYTES).contains(&(status.stx_dio_offset_align as usize))
-        && status.stx_dio_mem_align as usize <= BUFFER_ALIGNMENT_BYTES
-        && fcntl_setfl(file, OFlags::DIRECT).is_ok()
+/// Sets `O_DIRECT` if the file system reports that it accepts sector-aligned direct I/O.
+fn enable_direct_io(file: &File, path: &Path) {
+    let is_supported =
+        statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).is_ok_and(|status| {
+            (1..=SECTOR_BYTES).contains(&(status.stx_dio_offset_align as usize))
+                && status.stx_dio_mem_align as usize <= BUFFER_ALIGNMENT_BYTES
+        });
+    if !is_supported || fcntl_setfl(file, OFlags::DIRECT).is_err() {
+        tracing::debug!(path = %path.display(), "direct I/O is not available; using buffered I/O");
+    }
 }
 
 impl DiskFile for File {

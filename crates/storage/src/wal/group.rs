@@ -1,12 +1,9 @@
 //! A group: the records of one write and one sync, padded with zeros to whole sectors.
 
-use std::io;
-
 use bytes::{Buf, BufMut};
 use crc_fast::{crc32_iscsi, crc64_nvme};
-use memmap2::{Advice, MmapMut};
 
-use crate::disk::SECTOR_BYTES;
+use crate::disk::{AlignedBuffer, SECTOR_BYTES};
 
 pub(super) const GROUP_HEADER_BYTES: usize = 24;
 pub(super) const GROUP_BYTES_MAX: usize = 16 << 20;
@@ -15,7 +12,6 @@ pub(super) const GROUP_BYTES_MAX: usize = 16 << 20;
 /// block. Smaller groups end on a sector boundary, which keeps an idle log small.
 const LARGE_GROUP_BYTES: usize = 128 << 10;
 const PAGE_BYTES: usize = 4 << 10;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Where a group is stored. The header checksum covers it, so that neither a copy of a group nor
 /// a client's payload passes as a header elsewhere.
@@ -113,24 +109,16 @@ fn count_zero_sectors(group: &[u8]) -> u16 {
 }
 
 /// The memory in which a group is assembled and from which it is written.
-///
-/// It asks for huge pages: a direct write from physically contiguous memory needs one DMA segment
-/// instead of one per 4 KiB. See `journal/write-ahead-log.md`.
 pub(super) struct GroupBuffer {
-    memory: MmapMut,
-    /// The offset of the group in `memory`.
-    start: usize,
+    memory: AlignedBuffer,
     /// The bytes of the group so far, including its header.
     length: usize,
 }
 
 impl GroupBuffer {
-    pub fn allocate() -> io::Result<GroupBuffer> {
-        let memory = MmapMut::map_anon(GROUP_BYTES_MAX + HUGE_PAGE_BYTES)?;
-        // Ordinary pages are only slower, so a kernel without huge pages is not an error.
-        let _ = memory.advise(Advice::HugePage);
-        let start = memory.as_ptr().align_offset(HUGE_PAGE_BYTES);
-        Ok(GroupBuffer { memory, start, length: GROUP_HEADER_BYTES })
+    /// Requires `memory` of [`GROUP_BYTES_MAX`] bytes.
+    pub fn new(memory: AlignedBuffer) -> GroupBuffer {
+        GroupBuffer { memory, length: GROUP_HEADER_BYTES }
     }
 
     pub fn get_length(&self) -> usize {
@@ -146,7 +134,7 @@ impl GroupBuffer {
     pub fn extend(&mut self, byte_count: usize) -> &mut [u8] {
         let free_bytes = self.get_free_bytes();
         assert!(byte_count <= free_bytes, "byte_count={byte_count} exceeds {free_bytes}");
-        let offset = self.start + self.length;
+        let offset = self.length;
         self.length += byte_count;
         &mut self.memory[offset..offset + byte_count]
     }
@@ -157,7 +145,7 @@ impl GroupBuffer {
         let alignment = if length < LARGE_GROUP_BYTES { SECTOR_BYTES } else { PAGE_BYTES };
         let offset = address.offset as usize;
         let group_bytes = (offset + length).next_multiple_of(alignment) - offset;
-        let group = &mut self.memory[self.start..][..group_bytes];
+        let group = &mut self.memory[..group_bytes];
         group[length..].fill(0);
         let header = GroupHeader {
             group_bytes: group_bytes as u32,

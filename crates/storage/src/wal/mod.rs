@@ -13,6 +13,7 @@ mod locations;
 mod reader;
 mod record;
 mod recovery;
+mod scanner;
 mod segment;
 mod writer;
 

@@ -1,22 +1,14 @@
-//! Replay at start-up, and the decision between a torn write and damage.
-//!
-//! A segment is synced before it is read, so every replayed record is durable. Recovery removes
-//! bytes only if an interrupted write of one final group explains all of them.
-
-use std::io::{self, BufReader, Read};
+//! Replay at start-up. A segment is synced before it is read, so every replayed record is durable.
 
 use lanecast_protocol::WalRecord;
 
 use super::error::{IoContext, WalError};
-use super::group::{
-    GROUP_BYTES_MAX, GROUP_HEADER_BYTES, GroupAddress, GroupHeader, GroupState, is_zero,
-};
+use super::group::{GROUP_BYTES_MAX, GROUP_HEADER_BYTES, GroupHeader};
 use super::locations::{LocationIndex, check_continuity};
 use super::record::{EntryLocation, RecordCodec};
+use super::scanner::GroupScanner;
 use super::segment::{SEGMENT_HEADER_BYTES, Segment, SegmentDirectory};
-use crate::disk::{DiskFile, OpenMode, SECTOR_BYTES};
-
-const READ_BUFFER_BYTES: usize = 64 << 10;
+use crate::disk::OpenMode;
 
 /// The segment in which the log continues.
 pub(super) struct OpenSegment {
@@ -42,15 +34,14 @@ pub(super) fn recover_log(
     locations: &LocationIndex,
     on_record: &mut dyn FnMut(WalRecord),
 ) -> Result<OpenSegment, WalError> {
+    let mut buffer = directory.allocate_buffer(GROUP_BYTES_MAX)?;
     let mut sequence = 0;
     loop {
-        let segment = directory.open_segment(sequence, OpenMode::Recover)?;
-        directory.check_header(&segment)?;
-        let mut scanner = GroupScanner::new(&segment, directory.directory_id)?;
+        let mut scanner = GroupScanner::open(directory, sequence, &mut buffer)?;
         let mut log = OpenSegment::new(directory.open_segment(sequence, OpenMode::Append)?);
         let mut is_sealed = false;
-        while !is_sealed && let Some(header) = scanner.read_group()? {
-            replay_group(&mut log, header, &scanner.group, locations, on_record)?;
+        while !is_sealed && let Some((header, group)) = scanner.read_group()? {
+            replay_group(&mut log, header, group, locations, on_record)?;
             is_sealed = header.seals_segment;
         }
         if !is_sealed {
@@ -119,100 +110,4 @@ fn truncate_torn_group(log: &OpenSegment) -> Result<(), WalError> {
         segment.file.sync().add_context("sync", path)?;
     }
     Ok(())
-}
-
-/// Reads the groups of one segment in order.
-struct GroupScanner<'a> {
-    segment: &'a Segment,
-    reader: BufReader<FileCursor<'a>>,
-    file_length: u64,
-    /// The address of the next group.
-    address: GroupAddress,
-    /// The bytes of the last group read.
-    group: Vec<u8>,
-}
-
-impl<'a> GroupScanner<'a> {
-    fn new(segment: &'a Segment, directory_id: u64) -> Result<GroupScanner<'a>, WalError> {
-        let (offset, file_length) = (SEGMENT_HEADER_BYTES, segment.get_length()?);
-        let cursor = FileCursor { file: &*segment.file, offset, file_length };
-        Ok(GroupScanner {
-            segment,
-            reader: BufReader::with_capacity(READ_BUFFER_BYTES, cursor),
-            file_length,
-            address: GroupAddress { directory_id, sequence: segment.sequence, offset },
-            group: Vec::new(),
-        })
-    }
-
-    /// Returns the next intact group's header, or `None` if the rest of the file is empty or torn.
-    fn read_group(&mut self) -> Result<Option<GroupHeader>, WalError> {
-        let remaining_bytes = (self.file_length - self.address.offset) as usize;
-        if remaining_bytes < SECTOR_BYTES {
-            return Ok(None);
-        }
-        self.read_group_bytes(0, SECTOR_BYTES)?;
-        let Some(header) = GroupHeader::decode(&self.group, self.address) else {
-            return self.check_group_without_header(remaining_bytes).map(|()| None);
-        };
-        let group_bytes = header.group_bytes as usize;
-        if remaining_bytes < group_bytes {
-            return Ok(None);
-        }
-        self.read_group_bytes(SECTOR_BYTES, group_bytes)?;
-        match header.check_group(&self.group[..group_bytes]) {
-            GroupState::Intact => {
-                self.address.offset += group_bytes as u64;
-                Ok(Some(header))
-            }
-            GroupState::Torn if remaining_bytes == group_bytes => Ok(None),
-            GroupState::Torn | GroupState::Damaged => {
-                Err(self.build_damage_error("the group has a wrong checksum"))
-            }
-        }
-    }
-
-    /// Checks that the rest of the file can be one torn group whose first sector was lost.
-    fn check_group_without_header(&mut self, remaining_bytes: usize) -> Result<(), WalError> {
-        if !is_zero(&self.group[..SECTOR_BYTES]) {
-            return Err(self.build_damage_error("the group header has a wrong checksum"));
-        }
-        let has_later_group = remaining_bytes > GROUP_BYTES_MAX || {
-            self.read_group_bytes(SECTOR_BYTES, remaining_bytes)?;
-            let offsets = (self.address.offset..).step_by(SECTOR_BYTES);
-            let mut sectors = self.group[..remaining_bytes].chunks(SECTOR_BYTES).zip(offsets);
-            sectors.any(|(sector, offset)| {
-                GroupHeader::decode(sector, GroupAddress { offset, ..self.address }).is_some()
-            })
-        };
-        if has_later_group {
-            return Err(self.build_damage_error("the group header is zero, but later groups exist"));
-        }
-        Ok(())
-    }
-
-    /// Reads the next bytes of the file into `group[start..end]`.
-    fn read_group_bytes(&mut self, start: usize, end: usize) -> Result<(), WalError> {
-        self.group.resize(self.group.len().max(end), 0);
-        self.reader.read_exact(&mut self.group[start..end]).add_context("read", &self.segment.path)
-    }
-
-    fn build_damage_error(&self, reason: &str) -> WalError {
-        self.segment.build_damage_error(self.address.offset, reason)
-    }
-}
-
-struct FileCursor<'a> {
-    file: &'a dyn DiskFile,
-    offset: u64,
-    file_length: u64,
-}
-
-impl Read for FileCursor<'_> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let byte_count = buffer.len().min((self.file_length - self.offset) as usize);
-        self.file.read_at(&mut buffer[..byte_count], self.offset)?;
-        self.offset += byte_count as u64;
-        Ok(byte_count)
-    }
 }

@@ -9,7 +9,9 @@ use crc_fast::crc32_iscsi;
 use lanecast_protocol::ClusterId;
 
 use super::error::{IoContext, WalError};
-use crate::disk::{DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES, write_file_atomically};
+use crate::disk::{
+    AlignedBuffer, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES, write_file_atomically,
+};
 use crate::{DataDirectory, NodeIdentity};
 
 const MAGIC: &[u8; 8] = b"LANE-WAL";
@@ -92,13 +94,12 @@ impl SegmentDirectory {
         Ok(Segment { sequence, path, file })
     }
 
-    /// Checks that `segment` was created in this directory under its present name.
-    pub fn check_header(&self, segment: &Segment) -> Result<(), WalError> {
-        if segment.get_length()? < SEGMENT_HEADER_BYTES {
-            return Err(segment.build_damage_error(0, "the file is shorter than its header"));
-        }
-        let mut header = [0; SECTOR_BYTES];
-        segment.file.read_at(&mut header, 0).add_context("read", &segment.path)?;
+    pub fn allocate_buffer(&self, byte_count: usize) -> Result<AlignedBuffer, WalError> {
+        AlignedBuffer::allocate(byte_count).add_context("allocate a buffer for", &self.path)
+    }
+
+    /// Checks by its `header` that `segment` was created in this directory under its present name.
+    pub fn check_header(&self, segment: &Segment, header: &[u8]) -> Result<(), WalError> {
         let (fields, checksum) = header.split_last_chunk().expect("the header has a checksum");
         let is_intact = crc32_iscsi(fields) == u32::from_le_bytes(*checksum);
         let Some(mut fields) = fields.strip_prefix(MAGIC).filter(|_| is_intact) else {

@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use lanecast_protocol::{LaneId, LogIndex, WalRecord};
 
 use super::error::{IoContext, WalError};
-use super::group::{GROUP_HEADER_BYTES, GroupAddress, GroupBuffer};
+use super::group::{GROUP_BYTES_MAX, GROUP_HEADER_BYTES, GroupAddress, GroupBuffer};
 use super::locations::{LocationIndex, check_continuity};
 use super::reader::WalReader;
 use super::record::EntryLocation;
@@ -95,8 +95,7 @@ impl Wal {
         let lock = directory.lock()?;
         let locations = Arc::new(LocationIndex::default());
         let open = recover_log(&directory, &locations, on_record)?;
-        let group =
-            GroupBuffer::allocate().add_context("allocate a buffer for", &open.segment.path)?;
+        let group = GroupBuffer::new(directory.allocate_buffer(GROUP_BYTES_MAX)?);
         let wal = Wal {
             options,
             directory: Arc::clone(&directory),

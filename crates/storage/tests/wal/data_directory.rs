@@ -1,0 +1,65 @@
+//! A data directory serves only its own node, and only one process.
+
+use std::fs;
+
+use lanecast_protocol::{ClusterId, NodeId};
+use lanecast_storage::{DataDirectory, DataDirectoryError as Error, NodeIdentity, WalError};
+
+use crate::support::*;
+
+#[test]
+fn uninitialized_directory_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    for path in [root.path(), &root.path().join("absent")] {
+        assert!(matches!(DataDirectory::open(path, IDENTITY), Err(Error::Uninitialized { .. })));
+    }
+}
+
+#[test]
+fn initialization_never_overwrites() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("nested/data");
+    DataDirectory::initialize(&path, IDENTITY).unwrap();
+    assert!(matches!(DataDirectory::initialize(&path, IDENTITY), Err(Error::NotEmpty { .. })));
+    fs::remove_file(path.join("identity.toml")).unwrap();
+    assert!(matches!(DataDirectory::initialize(&path, IDENTITY), Err(Error::NotEmpty { .. })));
+}
+
+#[test]
+fn other_identity_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    DataDirectory::initialize(&root, IDENTITY).unwrap();
+    let get_error = |identity| DataDirectory::open(&root, identity).unwrap_err();
+    let other_cluster = NodeIdentity { cluster_id: ClusterId([2; 16]), ..IDENTITY };
+    assert!(matches!(get_error(other_cluster), Error::OtherCluster { .. }));
+    let other_node = NodeIdentity { node_id: NodeId(4), ..IDENTITY };
+    assert!(matches!(get_error(other_node), Error::OtherNode { actual: NodeId(3), .. }));
+    let other_layout = NodeIdentity { layout_hash: 5, ..IDENTITY };
+    assert!(matches!(get_error(other_layout), Error::OtherLayout { .. }));
+}
+
+#[test]
+fn unreadable_identity_is_refused() {
+    let root = tempfile::tempdir().unwrap();
+    let get_error = |text| {
+        fs::write(root.path().join("identity.toml"), text).unwrap();
+        DataDirectory::open(&root, IDENTITY).unwrap_err()
+    };
+    assert!(matches!(get_error("format_version = 2"), Error::UnsupportedVersion { actual: 2, .. }));
+    assert!(matches!(get_error("format_version = 1"), Error::MalformedIdentity { .. }));
+    assert!(matches!(get_error(""), Error::MalformedIdentity { .. }));
+}
+
+#[test]
+fn locks_are_exclusive_until_dropped() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_real_directory(root.path());
+    let log = OpenLog::open(&directory, SMALL_SEGMENTS).unwrap();
+    assert!(matches!(DataDirectory::open(&root, IDENTITY), Err(Error::Locked { .. })));
+    drop(directory);
+
+    let directory = DataDirectory::open(&root, IDENTITY).unwrap();
+    assert!(matches!(OpenLog::open(&directory, SMALL_SEGMENTS), Err(WalError::Locked { .. })));
+    drop(log);
+    OpenLog::open(&directory, SMALL_SEGMENTS).unwrap();
+}

@@ -1,0 +1,79 @@
+//! The bytes on disk. A change to a fixture requires a new format version.
+
+use std::path::Path;
+
+use lanecast_protocol::{Batch, Entry, EntryId, LaneId, Round, Term, WalRecord};
+use lanecast_storage::WalOptions;
+use lanecast_storage::disk::SECTOR_BYTES;
+
+use crate::support::*;
+
+const IDENTITY_FILE: &str = r#"format_version = 1
+cluster_id = "c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1"
+node_id = 3
+layout_hash = "ffffffffffffffff"
+directory_id = "00000000000000d1"
+"#;
+
+/// The offsets and the hexadecimal bytes of a segment. All other bytes are zero.
+const SEGMENT: [(usize, &[&str]); 3] = [
+    (0, &["4c414e452d57414c 01000000 c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1 0300 d100000000000000"]),
+    (508, &["d697fa32"]),
+    (
+        512,
+        &[
+            // The group header and the term.
+            "0ab1c1643afaa003 00020000 65000000 1bc0264c 0000 0000",
+            "05000000 628f45a7 00 02 838004",
+            // The entry with a batch.
+            "2a000000 5f3bf6e9 01 02 00 01 01 0000000000000000 2a94529b259872ff 00 10000000",
+            "01000000 02 0700 6964 7061796c6f6164",
+            // The stored skip and the implied skip.
+            "1a000000 c9a8776d 01 02 00 02 02 4bc0105a94dc191e 0000000000000000 00 00000000",
+            "02000080",
+        ],
+    ),
+];
+
+#[test]
+fn files_match_their_fixtures() {
+    let (disk, directory) = create_memory_directory();
+    let identity = disk.read_file(&Path::new(DATA_PATH).join("identity.toml")).unwrap();
+    assert_eq!(String::from_utf8(identity).unwrap(), IDENTITY_FILE);
+
+    let (mut model, lane) = (Model::default(), LaneId(2));
+    let records = [
+        WalRecord::Term { lane, term: Term(0x1_0003) },
+        model.append_entry(lane, build_batch(b"payload", 1)),
+        model.append_entry(lane, Batch::default()),
+        model.append_entry(lane, Batch::default()),
+    ];
+    OpenLog::open(&directory, WalOptions::default()).unwrap().commit_records(&records).unwrap();
+
+    let mut expected = vec![0; 2 * SECTOR_BYTES];
+    for (offset, lines) in SEGMENT {
+        let bytes = hex::decode(lines.concat().replace(' ', "")).unwrap();
+        expected[offset..][..bytes.len()].copy_from_slice(&bytes);
+    }
+    let actual = disk.read_file(&get_segment_path(&directory, 0)).unwrap();
+    assert_eq!(hex::encode(actual), hex::encode(expected));
+    assert_eq!(OpenLog::open(&directory, WalOptions::default()).unwrap().replayed, records);
+}
+
+#[test]
+fn idle_round_of_64_lanes_takes_one_sector() {
+    let (disk, directory) = create_memory_directory();
+    let mut log = OpenLog::open(&directory, WalOptions::default()).unwrap();
+    let mut previous_ids = [EntryId::default(); 64];
+    let mut lengths = Vec::new();
+    for round in (1..100).map(Round) {
+        for (lane, previous) in (0..).map(LaneId).zip(&mut previous_ids) {
+            let entry = Entry::new(lane, Term(1), *previous, round, None, Batch::default());
+            *previous = entry.compute_id();
+            log.wal.append(WalRecord::Entry(entry));
+        }
+        log.wal.sync().unwrap();
+        lengths.push(disk.read_file(&get_segment_path(&directory, 0)).unwrap().len());
+    }
+    assert!(lengths.windows(2).all(|pair| pair[1] - pair[0] == SECTOR_BYTES), "{lengths:?}");
+}

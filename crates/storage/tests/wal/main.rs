@@ -1,0 +1,8 @@
+//! Tests of the data directory and the write-ahead log, through their public interface.
+
+mod crash;
+mod damage;
+mod data_directory;
+mod format;
+mod read;
+mod support;
