@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use crate::applied_order::AppliedOrder;
 use crate::findings::ViolationSet;
 use crate::log_file::{HistoryFormat, LogFile};
-use crate::submissions::Submissions;
+use crate::submissions::{Submissions, TASK_LENGTH_MIN};
 use crate::{Attempt, CheckError, Timeline, TimelinePoint, ViolationKind};
 
 /// A log whose extent is known.
@@ -78,7 +78,7 @@ pub(crate) fn check_coverage(
 ) -> ViolationSet {
     let mut violations = ViolationSet::default();
     let applied_count = order.get_records().len() as u64;
-    let highest_position = (attempts.par_iter())
+    let highest_position = (attempts.par_iter().with_min_len(TASK_LENGTH_MIN))
         .filter_map(|attempt| attempt.position.filter(|_| attempt.status.has_position()))
         .max();
     if highest_position.is_none() {

@@ -14,6 +14,9 @@ use crate::findings::ViolationSet;
 use crate::log_file::{HistoryFormat, Record};
 use crate::{Attempt, Status, ViolationKind};
 
+/// Fewer elements than this cost less than waking another thread.
+pub(crate) const TASK_LENGTH_MIN: usize = 4096;
+
 /// The time of an event that did not occur.
 const NEVER_US: u64 = u64::MAX;
 
@@ -38,7 +41,7 @@ pub(crate) struct Submissions {
 
 impl Submissions {
     fn new(position_count: usize) -> Submissions {
-        let iter_positions = || (0..position_count).into_par_iter();
+        let iter_positions = || (0..position_count).into_par_iter().with_min_len(TASK_LENGTH_MIN);
         let build_times = || iter_positions().map(|_| AtomicU64::new(NEVER_US)).collect();
         Submissions {
             first_start_us: build_times(),
@@ -86,9 +89,10 @@ pub(crate) fn check_submissions(
     order: &AppliedOrder<'_>,
 ) -> (Submissions, ViolationSet) {
     let records = order.get_records();
-    let mut positions_by_id: Vec<(u64, usize)> = (records.par_iter().enumerate())
-        .map(|(position, record)| (record.id_fingerprint, position))
-        .collect();
+    let mut positions_by_id: Vec<(u64, usize)> =
+        (records.par_iter().enumerate().with_min_len(TASK_LENGTH_MIN))
+            .map(|(position, record)| (record.id_fingerprint, position))
+            .collect();
     positions_by_id.par_sort_unstable();
     let submissions = Submissions::new(records.len());
     let checker = SubmissionChecker { format, records, positions_by_id, submissions };
@@ -111,7 +115,7 @@ fn check_in_parallel(
     count: usize,
     check: impl Fn(usize, &mut ViolationSet) + Sync,
 ) -> ViolationSet {
-    ((0..count).into_par_iter())
+    ((0..count).into_par_iter().with_min_len(TASK_LENGTH_MIN))
         .fold(ViolationSet::default, |mut violations, index| {
             check(index, &mut violations);
             violations
