@@ -21,6 +21,15 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// The consecutive successful probes after which a lane returns to a nearer member.
 const PROBE_SUCCESS_COUNT_MIN: u32 = 2;
 
+/// The limits on one lane's entries.
+#[derive(Clone, Copy)]
+pub(super) struct Credit {
+    /// Entries that are requested or held.
+    pub total_bytes: usize,
+    /// Entries that are requested and have not arrived, which may wait in the source's send queue.
+    pub in_flight_bytes: usize,
+}
+
 /// The lane nodes of a stream.
 pub(super) struct Sources(pub BTreeMap<NodeId, Source>);
 
@@ -49,7 +58,7 @@ struct ReturnSearch {
 pub(super) struct LaneFeed {
     lane: LaneId,
     pub buffer: LaneBuffer,
-    credit_bytes: usize,
+    credit: Credit,
     /// The lane's members, nearest first, and the index of the one in use.
     members: Vec<NodeId>,
     source_rank: usize,
@@ -69,7 +78,7 @@ impl LaneFeed {
         lane: LaneId,
         start: EntryId,
         members: Vec<NodeId>,
-        credit_bytes: usize,
+        credit: Credit,
         round_duration: Duration,
         sources: &mut Sources,
     ) -> LaneFeed {
@@ -77,7 +86,7 @@ impl LaneFeed {
         LaneFeed {
             lane,
             buffer: LaneBuffer::new(lane, start),
-            credit_bytes,
+            credit,
             members,
             source_rank: 0,
             epoch: 1,
@@ -140,17 +149,13 @@ impl LaneFeed {
                 sources.get_source(source).schedule_request();
             }
         }
+        self.announce_credit(sources);
     }
 
-    /// Frees the credit of the entries through `round` and returns its size. The source is told
-    /// early once a quarter of the credit is free.
+    /// Frees the credit of the entries through `round` and returns its size.
     pub fn consume_through(&mut self, round: Round, sources: &mut Sources) -> usize {
         let freed_bytes = self.buffer.consume_through(round);
-        if freed_bytes > 0
-            && self.compute_credit_end() >= self.granted_end_bytes + self.credit_bytes as u64 / 4
-        {
-            sources.get_source(self.get_source_node()).schedule_request();
-        }
+        self.announce_credit(sources);
         freed_bytes
     }
 
@@ -166,7 +171,7 @@ impl LaneFeed {
             frontier: self.buffer.get_frontier().index,
         };
         let tolerance = sources.get_source(self.get_source_node()).get_lag_tolerance();
-        if is_consumer_behind || self.buffer.get_unconsumed_bytes() >= self.credit_bytes / 2 {
+        if is_consumer_behind || self.buffer.get_unconsumed_bytes() >= self.credit.total_bytes / 2 {
             // The consumer or another lane limits the rate, not the source.
             self.lag_detector.reset_window();
         } else if self.lag_detector.poll_lag(time, progress, tolerance) {
@@ -214,7 +219,16 @@ impl LaneFeed {
     }
 
     fn compute_credit_end(&self) -> u64 {
-        self.received_bytes + self.credit_bytes.saturating_sub(self.buffer.get_held_bytes()) as u64
+        let free_bytes = self.credit.total_bytes.saturating_sub(self.buffer.get_held_bytes());
+        self.received_bytes + free_bytes.min(self.credit.in_flight_bytes) as u64
+    }
+
+    /// Sends new credit before the next renewal once it is half of what may be in flight.
+    fn announce_credit(&self, sources: &mut Sources) {
+        let new_credit_bytes = self.compute_credit_end().saturating_sub(self.granted_end_bytes);
+        if new_credit_bytes >= self.credit.in_flight_bytes as u64 / 2 {
+            sources.get_source(self.get_source_node()).schedule_request();
+        }
     }
 
     fn insert_entries(&mut self, feed: FeedEntries) -> Result<(), FeedError> {

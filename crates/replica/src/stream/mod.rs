@@ -19,8 +19,13 @@ use lanecast_protocol::{
     NodeId, NodeMessage, Outbox, Position, Role, Round, Summary, Timestamp,
 };
 
-use lane_feed::{LaneFeed, Sources};
+use lane_feed::{Credit, LaneFeed, Sources};
 use source::{DetectorTime, Source};
+
+/// The entries in flight over all lanes, and the least share of a lane. One node may be the source of
+/// every lane, and its transport drops messages once 128 MiB are queued.
+const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
+const LANE_IN_FLIGHT_BYTES_MIN: usize = 64 << 10;
 
 /// Holds committed batches, each with the chain hash of its entry.
 type BatchMerger = Merger<(ChainHash, Batch)>;
@@ -99,13 +104,17 @@ impl OrderedStream {
             round_trips.insert(peer.id, round_trip);
             sources.0.insert(peer.id, Source::new(round_trip, options.failure_timeout));
         }
-        let (credit_bytes, round_duration) =
-            (options.lane_credit_bytes, config.get_round_duration());
+        let total_bytes = options.lane_credit_bytes;
+        let in_flight_bytes = (IN_FLIGHT_BYTES_MAX / config.lanes.len())
+            .max(LANE_IN_FLIGHT_BYTES_MIN)
+            .min(total_bytes);
+        let credit = Credit { total_bytes, in_flight_bytes };
+        let round_duration = config.get_round_duration();
         let lanes = (config.iter_lanes().zip(&start.entries))
             .map(|((lane, lane_config), &entry)| {
                 let mut members = lane_config.members.clone();
                 members.sort_by_key(|member| round_trips[member]);
-                LaneFeed::new(lane, entry, members, credit_bytes, round_duration, &mut sources)
+                LaneFeed::new(lane, entry, members, credit, round_duration, &mut sources)
             })
             .collect();
         OrderedStream {

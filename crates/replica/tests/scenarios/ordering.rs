@@ -130,6 +130,19 @@ fn credit_bounds_a_lane_that_is_ahead_and_is_returned_when_the_merge_resumes() {
 }
 
 #[test]
+fn requested_bytes_fit_the_send_queue_of_one_source() {
+    let mut cluster = Cluster::new(64, 0);
+    cluster.payload_bytes = 32_000;
+    (0..100).for_each(|_| cluster.commit_entry(LaneId(0)));
+    cluster.advance_time(1);
+    cluster.is_replica_paused = true;
+    cluster.advance_time(50);
+    let lane_share_bytes = (64 << 20) / 64;
+    let sent_bytes = cluster.sources[NEAR].sent_bytes;
+    assert!((lane_share_bytes..lane_share_bytes + 100_000).contains(&sent_bytes));
+}
+
+#[test]
 #[should_panic(expected = "the merge disagrees with a summary")]
 fn summary_with_another_position_stops_the_replica() {
     let mut cluster = Cluster::new(2, 0);
