@@ -1,0 +1,108 @@
+//! A cluster's real files, listeners and TLS, with closures in place of its roles.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+
+use lanecast_protocol::{ClientId, ClusterConfig, Input, Outbox, Request, Response, Role};
+use lanecast_transport::{
+    Bus, ClusterDirectory, InitOptions, NodeCredentials, NodeNetwork, initialize_cluster,
+};
+use tokio::net::TcpSocket;
+use tokio::sync::oneshot;
+
+pub struct MockCluster {
+    pub config: Arc<ClusterConfig>,
+    pub directory: ClusterDirectory,
+    _temporary_directory: tempfile::TempDir,
+    /// Bound but not listening, so that a stopped node refuses dials and keeps its port.
+    _reserved_ports: Vec<TcpSocket>,
+}
+
+/// A running role. Dropping it closes its listener and connections.
+pub struct MockNode {
+    stop_sender: Option<oneshot::Sender<()>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drop for MockNode {
+    fn drop(&mut self) {
+        self.stop_sender.take();
+        let outcome = self.thread.take().unwrap().join();
+        assert!(outcome.is_ok() || std::thread::panicking(), "the mock node panicked");
+    }
+}
+
+impl MockCluster {
+    /// Creates one region with three gateways and two replicas, none of them running.
+    pub fn new(bank_count: u32) -> MockCluster {
+        let reserve_port = |_| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.set_reuseaddr(true).unwrap();
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            socket
+        };
+        let sockets: Vec<_> = (0..5).map(reserve_port).collect();
+        let options = InitOptions {
+            regions: vec!["east".into()],
+            rtt_ms: BTreeMap::new(),
+            lane_count: 1,
+            lane_node_count: 3,
+            replica_count: 2,
+            bank_count,
+            addresses: sockets.iter().map(|it| it.local_addr().unwrap().to_string()).collect(),
+            ..InitOptions::default()
+        };
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary_directory.path());
+        MockCluster {
+            config: initialize_cluster(&directory, &options).unwrap(),
+            directory,
+            _temporary_directory: temporary_directory,
+            _reserved_ports: sockets,
+        }
+    }
+
+    /// Runs `role` on the node that the operator ranks at `rank`. `answer_request` returns the
+    /// frames that answer a request.
+    pub fn start_node(
+        &self,
+        role: Role,
+        rank: usize,
+        mut answer_request: impl FnMut(ClientId, Request) -> Vec<Response> + Send + 'static,
+    ) -> MockNode {
+        let node = self.config.rank_endpoints(role, "east", 0)[rank].node;
+        let name = &self.config.find_node(node).unwrap().name;
+        let credentials = NodeCredentials::load(self.directory.get_node_credentials_path(name));
+        let mut network =
+            NodeNetwork::bind(self.config.clone(), node, &credentials.unwrap(), None).unwrap();
+        let (stop_sender, stop) = oneshot::channel();
+        let mut serve_sessions = async move |network: &mut NodeNetwork| {
+            let mut bus = Bus::start(network.take_bus_handle(role));
+            let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
+            let mut client_ids = BTreeMap::new();
+            loop {
+                bus.receive(&mut inputs).await;
+                for input in inputs.drain(..) {
+                    if let Input::SessionOpened { session, identity } = input {
+                        client_ids.insert(session, identity.client_id);
+                    } else if let Input::Request { session, request } = input {
+                        let responses = answer_request(client_ids[&session], request);
+                        outbox.responses.extend(responses.into_iter().map(|it| (session, it)));
+                    }
+                }
+                bus.send(&mut outbox);
+            }
+        };
+        let thread = std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(async {
+                tokio::select! {
+                    _ = serve_sessions(&mut network) => {}
+                    _ = stop => {}
+                }
+            });
+        });
+        MockNode { stop_sender: Some(stop_sender), thread: Some(thread) }
+    }
+}

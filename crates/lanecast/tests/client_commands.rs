@@ -1,0 +1,219 @@
+//! The client commands against mock nodes that share one real ledger.
+
+#[path = "../../client/tests/mock_cluster/mod.rs"]
+mod mock_cluster;
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Arc, Mutex};
+
+use lanecast_ledger::Ledger;
+use lanecast_protocol::*;
+use mock_cluster::{MockCluster, MockNode};
+use serde_json::{Value, json};
+
+const OPENING: &str = r#"{"transaction_id":"open","operation":"open_accounts","first":1,"count":2,"owner":1,"overdraft_limit":100}"#;
+
+#[derive(Default)]
+struct SerialOrder {
+    ledger: Ledger,
+    /// One batch per transaction.
+    log: Vec<Batch>,
+    results: Vec<ResultCode>,
+}
+
+impl SerialOrder {
+    fn iter_transactions(&self) -> impl Iterator<Item = (Position, Transaction<'_>)> {
+        (0..).map(Position).zip(self.log.iter().flat_map(Batch::iter))
+    }
+
+    fn order_transaction(&mut self, new: Transaction<'_>) -> SubmitStatus {
+        let has_same_id = |old: &Transaction| (old.client_id, old.id) == (new.client_id, new.id);
+        if let Some((position, old)) = self.iter_transactions().find(|it| has_same_id(&it.1)) {
+            let build_status =
+                if old == new { SubmitStatus::Duplicate } else { SubmitStatus::Conflict };
+            return build_status(position);
+        }
+        let (position, batch) = (Position(self.log.len() as u64), Batch::from_iter([new]));
+        self.ledger.apply_batch(position, &batch, &mut self.results);
+        self.log.push(batch);
+        SubmitStatus::Ordered(position)
+    }
+
+    fn answer_request(&mut self, client_id: ClientId, request: Request) -> Response {
+        let end = Position(self.log.len() as u64);
+        match request {
+            Request::Submit { tags, batch } => {
+                let statuses = batch.iter().map(|transaction| self.order_transaction(transaction));
+                let statuses: Vec<_> = tags.into_iter().zip(statuses).collect();
+                let results = (statuses.iter().filter(|(_, status)| status.is_acknowledged()))
+                    .map(|(tag, it)| (*tag, self.results[it.get_position().unwrap().0 as usize]))
+                    .collect();
+                Response::Answers { statuses, results }
+            }
+            Request::Status => Response::Status(RoleStatus::Gateway(GatewayStatus {
+                head: Checkpoint { round: Round(1), position: end },
+                session_count: 1,
+                leaderless_lane_count: 0,
+            })),
+            Request::Query { request, .. } => match self.ledger.answer_query(client_id, &request) {
+                Ok(response) => Response::Query { position: end, response },
+                Err(error) => {
+                    Response::Error { kind: ErrorKind::Invalid, message: error.to_string() }
+                }
+            },
+            Request::Tail { from } => {
+                let iter_suffix = || self.iter_transactions().skip(from.0 as usize);
+                let outcomes = iter_suffix().map(|(it, _)| (it, self.results[it.0 as usize]));
+                let batch = iter_suffix().map(|(_, transaction)| transaction).collect();
+                Response::Transactions { outcomes: outcomes.collect(), end, batch }
+            }
+        }
+    }
+}
+
+struct Fixture {
+    _nodes: [MockNode; 2],
+    cluster: MockCluster,
+}
+
+impl Fixture {
+    /// Starts one gateway and one replica, and opens accounts 1 and 2 for bank-1.
+    fn start() -> Fixture {
+        let cluster = MockCluster::new(2);
+        let order = Arc::new(Mutex::new(SerialOrder::default()));
+        let _nodes = [Role::Gateway, Role::Replica].map(|role| {
+            let order = order.clone();
+            cluster.start_node(role, 0, move |client_id, request| {
+                vec![order.lock().unwrap().answer_request(client_id, request)]
+            })
+        });
+        let fixture = Fixture { _nodes, cluster };
+        let output = fixture.run_command("submit", OPENING);
+        assert_eq!(read_stdout(&output, 0), "\"open\" ordered at position 0: posted\n");
+        fixture
+    }
+
+    fn spawn_command(&self, arguments: &str) -> Child {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lanecast"));
+        command.args(arguments.split(' ')).current_dir(self.cluster.directory.get_path());
+        command.env("LANECAST_CLUSTER", "cluster.toml").env_remove("LANECAST_CLIENT");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+    }
+
+    fn run_command(&self, arguments: &str, input: &str) -> Output {
+        let mut child = self.spawn_command(arguments);
+        child.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
+        child.wait_with_output().unwrap()
+    }
+}
+
+fn format_transfer(id: &str, amount: u64) -> String {
+    let object = json!({"transaction_id": id, "operation": "transfer", "debit": 1, "credit": 2,
+        "amount": amount, "memo": "\u{1b}[2J"});
+    format!("{object}\n")
+}
+
+fn read_stdout(output: &Output, expected_exit_code: i32) -> &str {
+    assert_eq!(output.status.code(), Some(expected_exit_code), "{output:?}");
+    str::from_utf8(&output.stdout).unwrap()
+}
+
+fn read_objects(output: &Output, expected_exit_code: i32) -> Vec<Value> {
+    let lines = read_stdout(output, expected_exit_code).lines();
+    lines.map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[test]
+fn submit_reports_every_line_in_order_and_continues_after_an_invalid_one() {
+    let fixture = Fixture::start();
+    let lines = [("a", 60), ("", 1), ("b", 60), ("a", 60), ("a", 61)];
+    let input = lines.map(|(id, amount)| format_transfer(id, amount)).concat();
+    std::fs::write(fixture.cluster.directory.get_path().join("postings.jsonl"), input).unwrap();
+    let arguments = "submit postings.jsonl --client bank-1 --format jsonl --sequential";
+    let output = fixture.run_command(arguments, "");
+    let fields = ["line", "transaction_id", "status", "position", "result"];
+    let rows: Vec<Value> =
+        read_objects(&output, 1).iter().map(|it| json!(fields.map(|field| &it[field]))).collect();
+    let expected = [
+        json!([1, "a", "ordered", 1, "posted"]),
+        json!([2, "", "invalid", null, null]),
+        json!([3, "b", "ordered", 2, "overdraft_limit_exceeded"]),
+        json!([4, "a", "duplicate", 1, "posted"]),
+        json!([5, "a", "conflict", 1, null]),
+    ];
+    assert_eq!(rows, expected);
+    assert!(output.stderr.starts_with(b"line 2: the transaction ID must have"), "{output:?}");
+}
+
+#[test]
+fn submit_answers_each_line_while_its_input_is_open() {
+    let fixture = Fixture::start();
+    let mut child = fixture.spawn_command("submit --client bank-1");
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    for id in ["a", "b"] {
+        child.stdin.as_ref().unwrap().write_all(format_transfer(id, 1).as_bytes()).unwrap();
+        assert!(lines.next().unwrap().unwrap().starts_with(&format!("{id:?} ordered")));
+    }
+    assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn tail_prints_the_requested_range_with_decoded_operations() {
+    let fixture = Fixture::start();
+    let binary_id = r#"{"transaction_id":"ff","transaction_id_encoding":"hex","operation":"set_limit","account":1,"overdraft_limit":5}"#;
+    fixture.run_command(
+        "submit --client bank-1 --sequential",
+        &(format_transfer("a", 60) + binary_id),
+    );
+    let expected = [
+        json!({"position": 1, "client_id": 1, "transaction_id": "a", "result": "posted",
+            "operation": "transfer", "debit": 1, "credit": 2, "amount": 60, "memo": "\u{1b}[2J"}),
+        json!({"position": 2, "client_id": 1, "transaction_id": "ff",
+            "transaction_id_encoding": "hex", "result": "operator_required",
+            "operation": "set_limit", "account": 1, "overdraft_limit": 5}),
+    ];
+    for limit in ["--no-follow", "--count 2", "--to 2"] {
+        let output = fixture.run_command(&format!("tail --from 1 --format jsonl {limit}"), "");
+        assert_eq!(read_objects(&output, 0), expected);
+    }
+    let expected =
+        r#"1 client=1 id="a" posted transfer debit=1 credit=2 amount=60 memo="\u{1b}[2J""#;
+    assert_eq!(
+        read_stdout(&fixture.run_command("tail --from 1 --to 1", ""), 0).trim_end(),
+        expected
+    );
+}
+
+#[test]
+fn tail_exits_quietly_when_its_output_is_closed() {
+    let fixture = Fixture::start();
+    let mut child = fixture.spawn_command("tail --from 1");
+    drop(child.stdout.take());
+    fixture.run_command("submit --client bank-1", &format_transfer("a", 1));
+    let output = child.wait_with_output().unwrap();
+    assert_eq!((output.status.code(), &output.stderr[..]), (Some(0), &b""[..]));
+}
+
+#[test]
+fn balance_states_its_position_and_names_an_account_of_another_bank() {
+    let fixture = Fixture::start();
+    fixture.run_command("submit --client bank-1", &format_transfer("a", 60));
+    let output = fixture.run_command("balance 1 --client bank-1 --format jsonl", "");
+    let expected =
+        json!({"account": 1, "owner": 1, "balance": -60, "overdraft_limit": 100, "position": 2});
+    assert_eq!(read_objects(&output, 0), [expected]);
+    let output = fixture.run_command("balance 1 --client bank-2", "");
+    assert_eq!(read_stdout(&output, 1), "");
+    assert!(output.stderr.ends_with(b"client 2 does not own account 1\n"), "{output:?}");
+}
+
+#[test]
+fn status_reports_answering_and_unreachable_roles() {
+    let fixture = Fixture::start();
+    let report = &read_objects(&fixture.run_command("status --json", ""), 1)[0];
+    assert_eq!(report["is_healthy"], false);
+    assert_eq!(report["nodes"][0]["roles"]["gateway"]["head_position"], 1);
+    assert!(report["nodes"][1]["roles"]["gateway"]["error"].as_str().unwrap().contains("refused"));
+    assert_eq!(report["lanes"][0]["leader"], Value::Null);
+}
