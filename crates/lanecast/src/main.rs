@@ -47,6 +47,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    lanecast_testbed::cluster::bind_to_parent_process();
     let command = CommandLine::parse().command;
     let default_level = if matches!(command, Command::Node(_)) { "info" } else { "error" };
     let filter = EnvFilter::try_from_env("LANECAST_LOG").unwrap_or_else(|_| default_level.into());

@@ -1,0 +1,84 @@
+//! Waits until all replicas have applied the whole order, and compares their states.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use lanecast_protocol::{ClusterConfig, NodeId, Position, ReplicaStatus, Role};
+
+use crate::cluster::{ClusterStatus, LocalCluster};
+
+/// The time without any replica's progress after which the wait ends.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Waits until every running replica is at the head of the order, which is at least
+/// `acknowledged_end`, and returns the violations. Requires that clients have stopped.
+pub async fn check_convergence(cluster: &LocalCluster, acknowledged_end: Position) -> Vec<String> {
+    let (config, down_nodes) = (cluster.get_config(), cluster.list_down_nodes());
+    let mut applied_positions = BTreeMap::<NodeId, Position>::new();
+    let mut advanced_at = Instant::now();
+    loop {
+        let reader = cluster.get_status_reader();
+        let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
+        for (node, replica) in status.iter_replicas() {
+            if applied_positions.insert(node, replica.applied.position)
+                != Some(replica.applied.position)
+            {
+                advanced_at = Instant::now();
+            }
+        }
+        let mut violations = list_incomplete_replicas(config, &status, acknowledged_end);
+        if violations.is_empty() || advanced_at.elapsed() > STALL_TIMEOUT {
+            violations.extend(list_divergent_replicas(config, &status));
+            return violations;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn get_node_name(config: &ClusterConfig, node: NodeId) -> &str {
+    &config.find_node(node).expect("only configured nodes are asked for their status").name
+}
+
+fn list_incomplete_replicas(
+    config: &ClusterConfig,
+    status: &ClusterStatus,
+    acknowledged_end: Position,
+) -> Vec<String> {
+    let head = (status.iter_replicas())
+        .flat_map(|(_, replica)| [replica.head_position, replica.applied.position])
+        .fold(acknowledged_end, Position::max);
+    let silent = status.errors.iter().map(|(endpoint, error)| {
+        format!("coverage: {} did not report: {error}", get_node_name(config, endpoint.node))
+    });
+    let behind = status.iter_replicas().filter(|(_, replica)| replica.applied.position < head);
+    let behind = behind.map(|(node, replica)| {
+        let (name, position) = (get_node_name(config, node), replica.applied.position);
+        format!("coverage: {name} stopped at position={position}, before the head at {head}")
+    });
+    silent.chain(behind).collect()
+}
+
+fn list_divergent_replicas(config: &ClusterConfig, status: &ClusterStatus) -> Vec<String> {
+    let mut references = BTreeMap::<Position, (NodeId, &ReplicaStatus)>::new();
+    let mut violations = Vec::new();
+    for (node, replica) in status.iter_replicas() {
+        let position = replica.applied.position;
+        let (other_node, other) = *references.entry(position).or_insert((node, replica));
+        for (field, hash, other_hash) in [
+            ("chain_hash", replica.chain_hash, other.chain_hash),
+            ("state_digest", replica.state_digest, other.state_digest),
+        ] {
+            if hash != other_hash {
+                violations.push(format!(
+                    "P2: at position={position}, {} has {field}={} but {} has {}",
+                    get_node_name(config, node),
+                    hex::encode(hash),
+                    get_node_name(config, other_node),
+                    hex::encode(other_hash),
+                ));
+            }
+        }
+    }
+    violations
+}

@@ -1,0 +1,226 @@
+//! Runs a workload on a local cluster, checks the promises and reports.
+//!
+//! An error means that the run could not be made. Whatever goes wrong in the cluster after the load
+//! has started is a violation in the report instead. Dropping the future of [`run_bench`] stops all
+//! processes and removes the run's data.
+
+mod convergence;
+mod disk;
+mod events;
+mod history;
+mod targets;
+mod verification;
+
+use std::cell::RefCell;
+use std::convert::Infallible;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use indicatif::HumanCount;
+use lanecast_protocol::{Position, Role};
+
+use crate::cluster::{ClusterOptions, LocalCluster, OPERATOR_NAME};
+use crate::load::clock::{
+    MILLISECOND, RunClock, RunTime, convert_from_seconds, convert_to_seconds,
+};
+use crate::load::{AccountLayout, LoadGenerator, OperatorLog};
+use crate::progress::Progress;
+use crate::report::{Report, ResourceSample, RunRecord, Window};
+use crate::workload::Workload;
+use disk::RunDirectory;
+pub(crate) use disk::{estimate_data_bytes, measure_free_bytes};
+
+/// The time for the load threads to learn of the start of the first phase.
+const START_DELAY: RunTime = 50 * MILLISECOND;
+/// How long clients wait for answers after the last event and the longest retry delay.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct BenchOptions {
+    /// The `lanecast` executable.
+    pub binary: PathBuf,
+    pub workload: Workload,
+    /// The run's data goes into a new directory inside this one.
+    pub parent_directory: PathBuf,
+    pub history_directory: Option<PathBuf>,
+    /// Receives the logs of all processes, which are otherwise removed with the data.
+    pub log_directory: Option<PathBuf>,
+}
+
+/// Runs the workload of `options` from start to report, and shows its progress on stderr.
+pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
+    let workload = &options.workload;
+    let directory = RunDirectory::create(&options.parent_directory)?;
+    prepare_disks(options, directory.get_path())?;
+    let node_count = workload.topology.lane_node_count + workload.topology.replica_count;
+    let progress = Progress::start(format!("Starting {node_count} nodes"));
+    let trace_directory = directory.get_path().join("traces");
+    let mut cluster = LocalCluster::start(&ClusterOptions {
+        topology: Some(workload.topology.clone()),
+        bank_count: workload.traffic.bank_count,
+        proxy_scope: workload.select_proxy_scope(),
+        seed: workload.seed,
+        log_directory: options.log_directory.clone(),
+        trace_directory: Some(trace_directory.clone()),
+        history_directory: options.history_directory.clone(),
+        ..ClusterOptions::new(&options.binary, directory.get_path())
+    })?;
+    cluster.wait_until_ready().await?;
+
+    let clock = RunClock::start();
+    progress
+        .begin_stage(format!("Opening {} accounts", HumanCount(workload.traffic.account_count)));
+    let openings = open_accounts(&mut cluster, workload, clock).await?;
+    progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
+    let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
+    let generator = LoadGenerator::connect_banks(workload, config, layout, clock).await?;
+    cluster.wait_until_ready().await?;
+
+    let (run, mut operator_logs) = run_load(workload, cluster, generator, clock, &progress).await?;
+    operator_logs.insert(0, openings);
+    progress.begin_stage("Checking every transaction".to_owned());
+    let history_directory = options.history_directory.clone();
+    tokio::task::spawn_blocking(move || {
+        verification::verify_run(
+            &run,
+            &operator_logs,
+            &trace_directory,
+            history_directory.as_deref(),
+        )
+    })
+    .await?
+}
+
+fn prepare_disks(options: &BenchOptions, data_directory: &Path) -> Result<()> {
+    let mut data_bytes = estimate_data_bytes(&options.workload);
+    if let Some(history_directory) = &options.history_directory {
+        history::prepare_history_directory(history_directory)?;
+        let history_bytes = disk::estimate_history_bytes(&options.workload);
+        if fs::metadata(history_directory)?.dev() == fs::metadata(data_directory)?.dev() {
+            data_bytes += history_bytes;
+        } else {
+            disk::require_free_bytes(history_directory, history_bytes)?;
+        }
+    }
+    disk::require_free_bytes(&options.parent_directory, data_bytes)?;
+    if disk::is_in_memory(data_directory) {
+        let name = options.parent_directory.display();
+        eprintln!("warning: {name} is a tmpfs, so the latencies will not include a real fsync");
+    }
+    Ok(())
+}
+
+async fn open_accounts(
+    cluster: &mut LocalCluster,
+    workload: &Workload,
+    clock: RunClock,
+) -> Result<OperatorLog> {
+    let (config, credentials) =
+        (cluster.get_config().clone(), cluster.load_client_credentials(OPERATOR_NAME)?);
+    let openings = AccountLayout::new(&workload.traffic).build_openings();
+    let log =
+        OperatorLog::submit_operations(config, &credentials, clock, "open".to_owned(), openings)
+            .await?;
+    if let Some(exit) = cluster.poll_unexpected_exit() {
+        return Err(exit.into());
+    }
+    if let Some(failure) = log.find_failure() {
+        bail!("cannot open the accounts: {failure}");
+    }
+    Ok(log)
+}
+
+/// Runs the phases and events, drains the clients and replicas, and stops the cluster.
+async fn run_load(
+    workload: &Workload,
+    cluster: LocalCluster,
+    generator: LoadGenerator,
+    clock: RunClock,
+    progress: &Progress,
+) -> Result<(RunRecord, Vec<OperatorLog>)> {
+    let initial_election_count = count_elections(&cluster).await;
+    let cluster = RefCell::new(cluster);
+    let load_start = clock.read_time() + START_DELAY;
+    let phases = load_start..load_start + convert_from_seconds(workload.compute_duration_s());
+    generator.start_load(load_start);
+    let take_sample = async |time| {
+        clock.sleep_until(time).await;
+        ResourceSample::read_cluster(&mut cluster.borrow_mut(), clock)
+    };
+    let load = async {
+        let events =
+            events::run_events(&workload.events, &cluster, &generator, clock, phases.clone());
+        let (events, first_sample, last_sample) = tokio::try_join!(
+            async { Ok(events.await) },
+            take_sample(phases.start),
+            take_sample(phases.end)
+        )?;
+        let retry_delay = Duration::from_millis(workload.traffic.retry_delay_ms[1].into());
+        // Whatever is still open after the timeout is reported as unanswered.
+        tokio::time::timeout(retry_delay + DRAIN_TIMEOUT, generator.wait_until_drained())
+            .await
+            .ok();
+        anyhow::Ok((events, [first_sample, last_sample]))
+    };
+    let (events, samples) = tokio::select! {
+        result = load => result?,
+        never = show_load_progress(&generator, clock, &phases, progress) => match never {},
+    };
+    let drained_at = clock.read_time();
+    let load = generator.finish_load()?;
+
+    progress.begin_stage("Waiting for the replicas to reach the head".to_owned());
+    let mut cluster = cluster.into_inner();
+    let mut violations = events.violations;
+    violations.extend(list_unexpected_exits(&mut cluster));
+    let records = load.banks.iter().flat_map(|bank| &bank.records);
+    let last_position = records.filter_map(|record| record.status.get_position()).max();
+    let acknowledged_end = Position(last_position.map_or(0, |position| position.0 + 1));
+    violations.extend(convergence::check_convergence(&cluster, acknowledged_end).await);
+    let election_count = count_elections(&cluster).await;
+    violations.extend(list_unexpected_exits(&mut cluster));
+    let run = RunRecord {
+        clock,
+        regions: cluster.get_config().regions.clone(),
+        nodes: cluster.get_config().nodes.clone(),
+        phases,
+        drained_at,
+        load,
+        events: events.records,
+        samples,
+        leader_change_count: election_count.saturating_sub(initial_election_count),
+        violations,
+    };
+    Ok((run, events.operator_logs))
+}
+
+async fn count_elections(cluster: &LocalCluster) -> u64 {
+    let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
+    reader.fetch_cluster_status(&[Role::Lane], &down_nodes).await.count_elections()
+}
+
+fn list_unexpected_exits(cluster: &mut LocalCluster) -> Vec<String> {
+    std::iter::from_fn(|| cluster.poll_unexpected_exit()).map(|exit| exit.to_string()).collect()
+}
+
+async fn show_load_progress(
+    generator: &LoadGenerator,
+    clock: RunClock,
+    phases: &Window,
+    progress: &Progress,
+) -> Infallible {
+    let duration_s = convert_to_seconds(phases.end - phases.start);
+    progress.begin_stage(format!("Running the load for {duration_s:.0} s"));
+    loop {
+        tokio::time::sleep(MONITOR_INTERVAL).await;
+        let elapsed_s = convert_to_seconds(clock.read_time().saturating_sub(phases.start));
+        let stage = if elapsed_s < duration_s { "Running the load" } else { "Draining" };
+        let count = HumanCount(generator.get_acknowledged_count());
+        progress.update_stage(format!(
+            "{stage}: {elapsed_s:.0} of {duration_s:.0} s, {count} postings acknowledged"
+        ));
+    }
+}

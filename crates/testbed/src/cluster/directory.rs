@@ -1,0 +1,105 @@
+//! Creates or reopens the directory of a local cluster.
+
+use std::fs::{self, File, TryLockError};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use lanecast_protocol::{ClusterConfig, ProxyScope, Role};
+use lanecast_transport::{ClusterDirectory, load_cluster_config};
+
+use super::ClusterOptions;
+use super::ports::PortReservation;
+use crate::workload::Topology;
+
+/// A cluster directory and its ports, reserved for this process.
+pub(super) struct OpenDirectory {
+    pub layout: ClusterDirectory,
+    pub config: Arc<ClusterConfig>,
+    _ports: PortReservation,
+    _lock: File,
+}
+
+impl OpenDirectory {
+    /// Opens `options.directory`, after running `lanecast init` if it holds no cluster.
+    pub fn open(options: &ClusterOptions) -> Result<OpenDirectory> {
+        let name = options.directory.display();
+        fs::create_dir_all(&options.directory).with_context(|| format!("cannot create {name}"))?;
+        let layout = ClusterDirectory::new(options.directory.canonicalize()?);
+        let lock = File::open(layout.get_path()).with_context(|| format!("cannot open {name}"))?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => bail!("a local cluster is already running in {name}"),
+            Err(TryLockError::Error(error)) => bail!("cannot lock {name}: {error}"),
+        }
+        let is_new = !layout.get_config_path().exists();
+        let new_ports = is_new.then(|| run_init(options, &layout)).transpose()?;
+        let config = load_cluster_config(layout.get_config_path())?;
+        let ports = match new_ports {
+            Some(ports) => ports,
+            None => {
+                let nodes = config.nodes.iter().map(|node| &*node.address);
+                let proxy = config.proxy.iter().map(|proxy| &*proxy.address);
+                PortReservation::reclaim(nodes.chain(proxy))?
+            }
+        };
+        if let Some(topology) = &options.topology {
+            compare_topology(topology, &config)
+                .with_context(|| format!("{name} holds a cluster with another topology"))?;
+        }
+        Ok(OpenDirectory { layout, config, _ports: ports, _lock: lock })
+    }
+}
+
+fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortReservation> {
+    let topology = options.topology.clone().unwrap_or_else(Topology::build_small);
+    let node_count = topology.lane_node_count + topology.replica_count;
+    let (ports, addresses) = PortReservation::allocate(node_count + 1)?;
+    let proxy_scope = match options.proxy_scope {
+        ProxyScope::CrossRegion => "cross_region",
+        ProxyScope::All => "all",
+    };
+    let mut command = Command::new(&options.binary);
+    command.args(["init", "--dir"]).arg(layout.get_path()).args([
+        format!("--regions={}", topology.regions.join(",")),
+        format!("--lane-count={}", topology.lane_count),
+        format!("--lane-node-count={}", topology.lane_node_count),
+        format!("--replica-count={}", topology.replica_count),
+        format!("--member-count={}", topology.member_count),
+        format!("--bank-count={}", options.bank_count),
+        format!("--addresses={}", addresses[..node_count].join(",")),
+        format!("--proxy={}", addresses[node_count]),
+        format!("--proxy-scope={proxy_scope}"),
+    ]);
+    for (regions, rtt_ms) in topology.get_round_trips_ms() {
+        command.arg(format!("--rtt-ms={regions}={rtt_ms}"));
+    }
+    super::process::announce_parent(&mut command);
+    let output = (command.stdin(Stdio::null()).output())
+        .with_context(|| format!("cannot run {}", options.binary.display()))?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "lanecast init failed ({}): {}",
+        output.status,
+        message.trim()
+    );
+    Ok(ports)
+}
+
+fn compare_topology(topology: &Topology, config: &ClusterConfig) -> Result<()> {
+    let (actual, expected) = (&config.regions, &topology.regions);
+    ensure!(actual == expected, "it has regions={actual:?}; expected {expected:?}");
+    let (actual, expected) = (&config.rtt_ms, &topology.get_round_trips_ms());
+    ensure!(actual == expected, "it has rtt_ms={actual:?}; expected {expected:?}");
+    let count_nodes = |role| config.nodes.iter().filter(|node| node.roles.contains(&role)).count();
+    for (key, actual, expected) in [
+        ("lane_count", config.lanes.len(), topology.lane_count),
+        ("member_count", config.lanes[0].members.len(), topology.member_count),
+        ("lane_node_count", count_nodes(Role::Lane), topology.lane_node_count),
+        ("replica_count", count_nodes(Role::Replica), topology.replica_count),
+    ] {
+        ensure!(actual == expected, "it has {key}={actual}; expected {expected}");
+    }
+    Ok(())
+}

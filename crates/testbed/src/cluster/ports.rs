@@ -1,0 +1,89 @@
+//! Loopback ports that stay available to one cluster while its nodes restart.
+//!
+//! Ports come in blocks below the kernel's ephemeral range, so no outgoing connection takes one. A
+//! cluster owns a block by listening on its first port, which excludes other local clusters without
+//! a lock file and ends with the process.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+
+use anyhow::{Context, Result, ensure};
+
+const BLOCK_PORT_COUNT: u16 = 16;
+const FIRST_PORT: u16 = 10_240;
+const BLOCK_COUNT: u16 = (32_768 - FIRST_PORT) / BLOCK_PORT_COUNT;
+
+/// Owns blocks of ports until it is dropped.
+pub(super) struct PortReservation {
+    block_listeners: Vec<TcpListener>,
+}
+
+fn bind_port(port: u16) -> io::Result<TcpListener> {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port))
+}
+
+impl PortReservation {
+    /// Reserves `address_count` free addresses.
+    pub fn allocate(address_count: usize) -> Result<(PortReservation, Vec<String>)> {
+        let mut reservation = PortReservation { block_listeners: Vec::new() };
+        let mut addresses = Vec::new();
+        let first_block = rand::random_range(0..BLOCK_COUNT);
+        for block in (first_block..BLOCK_COUNT).chain(0..first_block) {
+            if addresses.len() >= address_count {
+                break;
+            }
+            let block_port = FIRST_PORT + block * BLOCK_PORT_COUNT;
+            let Ok(listener) = bind_port(block_port) else { continue };
+            reservation.block_listeners.push(listener);
+            let ports = block_port + 1..block_port + BLOCK_PORT_COUNT;
+            let free_ports = ports.filter(|&port| bind_port(port).is_ok());
+            addresses.extend(free_ports.map(|port| format!("127.0.0.1:{port}")));
+        }
+        let free_count = addresses.len();
+        ensure!(
+            free_count >= address_count,
+            "only {free_count} of the {address_count} required loopback ports are free"
+        );
+        addresses.truncate(address_count);
+        Ok((reservation, addresses))
+    }
+
+    /// Reserves the `addresses` of an existing cluster again.
+    pub fn reclaim<'a>(addresses: impl Iterator<Item = &'a str>) -> Result<PortReservation> {
+        let mut ports = BTreeSet::new();
+        for address in addresses {
+            let parsed =
+                address.parse().ok().filter(|parsed: &SocketAddr| parsed.ip().is_loopback());
+            let parsed = parsed.with_context(|| format!("{address} is not a loopback address"))?;
+            TcpListener::bind(parsed).with_context(|| {
+                format!("cannot listen on {address}; a node of this cluster may still be running")
+            })?;
+            ports.insert(parsed.port());
+        }
+        let block_ports = ports.iter().map(|port| port - port % BLOCK_PORT_COUNT);
+        let block_ports = block_ports.filter(|port| *port >= FIRST_PORT && !ports.contains(port));
+        Ok(PortReservation { block_listeners: block_ports.flat_map(bind_port).collect() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn concurrent_reservations_are_disjoint() {
+        let reservations: Vec<_> =
+            (0..20).map(|_| PortReservation::allocate(40).unwrap()).collect();
+        let addresses: BTreeSet<_> = reservations.iter().flat_map(|(_, list)| list).collect();
+        assert_eq!(addresses.len(), 20 * 40);
+    }
+
+    #[test]
+    fn reclaiming_an_address_in_use_names_it() {
+        let listener = bind_port(0).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let error = PortReservation::reclaim([address.as_str()].into_iter()).err().unwrap();
+        assert!(error.to_string().contains(&address), "{error}");
+    }
+}

@@ -1,0 +1,35 @@
+//! Runs a command's main future until it ends or a termination signal arrives.
+
+use anyhow::Result;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// How [`run_until_interrupted`] ended.
+#[derive(Debug)]
+pub enum Completion<T> {
+    Finished(T),
+    /// The future was dropped because of this signal.
+    Interrupted {
+        signal_number: u8,
+    },
+}
+
+/// Runs `future` on this thread. On SIGINT, SIGTERM or SIGHUP it drops the future, so that its
+/// destructors stop processes and remove files.
+pub fn run_until_interrupted<T>(future: impl Future<Output = Result<T>>) -> Result<Completion<T>> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let completion = runtime.block_on(async {
+        let mut interrupts = signal(SignalKind::interrupt())?;
+        let mut terminations = signal(SignalKind::terminate())?;
+        let mut hangups = signal(SignalKind::hangup())?;
+        let kind = tokio::select! {
+            output = future => return output.map(Completion::Finished),
+            _ = interrupts.recv() => SignalKind::interrupt(),
+            _ = terminations.recv() => SignalKind::terminate(),
+            _ = hangups.recv() => SignalKind::hangup(),
+        };
+        Ok(Completion::Interrupted { signal_number: kind.as_raw_value() as u8 })
+    });
+    // An interrupted check may still be running on a blocking thread.
+    runtime.shutdown_background();
+    completion
+}

@@ -1,0 +1,63 @@
+//! How often banks flush, and how they are spread over threads.
+//!
+//! A flush costs system calls on both sides whatever its size, so each bank flushes at most once
+//! per interval. The wait counts in the latency and in the generator's lag. The measurements behind
+//! these constants are in `journal/load-generator.md`.
+
+use super::clock::RunTime;
+
+/// The period of a load thread's timer.
+pub const TICK_US: RunTime = 1000;
+/// The rate, in postings per second, from which a bank counts as busy.
+const BUSY_BANK_RATE: f64 = 2000.0;
+const BUSY_FLUSH_INTERVAL_US: RunTime = 2000;
+const QUIET_FLUSH_INTERVAL_US: RunTime = 4000;
+
+/// The estimated CPU time of the generator and the client, which only sizes the thread pool.
+const POSTING_COST_US: f64 = 0.8;
+const FLUSH_COST_US: f64 = 14.0;
+/// The share of one core that a thread is planned to use, so that it keeps its schedule.
+const THREAD_UTILIZATION: f64 = 0.5;
+
+/// Returns the minimum time between two flushes of a bank with this peak rate.
+pub fn select_flush_interval(bank_rate: f64) -> RunTime {
+    if bank_rate >= BUSY_BANK_RATE { BUSY_FLUSH_INTERVAL_US } else { QUIET_FLUSH_INTERVAL_US }
+}
+
+fn estimate_cores(bank_rate: f64) -> f64 {
+    let flush_rate = bank_rate.min(1e6 / f64::from(select_flush_interval(bank_rate)));
+    (bank_rate * POSTING_COST_US + flush_rate * FLUSH_COST_US) / 1e6
+}
+
+/// Returns the bank indexes of each thread. It uses at most half of `core_count` threads, and gives
+/// each bank, the costliest first, to the least loaded one.
+pub fn assign_banks(bank_rates: &[f64], core_count: usize) -> Vec<Vec<usize>> {
+    let mut costs: Vec<(usize, f64)> =
+        bank_rates.iter().map(|&rate| estimate_cores(rate)).enumerate().collect();
+    costs.sort_by(|first, second| second.1.total_cmp(&first.1));
+    let total_cores: f64 = costs.iter().map(|(_, cores)| cores).sum();
+    let thread_count = (total_cores / THREAD_UTILIZATION).ceil() as usize;
+    let thread_count = thread_count.min(core_count / 2).min(bank_rates.len()).max(1);
+    let mut threads = vec![(0.0, Vec::new()); thread_count];
+    for (bank_index, cores) in costs {
+        let (load, banks) = (threads.iter_mut())
+            .min_by(|first, second| f64::total_cmp(&first.0, &second.0))
+            .expect("there is at least one thread");
+        *load += cores;
+        banks.push(bank_index);
+    }
+    threads.into_iter().map(|(_, banks)| banks).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thread_count_follows_the_rate_and_the_cores() {
+        assert_eq!(assign_banks(&[1.0; 900], 32).len(), 1);
+        assert_eq!(assign_banks(&[1000.0; 900], 2).len(), 1);
+        let threads = assign_banks(&[1000.0; 900], 12);
+        assert_eq!(threads.iter().map(Vec::len).collect::<Vec<_>>(), [150; 6]);
+    }
+}

@@ -1,0 +1,97 @@
+//! The short form of a report, for a terminal.
+
+use std::fmt::{self, Display, Formatter};
+
+use indicatif::HumanCount;
+
+use super::{CpuCores, EventReport, GENERATOR_LAG_MS_MAX, Percentiles, Report};
+use crate::histogram::INFINITELY_LATE;
+
+fn format_figure(figure: Option<f64>) -> String {
+    match figure {
+        None => "-".to_owned(),
+        Some(INFINITELY_LATE) => "inf".to_owned(),
+        Some(value) => format!("{value:.1}"),
+    }
+}
+
+impl Display for EventReport {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let EventReport { action, node, at_s, duration_ms, delivery_gap_ms, .. } = self;
+        let (p99, max) = (format_figure(self.ack_p99_ms), format_figure(self.ack_max_ms));
+        writeln!(formatter, "{action} of {node} at {at_s:.1} s for {duration_ms:.0} ms")?;
+        write!(formatter, "{:12}ack p99 {p99} ms, max {max} ms; ", "")?;
+        write!(formatter, "delivery gap {delivery_gap_ms:.0} ms")?;
+        if self.catch_up_s.is_some() {
+            write!(formatter, "; catch-up {} s", format_figure(self.catch_up_s))?;
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    fn write_latencies(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let width = self.ack_latency_ms.keys().map(String::len).fold(7, usize::max);
+        let mut write_row = |label: &str, region: &str, cells: [String; 5]| {
+            let cells: String = cells.map(|cell| format!("{cell:>12}")).concat();
+            writeln!(formatter, "{label:12}{region:width$}{cells}")
+        };
+        let header = ["ack p50", "ack p99", "ack p99.9", "ack max", "result p99"];
+        write_row("Latency, ms", "healthy", header.map(String::from))?;
+        for (region, &Percentiles { p50, p99, p999, max }) in &self.ack_latency_ms {
+            let result_p99 = self.result_latency_ms[region].p99;
+            write_row("", region, [p50, p99, p999, max, result_p99].map(format_figure))?;
+        }
+        if !self.schedule_kept {
+            let lag_ms = format_figure(self.generator_lag_ms.p99);
+            writeln!(
+                formatter,
+                "{:12}Not valid as measurements: the load generator's own p99 lag was {lag_ms} ms \
+                 (limit {GENERATOR_LAG_MS_MAX} ms).",
+                ""
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "Postings    {} submitted, {} unanswered; {} acknowledged per second",
+            HumanCount(self.submitted_count),
+            HumanCount(self.unanswered_count),
+            HumanCount(self.acknowledged_per_s.round() as u64),
+        )?;
+        if self.missing_result_count > 0 {
+            let count = HumanCount(self.missing_result_count);
+            writeln!(formatter, "{:12}{count} acknowledged postings have no ledger result", "")?;
+        }
+        self.write_latencies(formatter)?;
+        self.events.iter().try_for_each(|event| writeln!(formatter, "Event       {event}"))?;
+        writeln!(
+            formatter,
+            "Delivery    longest gap {:.0} ms; replica lag p99 {} ms; {} leader changes",
+            self.delivery_gap_ms,
+            format_figure(self.replica_lag_ms.p99),
+            self.leader_change_count,
+        )?;
+        let CpuCores { total, lane_nodes, replicas, clients, link_emulator } = self.cpu_cores;
+        writeln!(
+            formatter,
+            "CPU         {total:.1} cores: lane nodes {lane_nodes:.1}, replicas {replicas:.1}, \
+             clients {clients:.1}, link emulator {link_emulator:.1}"
+        )?;
+        if self.violations.is_empty() {
+            let count = HumanCount(self.applied_count);
+            writeln!(
+                formatter,
+                "Check       no violation in {count} transactions on every replica"
+            )?;
+        }
+        self.violations
+            .iter()
+            .try_for_each(|violation| writeln!(formatter, "VIOLATION   {violation}"))
+    }
+}

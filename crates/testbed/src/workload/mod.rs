@@ -1,0 +1,251 @@
+//! Workload files: the topology, traffic, phases and events of one run.
+//!
+//! A [`Workload`] that parsing returns is valid, and the rest of the crate relies on that.
+
+mod event;
+#[cfg(test)]
+mod tests;
+mod validation;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use lanecast_protocol::ProxyScope;
+use serde::Deserialize;
+
+pub use event::{Action, Event, Target};
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    pub seed: u64,
+    #[serde(default)]
+    pub topology: Topology,
+    #[serde(default)]
+    pub traffic: Traffic,
+    pub phases: Vec<Phase>,
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Topology {
+    pub regions: Vec<String>,
+    /// Round trips keyed by `"REGION-REGION"`; `None` selects [`DEFAULT_ROUND_TRIPS_MS`].
+    pub rtt_ms: Option<BTreeMap<String, f64>>,
+    pub jitter_ms: f64,
+    pub lane_count: usize,
+    pub lane_node_count: usize,
+    pub replica_count: usize,
+    pub member_count: usize,
+    pub gateway_count: usize,
+    pub aggregator_count: usize,
+    pub relay_count: usize,
+}
+
+/// The round trips between the default regions.
+pub const DEFAULT_ROUND_TRIPS_MS: [(&str, &str, f64); 3] =
+    [("east", "central", 30.0), ("central", "west", 50.0), ("east", "west", 80.0)];
+
+impl Default for Topology {
+    fn default() -> Topology {
+        Topology {
+            regions: ["east", "central", "west"].map(String::from).into(),
+            rtt_ms: None,
+            jitter_ms: 0.0,
+            lane_count: 64,
+            lane_node_count: 9,
+            replica_count: 6,
+            member_count: 3,
+            gateway_count: 0,
+            aggregator_count: 0,
+            relay_count: 0,
+        }
+    }
+}
+
+impl Topology {
+    /// Returns a topology that fits 2 cores: one lane node and one replica in each of 3 regions.
+    pub fn build_small() -> Topology {
+        Topology { lane_count: 12, lane_node_count: 3, replica_count: 3, ..Topology::default() }
+    }
+
+    /// Returns `rtt_ms` or, without it, the default round trips whose regions both exist.
+    pub fn get_round_trips_ms(&self) -> BTreeMap<String, f64> {
+        let has_region = |name: &str| self.regions.iter().any(|region| region == name);
+        self.rtt_ms.clone().unwrap_or_else(|| {
+            (DEFAULT_ROUND_TRIPS_MS.into_iter())
+                .filter(|(first, second, _)| has_region(first) && has_region(second))
+                .map(|(first, second, rtt_ms)| (format!("{first}-{second}"), rtt_ms))
+                .collect()
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Traffic {
+    pub bank_count: u32,
+    pub bank_zipf: f64,
+    pub region_weights: Option<RegionWeights>,
+    pub account_count: u64,
+    pub account_zipf: f64,
+    /// The minimum and maximum size of an ID plus its payload.
+    pub payload_bytes: [usize; 2],
+    pub memo: MemoFormat,
+    pub id_format: IdFormat,
+    pub overdraft_ratio: f64,
+    pub retry_ratio: f64,
+    pub retry_delay_ms: [u32; 2],
+    pub retry_from_other_region: bool,
+    pub conflict_ratio: f64,
+}
+
+impl Default for Traffic {
+    fn default() -> Traffic {
+        Traffic {
+            bank_count: 900,
+            bank_zipf: 1.0,
+            region_weights: None,
+            account_count: 1_000_000,
+            account_zipf: 1.0,
+            payload_bytes: [250, 250],
+            memo: MemoFormat::Random,
+            id_format: IdFormat::Uuid4,
+            overdraft_ratio: 0.01,
+            retry_ratio: 0.0,
+            retry_delay_ms: [0, 0],
+            retry_from_other_region: false,
+            conflict_ratio: 0.0,
+        }
+    }
+}
+
+/// Each region's relative share of the traffic.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(untagged, expecting = "a table of weights by region name, or an array of weights")]
+pub enum RegionWeights {
+    /// A region that is not listed has weight 0.
+    ByName(BTreeMap<String, f64>),
+    /// In the order of `topology.regions`.
+    ByIndex(Vec<f64>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemoFormat {
+    Random,
+    Text,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IdFormat {
+    Uuid4,
+    Text35,
+    Sequence,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub duration_s: f64,
+    /// First submissions per second at the start of the phase.
+    pub rate: f64,
+    /// The rate at the end of a linear ramp.
+    pub end_rate: Option<f64>,
+    #[serde(default)]
+    pub arrival: Arrival,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Arrival {
+    #[default]
+    Poisson,
+    Uniform,
+}
+
+impl Phase {
+    pub fn get_end_rate(&self) -> f64 {
+        self.end_rate.unwrap_or(self.rate)
+    }
+
+    /// Returns the expected number of first submissions.
+    pub fn compute_posting_count(&self) -> f64 {
+        self.duration_s * self.rate.midpoint(self.get_end_rate())
+    }
+}
+
+impl Workload {
+    /// Reads, parses and validates a workload file.
+    pub fn load(path: &Path) -> Result<Workload> {
+        let text = fs::read_to_string(path)
+            .with_context(|| format!("cannot read workload {}", path.display()))?;
+        Workload::from_toml(&text).with_context(|| format!("invalid workload {}", path.display()))
+    }
+
+    /// Parses and validates the text of a workload file.
+    pub fn from_toml(text: &str) -> Result<Workload> {
+        let workload: Workload = toml::from_str(text)?;
+        validation::validate_workload(&workload)?;
+        Ok(workload)
+    }
+
+    /// Multiplies every rate by `rate_scale`.
+    pub fn scale_rates(mut self, rate_scale: f64) -> Result<Workload> {
+        let is_valid = rate_scale.is_finite() && rate_scale > 0.0;
+        ensure!(is_valid, "rate_scale={rate_scale} is not a positive number");
+        for phase in &mut self.phases {
+            phase.rate *= rate_scale;
+            phase.end_rate = phase.end_rate.map(|end_rate| end_rate * rate_scale);
+        }
+        validation::validate_workload(&self)
+            .with_context(|| format!("invalid workload at rate_scale={rate_scale}"))?;
+        Ok(self)
+    }
+
+    /// Returns the total duration of the phases.
+    pub fn compute_duration_s(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.duration_s).sum()
+    }
+
+    /// Returns the expected number of first submissions.
+    pub fn compute_posting_count(&self) -> f64 {
+        self.phases.iter().map(Phase::compute_posting_count).sum()
+    }
+
+    pub fn compute_peak_rate(&self) -> f64 {
+        self.phases.iter().map(|phase| phase.rate.max(phase.get_end_rate())).fold(0.0, f64::max)
+    }
+
+    /// Returns one relative weight per element of `topology.regions`.
+    pub fn get_region_weights(&self) -> Vec<f64> {
+        let regions = &self.topology.regions;
+        match &self.traffic.region_weights {
+            None => vec![1.0; regions.len()],
+            Some(RegionWeights::ByIndex(weights)) => weights.clone(),
+            Some(RegionWeights::ByName(weights)) => {
+                regions.iter().map(|region| weights.get(region).copied().unwrap_or(0.0)).collect()
+            }
+        }
+    }
+
+    /// Returns the connections that must pass through the link emulator. Local connections pay for
+    /// the extra hop only if an event delays or drops them.
+    pub fn select_proxy_scope(&self) -> ProxyScope {
+        let affects_local_links = |event: &Event| match event.action {
+            Action::Slow => true,
+            Action::Isolate => !matches!(event.target, Some(Target::Region(_))),
+            _ => false,
+        };
+        if self.events.iter().any(affects_local_links) {
+            ProxyScope::All
+        } else {
+            ProxyScope::CrossRegion
+        }
+    }
+}
