@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use lanecast_protocol::ClusterId;
 
-use super::disk::Disk;
 use super::error::{IdIndexError, Result, WithPath};
+use super::file_operations::FileOperations;
 use super::manifest::Manifest;
 use super::page::PageFile;
 
@@ -25,7 +25,7 @@ const RUN_FILE_SUFFIX: &str = ".runs";
 pub(super) struct Directory {
     path: PathBuf,
     cluster_id: ClusterId,
-    disk: Arc<dyn Disk>,
+    operations: Arc<dyn FileOperations>,
 }
 
 impl Directory {
@@ -33,10 +33,10 @@ impl Directory {
     pub fn open(
         path: &Path,
         cluster_id: ClusterId,
-        disk: Arc<dyn Disk>,
+        operations: Arc<dyn FileOperations>,
     ) -> Result<(Directory, Manifest)> {
         fs::create_dir_all(path).with_path(path)?;
-        let directory = Directory { path: path.to_owned(), cluster_id, disk };
+        let directory = Directory { path: path.to_owned(), cluster_id, operations };
         if let Some(report) = read_optional_file(&path.join(CORRUPTION_MARKER_NAME))? {
             let reason = format!("detected earlier: {}", String::from_utf8_lossy(&report));
             return Err(IdIndexError::from_corruption(path, reason));
@@ -69,11 +69,11 @@ impl Directory {
     pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
         let path = self.path.join(TEMPORARY_MANIFEST_NAME);
         let file = File::create(&path).with_path(&path)?;
-        self.disk.write_at(&file, &manifest.encode(self.cluster_id), 0).with_path(&path)?;
-        self.disk.sync_file(&file).with_path(&path)?;
+        self.operations.write_at(&file, &manifest.encode(self.cluster_id), 0).with_path(&path)?;
+        self.operations.sync_file(&file).with_path(&path)?;
         // The entries of new run files must be durable before the rename can be.
         self.sync_entries()?;
-        self.disk.rename_file(&path, &self.path.join(MANIFEST_NAME)).with_path(&path)?;
+        self.operations.rename_file(&path, &self.path.join(MANIFEST_NAME)).with_path(&path)?;
         self.sync_entries()
     }
 
@@ -93,14 +93,14 @@ impl Directory {
 
     pub fn remove_run_file(&self, number: u64) -> Result<()> {
         let path = self.get_run_file_path(number);
-        self.disk.remove_file(&path).with_path(&path)
+        self.operations.remove_file(&path).with_path(&path)
     }
 
     fn open_page_file(&self, number: u64, options: &fs::OpenOptions) -> Result<Arc<PageFile>> {
         let path = self.get_run_file_path(number);
         let file = options.open(&path).with_path(&path)?;
-        let (cluster_id, disk) = (self.cluster_id, self.disk.clone());
-        Ok(Arc::new(PageFile { number, path, file, cluster_id, disk }))
+        let (cluster_id, operations) = (self.cluster_id, self.operations.clone());
+        Ok(Arc::new(PageFile { number, path, file, cluster_id, operations }))
     }
 
     fn get_run_file_path(&self, number: u64) -> PathBuf {
@@ -118,7 +118,7 @@ impl Directory {
     }
 
     fn sync_entries(&self) -> Result<()> {
-        self.disk.sync_directory(&self.path).with_path(&self.path)
+        self.operations.sync_directory(&self.path).with_path(&self.path)
     }
 }
 

@@ -132,8 +132,19 @@ impl Filter {
     /// Returns false only if `key` is absent. `key_bits` is `Block::from_key(key)`.
     #[inline]
     pub fn may_contain(&self, key: IdKey, key_bits: &Block) -> bool {
+        self.get_block(key).is_none_or(|block| block.contains_bits(key_bits))
+    }
+
+    /// Loads the block of `key` into the CPU cache.
+    #[inline]
+    pub fn prefetch_block(&self, key: IdKey) {
+        std::hint::black_box(self.get_block(key).map_or(0, |block| block.0[0]));
+    }
+
+    #[inline]
+    fn get_block(&self, key: IdKey) -> Option<&Block> {
         let index = compute_bucket(key, self.shape.block_count) >> self.shape.fold_count;
-        self.blocks.get(index as usize).is_none_or(|block| block.contains_bits(key_bits))
+        self.blocks.get(index as usize)
     }
 }
 

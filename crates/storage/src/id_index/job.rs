@@ -53,11 +53,11 @@ impl FlushJob {
     fn start_next_run(&mut self) -> Option<(LaneId, RunWriter)> {
         let (lane, ranges) = self.remaining_lanes.pop_first()?;
         self.records.clear();
-        self.written_count = 0;
         for range in ranges {
             self.records.extend_from_slice(&self.memtable.get_records()[range]);
         }
         self.records.sort_unstable_by_key(|&(key, _)| key);
+        self.written_count = 0;
         let page_index =
             self.finished_runs.last().map_or(0, |(_, run)| run.descriptor.end_page_index);
         let (record_count, digest) = (self.records.len() as u64, compute_digest(&self.records));

@@ -18,7 +18,7 @@ pub(super) struct Memtable {
     records: Vec<KeyedRecord>,
     /// The lane of each element of `records`.
     record_lanes: Vec<LaneId>,
-    /// Indexes into `records`.
+    /// Indexes into `records`. At most half full: a false tag match costs two cache misses.
     table: HashTable<u32>,
     /// The last batch of each lane in this memtable.
     pub indexed_through: BTreeMap<LaneId, LogIndex>,
@@ -36,7 +36,7 @@ impl Memtable {
         Memtable {
             records: Vec::with_capacity(capacity),
             record_lanes: Vec::with_capacity(capacity),
-            table: HashTable::with_capacity(capacity),
+            table: HashTable::with_capacity(2 * capacity),
             indexed_through: BTreeMap::new(),
             first_batch_time: None,
         }

@@ -14,10 +14,11 @@
 
 mod catalog;
 mod directory;
-mod disk;
 mod error;
+mod file_operations;
 mod filter;
 mod job;
+mod look_up;
 mod manifest;
 mod memtable;
 mod options;
@@ -26,6 +27,8 @@ mod record;
 mod run;
 mod scan;
 mod state;
+#[cfg(test)]
+mod tests;
 mod worker;
 
 use std::io::ErrorKind;
@@ -37,10 +40,10 @@ use lanecast_protocol::{ClusterId, IdKey, IdRecord, LaneId, LogIndex};
 
 use self::catalog::Catalog;
 use self::directory::Directory;
-use self::disk::{Disk, SystemDisk};
 pub use self::error::IdIndexError;
 use self::error::{Result, WithPath};
-use self::filter::Block;
+use self::file_operations::{FileOperations, SystemFileOperations};
+use self::look_up::Searcher;
 pub use self::options::IdIndexOptions;
 pub use self::scan::IdScan;
 use self::state::{Shared, State};
@@ -64,10 +67,7 @@ pub struct IdIndex {
     shared: Arc<Shared>,
     worker: Option<JoinHandle<()>>,
     memtable_capacity: usize,
-    /// The (key index, run index) pairs that passed a filter in the current look-up.
-    candidates: Vec<(usize, usize)>,
-    run_search_count: u64,
-    stall_count: u64,
+    searcher: Searcher,
 }
 
 impl IdIndex {
@@ -78,17 +78,22 @@ impl IdIndex {
         cluster_id: ClusterId,
         options: IdIndexOptions,
     ) -> Result<IdIndex> {
-        IdIndex::open_on_disk(directory, cluster_id, options, Arc::new(SystemDisk))
+        IdIndex::open_with_operations(
+            directory,
+            cluster_id,
+            options,
+            Arc::new(SystemFileOperations),
+        )
     }
 
-    fn open_on_disk(
+    fn open_with_operations(
         path: &Path,
         cluster_id: ClusterId,
         options: IdIndexOptions,
-        disk: Arc<dyn Disk>,
+        operations: Arc<dyn FileOperations>,
     ) -> Result<IdIndex> {
         options.assert_valid();
-        let (directory, manifest) = Directory::open(path, cluster_id, disk)?;
+        let (directory, manifest) = Directory::open(path, cluster_id, operations)?;
         let mut catalog = Catalog::open(&directory, manifest)?;
         catalog.load_filters(options.filter_bytes_max, |_| true)?;
         let memtable_capacity = options.memtable_record_count;
@@ -102,9 +107,7 @@ impl IdIndex {
             shared,
             worker: Some(worker),
             memtable_capacity,
-            candidates: Vec::new(),
-            run_search_count: 0,
-            stall_count: 0,
+            searcher: Searcher::default(),
         })
     }
 
@@ -136,7 +139,7 @@ impl IdIndex {
             return Err(IdIndexError::BatchOutOfOrder { lane, log_index, indexed_through });
         }
         if state.active.get_record_count() + records.len() > self.memtable_capacity {
-            self.stall_count += u64::from(!state.can_freeze());
+            state.stall_count += u64::from(!state.can_freeze());
             state = self.shared.wait_until(state, State::can_freeze)?;
             state.freeze_active();
             self.shared.notify_change();
@@ -154,11 +157,7 @@ impl IdIndex {
         let state = self.shared.lock_state();
         state.check_failure()?;
         let first_index = answers.len();
-        answers.extend(keys.iter().map(|&(lane, key)| state.find_in_memtables(lane, key)));
-        let new_answers = &mut answers[first_index..];
-        probe_filters(&state.catalog, keys, new_answers, &mut self.candidates);
-        self.run_search_count += self.candidates.len() as u64;
-        let result = search_runs(&state.catalog, keys, new_answers, &self.candidates);
+        let result = self.searcher.find_records(&state, keys, answers);
         drop(state);
         result.inspect_err(|error| {
             answers.truncate(first_index);
@@ -182,12 +181,13 @@ impl IdIndex {
     }
 
     pub fn get_statistics(&self) -> IdIndexStatistics {
+        let state = self.shared.lock_state();
         let mut statistics = IdIndexStatistics {
-            run_search_count: self.run_search_count,
-            stall_count: self.stall_count,
+            run_search_count: self.searcher.run_search_count,
+            stall_count: state.stall_count,
             ..IdIndexStatistics::default()
         };
-        for (_, run) in self.shared.lock_state().catalog.iterate_runs() {
+        for (_, run) in state.catalog.iterate_runs() {
             statistics.durable_record_count += run.descriptor.record_count;
             statistics.run_count += 1;
             statistics.filter_bytes += run.filter.get_shape().get_memory_bytes();
@@ -205,47 +205,4 @@ impl Drop for IdIndex {
             let _ = worker.join();
         }
     }
-}
-
-/// Sets `candidates` to the (key index, run index) pairs that may answer an unanswered key.
-fn probe_filters(
-    catalog: &Catalog,
-    keys: &[(LaneId, IdKey)],
-    answers: &[Option<IdRecord>],
-    candidates: &mut Vec<(usize, usize)>,
-) {
-    candidates.clear();
-    for (key_index, &(lane, key)) in keys.iter().enumerate() {
-        if answers[key_index].is_some() {
-            continue;
-        }
-        let key_bits = Block::from_key(key);
-        for (run_index, run) in catalog.get_runs(lane).iter().enumerate() {
-            if run.filter.may_contain(key, &key_bits) {
-                candidates.push((key_index, run_index));
-            }
-        }
-    }
-}
-
-/// Completes `answers` from disk. All reads are started first, so that they overlap.
-fn search_runs(
-    catalog: &Catalog,
-    keys: &[(LaneId, IdKey)],
-    answers: &mut [Option<IdRecord>],
-    candidates: &[(usize, usize)],
-) -> Result<()> {
-    let searches = candidates.iter().map(|&(key_index, run_index)| {
-        let (lane, key) = keys[key_index];
-        (key_index, key, &catalog.get_runs(lane)[run_index])
-    });
-    if candidates.len() > 1 {
-        searches.clone().for_each(|(_, key, run)| run.prefetch_record(key));
-    }
-    for (key_index, key, run) in searches {
-        if answers[key_index].is_none() {
-            answers[key_index] = run.read_record(key)?;
-        }
-    }
-    Ok(())
 }

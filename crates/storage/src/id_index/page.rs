@@ -15,8 +15,8 @@ use std::sync::Arc;
 use lanecast_protocol::ClusterId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::disk::{Disk, prefetch_range};
 use super::error::{IdIndexError, Result, WithPath};
+use super::file_operations::{FileOperations, prefetch_range};
 use super::manifest::FORMAT_VERSION;
 
 pub(super) const PAGE_BYTES: usize = 4096;
@@ -35,7 +35,7 @@ pub(super) struct PageFile {
     pub path: PathBuf,
     pub file: File,
     pub cluster_id: ClusterId,
-    pub disk: Arc<dyn Disk>,
+    pub operations: Arc<dyn FileOperations>,
 }
 
 impl PageFile {
@@ -64,7 +64,7 @@ impl PageFile {
     }
 
     pub fn sync_contents(&self) -> Result<()> {
-        self.disk.sync_file(&self.file).with_path(&self.path)
+        self.operations.sync_file(&self.file).with_path(&self.path)
     }
 }
 
@@ -174,7 +174,7 @@ impl PageWriter {
     fn write_buffer(&mut self) -> Result<()> {
         let offset = compute_offset(self.page_index) - self.buffer.len() as u64;
         self.file
-            .disk
+            .operations
             .write_at(&self.file.file, &self.buffer, offset)
             .with_path(&self.file.path)?;
         self.buffer.clear();

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use lanecast_protocol::{IdKey, IdRecord, LaneId, LogIndex};
+use lanecast_protocol::{LaneId, LogIndex};
 
 use super::catalog::Catalog;
 use super::directory::Directory;
@@ -28,6 +28,8 @@ pub(super) struct State {
     pub catalog: Arc<Catalog>,
     /// The insert rate over the lifetime of the last frozen memtable.
     pub insert_records_per_second: f64,
+    /// The inserts that had to wait for a flush.
+    pub stall_count: u64,
     /// The first I/O error or corruption. It fails every later call.
     pub failure: Option<IdIndexError>,
     pub is_stopping: bool,
@@ -39,18 +41,19 @@ impl State {
     }
 
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
-        let in_memory = self.iterate_memtables().find_map(|table| table.indexed_through.get(&lane));
+        let in_memory = self.iterate_unflushed().find_map(|table| table.indexed_through.get(&lane));
         in_memory.copied().unwrap_or_else(|| self.catalog.get_indexed_through(lane))
     }
 
-    #[inline]
-    pub fn find_in_memtables(&self, lane: LaneId, key: IdKey) -> Option<IdRecord> {
-        self.iterate_memtables().find_map(|memtable| memtable.find_record(lane, key))
+    /// Returns the memtables whose records are not in `catalog`, newest first.
+    pub fn iterate_unflushed(&self) -> impl Iterator<Item = &Memtable> {
+        let frozen = self.frozen.iter().rev().take(self.unflushed_count);
+        std::iter::once(&self.active).chain(frozen.map(Arc::as_ref))
     }
 
-    /// Returns the memtables, newest first.
-    fn iterate_memtables(&self) -> impl Iterator<Item = &Memtable> {
-        std::iter::once(&self.active).chain(self.frozen.iter().rev().map(Arc::as_ref))
+    /// Returns the memtables that only cache records of `catalog`.
+    pub fn iterate_flushed(&self) -> impl Iterator<Item = &Memtable> {
+        self.frozen.iter().rev().skip(self.unflushed_count).map(Arc::as_ref)
     }
 
     pub fn get_oldest_unflushed(&self) -> Option<&Arc<Memtable>> {
@@ -90,6 +93,7 @@ impl Shared {
             unflushed_count: 0,
             catalog,
             insert_records_per_second: 0.0,
+            stall_count: 0,
             failure: None,
             is_stopping: false,
         };

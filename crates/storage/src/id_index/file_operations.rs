@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 /// Every operation that changes what survives a crash.
-pub(super) trait Disk: Send + Sync {
+pub(super) trait FileOperations: Send + Sync {
     /// Writes `bytes` and starts their writeback, so that a later sync causes no burst.
     fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn sync_file(&self, file: &File) -> io::Result<()>;
@@ -15,9 +15,9 @@ pub(super) trait Disk: Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
 }
 
-pub(super) struct SystemDisk;
+pub(super) struct SystemFileOperations;
 
-impl Disk for SystemDisk {
+impl FileOperations for SystemFileOperations {
     fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
         file.write_all_at(bytes, offset)?;
         #[cfg(target_os = "linux")]

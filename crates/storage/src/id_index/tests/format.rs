@@ -1,0 +1,83 @@
+//! Byte fixtures. A change here needs a new `FORMAT_VERSION`.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::super::page::PAGE_BYTES;
+use super::*;
+
+const RECORD: KeyedRecord = (
+    IdKey(0x0f0e0d0c_0b0a0908_07060504_03020100),
+    IdRecord { position: Position(0x2221), payload_hash: PayloadHash(0x3231) },
+);
+
+fn build_page(payload_hex: &str, trailer_hex: &str) -> Vec<u8> {
+    let mut page = decode_hex(payload_hex);
+    page.resize(PAGE_BYTES - 32, 0);
+    [page, decode_hex(trailer_hex)].concat()
+}
+
+fn decode_hex(text: &str) -> Vec<u8> {
+    hex::decode(text.replace(' ', "")).unwrap()
+}
+
+fn build_fixture() -> DirectoryImage {
+    let manifest = decode_hex(
+        "4c43494d 0100 30313233343536373839616263646566 \
+         02 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 0c52d27a325fdf83",
+    );
+    let filter_page = build_page(
+        "0100000000000000 1000000000000000 0000000001000000 0100000000000000 \
+         0800000000000000 0000010000000000 0000010000000000 0200000000000000",
+        "4c434952 0100 30313233343536373839616263646566 4000 32cc845ea1c53899",
+    );
+    let record_page = build_page(
+        "000102030405060708090a0b0c0d0e0f 2122000000000000 3132000000000000",
+        "4c434952 0100 30313233343536373839616263646566 2000 85321af1ea19a9fb",
+    );
+    let run_file = [filter_page, record_page].concat();
+    DirectoryImage::from([("manifest".into(), manifest), ("000000000000.runs".into(), run_file)])
+}
+
+#[test]
+fn written_files_equal_the_fixture() {
+    let directory = tempdir().unwrap();
+    let mut index = IdIndex::open(directory.path(), CLUSTER_ID, build_options()).unwrap();
+    index.insert_batch(LaneId(1), LogIndex(7), &[RECORD]).unwrap();
+    index.flush_batches().unwrap();
+    assert_eq!(read_image(directory.path()), build_fixture());
+}
+
+#[test]
+fn fixture_is_readable() {
+    let directory = write_image(&build_fixture());
+    let mut index = IdIndex::open(directory.path(), CLUSTER_ID, build_options()).unwrap();
+    let mut answers = Vec::new();
+    index.look_up(&[(LaneId(0), RECORD.0), (LaneId(1), RECORD.0)], &mut answers).unwrap();
+    assert_eq!(answers, [None, Some(RECORD.1)]);
+    assert_eq!(index.get_indexed_through(LaneId(1)), LogIndex(7));
+}
+
+/// Pins the mapping of keys to filter blocks and home pages, which one record does not exercise.
+#[test]
+fn layout_of_a_large_run_is_stable() {
+    let directory = tempdir().unwrap();
+    let mut index = open_index(directory.path(), build_options()).unwrap();
+    let records: Vec<_> = (0..20_000).map(generate_record).collect();
+    index.insert_batch(LaneId(0), LogIndex(1), &records).unwrap();
+    index.flush_batches().unwrap();
+    assert_eq!(xxh3_64(&read_image(directory.path())["000000000000.runs"]), 3421860008336855249);
+}
+
+#[test]
+fn later_version_is_refused() {
+    let mut image = build_fixture();
+    let manifest = image.get_mut("manifest").unwrap();
+    manifest[4] = 2;
+    let (content, checksum) = manifest.split_last_chunk_mut().unwrap();
+    *checksum = xxh3_64(content).to_le_bytes();
+    let result = open_index(write_image(&image).path(), build_options()).map(drop);
+    assert!(
+        matches!(result, Err(IdIndexError::UnsupportedVersion { actual: 2, .. })),
+        "{result:?}"
+    );
+}
