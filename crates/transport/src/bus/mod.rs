@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use hashbrown::HashMap;
-use lanecast_protocol::{Channel, Endpoint, Input, Outbox, Role, SessionId};
+use lanecast_protocol::{Channel, Endpoint, ErrorKind, Input, Outbox, Response, Role, SessionId};
 use tokio::sync::mpsc;
 
 use self::inbound::{InboundConnection, Turn};
@@ -83,14 +83,15 @@ impl Bus {
                 // Lets the runtime poll for events, so a backlog cannot hide other connections.
                 tokio::task::yield_now().await;
             }
-            // The byte limits replace tokio's budget, which would end a pass after 64 connections.
+            // The byte limits replace tokio's budget, which would end a pass early.
             tokio::task::coop::unconstrained(poll_fn(|context| self.poll_pass(context, inputs)))
                 .await;
         }
     }
 
     /// Drains `outbox` without blocking, with one write system call per connection. A message is
-    /// dropped if its queue is full or its dial fails; a response, if its session has closed.
+    /// dropped if its queue is full or its dial fails; a response, if its session has closed. An
+    /// error of the kind `Malformed` closes its session.
     pub fn send(&mut self, outbox: &mut Outbox) {
         for (destination, message) in outbox.messages.drain(..) {
             let channel = message.get_channel();
@@ -98,20 +99,7 @@ impl Bus {
             self.unflushed[TrafficClass::from(channel) as usize].extend(connection);
         }
         for (session, response) in outbox.responses.drain(..) {
-            let Some(inbound) = self.inbound.get(&session) else { continue };
-            let mut state = inbound.shared.lock_state();
-            if state.get_queued_bytes() >= SESSION_QUEUE_BYTES_MAX {
-                tracing::warn!(
-                    peer = ?inbound.peer,
-                    queued_bytes = state.get_queued_bytes(),
-                    "closing a session that does not read its responses"
-                );
-                state.disconnect();
-                drop(state);
-                self.close_session(session);
-            } else if state.queue_message(response) {
-                self.unflushed[TrafficClass::Session as usize].push(inbound.shared.clone());
-            }
+            self.queue_response(session, response);
         }
         for connection in self.unflushed.iter_mut().flat_map(|list| list.drain(..)) {
             connection.flush_inline();
@@ -135,6 +123,26 @@ impl Bus {
     pub fn close_session(&mut self, session: SessionId) {
         if self.inbound.remove(&session).is_some() {
             self.closed_sessions.push(session);
+        }
+    }
+
+    fn queue_response(&mut self, session: SessionId, response: Response) {
+        let Some(InboundConnection { shared, peer, .. }) = self.inbound.get(&session) else {
+            return;
+        };
+        let mut state = shared.lock_state();
+        let queued_bytes = state.get_queued_bytes();
+        let is_full = queued_bytes >= SESSION_QUEUE_BYTES_MAX;
+        let is_last = matches!(response, Response::Error { kind: ErrorKind::Malformed, .. });
+        if is_full {
+            tracing::warn!(?peer, queued_bytes, "closing a session that does not read");
+            state.disconnect();
+        } else if state.queue_message(response) {
+            self.unflushed[TrafficClass::Session as usize].push(shared.clone());
+        }
+        drop(state);
+        if is_full || is_last {
+            self.close_session(session);
         }
     }
 

@@ -108,6 +108,11 @@ fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
             return Err(ConfigError::Invalid(format!("{name}={value} is outside {range:?}")));
         }
     }
+    if let Some(ProxyConfig { address, .. }) = &options.proxy
+        && address.rsplit_once(':').is_none_or(|(_, port)| port.parse::<u16>().is_err())
+    {
+        return Err(ConfigError::Invalid(format!("proxy={address:?} is not HOST:PORT")));
+    }
     let mut config = ClusterConfig {
         format_version: CLUSTER_FORMAT_VERSION,
         cluster_id: ClusterId(rand::random()),

@@ -58,7 +58,9 @@ fn refuses_to_overwrite_a_cluster() {
 #[test]
 fn invalid_options_name_the_cause_and_write_nothing() {
     let default = InitOptions::default;
+    let proxy = Some(ProxyConfig { address: "host".into(), scope: ProxyScope::All });
     let cases = [
+        (InitOptions { proxy, ..default() }, "is not HOST:PORT"),
         (InitOptions { regions: vec![], ..default() }, "region_count=0"),
         (InitOptions { regions: vec!["../east".into()], ..default() }, "\"../east\""),
         (InitOptions { lane_count: usize::MAX, ..default() }, "lane_count="),

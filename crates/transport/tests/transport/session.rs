@@ -61,6 +61,20 @@ async fn close_session_delivers_the_queued_responses_first() {
 }
 
 #[tokio::test]
+async fn a_malformed_error_from_the_role_closes_the_session() {
+    let cluster = TestCluster::create();
+    let mut gateway = cluster.start_role(EAST_GATEWAY);
+    let connector = cluster.create_connector("bank-1");
+    let (mut reader, _writer) = connector.connect(EAST_GATEWAY).await.unwrap();
+    let (session, _) = gateway.accept_session().await;
+    let response = Response::Error { kind: ErrorKind::Malformed, message: "cause".to_owned() };
+    gateway.send_response(session, response.clone());
+    assert!(is_closed_event(&gateway.receive_inputs(1).await, session));
+    assert_eq!(reader.read_message().await.unwrap(), Some(response));
+    assert_eq!(reader.read_message().await.unwrap(), None);
+}
+
+#[tokio::test]
 async fn closes_a_session_that_does_not_read() {
     let cluster = TestCluster::create();
     let mut gateway = cluster.start_role(EAST_GATEWAY);
