@@ -1,18 +1,17 @@
 //! The map from an account ID to the account's row and owner.
 //!
-//! IDs are grouped into aligned pages. A page that one range covers completely has a single entry,
-//! so the index of a ledger with long ranges stays in the CPU cache. Every other account has an
-//! entry of its own, so sparse IDs cost constant space each. Entries never change, and the maps
-//! are never iterated, so their order cannot affect a result.
-
-use std::ops::RangeInclusive;
+//! A long range has one entry in a sorted array, so the index of a ledger that was opened in long
+//! ranges stays in the CPU cache. Each account of a short range has an entry in a hash map, so
+//! sparse IDs cost constant time and space. An account's handle never changes. The hash map is
+//! never iterated, so its order cannot affect a result.
 
 use hashbrown::HashMap;
 use lanecast_protocol::ClientId;
 
 use crate::AccountId;
 
-const PAGE_ID_COUNT: u64 = 256;
+/// Bounds the sorted array at `ACCOUNT_COUNT_MAX / 256` entries, and so the cost of an insertion.
+const LONG_RANGE_LENGTH_MIN: u32 = 256;
 
 /// Consecutive account IDs with one owner. It is not empty and ends at or below `u64::MAX`.
 #[derive(Clone, Copy, Debug)]
@@ -33,13 +32,9 @@ impl AccountRange {
         AccountId(self.first.0 + u64::from(self.count - 1))
     }
 
-    /// Returns the number of each page that this range intersects, with the intersection.
-    fn split_into_pages(self) -> impl Iterator<Item = (u64, RangeInclusive<u64>)> {
-        let (first, last) = (self.first.0, self.get_last().0);
-        (first / PAGE_ID_COUNT..=last / PAGE_ID_COUNT).map(move |page_number| {
-            let page_first = page_number * PAGE_ID_COUNT;
-            (page_number, first.max(page_first)..=last.min(page_first + (PAGE_ID_COUNT - 1)))
-        })
+    #[inline]
+    pub fn iter_ids(self) -> impl Iterator<Item = AccountId> {
+        (0..self.count).map(move |offset| AccountId(self.first.0 + u64::from(offset)))
     }
 }
 
@@ -52,48 +47,57 @@ pub(crate) struct AccountHandle {
 }
 
 #[derive(Clone, Copy)]
-struct IndexEntry {
+struct LongRange {
+    count: u32,
     owner: ClientId,
-    row_index: u32,
+    first_row_index: u32,
 }
 
 #[derive(Clone, Default)]
 pub(crate) struct AccountIndex {
-    /// The entry of the first account of each complete page; the other rows follow its row.
-    complete_pages: HashMap<u64, IndexEntry>,
-    single_accounts: HashMap<u64, IndexEntry>,
+    /// The first ID of each of `long_ranges`, ascending. A separate array keeps the search dense.
+    long_range_firsts: Vec<AccountId>,
+    long_ranges: Vec<LongRange>,
+    /// The owner and row index of every account outside `long_ranges`.
+    single_accounts: HashMap<AccountId, (ClientId, u32)>,
 }
 
 impl AccountIndex {
+    /// Returns the last long range that starts at or below `id`, with its first ID.
     #[inline]
+    fn find_preceding_range(&self, id: AccountId) -> Option<(AccountId, LongRange)> {
+        let index = self.long_range_firsts.partition_point(|&first| first <= id).checked_sub(1)?;
+        Some((self.long_range_firsts[index], self.long_ranges[index]))
+    }
+
+    #[inline(always)] // Lets the CPU overlap the searches of consecutive calls.
     pub fn find_account(&self, id: AccountId) -> Option<AccountHandle> {
-        let (entry, offset) = match self.complete_pages.get(&(id.0 / PAGE_ID_COUNT)) {
-            Some(entry) => (entry, (id.0 % PAGE_ID_COUNT) as u32),
-            None => (self.single_accounts.get(&id.0)?, 0),
+        let (owner, row_index) = match self.find_preceding_range(id) {
+            Some((first, range)) if id.0 - first.0 < range.count.into() => {
+                (range.owner, range.first_row_index + (id.0 - first.0) as u32)
+            }
+            _ => *self.single_accounts.get(&id)?,
         };
-        Some(AccountHandle { id, owner: entry.owner, row_index: entry.row_index + offset })
+        Some(AccountHandle { id, owner, row_index })
     }
 
     /// Returns whether any account of `range` is in the index.
     pub fn overlaps_range(&self, range: AccountRange) -> bool {
-        range.split_into_pages().any(|(page_number, mut ids)| {
-            self.complete_pages.contains_key(&page_number)
-                || ids.any(|id| self.single_accounts.contains_key(&id))
-        })
+        self.find_preceding_range(range.get_last())
+            .is_some_and(|(first, other)| first.0 + u64::from(other.count - 1) >= range.first.0)
+            || range.iter_ids().any(|id| self.single_accounts.contains_key(&id))
     }
 
     /// Maps `range`, which must not overlap the index, to the rows from `first_row_index`.
     pub fn insert_range(&mut self, range: AccountRange, first_row_index: u32) {
-        let build_entry = |id: u64| IndexEntry {
-            owner: range.owner,
-            row_index: first_row_index + (id - range.first.0) as u32,
-        };
-        for (page_number, ids) in range.split_into_pages() {
-            if ids.end() - ids.start() == PAGE_ID_COUNT - 1 {
-                self.complete_pages.insert(page_number, build_entry(*ids.start()));
-            } else {
-                self.single_accounts.extend(ids.map(|id| (id, build_entry(id))));
-            }
+        let AccountRange { first, count, owner } = range;
+        if count >= LONG_RANGE_LENGTH_MIN {
+            let index = self.long_range_firsts.partition_point(|&other| other < first);
+            self.long_range_firsts.insert(index, first);
+            self.long_ranges.insert(index, LongRange { count, owner, first_row_index });
+        } else {
+            let entries = (first_row_index..).map(|row_index| (owner, row_index));
+            self.single_accounts.extend(range.iter_ids().zip(entries));
         }
     }
 }

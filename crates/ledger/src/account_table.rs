@@ -6,8 +6,12 @@
 
 use lanecast_protocol::ClientId;
 
-use crate::AccountId;
 use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
+use crate::{ACCOUNT_COUNT_MAX, AccountId};
+
+/// From this many rows on, the array has address space for all possible rows, because copying it to
+/// grow would stall apply. Unused rows take no physical memory.
+const FULL_RESERVATION_ROW_COUNT: usize = 1 << 18;
 
 /// The mutable properties of an account. Neither absolute value exceeds `AMOUNT_MAX`.
 #[derive(Clone, Copy, Debug)]
@@ -36,22 +40,11 @@ pub(crate) struct Totals {
 /// Adds `value` times the weight of `id` to `checksum`.
 #[inline]
 fn add_to_checksum(checksum: &mut i128, id: AccountId, value: i64) {
-    // SplitMix64's output function.
-    let mut weight = id.0.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    weight = (weight ^ (weight >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    weight = (weight ^ (weight >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    weight = (weight ^ (weight >> 31)) | 1;
+    // The output of the wyrand generator at step `id + 1`.
+    let seed = id.0.wrapping_add(1).wrapping_mul(0x2d35_8dcc_aa6c_78a5);
+    let product = u128::from(seed) * u128::from(seed ^ 0x8bb8_4b93_962e_acc9);
+    let weight = ((product >> 64) as u64 ^ product as u64) | 1;
     *checksum = checksum.wrapping_add(i128::from(weight as i64) * i128::from(value));
-}
-
-impl Totals {
-    #[inline]
-    fn add_to_balance(&mut self, id: AccountId, account: &mut Account, change: i64) {
-        let balance = account.balance + change;
-        self.gross_balance += i128::from(balance.abs() - account.balance.abs());
-        add_to_checksum(&mut self.balance_checksum, id, change);
-        account.balance = balance;
-    }
 }
 
 #[derive(Clone, Default)]
@@ -72,7 +65,7 @@ impl AccountTable {
         self.totals
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn find_account(&self, id: AccountId) -> Option<AccountHandle> {
         self.index.find_account(id)
     }
@@ -105,13 +98,15 @@ impl AccountTable {
     /// Adds `range`, which must not overlap the table, with one of `accounts` per ID.
     pub fn insert_range(&mut self, range: AccountRange, accounts: impl Iterator<Item = Account>) {
         let first_row_index = self.rows.len();
+        if first_row_index >= FULL_RESERVATION_ROW_COUNT {
+            self.rows.reserve_exact(ACCOUNT_COUNT_MAX - first_row_index);
+        }
         self.rows.extend(accounts);
         assert_eq!(self.rows.len() - first_row_index, range.count as usize, "range={range:?}");
         self.index.insert_range(range, first_row_index as u32);
         self.ranges.push(range);
         let totals = &mut self.totals;
-        for (offset, account) in self.rows[first_row_index..].iter().enumerate() {
-            let id = AccountId(range.first.0 + offset as u64);
+        for (id, account) in range.iter_ids().zip(&self.rows[first_row_index..]) {
             totals.gross_balance += i128::from(account.balance.abs());
             add_to_checksum(&mut totals.balance_checksum, id, account.balance);
             add_to_checksum(&mut totals.limit_checksum, id, account.overdraft_limit as i64);
@@ -130,23 +125,26 @@ impl AccountTable {
     /// Requires that the new absolute balance is at most `AMOUNT_MAX`.
     #[inline]
     pub fn add_to_balance(&mut self, handle: AccountHandle, change: i64) {
-        self.totals.add_to_balance(handle.id, &mut self.rows[handle.row_index as usize], change);
+        let balance = &mut self.rows[handle.row_index as usize].balance;
+        self.totals.gross_balance += i128::from((*balance + change).abs() - balance.abs());
+        add_to_checksum(&mut self.totals.balance_checksum, handle.id, change);
+        *balance += change;
     }
 
     /// Adds `compute_change(balance)` to every balance in one sequential pass. Requires that no
     /// new absolute balance exceeds `AMOUNT_MAX`.
     pub fn add_to_all_balances(&mut self, mut compute_change: impl FnMut(i64) -> i64) {
-        // A local copy stays in registers.
-        let mut totals = self.totals;
+        let (mut gross_balance, mut balance_checksum) = (0, 0);
         let mut rows = &mut self.rows[..];
         for range in &self.ranges {
             let accounts;
             (accounts, rows) = rows.split_at_mut(range.count as usize);
-            for (offset, account) in accounts.iter_mut().enumerate() {
-                let id = AccountId(range.first.0 + offset as u64);
-                totals.add_to_balance(id, account, compute_change(account.balance));
+            for (id, account) in range.iter_ids().zip(accounts) {
+                account.balance += compute_change(account.balance);
+                gross_balance += i128::from(account.balance.unsigned_abs());
+                add_to_checksum(&mut balance_checksum, id, account.balance);
             }
         }
-        self.totals = totals;
+        self.totals = Totals { gross_balance, balance_checksum, ..self.totals };
     }
 }

@@ -5,33 +5,46 @@ use crate::account_table::AccountTable;
 use crate::rejection::require_condition;
 use crate::{AMOUNT_MAX, RATE_PPB_MAX, Rejection};
 
-const BILLION: u64 = 1_000_000_000;
+const BILLION: i64 = 1_000_000_000;
+/// The largest absolute dividend of `divide_half_to_even`. A multiple of 2 * 10^9.
+const DIVIDEND_MAX: i64 = 4 * BILLION * BILLION;
 
 /// A rate from -100% to 100%, so that no interest exceeds its absolute balance.
 #[derive(Clone, Copy)]
 pub(crate) struct InterestRate {
-    rate_ppb: i32,
+    rate_ppb: i64,
+    /// The largest balance whose product with `rate_ppb` is within `DIVIDEND_MAX`.
+    small_balance_max: i64,
 }
 
 impl InterestRate {
     pub fn new(rate_ppb: i32) -> Option<InterestRate> {
-        (rate_ppb.unsigned_abs() <= RATE_PPB_MAX).then_some(InterestRate { rate_ppb })
+        let small_balance_max = DIVIDEND_MAX / i64::from(rate_ppb).abs().max(1);
+        let rate = InterestRate { rate_ppb: rate_ppb.into(), small_balance_max };
+        (rate_ppb.unsigned_abs() <= RATE_PPB_MAX).then_some(rate)
     }
 
-    /// Returns `balance * rate_ppb / 10^9`, rounded half to even.
+    /// Returns `balance * rate_ppb / 10^9`, rounded half to even, without a 128-bit division.
     #[inline]
     fn compute_interest(self, balance: i64) -> i64 {
-        let (magnitude, rate) = (balance.unsigned_abs(), u64::from(self.rate_ppb.unsigned_abs()));
-        // The exact result is `whole + scaled / 10^9`. The split avoids a 128-bit division.
-        let (whole, scaled) = match magnitude.checked_mul(rate) {
-            Some(scaled) => (0, scaled),
-            None => (magnitude / BILLION * rate, magnitude % BILLION * rate),
-        };
-        let truncated = whole + scaled / BILLION;
-        let rounds_up = scaled % BILLION + truncated % 2 > BILLION / 2;
-        let interest = (truncated + u64::from(rounds_up)) as i64;
-        if (balance < 0) == (self.rate_ppb < 0) { interest } else { -interest }
+        if (-self.small_balance_max..=self.small_balance_max).contains(&balance) {
+            return divide_half_to_even(balance * self.rate_ppb);
+        }
+        std::hint::cold_path();
+        // Interest on a multiple of 2 * 10^9 is an even integer, so it does not affect rounding.
+        let (quotient, remainder) = (balance / (2 * BILLION), balance % (2 * BILLION));
+        quotient * 2 * self.rate_ppb + divide_half_to_even(remainder * self.rate_ppb)
     }
+}
+
+/// Returns `dividend / 10^9`, rounded half to even. Requires `|dividend| <= DIVIDEND_MAX`.
+#[inline]
+fn divide_half_to_even(dividend: i64) -> i64 {
+    // The bias keeps the quotient's parity, and avoids an unpredictable branch on the sign.
+    let biased = (dividend + DIVIDEND_MAX + BILLION / 2) as u64;
+    let rounded_half_up = biased / BILLION as u64;
+    let is_tie = biased.is_multiple_of(BILLION as u64);
+    (rounded_half_up & !u64::from(is_tie)) as i64 - DIVIDEND_MAX / BILLION
 }
 
 /// Posts interest between `funding` and every other account, or changes nothing.

@@ -31,7 +31,7 @@ pub struct Ledger {
     state: LedgerState,
     // Reused allocations. Their contents are not part of the state.
     leg_buffer: Vec<Leg>,
-    prefetch_buffer: Vec<AccountHandle>,
+    prefetched_transfers: Vec<Option<PrefetchedTransfer>>,
 }
 
 /// Everything that the digest and a snapshot cover.
@@ -42,11 +42,12 @@ pub(crate) struct LedgerState {
     pub last_business_date: Option<BusinessDate>,
 }
 
-/// A transfer that has passed all checks.
-struct CheckedLeg {
-    debit: AccountHandle,
-    credit: AccountHandle,
-    amount: i64,
+/// A single transfer between two accounts that were open when it was prefetched. Handles never
+/// change, so it stays valid whatever is applied before it.
+#[derive(Clone, Copy)]
+struct PrefetchedTransfer {
+    leg: Leg,
+    handles: [AccountHandle; 2],
 }
 
 impl LedgerState {
@@ -108,26 +109,30 @@ impl LedgerState {
         Ok(())
     }
 
+    fn post_leg(&mut self, client_id: ClientId, leg: Leg) -> Result<(), Rejection> {
+        let handles = [leg.debit, leg.credit].map(|id| self.accounts.find_account(id));
+        self.post_resolved_leg(client_id, leg, handles)
+    }
+
+    /// Posts `leg`, given the results of looking up its `debit` and `credit` accounts.
     #[inline]
-    fn check_leg(&self, client_id: ClientId, leg: Leg) -> Result<CheckedLeg, Rejection> {
-        let accounts = &self.accounts;
+    fn post_resolved_leg(
+        &mut self,
+        client_id: ClientId,
+        leg: Leg,
+        [debit, credit]: [Option<AccountHandle>; 2],
+    ) -> Result<(), Rejection> {
         require_condition((1..=AMOUNT_MAX).contains(&leg.amount), Rejection::InvalidAmount)?;
         require_condition(leg.debit != leg.credit, Rejection::SameAccount)?;
         let debit =
-            accounts.find_owned_account(leg.debit, client_id).ok_or(Rejection::AccountNotOwned)?;
-        let credit = accounts.find_account(leg.credit).ok_or(Rejection::AccountNotFound)?;
+            debit.filter(|handle| handle.owner == client_id).ok_or(Rejection::AccountNotOwned)?;
+        let credit = credit.ok_or(Rejection::AccountNotFound)?;
         let amount = leg.amount as i64;
-        let Account { balance, overdraft_limit } = accounts.get_account(debit);
+        let Account { balance, overdraft_limit } = self.accounts.get_account(debit);
         let required_balance = amount - overdraft_limit as i64;
         require_condition(balance >= required_balance, Rejection::OverdraftLimitExceeded)?;
-        let credit_balance = accounts.get_account(credit).balance.checked_add(amount);
+        let credit_balance = self.accounts.get_account(credit).balance.checked_add(amount);
         require_condition(credit_balance.is_some(), Rejection::BalanceOverflow)?;
-        Ok(CheckedLeg { debit, credit, amount })
-    }
-
-    #[inline]
-    fn post_leg(&mut self, client_id: ClientId, leg: Leg) -> Result<(), Rejection> {
-        let CheckedLeg { debit, credit, amount } = self.check_leg(client_id, leg)?;
         self.accounts.add_to_balance(debit, -amount);
         self.accounts.add_to_balance(credit, amount);
         Ok(())
@@ -178,26 +183,23 @@ impl LedgerState {
 }
 
 impl Ledger {
-    /// Loads the accounts of the transfers among `transactions` into the CPU cache. The loads are
-    /// independent and in a loop of their own, so their cache misses overlap.
-    fn prefetch_accounts<'a>(&mut self, transactions: impl Iterator<Item = Transaction<'a>>) {
+    /// Fills `prefetched_transfers` with one element per transaction, and loads their accounts into
+    /// the CPU cache. The loads have a loop of their own, so that their cache misses overlap.
+    fn prefetch_transfers<'a>(&mut self, transactions: impl Iterator<Item = Transaction<'a>>) {
         let accounts = &self.state.accounts;
-        self.prefetch_buffer.clear();
-        for leg in transactions.filter_map(|transaction| decode_transfer(transaction.payload)) {
-            self.prefetch_buffer.extend(accounts.find_account(leg.debit));
-            self.prefetch_buffer.extend(accounts.find_account(leg.credit));
-        }
-        for &handle in &self.prefetch_buffer {
-            hint::black_box(accounts.get_account(handle).balance);
+        self.prefetched_transfers.clear();
+        self.prefetched_transfers.extend(transactions.map(|transaction| {
+            let leg = decode_transfer(transaction.payload)?;
+            let handles = [accounts.find_account(leg.debit)?, accounts.find_account(leg.credit)?];
+            Some(PrefetchedTransfer { leg, handles })
+        }));
+        for transfer in self.prefetched_transfers.iter().flatten() {
+            hint::black_box(transfer.handles.map(|handle| accounts.get_account(handle).balance));
         }
     }
 
-    #[inline]
     fn apply_transaction(&mut self, transaction: Transaction<'_>) -> Result<(), Rejection> {
         let Transaction { client_id, payload, .. } = transaction;
-        if let Some(leg) = decode_transfer(payload) {
-            return self.state.post_leg(client_id, leg);
-        }
         let (operation, _memo) = Operation::decode_with_buffer(payload, &mut self.leg_buffer)
             .map_err(|_| Rejection::MalformedOperation)?;
         let result = self.state.apply_operation(client_id, &operation);
@@ -225,9 +227,16 @@ impl StateMachine for Ledger {
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         let mut transactions = batch.iter();
         for _ in 0..(batch.get_count() as usize).div_ceil(PREFETCH_TRANSACTION_COUNT) {
-            self.prefetch_accounts(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
-            for transaction in transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT) {
-                let result = self.apply_transaction(transaction);
+            self.prefetch_transfers(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
+            for (index, transaction) in
+                transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT).enumerate()
+            {
+                let result = match self.prefetched_transfers[index] {
+                    Some(PrefetchedTransfer { leg, handles }) => {
+                        self.state.post_resolved_leg(transaction.client_id, leg, handles.map(Some))
+                    }
+                    None => self.apply_transaction(transaction),
+                };
                 results.push(result.map_or_else(ResultCode::from, |()| ResultCode::SUCCESS));
             }
         }

@@ -45,11 +45,11 @@ fn compare_ledgers(submissions: &[Submission], batch_length: usize) -> ComparedR
     ComparedRun { ledger, reference, results }
 }
 
-/// Mostly the accounts that `generate_submissions` opens; also page boundaries and the last IDs.
+/// Mostly the accounts that `generate_submissions` opens; also range boundaries and the last IDs.
 fn generate_id() -> impl Strategy<Value = u64> {
     prop_oneof![
         12 => 0..6u64,
-        2 => (1..6u64, 0..3u64).prop_map(|(page, offset)| page * 256 + offset - 1),
+        2 => (1..6u64, 0..3u64).prop_map(|(block, offset)| block * 256 + offset - 1),
         1 => select(vec![u64::MAX - 256, u64::MAX - 255, u64::MAX - 1, u64::MAX]),
         1 => any::<u64>(),
     ]
@@ -157,7 +157,6 @@ proptest! {
         let ledger = compare_ledgers(&submissions, 80).ledger;
         for (client_id, bytes) in &submissions {
             let transaction = build_transaction(*client_id, bytes);
-            // Client 99 owns no account, unless the arbitrary bytes have opened one.
             let is_visible = ledger.is_visible_to(ClientId(99), transaction, ResultCode::SUCCESS);
             assert!(!is_visible || Operation::decode(bytes).is_ok());
             let response = ledger.answer_query(ClientId(*client_id), bytes);

@@ -70,6 +70,14 @@ fn multi_transfer_is_ordered_and_atomic() {
 }
 
 #[test]
+fn transfer_sees_accounts_opened_earlier_in_its_batch() {
+    let operations = [build_transfer(0, 5, 1), build_opening(5, 1, 1, 0), build_transfer(0, 5, 1)];
+    let batch = operations.map(|operation| (OPERATOR, encode_payload(&operation, b"")));
+    let results = apply_submissions(&mut build_bank_ledger(100), &batch);
+    assert_eq!(results, ["account_not_found", "posted", "posted"]);
+}
+
+#[test]
 fn opening_is_atomic_and_reaches_last_id() {
     let steps = [
         (OPERATOR, build_opening(1_000, 1, 1, 0), "posted"),

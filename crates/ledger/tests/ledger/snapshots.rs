@@ -26,7 +26,7 @@ fn snapshot_matches_fixture() {
         "0700000000000000 02000000 01000000",
         "0500000000000000 0000000000000000",
         "fbffffffffffffff 6400000000000000",
-        "3a79003057201c6888971a827e26e71726fbd6d04561431aade22ee96ccd2d5c",
+        "9ebedfe4c39d2f090cb0d233428dedc5e57ed1aa2ef15938a8346b3e60797e6d",
     );
     assert_eq!(hex::encode(take_snapshot(&build_sample_ledger())), expected.replace(' ', ""));
 }
