@@ -27,8 +27,8 @@ use crate::workload::Workload;
 pub use accounts::{AccountLayout, build_interest_run};
 use clock::{RunClock, RunTime};
 pub use operator::OperatorLog;
-pub use posting::TransactionBuffer;
-pub use record::{AttemptKind, AttemptLog, AttemptRecord, BankLog, PostingOutcome};
+pub use posting::{PostingGenerator, TransactionBuffer};
+pub use record::{AttemptKind, AttemptLog, AttemptRecord, BankLog, PostingOutcome, record_event};
 use worker::{Control, SharedState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
