@@ -206,7 +206,11 @@ fn local_start_prints_working_commands_and_keeps_its_data() {
     let root = tempfile::tempdir().unwrap();
     let directory = root.path().join("local cluster");
     let mut command = Command::new(BINARY);
-    command.args(["local", "start", "--dir"]).arg(&directory).stdout(Stdio::piped());
+    command
+        .args(["local", "start", "--dir"])
+        .arg(&directory)
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
     for expected_status in ["ordered", "duplicate"] {
         let mut cluster = RunningCommand::spawn(&mut command);
         let lines = read_lines_until(cluster.0.stdout.as_mut().unwrap(), "Press Ctrl-C");

@@ -120,7 +120,7 @@ impl LocalCluster {
         let operator = ClientCredentials::load(layout.get_client_path(OPERATOR_NAME))?;
         let status_reader = StatusReader::new(config, &operator)?;
         let cluster = LocalCluster { nodes, emulator, status_reader, directory };
-        cluster.write_process_list()?;
+        cluster.remove_process_list();
         Ok(cluster)
     }
 
@@ -143,7 +143,8 @@ impl LocalCluster {
 
     /// Waits until every role of every running node answers, every lane has an admitting leader,
     /// and every gateway knows all leaders. For 15 s it also waits for the preferred leaders,
-    /// unless a node is down. Fails if a process exits unexpectedly.
+    /// unless a node is down. Then it writes `processes.json`. Fails if a process
+    /// exits unexpectedly.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         let start = Instant::now();
         let config = self.get_config().clone();
@@ -156,7 +157,9 @@ impl LocalCluster {
                 return Err(exit.into());
             }
             let is_early = killed_nodes.is_empty() && start.elapsed() < PREFERRED_LEADER_TIMEOUT;
-            let Some(obstacle) = status.find_obstacle(&config, is_early) else { return Ok(()) };
+            let Some(obstacle) = status.find_obstacle(&config, is_early) else {
+                return self.write_process_list();
+            };
             ensure!(
                 start.elapsed() < READY_TIMEOUT,
                 "the cluster is not ready after {READY_TIMEOUT:?}: {obstacle}"
@@ -268,7 +271,12 @@ impl LocalCluster {
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
-    /// Returns the path of `processes.json`, which exists while the cluster runs.
+    /// Removes `processes.json`, so that no script signals a process ID that the kernel has reused.
+    fn remove_process_list(&self) {
+        fs::remove_file(self.get_process_list_path()).ok();
+    }
+
+    /// Returns the path of `processes.json`, which exists from when the cluster is first ready.
     pub fn get_process_list_path(&self) -> PathBuf {
         self.get_directory().get_path().join("processes.json")
     }
@@ -276,8 +284,7 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        // A script must not signal a process ID that the kernel has reused.
-        fs::remove_file(self.get_process_list_path()).ok();
+        self.remove_process_list();
         self.iter_processes().for_each(ManagedProcess::begin_kill);
     }
 }

@@ -7,12 +7,17 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
 const BLOCK_PORT_COUNT: u16 = 16;
 const FIRST_PORT: u16 = 10_240;
 const BLOCK_COUNT: u16 = (32_768 - FIRST_PORT) / BLOCK_PORT_COUNT;
+/// The time for the processes of a killed cluster to exit and release their ports.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Owns blocks of ports until it is dropped.
 pub(super) struct PortReservation {
@@ -51,11 +56,14 @@ impl PortReservation {
 
     /// Reserves the `addresses` of an existing cluster again.
     pub fn reclaim<'a>(addresses: impl Iterator<Item = &'a str>) -> Result<PortReservation> {
-        let mut ports = BTreeSet::new();
+        let (mut ports, start) = (BTreeSet::new(), Instant::now());
         for address in addresses {
             let parsed =
                 address.parse().ok().filter(|parsed: &SocketAddr| parsed.ip().is_loopback());
             let parsed = parsed.with_context(|| format!("{address} is not a loopback address"))?;
+            while TcpListener::bind(parsed).is_err() && start.elapsed() < RELEASE_TIMEOUT {
+                thread::sleep(RELEASE_POLL_INTERVAL);
+            }
             TcpListener::bind(parsed).with_context(|| {
                 format!("cannot listen on {address}; a node of this cluster may still be running")
             })?;
