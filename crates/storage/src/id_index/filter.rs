@@ -1,7 +1,7 @@
 //! A split-block Bloom filter per run: a key sets 8 bits in one 64-byte block.
 //!
 //! A probe touches one cache line. A key's block index rises with the key, which gives two
-//! properties that the library filters lack (`journal/id-index.md`): a filter is built from sorted
+//! properties that `fastbloom` and `xorf` lack (`journal/id-index.md`): a filter is built from sorted
 //! keys as a stream, in constant memory; and it can be *folded* to half its size by a bitwise OR of
 //! adjacent blocks, which adds false positives but never a false negative.
 

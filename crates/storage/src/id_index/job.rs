@@ -54,7 +54,7 @@ impl FlushJob {
         let (lane, ranges) = self.remaining_lanes.pop_first()?;
         self.records.clear();
         for range in ranges {
-            self.records.extend_from_slice(&self.memtable.get_records()[range]);
+            self.records.extend(self.memtable.iterate_records(range));
         }
         self.records.sort_unstable_by_key(|&(key, _)| key);
         self.written_count = 0;

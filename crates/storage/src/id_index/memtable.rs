@@ -1,8 +1,11 @@
 //! The most recent records of all lanes, in memory.
 //!
-//! The table is allocated at its full capacity and reused, so an insert never rehashes; the
-//! operating system commits its pages as they are used. Only a single batch that exceeds the
-//! capacity makes it grow.
+//! A memtable is allocated at its full capacity and reused, so an insert never rehashes. Only a
+//! single batch that exceeds the capacity makes it grow.
+//!
+//! The first write to a huge page took up to 25 ms in a virtual machine, so an insert must not be
+//! that write. The small arrays are written when they are allocated. The records are in a mapping
+//! of small pages, which also uses no memory until the node has the load to fill it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,13 +13,17 @@ use std::time::Instant;
 
 use hashbrown::HashTable;
 use lanecast_protocol::{IdKey, IdRecord, LaneId, LogIndex};
+use memmap2::MmapMut;
 
-use super::record::KeyedRecord;
+use super::record::{KeyedRecord, RECORD_BYTES, decode_record, encode_record};
+
+/// The hash table buckets in a 4 KiB page.
+const BUCKETS_PER_PAGE: usize = 4096 / size_of::<u32>();
 
 pub(super) struct Memtable {
-    /// In insertion order. Writing sequentially saves a cache miss per insert.
-    records: Vec<KeyedRecord>,
-    /// The lane of each element of `records`.
+    /// Encoded, in insertion order. Writing sequentially saves a cache miss per insert.
+    records: MmapMut,
+    /// The lane of each record. Its length is the number of records.
     record_lanes: Vec<LaneId>,
     /// Indexes into `records`. At most half full: a false tag match costs two cache misses.
     table: HashTable<u32>,
@@ -31,27 +38,50 @@ fn get_hash(key: IdKey) -> u64 {
     key.0 as u64
 }
 
+fn allocate_records(capacity: usize) -> MmapMut {
+    let records = MmapMut::map_anon(capacity * RECORD_BYTES).expect("cannot allocate a memtable");
+    // This fails only on kernels without huge pages.
+    #[cfg(target_os = "linux")]
+    let _ = records.advise(memmap2::Advice::NoHugePage);
+    records
+}
+
+#[inline]
+fn read_record(records: &[u8], index: usize) -> KeyedRecord {
+    decode_record(&records.as_chunks().0[index])
+}
+
 impl Memtable {
     pub fn new(capacity: usize) -> Memtable {
-        Memtable {
-            records: Vec::with_capacity(capacity),
-            record_lanes: Vec::with_capacity(capacity),
+        let mut memtable = Memtable {
+            records: allocate_records(capacity),
+            record_lanes: vec![LaneId(1); capacity],
             table: HashTable::with_capacity(2 * capacity),
             indexed_through: BTreeMap::new(),
             first_batch_time: None,
+        };
+        for hash in (0..memtable.table.num_buckets() as u64).step_by(BUCKETS_PER_PAGE) {
+            memtable.table.insert_unique(hash, 0, |_| 0);
         }
+        memtable.clear();
+        memtable
     }
 
     pub fn get_record_count(&self) -> usize {
-        self.records.len()
+        self.record_lanes.len()
     }
 
+    /// Requires that `batch` fits in the remaining capacity, or that the memtable has no records.
     pub fn insert_batch(&mut self, lane: LaneId, log_index: LogIndex, batch: &[KeyedRecord]) {
-        let first_index = self.records.len() as u32;
-        self.records.extend_from_slice(batch);
-        self.record_lanes.resize(self.records.len(), lane);
-        for (index, &(key, _)) in (first_index..).zip(batch) {
-            let rehash = |&index: &u32| get_hash(self.records[index as usize].0);
+        let first_index = self.get_record_count();
+        if first_index == 0 && batch.len() * RECORD_BYTES > self.records.len() {
+            self.records = allocate_records(batch.len());
+        }
+        let slots = &mut self.records.as_chunks_mut().0[first_index..][..batch.len()];
+        slots.iter_mut().zip(batch).for_each(|(slot, &record)| *slot = encode_record(record));
+        self.record_lanes.resize(first_index + batch.len(), lane);
+        for (index, &(key, _)) in (first_index as u32..).zip(batch) {
+            let rehash = |&index: &u32| get_hash(read_record(&self.records, index as usize).0);
             self.table.insert_unique(get_hash(key), index, rehash);
         }
         self.indexed_through.insert(lane, log_index);
@@ -60,10 +90,11 @@ impl Memtable {
 
     #[inline]
     pub fn find_record(&self, lane: LaneId, key: IdKey) -> Option<IdRecord> {
-        let is_match = |&index: &u32| {
-            self.records[index as usize].0 == key && self.record_lanes[index as usize] == lane
-        };
-        self.table.find(get_hash(key), is_match).map(|&index| self.records[index as usize].1)
+        let mut indexes = self.table.iter_hash(get_hash(key)).map(|&index| index as usize);
+        indexes.find_map(|index| {
+            let (stored_key, record) = read_record(&self.records, index);
+            (stored_key == key && self.record_lanes[index] == lane).then_some(record)
+        })
     }
 
     /// Returns each lane that has records, with the index ranges of its records.
@@ -77,12 +108,11 @@ impl Memtable {
         groups
     }
 
-    pub fn get_records(&self) -> &[KeyedRecord] {
-        &self.records
+    pub fn iterate_records(&self, indexes: Range<usize>) -> impl Iterator<Item = KeyedRecord> {
+        self.records.as_chunks().0[indexes].iter().map(decode_record)
     }
 
     pub fn clear(&mut self) {
-        self.records.clear();
         self.record_lanes.clear();
         self.table.clear();
         self.indexed_through.clear();
