@@ -1,0 +1,106 @@
+# The ID index: a specialized LSM tree in place of fjall
+
+## Problem
+
+A node at peak inserts 500,000 IDs a second and looks up 170,000, nearly all absent. The look-ups are on the
+acknowledgement path and share a thread with the inserts, so a call should not exceed about 1 ms. The CPU budget is 0.15
+core at 333,000 inserts/s: 450 ns per insert, including a third of a look-up and all background work. The disk is shared
+with the write-ahead log, and is the scarcest resource.
+
+All figures are from a busy 32-core AMD EPYC virtual machine (load average 2 to 23) with ext4, and are single runs unless
+two values are given. Workload: 21 lanes, calls of 16 look-ups and 48 inserts, files in the page cache.
+
+## fjall 3.1.14
+
+One keyspace, 18-byte keys, 16-byte values, write batches, a 256 MiB cache, 20 million IDs, unlimited rate.
+
+| | fjall, tuned | This index, unlimited rate | This index, 333,000/s |
+|---|---|---|---|
+| Inserts/s | 197,000 | 7.2 million | 333,000 |
+| CPU per insert | 6,820 ns | 250 ns | 419, 421 ns |
+| Cores at 333,000/s | 2.27 | | 0.14 |
+| Insert call, p50 / max | 128 µs / 160 ms | 1.7 µs / 0.7 ms | 2.7 µs / 2.8 ms |
+| Look-up call, p50 / max | 87 µs / 235 ms | 4.6 µs / 0.2 ms | 5.3 µs / 2.4 ms |
+| Write amplification | 5.8 | 1.3 (merges unfinished) | 1.7 |
+| Peak memory | 521 MiB | 222 MiB | 230 MiB |
+
+"Tuned" is pinned and unpartitioned filters and indexes, no compression, and manual journal persistence. With default
+keyspace options the run had not finished after 9 minutes and was stopped: it had read 5.8 TB from the page cache in 2.7
+million calls, presumably whole filter blocks that the cache did not retain. Other settings, such as partitioned filters
+or a keyspace per lane, were not tried: the inserts alone took 2.9 µs each, six times the whole budget.
+
+## Design
+
+- **No log.** The lanes' logs already hold every record, so the manifest only says how far each lane is durable.
+- **One flush file for all lanes, merges per lane.** A memtable per lane would need 21 times the syncs. Merging all lanes
+  at once would need 21 times the temporary space, and would mix lanes that may later move to different machines. The
+  cost is that an idle lane could retain a shared file, so level 0 is merged by file age.
+- **Computed page addresses.** Keys are uniform, so pages filled to 120 of 127 records on average replace fence keys. This
+  costs 6% of disk and leaves the filters as the only memory that grows.
+- **One worker, in steps.** Jobs take turns, so a long merge cannot delay a flush, and the manifest has a single writer.
+- **Pacing by the insert rate.** Nodes with equal load flush at the same time, so a fixed limit that is high enough for
+  a rebuild would be a burst on a shared disk. The effect on the write-ahead log's latency is not measured yet.
+- **Buffered writes with `sync_file_range`.** Direct I/O would make each false positive a device read on the lane's
+  thread. The price is visible: allocating page cache pages was 18 to 20% of all CPU samples. Direct I/O was not built.
+
+### The filter
+
+| 700,000 / 11 million sorted keys | Bits per key | Build, ns per key | Probe, ns | False positives |
+|---|---|---|---|---|
+| `xorf` BinaryFuse16 | 18 | 75 / 86 | 7 / 55 | 1.4e-5 |
+| `fastbloom`, 8 hashes | 24 | 16 / 105 | 11 / 45 | 4e-5 |
+
+Both are more accurate than the split-block filter that was chosen (about 1e-4 at 24 bits). But a key is written two or
+three times, so their build alone would take 35 to 55% of the budget at scale; both build in memory; and neither can
+shrink afterwards. With a block index that rises with the key, the build is a stream (the whole run writer, filter
+included, takes about 11 ns per record), a probe is one cache line, and halving a filter is an OR of adjacent blocks.
+
+## Optimization
+
+The first version took 675 ns per insert. The guess had been that the filter probes would dominate. They were only half of
+a look-up: the other half was the three memtables, whose hash tables were 7/8 full, so that false tag matches caused
+chains of dependent cache misses. Two alternating runs of each version, 40 million IDs at 2 million/s:
+
+| Change (cumulative) | Look-up, ns per key | CPU per insert, ns |
+|---|---|---|
+| First version, with mimalloc | 808, 808 | 619, 555 |
+| Hash tables at most half full | 679, 644 | 579, 496 |
+| One loop per stage; flushed memtables are searched only after a filter match | 403, 420 | 409, 463 |
+| A pass that only loads the filter blocks, before they are tested | 384, 316 | 418, 368 |
+| Bucket sort in the flush (removed again) | 340, 307 | 434, 361 |
+
+The bucket sort saved about 8 ns per insert in the profile, less than the noise, for 25 lines.
+
+**Huge pages.** With mimalloc, `insert_batch` had a maximum of 24 to 25 ms in four concurrent runs, even at 2,000
+inserts/s. The cause was the first write to a huge page of a memtable. The records moved to a mapping of small pages and
+the tables are written at start-up: the maximum at 2,000/s fell to 37 µs. Maxima of 2 to 6 ms remain under load; they
+were not traced, and may be preemption on the busy machine.
+
+**Fan-in.** At 40 million IDs, fan-in 8 against 16 gave 275 against 350 ns per look-up, and a write amplification of 2.18
+against 2.09. By calculation, 8 rewrites a record once more by 1 billion IDs (4.6 against 3.5). The disk is scarcer than
+the CPU, so the default is 16.
+
+## When memory is short
+
+Measured before the huge-page change. "Evicted" means that the files were dropped from the page cache every 0.5 s.
+
+| IDs | Filter limit | Page cache | Inserts/s | Look-up call, p99 |
+|---|---|---|---|---|
+| 10 million | not reached | evicted | 500,000 (paced) | 121 µs |
+| 10 million | 15 MB, half of the need | evicted | 3.6 million | 132 µs |
+| 20 million | 30 MB, half of the need | warm | 5.8 million | 51 µs |
+| 5 million | 0 | warm | 930,000 | 166 µs |
+
+These are means over a growing index with few runs, and overstate what a large index would reach.
+
+## Checking the tests
+
+The crash test records, before every file operation, what a process crash or a power loss could leave, and recovers from
+each image. Removing any one of the five syncs of a commit (flush file, merge file, manifest, directory before the rename,
+directory after it) makes it fail.
+
+## Open
+
+- Nothing above 90 million IDs is measured.
+- A look-up that misses the page cache blocks the lane's thread for a device read.
+- The worker loads a merged run's filter in one step, which delays flushes once runs reach hundreds of millions of records.
