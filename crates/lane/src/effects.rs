@@ -29,6 +29,8 @@ pub struct WriteToken {
     pub(crate) lane: LaneId,
     pub(crate) token: SyncToken,
     pub(crate) byte_count: usize,
+    /// The number of records in the write-ahead log once this write is synced.
+    pub(crate) record_count: u64,
 }
 
 /// Read committed entries from `first_index`, until `last_index` or [`DiskRead::BYTES_MAX`].
@@ -56,7 +58,18 @@ pub type StreamKey = (NodeId, u64);
 #[derive(Debug)]
 pub enum Completion {
     Synced(Vec<WriteToken>),
-    Read { read: DiskRead, entries: Vec<Entry> },
+    Read {
+        read: DiskRead,
+        entries: Vec<Entry>,
+    },
+    /// The write-ahead log has started or stopped waiting for free space.
+    DiskSpace {
+        is_full: bool,
+    },
     LookedUp(LookUpReply),
-    Inserted { lane: LaneId, index: LogIndex, byte_count: usize },
+    Inserted {
+        lane: LaneId,
+        index: LogIndex,
+        byte_count: usize,
+    },
 }

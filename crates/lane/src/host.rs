@@ -1,69 +1,35 @@
 //! All lanes of one node: routes inputs to them and gathers their work into one group commit.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_merge::{OrderView, RoundClock};
+use lanecast_merge::{OrderView, RoundClock, Witness};
 use lanecast_protocol::{
-    Batch, ClusterConfig, Endpoint, IdHasher, Input, LaneId, LogIndex, NodeConfig, NodeId,
-    NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL, Timestamp, Verdict, WalRecord,
+    Batch, ClusterConfig, Endpoint, Evidence, IdHasher, Incarnation, Input, LaneId, MemberId,
+    NodeConfig, NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL, Timestamp, Verdict,
+    WalRecord,
 };
-use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::admission::compare_payloads;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
+use crate::disk_check::{DiskCheck, DiskOrigin};
 use crate::effects::{Completion, Consumer, Effects, WriteToken};
 use crate::feed::Feed;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
-use crate::id_tracker::IdTracker;
 use crate::lane::{Lane, Shared};
-use crate::limits::{ID_QUEUE_BYTES_MAX, LaneLimits};
-
-/// Rebuilds a node's members from its write-ahead log.
-pub struct LaneRecovery {
-    /// Indexed by lane; `None` for the lanes of other nodes.
-    lanes: Vec<Option<(Member, IdTracker)>>,
-    limits: LaneLimits,
-}
-
-impl LaneRecovery {
-    /// `get_indexed_through` returns the last batch of a lane that the ID index holds.
-    pub fn new(
-        config: &ClusterConfig,
-        node: NodeId,
-        get_indexed_through: impl Fn(LaneId) -> LogIndex,
-    ) -> LaneRecovery {
-        let lanes: Vec<_> = (config.iter_lanes())
-            .map(|(lane, lane_config)| {
-                lane_config.members.contains(&node).then(|| {
-                    let member = Member::new(lane, node, lane_config.members.clone());
-                    (member, IdTracker::new(get_indexed_through(lane)))
-                })
-            })
-            .collect();
-        LaneRecovery { limits: LaneLimits::new(config, lanes.iter().flatten().count()), lanes }
-    }
-
-    /// Replays the next record. Execute `id_commands` before [`LaneHost::new`], and discard their
-    /// completions.
-    pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
-        let lane = match &record {
-            WalRecord::Term { lane, .. } => *lane,
-            WalRecord::Entry(entry) => entry.lane,
-        };
-        let Some(Some((member, id_tracker))) = self.lanes.get_mut(lane.to_index()) else {
-            panic!("the write-ahead log holds lane={lane}, of which this node is not a member");
-        };
-        member.restore_record(record);
-        while let Some(entry) = member.take_next_committed() {
-            id_tracker.handle_committed(entry, id_commands);
-        }
-        member.evict_entries(self.limits.cache_bytes);
-    }
-}
+use crate::limits::ID_QUEUE_BYTES_MAX;
+use crate::recovery::LaneRecovery;
 
 pub struct LaneHost {
+    config: Arc<ClusterConfig>,
+    /// Present until the node may vote.
+    disk_check: Option<DiskCheck>,
+    directory_fingerprint: u64,
+    is_disk_full: bool,
+    witness: Witness,
     lanes: Vec<(Lane, Feed)>,
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
@@ -82,21 +48,24 @@ pub struct LaneHost {
 }
 
 impl LaneHost {
-    /// `seed` randomizes election delays and should differ between nodes.
+    /// `seed` must differ between all starts of all nodes: new incarnations are drawn from it.
     pub fn new(
-        config: &ClusterConfig,
+        config: Arc<ClusterConfig>,
         node: &NodeConfig,
         recovery: LaneRecovery,
         hasher: IdHasher,
         seed: u64,
         now: Timestamp,
     ) -> LaneHost {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let (origin, stamp) = (recovery.get_disk_origin(), recovery.stamp);
+        let disk_check = DiskCheck::new(&config, node, origin, stamp, random.random(), now);
         let mut lanes = Vec::new();
         let lane_indexes = (recovery.lanes.into_iter())
             .map(|recovered| {
                 let (member, id_tracker) = recovered?;
                 let feed = Feed::new(member.get_lane());
-                lanes.push((Lane::new(config, member, id_tracker, now), feed));
+                lanes.push((Lane::new(&config, member, id_tracker, now), feed));
                 Some(lanes.len() - 1)
             })
             .collect();
@@ -106,13 +75,19 @@ impl LaneHost {
             RoundClock::new(config.get_round_duration(), rounds.max().unwrap_or_default(), now);
         let aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
         LaneHost {
+            disk_check: Some(disk_check),
+            directory_fingerprint: recovery.directory.fingerprint,
+            is_disk_full: false,
+            witness: Witness::default(),
             lanes,
             lane_indexes,
             shared: Shared {
                 limits: recovery.limits,
                 hasher,
-                order: OrderView::new(config, node, now),
-                random: Xoshiro256PlusPlus::seed_from_u64(seed),
+                order: OrderView::new(&config, node, now),
+                random,
+                stamp,
+                record_count: stamp.record_count,
                 look_up_count: 0,
             },
             clock_sync: ClockSync::new(clock, &aggregators, now),
@@ -124,6 +99,7 @@ impl LaneHost {
             next_announcement: now,
             unsent_verdicts: Vec::new(),
             id_queue_bytes: 0,
+            config,
         }
     }
 
@@ -143,7 +119,10 @@ impl LaneHost {
             }
             Input::Request { session, request } => {
                 effects.outbox.answer_status_request(session, &request, || {
-                    RoleStatus::Lane(self.lanes.iter().map(|(lane, _)| lane.get_status()).collect())
+                    let is_checked = self.disk_check.is_none();
+                    RoleStatus::Lane(
+                        self.lanes.iter().map(|lane| lane.0.get_status(is_checked)).collect(),
+                    )
                 });
             }
             Input::SessionOpened { .. } | Input::SessionClosed { .. } => {}
@@ -153,6 +132,7 @@ impl LaneHost {
     pub fn handle_completion(&mut self, completion: Completion, effects: &mut Effects) {
         match completion {
             Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
+            Completion::DiskSpace { is_full } => self.is_disk_full = is_full,
             Completion::LookedUp(reply) => self.admit_transactions(reply),
             Completion::Inserted { lane, index, byte_count } => {
                 self.id_queue_bytes -= byte_count;
@@ -178,6 +158,7 @@ impl LaneHost {
     /// Runs the timers that are due and outputs all pending work. Call it after each group of
     /// inputs and completions, and at [`LaneHost::get_next_tick`].
     pub fn poll(&mut self, now: Timestamp, effects: &mut Effects) {
+        let new_identity = self.poll_disk_check(now, effects);
         let is_tick_due = now >= self.next_tick;
         let was_paused = now.duration_since(self.last_tick) > self.pause_threshold;
         let ended_round = self.clock_sync.get_clock().get_ended_round(now);
@@ -185,14 +166,17 @@ impl LaneHost {
         let mut has_leadership_changed = false;
         for (lane, feed) in &mut self.lanes {
             has_leadership_changed |= lane.update_leadership(now, ended_round, &self.shared);
-            if is_tick_due {
+            if is_tick_due && self.disk_check.is_none() {
                 lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
             }
-            if let Some(index) = lane.drain_output(&self.shared.limits, effects) {
+            if let Some(index) = lane.drain_output(&mut self.shared, effects) {
                 feed.handle_truncation(index);
             }
             feed.poll(now, lane.get_member().get_log(), effects);
         }
+        // The identity follows the records that make it safe to use this directory under it.
+        self.shared.record_count += u64::from(new_identity.is_some());
+        effects.wal_write.records.extend(new_identity);
         for command in &effects.id_commands[id_command_count..] {
             if let IdCommand::Insert { batch, .. } = command {
                 self.id_queue_bytes += batch.as_bytes().len();
@@ -210,6 +194,41 @@ impl LaneHost {
         }
     }
 
+    /// Starts voting once the disk check has a conclusion. Returns the node's identity if it changed.
+    fn poll_disk_check(&mut self, now: Timestamp, effects: &mut Effects) -> Option<WalRecord> {
+        let disk_check = self.disk_check.as_mut()?;
+        disk_check.poll(now, &mut effects.outbox);
+        let origin = disk_check.get_conclusion(now)?;
+        if origin == DiskOrigin::Lost {
+            self.shared.stamp.incarnation =
+                Incarnation(self.shared.random.random_range(1..=u64::MAX));
+        }
+        let incarnation = self.shared.stamp.incarnation;
+        tracing::info!(?origin, %incarnation, "disk check finished");
+        for (lane, _) in &mut self.lanes {
+            let evidence = disk_check.get_lane_evidence(lane.get_member().get_lane());
+            lane.start_voting(&self.config, now, incarnation, evidence);
+        }
+        self.disk_check = None;
+        let directory_fingerprint = self.directory_fingerprint;
+        (origin != DiskOrigin::Same)
+            .then_some(WalRecord::Identity { incarnation, directory_fingerprint })
+    }
+
+    fn build_evidence(&self, subject: MemberId) -> Evidence {
+        let is_lost = self.disk_check.as_ref().is_some_and(DiskCheck::is_disk_lost);
+        let voters = self.iter_members().filter(|member| member.is_voter() && !is_lost);
+        let voter_states = voters.map(|member| {
+            let (term, end) = member.get_voter_state();
+            (member.get_lane(), term, end)
+        });
+        Evidence {
+            record_count: self.witness.get_record_count(subject.node, subject.incarnation),
+            frontiers: Vec::new(),
+            voter_states: voter_states.collect(),
+        }
+    }
+
     fn find_lane(&mut self, lane: LaneId) -> Option<&mut (Lane, Feed)> {
         Some(&mut self.lanes[(*self.lane_indexes.get(lane.to_index())?)?])
     }
@@ -222,11 +241,22 @@ impl LaneHost {
         effects: &mut Effects,
     ) {
         match message {
-            NodeMessage::Consensus { lane, message } => {
+            NodeMessage::Consensus { lane, stamp, message } if self.disk_check.is_none() => {
+                self.witness.record_stamp(source.node, stamp);
+                let sender = MemberId { node: source.node, incarnation: stamp.incarnation };
                 let (limits, is_full) =
                     (self.shared.limits, self.id_queue_bytes > ID_QUEUE_BYTES_MAX);
                 if let Some((lane, _)) = self.find_lane(lane) {
-                    lane.handle_message(now, source.node, message, &limits, is_full);
+                    lane.handle_message(now, sender, message, &limits, is_full);
+                }
+            }
+            NodeMessage::EvidenceRequest { nonce, incarnation } => {
+                let evidence = self.build_evidence(MemberId { node: source.node, incarnation });
+                effects.outbox.send_message(source, NodeMessage::Evidence { nonce, evidence });
+            }
+            NodeMessage::Evidence { nonce, evidence } => {
+                if let Some(disk_check) = &mut self.disk_check {
+                    disk_check.handle_evidence(source, nonce, evidence);
                 }
             }
             NodeMessage::Forward { request_id, lanes, batch } => {
@@ -238,12 +268,15 @@ impl LaneHost {
             NodeMessage::ClockReply { clock_us, sent_at } => {
                 self.clock_sync.handle_reply(now, source, clock_us, sent_at);
             }
-            NodeMessage::MarkRequest { lane, after_round } => {
+            NodeMessage::MarkRequest { lane, after_round } if self.disk_check.is_none() => {
+                let stamp = self.shared.stamp;
                 let member = self.find_lane(lane).map(|(lane, _)| lane.get_member());
                 if let Some(report) =
                     member.and_then(|member| member.build_mark_report(after_round))
                 {
-                    effects.outbox.send_message(source, NodeMessage::Marks(vec![report]));
+                    effects
+                        .outbox
+                        .send_message(source, NodeMessage::Marks { stamp, reports: vec![report] });
                 }
             }
             NodeMessage::FeedRequest { stream_id, cursors } => {
@@ -308,13 +341,15 @@ impl LaneHost {
     fn handle_synced(&mut self, tokens: &[WriteToken], effects: &mut Effects) {
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
+            self.shared.stamp.record_count = token.record_count;
             let (lane, _) = self.find_lane(token.lane).expect("the token is of a hosted lane");
             lane.handle_synced(token);
             reports.extend(lane.take_mark_report());
         }
         if !reports.is_empty() {
             for &aggregator in &self.aggregators {
-                effects.outbox.send_message(aggregator, NodeMessage::Marks(reports.clone()));
+                let (stamp, reports) = (self.shared.stamp, reports.clone());
+                effects.outbox.send_message(aggregator, NodeMessage::Marks { stamp, reports });
             }
         }
     }
@@ -325,7 +360,10 @@ impl LaneHost {
             .map(|member| (member.get_lane(), member.get_term()))
             .collect();
         for &gateway in &self.gateways {
-            effects.outbox.send_message(gateway, NodeMessage::Leaderships(leaderships.clone()));
+            let (leaderships, is_disk_full) = (leaderships.clone(), self.is_disk_full);
+            effects
+                .outbox
+                .send_message(gateway, NodeMessage::Leaderships { leaderships, is_disk_full });
         }
     }
 }

@@ -10,6 +10,9 @@ use crate::Completion;
 pub trait IdStore {
     type Error;
 
+    /// Returns the index through which all batches of `lane` have been added.
+    fn get_indexed_through(&self, lane: LaneId) -> LogIndex;
+
     /// Adds the IDs of the batch at `index` of `lane`.
     fn insert_batch(
         &mut self,

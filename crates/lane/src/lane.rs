@@ -2,13 +2,15 @@
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    Checkpoint, ClusterConfig, ConsensusMessage, Endpoint, Entry, IdHasher, LogIndex, MarkReport,
-    MemberStatus, NodeId, NodeMessage, Progress, Role, Round, Term, Timestamp, WalRecord,
+    Checkpoint, ClusterConfig, ConsensusMessage, DiskStamp, Endpoint, Entry, IdHasher, Incarnation,
+    LogIndex, MarkReport, MemberId, MemberStatus, NodeId, NodeMessage, Progress, Role, Round, Term,
+    Timestamp, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::admission::Admission;
-use crate::consensus::{Member, MemberOutput};
+use crate::consensus::{Member, MemberOutput, NewEntry};
+use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, DiskRead, Effects, WriteToken};
 use crate::id_tracker::IdTracker;
 use crate::limits::LaneLimits;
@@ -26,6 +28,10 @@ pub struct Shared {
     pub random: Xoshiro256PlusPlus,
     /// The number of look-ups issued so far.
     pub look_up_count: u64,
+    /// The node's incarnation and the number of its synced records.
+    pub stamp: DiskStamp,
+    /// The number of records handed to the write-ahead log, synced or not.
+    pub record_count: u64,
 }
 
 /// What a member holds while it leads one term.
@@ -81,7 +87,7 @@ impl Lane {
     pub fn handle_message(
         &mut self,
         now: Timestamp,
-        source: NodeId,
+        source: MemberId,
         message: ConsensusMessage,
         limits: &LaneLimits,
         is_id_queue_full: bool,
@@ -91,12 +97,30 @@ impl Lane {
         {
             return;
         }
-        if let ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } =
-            message
-        {
-            self.liveness.record_leader_contact(now, term);
+        match message {
+            ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } => {
+                self.liveness.record_leader_contact(now, term);
+            }
+            ConsensusMessage::TransferRequest { term } if term == self.member.get_term() => {
+                self.liveness.record_transfer_request(now);
+            }
+            _ => {}
         }
         self.member.handle_message(source, message, &mut self.output);
+    }
+
+    /// Applies what the disk check found, and starts the timers.
+    pub fn start_voting(
+        &mut self,
+        config: &ClusterConfig,
+        now: Timestamp,
+        incarnation: Incarnation,
+        evidence: LaneEvidence,
+    ) {
+        self.member.set_incarnation(incarnation);
+        self.member.raise_vote_floor(evidence.frontier);
+        self.member.adopt_voter_state(evidence.peer_state, &mut self.output);
+        self.liveness = Liveness::new(config, &self.member, now);
     }
 
     pub fn handle_synced(&mut self, token: WriteToken) {
@@ -169,7 +193,8 @@ impl Lane {
     }
 
     /// Moves all pending work into `effects`. Returns the lowest index whose entry was replaced.
-    pub fn drain_output(&mut self, limits: &LaneLimits, effects: &mut Effects) -> Option<LogIndex> {
+    pub fn drain_output(&mut self, shared: &mut Shared, effects: &mut Effects) -> Option<LogIndex> {
+        let (limits, stamp) = (shared.limits, shared.stamp);
         let lane = self.member.get_lane();
         self.member.send_appends(limits.window_bytes, &mut self.output, |node, first, last| {
             let consumer = Consumer::Follower(node);
@@ -187,27 +212,32 @@ impl Lane {
 
         for (node, message) in self.output.messages.drain(..) {
             let destination = Endpoint { node, role: Role::Lane };
-            effects.outbox.send_message(destination, NodeMessage::Consensus { lane, message });
+            effects
+                .outbox
+                .send_message(destination, NodeMessage::Consensus { lane, stamp, message });
         }
         if !self.output.records.is_empty() {
             let entry_bytes = self.output.records.iter().map(|record| match record {
-                WalRecord::Term { .. } => 0,
                 WalRecord::Entry(entry) => entry.estimate_bytes(),
+                _ => 0,
             });
             let (token, byte_count) = (self.member.create_sync_token(), entry_bytes.sum());
             self.unsynced_bytes += byte_count;
+            shared.record_count += self.output.records.len() as u64;
+            let record_count = shared.record_count;
             effects.wal_write.records.append(&mut self.output.records);
-            effects.wal_write.tokens.push(WriteToken { lane, token, byte_count });
+            effects.wal_write.tokens.push(WriteToken { lane, token, byte_count, record_count });
         }
         self.output.truncated_index.take()
     }
 
-    pub fn get_status(&self) -> MemberStatus {
+    pub fn get_status(&self, is_disk_checked: bool) -> MemberStatus {
         let log = self.member.get_log();
         MemberStatus {
             lane: self.member.get_lane(),
             term: self.member.get_term(),
             leader: self.member.get_leader(),
+            is_voter: is_disk_checked && self.member.is_voter(),
             is_admitting: self.member.is_leader(),
             last_index: log.get_last().id.index,
             commit_index: log.get_commit_index(),
@@ -226,7 +256,8 @@ impl Lane {
         }
         let batch =
             leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
-        self.member.append_entry(round, progress, batch, &mut self.output);
+        let promotable = self.liveness.find_promotable(&self.member);
+        self.member.append_entry(NewEntry { round, progress, batch, promotable }, &mut self.output);
     }
 }
 

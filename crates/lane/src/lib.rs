@@ -6,6 +6,7 @@
 mod admission;
 mod clock_sync;
 pub mod consensus;
+mod disk_check;
 mod effects;
 mod feed;
 mod host;
@@ -14,7 +15,9 @@ mod id_tracker;
 mod lane;
 mod limits;
 mod liveness;
+mod recovery;
 
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
-pub use host::{LaneHost, LaneRecovery};
+pub use host::LaneHost;
 pub use id_command::{IdCommand, IdStore};
+pub use recovery::{DirectoryState, LaneRecovery};

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, FailureDetector, LogIndex, NodeId, Term, Timestamp};
+use lanecast_merge::is_majority;
+use lanecast_protocol::{
+    ClusterConfig, ConsensusMessage, FailureDetector, LogIndex, MemberId, NodeId, Term, Timestamp,
+};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -16,9 +19,12 @@ const STARTUP_ELECTION_DELAY: Duration = Duration::from_millis(800);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader resigns when its own disk, or a majority, has synced nothing for this long.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_millis(800);
+/// A leader resigns when a majority has not synced what it sent this long ago.
+const COMMIT_LAG_MAX: Duration = Duration::from_secs(1);
 /// A follower is healthy while it has synced what was appended this long ago.
 const HEALTHY_LAG: Duration = Duration::from_millis(300);
-/// Leadership returns to the preferred leader once that has been healthy for this long.
+/// Leadership returns to the preferred leader once that has been healthy for this long. It asks for
+/// it on each tick, which shows that its timers run.
 const RETURN_DELAY: Duration = Duration::from_secs(3);
 
 /// When one member's synced index last advanced, as its leader sees it.
@@ -39,19 +45,22 @@ pub struct Liveness {
     election_time: Option<Timestamp>,
     /// One per member while this member leads.
     sync_watches: Vec<SyncWatch>,
-    healthy_lag_count: u64,
+    /// When the preferred leader last asked this leader for the lane.
+    transfer_requested_at: Option<Timestamp>,
+    round_duration: Duration,
 }
 
 impl Liveness {
     pub fn new(config: &ClusterConfig, member: &Member, now: Timestamp) -> Liveness {
-        let is_preferred = member.get_members()[0] == member.get_node();
+        let is_preferred = member.get_members()[0] == member.get_id().node;
         Liveness {
             detector: FailureDetector::new(config.get_failure_timeout(), now),
             watched_term: Term::default(),
             election_term: member.get_term(),
             election_time: Some(if is_preferred { now } else { now + STARTUP_ELECTION_DELAY }),
             sync_watches: Vec::new(),
-            healthy_lag_count: HEALTHY_LAG.as_millis() as u64 / config.settings.round_ms,
+            transfer_requested_at: None,
+            round_duration: config.get_round_duration(),
         }
     }
 
@@ -63,6 +72,27 @@ impl Liveness {
             self.watched_term = term;
             self.detector.restart_timeout(now);
         }
+    }
+
+    pub fn record_transfer_request(&mut self, now: Timestamp) {
+        self.transfer_requested_at = Some(now);
+    }
+
+    /// Returns a follower that is a learner and has caught up.
+    pub fn find_promotable(&self, member: &Member) -> Option<NodeId> {
+        let voters = member.get_log().get_voters();
+        let followers = member.get_followers().iter();
+        let mut learners = followers
+            .filter(|follower| follower.get_member_id().is_some_and(|id| !voters.contains(&id)));
+        let learner =
+            learners.find(|learner| self.compute_lag(member, learner.synced_index) <= HEALTHY_LAG);
+        learner.map(|learner| learner.node)
+    }
+
+    /// Returns about how long ago the entry at `index` was appended, at one entry per round.
+    fn compute_lag(&self, member: &Member, index: LogIndex) -> Duration {
+        let entry_count = member.get_log().get_last().id.index.0 - index.0;
+        self.round_duration * u32::try_from(entry_count).unwrap_or(u32::MAX)
     }
 
     /// Restarts all timeouts after this process was paused: what it missed is in its sockets.
@@ -80,6 +110,7 @@ impl Liveness {
             healthy_since: now,
         });
         self.sync_watches = watches.collect();
+        self.transfer_requested_at = None;
     }
 
     pub fn handle_tick(
@@ -93,6 +124,11 @@ impl Liveness {
             self.supervise_leadership(now, member, output);
         } else if self.detector.is_suspected(now) {
             member.suspect_leader(output);
+        } else if let Some(leader) = member.get_leader()
+            && member.get_members()[0] == member.get_id().node
+        {
+            let request = ConsensusMessage::TransferRequest { term: member.get_term() };
+            output.messages.push((leader, request));
         }
         if !member.is_leaderless() {
             self.election_time = None;
@@ -117,39 +153,95 @@ impl Liveness {
         member: &mut Member,
         output: &mut MemberOutput,
     ) {
-        let (lane, node) = (member.get_lane(), member.get_node());
+        self.update_sync_watches(now, member, output);
+        let (lane, term) = (member.get_lane(), member.get_term());
+        if let Some(reason) = self.find_resignation_reason(now, member) {
+            tracing::warn!(%lane, %term, reason, "leader resigned");
+            member.resign_leadership();
+        } else if let Some(successor) = self.find_transfer_target(now, member) {
+            tracing::info!(%lane, %term, %successor, "leadership transferred");
+            member.transfer_leadership(successor, output);
+        }
+    }
+
+    fn update_sync_watches(
+        &mut self,
+        now: Timestamp,
+        member: &mut Member,
+        output: &mut MemberOutput,
+    ) {
         let last_index = member.get_log().get_last().id.index;
-        let mut syncing_count = 0;
-        let mut is_own_disk_stalled = false;
-        for watch in &mut self.sync_watches {
-            let follower = member.get_followers().iter().find(|other| other.node == watch.node);
+        for watch_index in 0..self.sync_watches.len() {
+            let node = self.sync_watches[watch_index].node;
+            let follower = member.get_followers().iter().find(|follower| follower.node == node);
             let own_index = member.get_log().get_synced_index();
             let synced_index = follower.map_or(own_index, |follower| follower.synced_index);
+            let is_healthy = self.compute_lag(member, synced_index) <= HEALTHY_LAG;
+
+            let watch = &mut self.sync_watches[watch_index];
             if synced_index > watch.synced_index || synced_index == last_index {
-                (watch.synced_index, watch.advanced_at) = (synced_index, now);
+                watch.advanced_at = now;
             }
-            if synced_index.0 + self.healthy_lag_count < last_index.0 {
+            watch.synced_index = synced_index;
+            if !is_healthy {
                 watch.healthy_since = now;
             }
             if now.duration_since(watch.advanced_at.max(watch.probed_at)) >= PROBE_INTERVAL {
                 watch.probed_at = now;
-                member.probe_follower(watch.node, output);
+                member.probe_follower(node, output);
             }
-            let is_syncing = now.duration_since(watch.advanced_at) < RESIGNATION_TIMEOUT;
-            syncing_count += usize::from(is_syncing);
-            is_own_disk_stalled |= watch.node == node && !is_syncing;
         }
+    }
 
-        let preferred = &self.sync_watches[0];
-        if is_own_disk_stalled || syncing_count <= self.sync_watches.len() / 2 {
-            let reason = if is_own_disk_stalled { "disk_stalled" } else { "no_majority" };
-            tracing::warn!(%lane, term = %member.get_term(), reason, "leader resigned");
-            member.resign_leadership();
-        } else if preferred.node != node
-            && now.duration_since(preferred.healthy_since) >= RETURN_DELAY
+    fn find_resignation_reason(&self, now: Timestamp, member: &Member) -> Option<&'static str> {
+        let log = member.get_log();
+        let is_syncing = |voter: MemberId| {
+            let is_replaced = member
+                .get_followers()
+                .iter()
+                .filter_map(|follower| follower.get_member_id())
+                .any(|id| id.node == voter.node && id != voter);
+            let watch = self.sync_watches.iter().find(|watch| watch.node == voter.node);
+            !is_replaced
+                && watch.is_some_and(|watch| {
+                    now.duration_since(watch.advanced_at) < RESIGNATION_TIMEOUT
+                })
+        };
+        // A commit that waits for a follower to catch up would be no faster under another leader.
+        let is_anyone_catching_up = (member.get_followers().iter()).any(|follower| {
+            follower.get_member_id().is_some_and(is_syncing)
+                && !follower.has_been_sent(LogIndex(log.get_last().id.index.0 - 1))
+        });
+        let uncommitted_count = log
+            .iter_after(log.get_commit_index())
+            .rev()
+            .take_while(|entry| entry.term == member.get_term())
+            .count() as u32;
+        if !is_syncing(member.get_id())
+            || self.compute_lag(member, log.get_synced_index()) > COMMIT_LAG_MAX
         {
-            tracing::info!(%lane, successor = %preferred.node, "leadership transferred");
-            member.transfer_leadership(preferred.node, output);
+            Some("disk_stalled")
+        } else if !is_majority(log.get_voters(), is_syncing) {
+            Some("no_majority")
+        } else if self.round_duration * uncommitted_count > COMMIT_LAG_MAX && !is_anyone_catching_up
+        {
+            Some("slow_commit")
+        } else {
+            None
         }
+    }
+
+    fn find_transfer_target(&self, now: Timestamp, member: &Member) -> Option<NodeId> {
+        let preferred = &self.sync_watches[0];
+        let follower =
+            member.get_followers().iter().find(|follower| follower.node == preferred.node)?;
+        let log = member.get_log();
+        // Its log must hold the change that made it a voter.
+        let (change_index, voters) = log.get_membership_at(log.get_last().id.index);
+        let is_ready = voters.contains(&follower.get_member_id()?)
+            && follower.synced_index >= change_index
+            && now.duration_since(self.transfer_requested_at?) < HEALTHY_LAG
+            && now.duration_since(preferred.healthy_since) >= RETURN_DELAY;
+        is_ready.then_some(preferred.node)
     }
 }

@@ -9,11 +9,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AggregatorStatus, BatchHeader, Checkpoint, ClusterConfig, Endpoint, Input, MarkReport,
-    NodeMessage, Outbox, RoleStatus, Round, Slot, Summary, Timestamp,
+    AggregatorStatus, BatchHeader, Checkpoint, ClusterConfig, Endpoint, Evidence, Input, LaneId,
+    MarkReport, MemberId, NodeMessage, Outbox, Role, RoleStatus, Round, Slot, Summary, Timestamp,
 };
 
-use crate::{CommitLearner, HeaderGap, Merger, RoundClock, Subscribers};
+use crate::{CommitLearner, HeaderGap, Merger, RoundClock, Subscribers, Witness};
 
 /// The shortest interval between two requests for one lane's missing headers.
 const HEADER_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
@@ -35,12 +35,13 @@ pub struct Aggregator {
     subscribers: Subscribers,
     /// Relays logical time between the lane nodes.
     clock: RoundClock,
+    witness: Witness,
 }
 
 impl Aggregator {
     pub fn new(config: &ClusterConfig, now: Timestamp) -> Aggregator {
-        let lanes = config.lanes.iter().map(|lane| LaneState {
-            learner: CommitLearner::new(&lane.members),
+        let lanes = config.lanes.iter().map(|_| LaneState {
+            learner: CommitLearner::default(),
             checkpoint: Checkpoint::default(),
             next_header_request: now,
         });
@@ -52,6 +53,7 @@ impl Aggregator {
             floor: Checkpoint::default(),
             subscribers: Subscribers::default(),
             clock: RoundClock::new(config.get_round_duration(), Round::default(), now),
+            witness: Witness::default(),
         }
     }
 
@@ -91,8 +93,20 @@ impl Aggregator {
         outbox: &mut Outbox,
     ) {
         match message {
-            NodeMessage::Marks(reports) => {
-                reports.iter().for_each(|report| self.handle_report(now, source, report, outbox));
+            NodeMessage::Marks { stamp, reports } => {
+                self.witness.record_stamp(source.node, stamp);
+                let member = MemberId { node: source.node, incarnation: stamp.incarnation };
+                reports.iter().for_each(|report| self.handle_report(now, member, report, outbox));
+            }
+            NodeMessage::EvidenceRequest { nonce, incarnation } => {
+                let frontiers =
+                    self.lanes.iter().map(|lane| lane.learner.get_frontier().to_log_end());
+                let evidence = Evidence {
+                    record_count: self.witness.get_record_count(source.node, incarnation),
+                    frontiers: (0..).map(LaneId).zip(frontiers).collect(),
+                    voter_states: Vec::new(),
+                };
+                outbox.send_message(source, NodeMessage::Evidence { nonce, evidence });
             }
             NodeMessage::SummaryRequest { after_round } => {
                 self.subscribers.renew_lease(now, source);
@@ -110,7 +124,7 @@ impl Aggregator {
     fn handle_report(
         &mut self,
         now: Timestamp,
-        source: Endpoint,
+        source: MemberId,
         report: &MarkReport,
         outbox: &mut Outbox,
     ) {
@@ -122,7 +136,7 @@ impl Aggregator {
         }
 
         let state = &mut self.lanes[lane.to_index()];
-        let result = state.learner.handle_report(source.node, report, |header| {
+        let result = state.learner.handle_report(source, report, |header| {
             self.merger.push_batch(lane, header.round, header.count, header);
         });
         self.merger.close_lane(lane, state.learner.get_closed_round());
@@ -130,7 +144,8 @@ impl Aggregator {
             && now >= state.next_header_request
         {
             state.next_header_request = now + HEADER_REQUEST_INTERVAL;
-            outbox.send_message(source, NodeMessage::MarkRequest { lane, after_round });
+            let destination = Endpoint { node: source.node, role: Role::Lane };
+            outbox.send_message(destination, NodeMessage::MarkRequest { lane, after_round });
         }
     }
 
@@ -159,7 +174,7 @@ impl Aggregator {
             end,
             floor: self.floor,
             slots: self.slots.range(self.count_slots_through(after_round)..).copied().collect(),
-            frontiers: self.lanes.iter().map(|lane| lane.learner.get_frontier()).collect(),
+            frontiers: self.lanes.iter().map(|lane| lane.learner.get_frontier().id).collect(),
         }
     }
 

@@ -1,19 +1,17 @@
 //! Learns what one lane has committed from its members' marks, without waiting for its leader.
 //!
-//! Marks of one term from a majority commit the log through the lowest of them. All logs that end
-//! in one term are prefixes of that term's leader's log, so the headers that came with those marks
-//! describe the committed log. Marks and headers of different terms are never combined.
+//! Marks of one term, from a majority of the voters in force at an index, commit the log through
+//! that index. All logs that end in one term are prefixes of that term's leader's log, so the
+//! headers that came with those marks describe the committed log. Marks and headers of different
+//! terms are never combined.
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{BatchHeader, EntryId, LogPoint, MarkReport, NodeId, Round, Term};
+use lanecast_protocol::{BatchHeader, LogPoint, MarkReport, MemberId, Round, Term};
 
-/// Returns the highest value that a majority of `values` has reached. Requires one value per member.
-pub fn find_majority_value<T: Ord + Copy>(values: impl Iterator<Item = T> + Clone) -> T {
-    let majority_count = values.clone().count() / 2 + 1;
-    let is_reached = |value: &T| values.clone().filter(|other| other >= value).count();
-    let reached_values = values.clone().filter(|value| is_reached(value) >= majority_count);
-    reached_values.max().expect("values is not empty")
+/// Returns whether `predicate` holds for more than half of `voters`.
+pub fn is_majority(voters: &[MemberId], predicate: impl Fn(MemberId) -> bool) -> bool {
+    voters.iter().filter(|&&voter| predicate(voter)).count() > voters.len() / 2
 }
 
 /// A report whose headers start after the last known round. Ask for those after `after_round`.
@@ -23,46 +21,39 @@ pub struct HeaderGap {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Mark {
+    member: MemberId,
+    point: LogPoint,
+    voters: Vec<MemberId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct CommitLearner {
     /// The highest term of any mark.
     term: Term,
-    /// Each member's highest mark of `term` that `headers` covers, or the default point.
-    marks: Vec<(NodeId, LogPoint)>,
+    /// Each member's highest mark of `term` that `headers` covers, if it is past `frontier`.
+    marks: Vec<Mark>,
     /// The batches of the log of `term` with `closed_round < round <= known_round`.
     headers: VecDeque<BatchHeader>,
     known_round: Round,
     closed_round: Round,
-    frontier: EntryId,
+    frontier: LogPoint,
 }
 
 impl CommitLearner {
-    pub fn new(members: &[NodeId]) -> CommitLearner {
-        CommitLearner {
-            term: Term::default(),
-            marks: members.iter().map(|&member| (member, LogPoint::default())).collect(),
-            headers: VecDeque::new(),
-            known_round: Round::default(),
-            closed_round: Round::default(),
-            frontier: EntryId::default(),
-        }
-    }
-
     /// Counts the mark of `source` and calls `emit` with each newly committed batch, in log order.
     pub fn handle_report(
         &mut self,
-        source: NodeId,
+        source: MemberId,
         report: &MarkReport,
         emit: impl FnMut(BatchHeader),
     ) -> Result<(), HeaderGap> {
-        let Some(member_index) = self.marks.iter().position(|mark| mark.0 == source) else {
-            return Ok(());
-        };
         if report.mark.term < self.term {
             return Ok(());
         }
         if report.mark.term > self.term {
             self.term = report.mark.term;
-            self.marks.iter_mut().for_each(|mark| mark.1 = LogPoint::default());
+            self.marks.clear();
             self.headers.clear();
             self.known_round = self.closed_round;
         }
@@ -71,18 +62,22 @@ impl CommitLearner {
         }
         self.headers.extend(report.headers.iter().filter(|header| header.round > self.known_round));
         self.known_round = self.known_round.max(report.mark.round);
-        let mark = &mut self.marks[member_index].1;
-        if mark.is_behind(&report.mark) {
-            *mark = report.mark;
+        let point = report.mark;
+        if !self.has_marked(source, point) {
+            self.marks.retain(|mark| mark.member != source);
+            self.marks.push(Mark { member: source, point, voters: report.voters.clone() });
         }
 
-        let commit_index = find_majority_value(self.marks.iter().map(|mark| mark.1.id.index));
-        if commit_index > self.frontier.index {
-            let commit = self.marks.iter().find(|mark| mark.1.id.index == commit_index);
-            let commit = commit.expect("commit_index is the index of a mark").1;
-            self.frontier = commit.id;
+        let committed_marks = (self.marks.iter())
+            .filter(|mark| is_majority(&mark.voters, |voter| self.has_marked(voter, mark.point)));
+        if let Some(commit) =
+            committed_marks.map(|mark| mark.point).max_by_key(|point| point.id.index)
+            && commit.id.index > self.frontier.id.index
+        {
+            self.frontier = commit;
             self.close_through(commit.round, emit);
         }
+        self.marks.retain(|mark| mark.point.id.index > self.frontier.id.index);
         Ok(())
     }
 
@@ -90,6 +85,10 @@ impl CommitLearner {
     /// the closing of `round`.
     pub fn advance_to(&mut self, round: Round) {
         self.close_through(round, |_| {});
+    }
+
+    fn has_marked(&self, member: MemberId, point: LogPoint) -> bool {
+        self.marks.iter().any(|mark| mark.member == member && mark.point.id.index >= point.id.index)
     }
 
     fn close_through(&mut self, round: Round, emit: impl FnMut(BatchHeader)) {
@@ -105,7 +104,7 @@ impl CommitLearner {
     }
 
     /// Returns the last entry known to be committed.
-    pub fn get_frontier(&self) -> EntryId {
+    pub fn get_frontier(&self) -> LogPoint {
         self.frontier
     }
 }

@@ -6,10 +6,12 @@ mod merger;
 mod order_view;
 mod round_clock;
 mod subscription;
+mod witness;
 
 pub use aggregator::Aggregator;
-pub use commit_learner::{CommitLearner, HeaderGap, find_majority_value};
+pub use commit_learner::{CommitLearner, HeaderGap, is_majority};
 pub use merger::{MergedBatch, Merger};
 pub use order_view::OrderView;
 pub use round_clock::RoundClock;
 pub use subscription::{Subscribers, Subscription};
+pub use witness::Witness;

@@ -1,5 +1,8 @@
 //! The reasons why a node stops.
 
+use std::io::ErrorKind;
+
+use lanecast_protocol::LaneId;
 use lanecast_replica::ReplicaError;
 use lanecast_storage::{DataDirectoryError, IdIndexError, WalError};
 use lanecast_transport::SetupError;
@@ -10,6 +13,12 @@ pub enum NodeError {
     UnknownNode(String),
     #[error("the credentials of a node with the role lane must include the ID hash key")]
     MissingIdHashKey,
+    #[error("this node is the only member of lane {lane}, so no peer can replace its data")]
+    OnlyCopyLost {
+        lane: LaneId,
+        #[source]
+        cause: Box<NodeError>,
+    },
     #[error("thread {0:?} panicked")]
     ThreadPanicked(&'static str),
     #[error("cannot create a thread, runtime or timer")]
@@ -24,4 +33,35 @@ pub enum NodeError {
     IdIndex(#[from] IdIndexError),
     #[error(transparent)]
     Replica(#[from] ReplicaError),
+}
+
+impl NodeError {
+    /// Returns whether the node should start again by itself: recovery repairs damaged data, and a
+    /// full disk may get space. After any other error, a failed sync included, it stays stopped.
+    pub fn is_cured_by_restart(&self) -> bool {
+        let is_full = |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        match self {
+            NodeError::Wal(WalError::OutOfSpace { .. })
+            | NodeError::DataDirectory(DataDirectoryError::Wal(WalError::OutOfSpace { .. }))
+            | NodeError::IdIndex(IdIndexError::Corrupt { .. }) => true,
+            NodeError::IdIndex(IdIndexError::Io { cause, .. }) => is_full(cause.kind()),
+            NodeError::Replica(ReplicaError::File { source: error, .. })
+            | NodeError::DataDirectory(DataDirectoryError::Io { error, .. }) => {
+                is_full(error.kind())
+            }
+            _ => self.is_data_loss(),
+        }
+    }
+
+    /// Returns whether the data directory is empty, or lacks data that it had synced.
+    pub(crate) fn is_data_loss(&self) -> bool {
+        matches!(
+            self,
+            NodeError::Wal(WalError::Missing { .. } | WalError::Damaged { .. })
+                | NodeError::DataDirectory(
+                    DataDirectoryError::Uninitialized { .. }
+                        | DataDirectoryError::MalformedIdentity { .. }
+                )
+        )
+    }
 }

@@ -7,16 +7,19 @@ use lanecast_merge::Aggregator;
 use lanecast_protocol::{Channel, ClusterConfig, Endpoint, IdHasher, NodeConfig, Outbox, Role};
 use lanecast_transport::{Bus, BusHandle, read_clock};
 
-use crate::lane_storage::StorageWorkers;
+use crate::lane_workers::StorageWorkers;
 use crate::timer::Timer;
 use crate::{Gateway, NodeError};
+
+/// The nearest replicas to which a lane node stays connected, in case it becomes their source.
+const WARM_REPLICA_COUNT_MAX: usize = 12;
 
 fn run_on_this_thread(role: impl Future<Output = Result<(), NodeError>>) -> Result<(), NodeError> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(role)
 }
 
 pub fn run_lanes(
-    config: &ClusterConfig,
+    config: Arc<ClusterConfig>,
     node: &NodeConfig,
     recovery: LaneRecovery,
     hasher: IdHasher,
@@ -25,6 +28,13 @@ pub fn run_lanes(
 ) -> Result<(), NodeError> {
     run_on_this_thread(async {
         let (mut bus, mut timer) = (Bus::start(bus), Timer::new()?);
+        for replica in config
+            .rank_endpoints_for_node(Role::Replica, node)
+            .into_iter()
+            .take(WARM_REPLICA_COUNT_MAX)
+        {
+            bus.connect_eagerly(replica, Channel::Bulk);
+        }
         let mut host = LaneHost::new(config, node, recovery, hasher, rand::random(), read_clock());
         // A takeover must not wait for a handshake.
         for &peer in host.iter_members().flat_map(|member| member.get_members()) {

@@ -3,10 +3,12 @@
 mod error;
 mod event_loop;
 mod gateway;
-mod lane_storage;
+mod lane_recovery;
+mod lane_workers;
 mod process;
 mod timer;
 
 pub use error::NodeError;
 pub use gateway::Gateway;
+pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes};
 pub use process::{NodeOptions, run_node};

@@ -7,12 +7,13 @@ use std::thread;
 
 use lanecast_protocol::{ClusterConfig, IdHasher, ResultCode, Role, StateMachine};
 use lanecast_replica::{ReplicaOptions, run_replica};
-use lanecast_storage::{DataDirectory, NodeIdentity};
+use lanecast_storage::WalOptions;
+use lanecast_storage::disk::SystemDisk;
 use lanecast_transport::{NodeCredentials, NodeNetwork};
 
-use crate::NodeError;
 use crate::event_loop::{run_aggregator, run_gateway, run_lanes};
-use crate::lane_storage::RecoveredStorage;
+use crate::lane_workers::{DiskIdStore, StorageWorkers};
+use crate::{NodeError, StorageOptions, recover_lanes};
 
 pub struct NodeOptions {
     /// The node's name in the cluster file.
@@ -67,15 +68,19 @@ pub fn run_node<S: StateMachine>(
 
     // Recovery comes first, so that peers never queue messages for a node that is not reading.
     let mut lane_state = None;
-    let mut _locked_directory = None;
     if node.roles.contains(&Role::Lane) {
         let hasher =
             IdHasher::new(&credentials.get_id_hash_key().ok_or(NodeError::MissingIdHashKey)?);
-        let identity = NodeIdentity::new(&config, node.id);
-        let directory =
-            _locked_directory.insert(DataDirectory::open(&options.data_directory, identity)?);
+        let storage_options = StorageOptions {
+            disk: Arc::new(SystemDisk),
+            path: &options.data_directory,
+            wal: WalOptions::default(),
+            hasher,
+            new_directory_id: rand::random(),
+        };
+        let open_id_store = |_| DiskIdStore::open(&options.data_directory, config.cluster_id);
         lane_state =
-            Some((RecoveredStorage::recover(&config, node.id, directory, hasher)?, hasher));
+            Some((recover_lanes(&config, node.id, &storage_options, open_id_store)?, hasher));
     }
     let listen_address = options.listen_address.as_deref();
     let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address)?;
@@ -83,9 +88,9 @@ pub fn run_node<S: StateMachine>(
     if let Some(((storage, recovery), hasher)) = lane_state {
         let (config, node, bus) =
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
-        let workers = storage.spawn_workers(&threads)?;
+        let workers = StorageWorkers::spawn(storage, hasher, &threads)?;
         threads.spawn_thread("lane", move || {
-            run_lanes(&config, &node, recovery, hasher, workers, bus)
+            run_lanes(config, &node, recovery, hasher, workers, bus)
         })?;
     }
     if node.roles.contains(&Role::Aggregator) {

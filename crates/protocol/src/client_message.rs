@@ -99,6 +99,8 @@ pub enum Refusal {
     Busy,
     #[error("the transaction's lane has no reachable leader")]
     Unavailable,
+    #[error("the transaction's lane has no leader, and the disk of one of its members is full")]
+    DiskFull,
 }
 
 impl Refusal {
@@ -115,7 +117,7 @@ impl Refusal {
 
     /// Returns whether a later attempt with the same bytes can succeed.
     pub fn is_transient(self) -> bool {
-        matches!(self, Refusal::Busy | Refusal::Unavailable)
+        matches!(self, Refusal::Busy | Refusal::Unavailable | Refusal::DiskFull)
     }
 }
 
@@ -130,7 +132,7 @@ impl SubmitStatus {
             SubmitStatus::Refused(Refusal::Unauthorized) => "unauthorized",
             SubmitStatus::Refused(Refusal::TooOld) => "too_old",
             SubmitStatus::Refused(Refusal::Busy) => "busy",
-            SubmitStatus::Refused(Refusal::Unavailable) => "unavailable",
+            SubmitStatus::Refused(Refusal::Unavailable | Refusal::DiskFull) => "unavailable",
             SubmitStatus::Unknown => "unknown",
         }
     }

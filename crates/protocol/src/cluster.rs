@@ -219,6 +219,9 @@ impl ClusterConfig {
             failure_timeout_ms >= 3 * round_ms,
             "settings.failure_timeout_ms={failure_timeout_ms} is below 3 times round_ms={round_ms}"
         );
+        if let Some(ProxyConfig { address, .. }) = &self.proxy {
+            require!(has_port(address), "proxy has address={address:?}; expected HOST:PORT");
+        }
         self.validate_regions()?;
         self.validate_nodes()?;
         self.validate_lanes()
@@ -253,9 +256,10 @@ impl ClusterConfig {
             require!(ids.insert(id), "two nodes have id={id}");
             require!(names.insert(name), "two nodes have name={name:?}");
             require!(addresses.insert(address), "two nodes have address={address:?}");
-            let has_port = (address.rsplit_once(':'))
-                .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-            require!(has_port, "node {name:?} has address={address:?}; expected HOST:PORT");
+            require!(
+                has_port(address),
+                "node {name:?} has address={address:?}; expected HOST:PORT"
+            );
             require!(self.regions.contains(region), "node {name:?} has unknown region={region:?}");
             require!(!roles.is_empty(), "node {name:?} has no roles");
             let role_count = roles.iter().collect::<BTreeSet<_>>().len();
@@ -295,6 +299,12 @@ impl ClusterConfig {
         }
         Ok(())
     }
+}
+
+fn has_port(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
 }
 
 /// Checks a region, node or client name. Names appear in certificates and paths.

@@ -4,7 +4,9 @@ use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Batch, ChainHash, LaneId, LogIndex, Message, Position, Round, Term};
+use crate::{
+    Batch, ChainHash, Incarnation, LaneId, LogIndex, MemberId, Message, Position, Round, Term,
+};
 
 /// Identifies an entry and, through the chain hash, the whole log before it. The default value
 /// identifies the empty log.
@@ -12,6 +14,15 @@ use crate::{Batch, ChainHash, LaneId, LogIndex, Message, Position, Round, Term};
 pub struct EntryId {
     pub index: LogIndex,
     pub hash: ChainHash,
+}
+
+/// The term and index of a log's last entry. The greater value is the more up-to-date log.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct LogEnd {
+    pub term: Term,
+    pub index: LogIndex,
 }
 
 /// The fact that the rounds through `round` are complete and hold the positions below `position`.
@@ -48,10 +59,12 @@ pub struct Entry {
     /// The chain hash of the entry at `index - 1`.
     #[serde(with = "postcard::fixint::le")]
     previous_hash: u64,
-    /// Covers `progress` and `batch`.
+    /// Covers `progress`, `voters` and `batch`.
     #[serde(with = "postcard::fixint::le")]
     content_checksum: u64,
     pub progress: Option<Box<Progress>>,
+    /// The lane's voters from this entry on. It adds or removes exactly one.
+    pub voters: Option<Box<[MemberId]>>,
     #[serde(skip)]
     pub batch: Batch,
 }
@@ -74,10 +87,18 @@ impl Entry {
             previous_hash: previous.hash.0,
             content_checksum: 0,
             progress: progress.map(Box::new),
+            voters: None,
             batch,
         };
         entry.content_checksum = entry.compute_content_checksum();
         entry
+    }
+
+    /// Turns this entry into a membership change.
+    pub fn with_voters(mut self, voters: Vec<MemberId>) -> Entry {
+        self.voters = Some(voters.into());
+        self.content_checksum = self.compute_content_checksum();
+        self
     }
 
     /// Returns this entry's index and chain hash, in constant time.
@@ -100,7 +121,7 @@ impl Entry {
         EntryId { index, hash: ChainHash(self.previous_hash) }
     }
 
-    /// Returns whether `progress` and `batch` are the ones that the chain hash covers.
+    /// Returns whether `progress`, `voters` and `batch` are the ones that the chain hash covers.
     pub fn has_valid_content(&self) -> bool {
         self.content_checksum == self.compute_content_checksum()
     }
@@ -113,10 +134,11 @@ impl Entry {
 
     fn compute_content_checksum(&self) -> u64 {
         let batch_checksum = checksum(CrcAlgorithm::Crc64Nvme, self.batch.as_bytes());
-        self.progress.as_ref().map_or(batch_checksum, |progress| {
-            let bytes = postcard::to_vec(progress).expect("progress is serializable");
-            xxh3_64_with_seed(&bytes, batch_checksum)
-        })
+        if self.progress.is_none() && self.voters.is_none() {
+            return batch_checksum;
+        }
+        let bytes = postcard::to_vec(&(&self.progress, &self.voters)).expect("serializable fields");
+        xxh3_64_with_seed(&bytes, batch_checksum)
     }
 }
 
@@ -127,13 +149,16 @@ pub enum WalRecord {
     Term { lane: LaneId, term: Term },
     /// Replaces the entries of `entry.lane` from `entry.index` on. It leaves no gap.
     Entry(Entry),
+    /// The member of `lane` helps to elect only logs that reach `floor`, which it may once have held.
+    VoteFloor { lane: LaneId, floor: LogEnd },
+    /// From here on the node is `incarnation`, and its data directory has this fingerprint.
+    Identity { incarnation: Incarnation, directory_fingerprint: u64 },
 }
 
 impl Message for WalRecord {
     fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
-        match self {
-            WalRecord::Term { .. } => {}
-            WalRecord::Entry(entry) => visit(&mut entry.batch),
+        if let WalRecord::Entry(entry) = self {
+            visit(&mut entry.batch);
         }
     }
 }

@@ -24,6 +24,9 @@ macro_rules! define_integer_types {
 define_integer_types! {
     /// A node's `id` in the cluster file.
     NodeId(u16);
+    /// One life of a node's data. A node that has lost data takes a new, random one, and with it
+    /// gives up its votes. The founding members have incarnation 0.
+    Incarnation(u64);
     /// A lane's index in the cluster file.
     LaneId(u16);
     /// An authenticated client. Transaction IDs are scoped by it.
@@ -115,6 +118,20 @@ impl fmt::Display for Role {
 pub struct Endpoint {
     pub node: NodeId,
     pub role: Role,
+}
+
+/// A node in one incarnation: the identity under which it votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+}
+
+impl MemberId {
+    /// Returns the identity that `node` has when the cluster is created.
+    pub fn new_founder(node: NodeId) -> MemberId {
+        MemberId { node, incarnation: Incarnation(0) }
+    }
 }
 
 /// What a client's certificate states about it.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Checkpoint, Entry, EntryId, LaneId, LogIndex, Message, Position, Refusal, ResultCode,
-    Round, Term, Timestamp,
+    Batch, Checkpoint, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, MemberId, Message,
+    Position, Refusal, ResultCode, Round, Term, Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -29,14 +29,14 @@ pub enum Channel {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeMessage {
     /// Lane to lane.
-    Consensus { lane: LaneId, message: ConsensusMessage },
+    Consensus { lane: LaneId, stamp: DiskStamp, message: ConsensusMessage },
 
     /// Lane to aggregator: the sender's round clock, and its shortest round trip to the receiver.
     ClockRequest { clock_us: u64, sent_at: Timestamp, round_trip_us: u64 },
     /// Aggregator to lane: `sent_at` echoes the request.
     ClockReply { clock_us: u64, sent_at: Timestamp },
     /// Lane to aggregator, after each sync.
-    Marks(Vec<MarkReport>),
+    Marks { stamp: DiskStamp, reports: Vec<MarkReport> },
     /// Aggregator to lane: repeat the mark with all batch headers after `after_round`.
     MarkRequest { lane: LaneId, after_round: Round },
     /// Any role to aggregator: subscribes to summaries. Each request is answered at once with the
@@ -46,7 +46,7 @@ pub enum NodeMessage {
     Summary(Summary),
 
     /// Lane to gateway, periodically and on change: all lanes that the sender leads.
-    Leaderships(Vec<(LaneId, Term)>),
+    Leaderships { leaderships: Vec<(LaneId, Term)>, is_disk_full: bool },
     /// Gateway to lane: `lanes` has one element per transaction of `batch`.
     Forward {
         request_id: u64,
@@ -72,9 +72,34 @@ pub enum NodeMessage {
     ResultLookup(Vec<Position>),
     /// Replica to gateway: the results of those requested positions that it has applied.
     ResultLookupReply(Vec<(Position, ResultCode)>),
+
+    /// From a restarted lane node to lanes, aggregators and replicas, before it votes.
+    EvidenceRequest { nonce: u64, incarnation: Incarnation },
+    /// The reply, with the request's `nonce`.
+    Evidence { nonce: u64, evidence: Evidence },
 }
 
-/// The end of a log, ordered by how up to date the log is.
+/// How far the sender's disk was synced when it sent a message. Receivers remember the highest
+/// one, so that they can tell the sender when it restarts with an older disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStamp {
+    pub incarnation: Incarnation,
+    /// The number of records in the write-ahead log.
+    pub record_count: u64,
+}
+
+/// What a witness knows that a restarted node must not have forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The highest [`DiskStamp::record_count`] seen from the asking incarnation, or 0.
+    pub record_count: u64,
+    /// An entry that each lane is known to have committed.
+    pub frontiers: Vec<(LaneId, LogEnd)>,
+    /// From a lane node: its highest term and its log's end, for each lane in which it is a voter.
+    pub voter_states: Vec<(LaneId, Term, LogEnd)>,
+}
+
+/// An entry without its content.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogPoint {
     pub term: Term,
@@ -83,9 +108,9 @@ pub struct LogPoint {
 }
 
 impl LogPoint {
-    /// Returns whether a log that ends here is less up to date than one that ends at `other`.
-    pub fn is_behind(&self, other: &LogPoint) -> bool {
-        (self.term, self.id.index) < (other.term, other.id.index)
+    /// Returns the end of a log whose last entry is this one.
+    pub fn to_log_end(self) -> LogEnd {
+        LogEnd { term: self.term, index: self.id.index }
     }
 }
 
@@ -110,14 +135,16 @@ pub enum ConsensusMessage {
     /// The reply to a leader or candidate of an older term.
     NewerTerm { term: Term, has_leader: bool },
     /// Asks whether the receiver would vote for a log that ends at `last`. Changes no state.
-    PreVoteRequest { term: Term, last: LogPoint },
+    PreVoteRequest { term: Term, last: LogEnd },
     /// Grants the request that carried `request_term`; `term` is the sender's own.
     PreVote { request_term: Term, term: Term },
     /// From the owner of `term`.
     VoteRequest { term: Term, commit_index: LogIndex, last: EntryId },
-    /// To the owner of `term`: the sender has synced `term` and a log that ends at `last`, of which
-    /// `tail` is a suffix.
-    Vote { term: Term, last: LogPoint, tail: Vec<Entry> },
+    /// To the owner of `term`: the sender has synced `term` and its log, of which `tail` is a
+    /// suffix. The vote counts only for a log that reaches `required`.
+    Vote { term: Term, required: LogEnd, tail: Vec<Entry> },
+    /// From the preferred leader, once it has been a healthy follower for a while.
+    TransferRequest { term: Term },
 }
 
 /// A batch without its transactions.
@@ -135,6 +162,8 @@ pub struct MarkReport {
     pub lane: LaneId,
     /// While its term was `mark.term`, the member synced its log through this entry of that term.
     pub mark: LogPoint,
+    /// The voters in force at `mark`.
+    pub voters: Vec<MemberId>,
     /// All batches of that log with `after_round < round <= mark.round`.
     pub after_round: Round,
     pub headers: Vec<BatchHeader>,

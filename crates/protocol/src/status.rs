@@ -20,6 +20,8 @@ pub struct MemberStatus {
     pub term: Term,
     /// The leader of `term`, once this member has heard from it or is it.
     pub leader: Option<NodeId>,
+    /// False while the node checks its disk after a restart, and while it is a learner.
+    pub is_voter: bool,
     /// Whether this member leads the lane and has loaded its IDs.
     pub is_admitting: bool,
     pub last_index: LogIndex,

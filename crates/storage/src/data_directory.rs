@@ -1,7 +1,7 @@
 //! A node's data directory.
 //!
-//! Only [`DataDirectory::initialize`] creates the identity file, and it does so after the empty
-//! write-ahead log is durable. A directory that lost its files is therefore never taken for a new one.
+//! The identity file is created after the empty write-ahead log is durable, and is the first file
+//! to be set aside. A directory that lost its files is therefore never taken for an intact one.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -15,6 +15,10 @@ use crate::wal::{self, WalError};
 
 const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
+/// The subdirectory of the ID index.
+pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
+/// The prefix of the names that [`DataDirectory::replace_on_disk`] gives to the old contents.
+const DAMAGED_PREFIX: &str = "damaged-";
 const IDENTITY_FILE_BYTES_MAX: usize = 4096;
 
 /// The node that a data directory belongs to.
@@ -120,7 +124,7 @@ impl DataDirectory {
         disk.create_directory(path).map_err(|error| build_io_error(path, error))?;
         let _lock = lock_directory(&*disk, path)?;
         let names = disk.list_directory(path).map_err(|error| build_io_error(path, error))?;
-        if let Some(name) = names.into_iter().filter(|name| name != "lost+found").min() {
+        if let Some(name) = names.into_iter().filter(|name| !is_unrelated_to_lanes(name)).min() {
             return Err(DataDirectoryError::NotEmpty { path: path.into(), name });
         }
         let directory = DataDirectory { disk, identity, directory_id, path: path.into(), _lock };
@@ -137,6 +141,36 @@ impl DataDirectory {
         let file_path = path.join(IDENTITY_FILE_NAME);
         write_file_atomically(&*directory.disk, &file_path, text.as_bytes())
             .map_err(|error| build_io_error(&file_path, error))
+    }
+
+    /// Initializes `path` anew. What it holds of a node's data is renamed to `damaged-ID-NAME`, never
+    /// deleted. A directory with any other file is refused, as it is probably the wrong one.
+    pub fn replace_on_disk(
+        disk: Arc<dyn Disk>,
+        path: &Path,
+        identity: NodeIdentity,
+        directory_id: u64,
+    ) -> Result<(), DataDirectoryError> {
+        let add_path = |error| build_io_error(path, error);
+        disk.create_directory(path).map_err(add_path)?;
+        let lock = lock_directory(&*disk, path)?;
+        let names = disk.list_directory(path).map_err(add_path)?;
+        let own_names =
+            [IDENTITY_FILE_NAME, "identity.tmp", wal::DIRECTORY_NAME, ID_INDEX_DIRECTORY_NAME];
+        let is_foreign =
+            |name: &&String| !is_unrelated_to_lanes(name) && !own_names.contains(&name.as_str());
+        if let Some(name) = names.iter().filter(is_foreign).min() {
+            return Err(DataDirectoryError::NotEmpty { path: path.into(), name: name.clone() });
+        }
+        for name in
+            own_names.into_iter().filter(|own_name| names.iter().any(|name| name == own_name))
+        {
+            let destination = path.join(format!("{DAMAGED_PREFIX}{directory_id:016x}-{name}"));
+            disk.rename_file(&path.join(name), &destination).map_err(add_path)?;
+            disk.sync_directory(path).map_err(add_path)?;
+        }
+        drop(lock);
+        Self::initialize_on_disk(disk, path, identity, directory_id)
     }
 
     /// Does what [`DataDirectory::open`] does, on `disk`.
@@ -157,6 +191,21 @@ impl DataDirectory {
     pub fn get_path(&self) -> &Path {
         &self.path
     }
+
+    /// Returns a value that differs between this directory and any copy of it.
+    pub fn get_fingerprint(&self) -> Result<u64, DataDirectoryError> {
+        let path = self.path.join(IDENTITY_FILE_NAME);
+        self.disk.get_fingerprint(&path).map_err(|error| build_io_error(&path, error))
+    }
+
+    /// Returns the bytes that can still be written.
+    pub fn get_free_bytes(&self) -> Result<u64, DataDirectoryError> {
+        self.disk.get_free_bytes(&self.path).map_err(|error| build_io_error(&self.path, error))
+    }
+}
+
+fn is_unrelated_to_lanes(name: &str) -> bool {
+    matches!(name, "lost+found" | "replica") || name.starts_with(DAMAGED_PREFIX)
 }
 
 fn build_io_error(path: &Path, error: io::Error) -> DataDirectoryError {

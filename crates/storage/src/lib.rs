@@ -5,6 +5,8 @@ pub mod disk;
 mod id_index;
 mod wal;
 
-pub use data_directory::{DataDirectory, DataDirectoryError, NodeIdentity};
+pub use data_directory::{
+    DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
+};
 pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan};
 pub use wal::{Wal, WalError, WalOptions, WalReader};

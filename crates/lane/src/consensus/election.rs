@@ -4,9 +4,11 @@
 //! designated successor, which holds it until it suspects the leader too. If that fails, members
 //! fall back to a pre-vote round and vote requests at randomized times.
 
+use lanecast_merge::is_majority;
 use lanecast_protocol::limits::FRAME_BYTES_MAX;
 use lanecast_protocol::{
-    CONTROL_VOTE_BYTES_MAX, ConsensusMessage, Entry, EntryId, LogIndex, LogPoint, NodeId, Term,
+    CONTROL_VOTE_BYTES_MAX, ConsensusMessage, Entry, EntryId, LogEnd, LogIndex, LogPoint, MemberId,
+    NodeId, Term,
 };
 
 use super::{FollowerProgress, Member, MemberOutput, State};
@@ -19,9 +21,9 @@ const REQUESTED_TAIL_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Vote {
-    pub voter: NodeId,
+    pub voter: MemberId,
     pub term: Term,
-    pub last: LogPoint,
+    pub required: LogEnd,
     pub tail: Vec<Entry>,
 }
 
@@ -42,16 +44,23 @@ impl Member {
         }
         self.is_leader_suspected = true;
         let leader = self.term.get_owner();
-        let successor = self.members.iter().find(|&&member| member != leader);
-        match *successor.expect("a follower is a member other than the leader") {
-            successor if successor == self.node => self.use_held_votes(output),
-            successor => self.push_vote(successor, output),
+        let is_eligible = |node: &NodeId| {
+            *node != leader && self.log.get_voters().iter().any(|voter| voter.node == *node)
+        };
+        match self.members.iter().copied().find(is_eligible).filter(|_| self.is_voter()) {
+            Some(successor) if successor == self.id.node => self.use_held_votes(output),
+            Some(successor) => self.push_vote(successor, output),
+            None => {}
         }
     }
 
     /// Hands the leadership to `successor`, by voting for it.
     pub fn transfer_leadership(&mut self, successor: NodeId, output: &mut MemberOutput) {
-        assert!(self.is_leader() && successor != self.node, "lane={} cannot transfer", self.lane);
+        assert!(
+            self.is_leader() && successor != self.id.node,
+            "lane={} cannot transfer",
+            self.lane
+        );
         self.push_vote(successor, output);
     }
 
@@ -70,23 +79,23 @@ impl Member {
     /// Asks whether a majority would elect this member. A member that cannot win, such as one that
     /// is partitioned or has a stalled disk, thereby disturbs nobody.
     pub fn start_pre_vote(&mut self, output: &mut MemberOutput) {
-        if !self.is_leader_suspected || !self.is_fully_synced() {
+        if !self.is_leader_suspected || !self.is_fully_synced() || !self.is_voter() {
             return;
         }
         self.pre_votes = Some(Vec::new());
-        let last = self.log.get_last();
+        let last = self.log.get_last().to_log_end();
         self.broadcast(&ConsensusMessage::PreVoteRequest { term: self.term, last }, output);
-        self.handle_pre_vote(self.node, self.term, self.term, output);
+        self.handle_pre_vote(self.id, self.term, self.term, output);
     }
 
     pub(super) fn handle_pre_vote_request(
         &mut self,
         source: NodeId,
         request_term: Term,
-        last: LogPoint,
+        last: LogEnd,
         output: &mut MemberOutput,
     ) {
-        if self.is_leader_suspected && !last.is_behind(&self.log.get_last()) {
+        if self.is_leader_suspected && last >= self.get_required_end() {
             let message = ConsensusMessage::PreVote { request_term, term: self.term };
             output.messages.push((source, message));
         }
@@ -94,20 +103,20 @@ impl Member {
 
     pub(super) fn handle_pre_vote(
         &mut self,
-        source: NodeId,
+        source: MemberId,
         request_term: Term,
         term: Term,
         output: &mut MemberOutput,
     ) {
-        let majority_count = self.get_majority_count();
         let Some(pre_votes) = self.pre_votes.as_mut().filter(|_| request_term == self.term) else {
             return;
         };
         pre_votes.retain(|&(voter, _)| voter != source);
         pre_votes.push((source, term));
-        if pre_votes.len() >= majority_count {
+        if is_majority(self.log.get_voters(), |voter| pre_votes.iter().any(|vote| vote.0 == voter))
+        {
             let highest_term = pre_votes.iter().map(|&(_, term)| term).max().unwrap_or(term);
-            self.start_campaign(highest_term.advance_to_owner(self.node), "pre_vote", output);
+            self.start_campaign(highest_term.advance_to_owner(self.id.node), "pre_vote", output);
         }
     }
 
@@ -121,7 +130,7 @@ impl Member {
             return;
         }
         if self.is_leader() && !has_leader {
-            self.start_campaign(term.advance_to_owner(self.node), "false_suspicion", output);
+            self.start_campaign(term.advance_to_owner(self.id.node), "false_suspicion", output);
         } else {
             self.enter_term(term, output);
         }
@@ -147,9 +156,9 @@ impl Member {
     pub(super) fn handle_vote(&mut self, vote: Vote, output: &mut MemberOutput) {
         if vote.term == self.term {
             self.count_vote(vote, output);
-        } else if vote.term > self.term {
-            let is_transfer = self.get_leader() == Some(vote.voter);
-            self.held_votes.retain(|held| held.voter != vote.voter);
+        } else if vote.term > self.term && self.is_voter() {
+            let is_transfer = self.get_leader() == Some(vote.voter.node);
+            self.held_votes.retain(|held| held.voter.node != vote.voter.node);
             self.held_votes.push(vote);
             if is_transfer || self.is_leader_suspected {
                 self.use_held_votes(output);
@@ -179,7 +188,8 @@ impl Member {
         });
         let mut tail: Vec<Entry> = within_limit.cloned().collect();
         tail.reverse();
-        let message = ConsensusMessage::Vote { term: self.term, last: self.log.get_last(), tail };
+        let message =
+            ConsensusMessage::Vote { term: self.term, required: self.get_required_end(), tail };
         output.messages.push((self.term.get_owner(), message));
     }
 
@@ -196,10 +206,15 @@ impl Member {
     }
 
     fn start_campaign(&mut self, term: Term, reason: &str, output: &mut MemberOutput) {
-        assert_eq!(term.get_owner(), self.node, "lane={} term={term} has another owner", self.lane);
+        assert_eq!(
+            term.get_owner(),
+            self.id.node,
+            "lane={} term={term} has another owner",
+            self.lane
+        );
         tracing::info!(lane = %self.lane, %term, reason, "election started");
         self.enter_term(term, output);
-        self.state = State::Candidate { voters: Vec::new() };
+        self.state = State::Candidate { supporters: Vec::new() };
         let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last().id);
         self.broadcast(&ConsensusMessage::VoteRequest { term, commit_index, last }, output);
     }
@@ -208,22 +223,28 @@ impl Member {
         if !matches!(self.state, State::Candidate { .. }) {
             return;
         }
-        if self.log.get_last().is_behind(&vote.last) {
+        let tail_end = vote.tail.last().map(|last| LogPoint::from(last).to_log_end());
+        if tail_end > Some(self.log.get_last().to_log_end()) {
             self.merge_entries(vote.tail, output);
         }
-        if let State::Candidate { voters } = &mut self.state
-            && !self.log.get_last().is_behind(&vote.last)
-            && !voters.contains(&vote.voter)
+        if let State::Candidate { supporters } = &mut self.state
+            && self.log.get_last().to_log_end() >= vote.required
+            && !supporters.contains(&vote.voter)
         {
-            voters.push(vote.voter);
+            supporters.push(vote.voter);
             self.lead_if_elected();
         }
     }
 
+    /// The majority is of the voters in the log as it is now, adopted entries included.
     pub(super) fn lead_if_elected(&mut self) {
-        if let State::Candidate { voters } = &self.state
+        if let State::Candidate { supporters } = &self.state
             && self.synced_term == self.term
-            && voters.len() + 1 >= self.get_majority_count()
+            && self.is_voter()
+            && self.log.get_last().to_log_end() >= self.vote_floor
+            && is_majority(self.log.get_voters(), |voter| {
+                voter == self.id || supporters.contains(&voter)
+            })
         {
             let next_index = self.log.get_last().id.index.next();
             let followers = self.iter_peers().map(|peer| FollowerProgress::new(peer, next_index));

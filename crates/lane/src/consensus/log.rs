@@ -5,7 +5,9 @@
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{BatchHeader, Checkpoint, Entry, EntryId, LogIndex, LogPoint, Round};
+use lanecast_protocol::{
+    BatchHeader, Checkpoint, Entry, EntryId, LogIndex, LogPoint, MemberId, Round,
+};
 
 /// The most entries that stay cached, however small they are.
 const CACHED_ENTRY_COUNT_MAX: usize = 4096;
@@ -42,9 +44,27 @@ pub struct Log {
     /// The headers of all batches after `totals.floor.round`, whether cached or not.
     headers: VecDeque<BatchHeader>,
     totals: CommittedTotals,
+    /// The voters in force at `base`, then each later change with its index.
+    memberships: VecDeque<(LogIndex, Box<[MemberId]>)>,
 }
 
 impl Log {
+    pub(super) fn new(founders: Box<[MemberId]>) -> Log {
+        Log { memberships: [(LogIndex(0), founders)].into(), ..Log::default() }
+    }
+
+    /// Returns the voters in force at the cached `index`, and the index at which they took effect.
+    pub fn get_membership_at(&self, index: LogIndex) -> (LogIndex, &[MemberId]) {
+        let membership = self.memberships.iter().rfind(|membership| membership.0 <= index);
+        let (start_index, voters) = membership.expect("index is cached");
+        (*start_index, voters)
+    }
+
+    /// Returns the voters of the last membership change, whether or not it is committed.
+    pub fn get_voters(&self) -> &[MemberId] {
+        self.get_membership_at(self.last.id.index).1
+    }
+
     pub fn get_last(&self) -> LogPoint {
         self.last
     }
@@ -124,6 +144,7 @@ impl Log {
         while let Some(removed) = self.entries.pop_back_if(|last| last.index >= index) {
             self.cached_bytes -= removed.estimate_bytes();
             self.headers.pop_back_if(|header| header.index == removed.index);
+            self.memberships.pop_back_if(|membership| membership.0 == removed.index);
         }
         self.synced_index = self.synced_index.min(previous_id.index);
 
@@ -137,6 +158,7 @@ impl Log {
         if count > 0 {
             self.headers.push_back(BatchHeader { term, index, round, count });
         }
+        self.memberships.extend(entry.voters.clone().map(|voters| (index, voters)));
         let commit_index = entry.progress.as_ref().map(|progress| progress.commit_index);
         self.last = LogPoint::from(&entry);
         self.cached_bytes += entry.estimate_bytes();
@@ -186,6 +208,9 @@ impl Log {
         {
             self.cached_bytes -= entry.estimate_bytes();
             self.base = LogPoint::from(&entry);
+            if entry.voters.is_some() {
+                self.memberships.pop_front();
+            }
         }
     }
 }

@@ -10,18 +10,22 @@
 //!   at least as up to date. A restarted member is a follower, so it never leads a term twice.
 //! - No entry of a term exists before that term's election is won.
 //! - An entry is committed by a majority that synced it, or a later entry, during that entry's term.
+//! - A majority is of the voters in the log's last membership change. Voters are incarnations, so a
+//!   node that has lost data counts for nothing until it is added anew; see [`membership`].
 
 mod election;
 mod log;
+mod membership;
 mod replication;
 
 use lanecast_protocol::{
-    ConsensusMessage, Entry, LaneId, LogIndex, MarkReport, NodeId, Round, Term, WalRecord,
+    ConsensusMessage, Entry, Incarnation, LaneId, LogEnd, LogIndex, MarkReport, MemberId, NodeId,
+    Round, Term, WalRecord,
 };
 
 use election::Vote;
 pub use log::{Log, LogRead};
-pub use replication::FollowerProgress;
+pub use replication::{FollowerProgress, NewEntry};
 
 /// What a member asks its host to do.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -53,9 +57,9 @@ enum State {
         matched_index: LogIndex,
         leader_commit_index: LogIndex,
     },
-    /// This member owns the current term; `voters` excludes itself.
+    /// This member owns the current term; `supporters` excludes itself.
     Candidate {
-        voters: Vec<NodeId>,
+        supporters: Vec<MemberId>,
     },
     Leader {
         followers: Vec<FollowerProgress>,
@@ -65,34 +69,37 @@ enum State {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Member {
     lane: LaneId,
-    node: NodeId,
-    /// All members, this one included, in order of preference as leader.
+    id: MemberId,
+    /// The nodes that hold the lane, this one included, in order of preference as leader.
     members: Vec<NodeId>,
     term: Term,
     synced_term: Term,
     log: Log,
     /// Tells a sync of the current log from a sync of entries that have since been replaced.
     truncation_count: u32,
+    /// No log below this is elected with this member's help, even if its own log is.
+    vote_floor: LogEnd,
     state: State,
     /// Whether the leader's silence has outlasted the failure timeout, or there is no leader.
     is_leader_suspected: bool,
     /// Votes for a later term that were pushed while this member still heard from its leader.
     held_votes: Vec<Vote>,
     /// The members that granted the current pre-vote round, each with its term.
-    pre_votes: Option<Vec<(NodeId, Term)>>,
+    pre_votes: Option<Vec<(MemberId, Term)>>,
 }
 
 impl Member {
-    /// Creates a member with an empty log. `members` is in order of preference as leader.
+    /// Creates a founding member with an empty log. `members` is in order of preference as leader.
     pub fn new(lane: LaneId, node: NodeId, members: Vec<NodeId>) -> Member {
         Member {
             lane,
-            node,
-            members,
+            id: MemberId::new_founder(node),
             term: Term::default(),
             synced_term: Term::default(),
-            log: Log::default(),
+            log: Log::new(members.iter().copied().map(MemberId::new_founder).collect()),
+            members,
             truncation_count: 0,
+            vote_floor: LogEnd::default(),
             state: State::Waiting { unsent_vote: None },
             is_leader_suspected: true,
             held_votes: Vec::new(),
@@ -109,6 +116,8 @@ impl Member {
                 self.log.put_entry(entry);
                 self.log.set_synced_index(index);
             }
+            WalRecord::VoteFloor { floor, .. } => self.raise_vote_floor(floor),
+            WalRecord::Identity { incarnation, .. } => self.set_incarnation(incarnation),
         }
     }
 
@@ -116,11 +125,16 @@ impl Member {
         self.lane
     }
 
-    pub fn get_node(&self) -> NodeId {
-        self.node
+    pub fn get_id(&self) -> MemberId {
+        self.id
     }
 
-    /// Returns all members in order of preference as leader.
+    /// Changes this member's identity, before it handles any message. It keeps its log.
+    pub fn set_incarnation(&mut self, incarnation: Incarnation) {
+        self.id.incarnation = incarnation;
+    }
+
+    /// Returns the nodes that hold the lane, in order of preference as leader.
     pub fn get_members(&self) -> &[NodeId] {
         &self.members
     }
@@ -160,11 +174,12 @@ impl Member {
 
     pub fn handle_message(
         &mut self,
-        source: NodeId,
+        sender: MemberId,
         message: ConsensusMessage,
         output: &mut MemberOutput,
     ) {
-        if source == self.node || !self.members.contains(&source) {
+        let source = sender.node;
+        if source == self.id.node || !self.members.contains(&source) {
             return;
         }
         match message {
@@ -175,10 +190,10 @@ impl Member {
                 self.handle_append(source, term, epoch, entries, output);
             }
             ConsensusMessage::Synced { term, index } => {
-                self.handle_follower_synced(source, term, index);
+                self.handle_follower_synced(sender, term, index);
             }
             ConsensusMessage::Rejected { term, epoch, commit_index, last } => {
-                self.handle_rejected(source, term, epoch, commit_index, last);
+                self.handle_rejected(sender, term, epoch, commit_index, last);
             }
             ConsensusMessage::NewerTerm { term, has_leader } => {
                 self.handle_newer_term(term, has_leader, output);
@@ -187,14 +202,16 @@ impl Member {
                 self.handle_pre_vote_request(source, term, last, output);
             }
             ConsensusMessage::PreVote { request_term, term } => {
-                self.handle_pre_vote(source, request_term, term, output);
+                self.handle_pre_vote(sender, request_term, term, output);
             }
             ConsensusMessage::VoteRequest { term, commit_index, last } => {
                 self.handle_vote_request(source, term, commit_index, last, output);
             }
-            ConsensusMessage::Vote { term, last, tail } => {
-                self.handle_vote(Vote { voter: source, term, last, tail }, output);
+            ConsensusMessage::Vote { term, required, tail } => {
+                self.handle_vote(Vote { voter: sender, term, required, tail }, output);
             }
+            // Whether to grant it is a matter of timing, which the caller decides.
+            ConsensusMessage::TransferRequest { .. } => {}
         }
     }
 
@@ -233,6 +250,7 @@ impl Member {
         Some(MarkReport {
             lane: self.lane,
             mark,
+            voters: self.log.get_membership_at(mark.id.index).1.to_vec(),
             after_round,
             headers: self.log.collect_headers(after_round, mark.round),
             checkpoint: totals.checkpoint,
@@ -240,12 +258,8 @@ impl Member {
         })
     }
 
-    fn get_majority_count(&self) -> usize {
-        self.members.len() / 2 + 1
-    }
-
     fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.members.iter().copied().filter(|&member| member != self.node)
+        self.members.iter().copied().filter(|&member| member != self.id.node)
     }
 
     fn broadcast(&self, message: &ConsensusMessage, output: &mut MemberOutput) {

@@ -2,18 +2,32 @@
 
 use std::collections::VecDeque;
 
-use lanecast_merge::find_majority_value;
+use lanecast_merge::is_majority;
 use lanecast_protocol::{
-    Batch, ConsensusMessage, Entry, EntryId, LogIndex, NodeId, Progress, Round, Term,
+    Batch, ConsensusMessage, Entry, EntryId, Incarnation, LogIndex, MemberId, NodeId, Progress,
+    Round, Term,
 };
 
 use super::{LogRead, Member, MemberOutput, State};
 use crate::limits::MESSAGE_ENTRY_BYTES;
 
+/// The content of the leader's next entry.
+#[derive(Clone, Debug, Default)]
+pub struct NewEntry {
+    /// After the last entry's round, or equal to it if `batch` is empty.
+    pub round: Round,
+    pub progress: Option<Progress>,
+    pub batch: Batch,
+    /// A follower that has caught up. If it is a learner, the entry takes the next step to promote it.
+    pub promotable: Option<NodeId>,
+}
+
 /// What the leader knows about one follower.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct FollowerProgress {
     pub node: NodeId,
+    /// The incarnation of the last reply, which the other fields describe.
+    incarnation: Option<Incarnation>,
     /// The follower has synced the leader's log through this index.
     pub synced_index: LogIndex,
     next_index: LogIndex,
@@ -29,6 +43,7 @@ impl FollowerProgress {
     pub(super) fn new(node: NodeId, next_index: LogIndex) -> FollowerProgress {
         FollowerProgress {
             node,
+            incarnation: None,
             synced_index: LogIndex(0),
             next_index,
             epoch: 0,
@@ -36,6 +51,16 @@ impl FollowerProgress {
             in_flight_bytes: 0,
             is_waiting_for_disk: false,
         }
+    }
+
+    /// Returns the follower's identity, once it has replied.
+    pub fn get_member_id(&self) -> Option<MemberId> {
+        self.incarnation.map(|incarnation| MemberId { node: self.node, incarnation })
+    }
+
+    /// Returns whether all entries through `last_index` have been sent to the follower.
+    pub fn has_been_sent(&self, last_index: LogIndex) -> bool {
+        self.next_index > last_index
     }
 
     fn send_entries(&mut self, term: Term, entries: Vec<Entry>, output: &mut MemberOutput) {
@@ -58,21 +83,16 @@ impl Member {
         }
     }
 
-    /// Appends the entry that closes `round`. Requires that this member leads, and that `round` is
-    /// after the last entry's round, or equal to it for an empty `batch`.
-    pub fn append_entry(
-        &mut self,
-        round: Round,
-        progress: Option<Progress>,
-        batch: Batch,
-        output: &mut MemberOutput,
-    ) {
+    /// Appends an entry. Requires that this member leads.
+    pub fn append_entry(&mut self, new_entry: NewEntry, output: &mut MemberOutput) {
         assert!(self.is_leader(), "lane={} is not led by this member", self.lane);
+        let NewEntry { round, progress, batch, promotable } = new_entry;
         let previous = self.log.get_last().id;
-        self.write_entry(
-            Entry::new(self.lane, self.term, previous, round, progress, batch),
-            output,
-        );
+        let mut entry = Entry::new(self.lane, self.term, previous, round, progress, batch);
+        if let Some(voters) = promotable.and_then(|node| self.plan_promotion(node)) {
+            entry = entry.with_voters(voters);
+        }
+        self.write_entry(entry, output);
     }
 
     pub fn send_heartbeats(&self, output: &mut MemberOutput) {
@@ -130,10 +150,11 @@ impl Member {
         }
     }
 
-    pub(super) fn handle_follower_synced(&mut self, source: NodeId, term: Term, index: LogIndex) {
-        let Some(follower) = self.state.find_follower(source).filter(|_| term == self.term) else {
+    pub(super) fn handle_follower_synced(&mut self, sender: MemberId, term: Term, index: LogIndex) {
+        if term != self.term {
             return;
-        };
+        }
+        let Some(follower) = self.state.identify_follower(sender) else { return };
         follower.synced_index = follower.synced_index.max(index);
         follower.next_index = follower.next_index.max(index.next());
         while let Some((_, byte_count)) = follower.in_flight.pop_front_if(|sent| sent.0 <= index) {
@@ -144,14 +165,17 @@ impl Member {
 
     pub(super) fn handle_rejected(
         &mut self,
-        source: NodeId,
+        sender: MemberId,
         term: Term,
         epoch: u32,
         commit_index: LogIndex,
         last: EntryId,
     ) {
-        let Some(follower) = self.state.find_follower(source) else { return };
-        if term != self.term || epoch != follower.epoch {
+        if term != self.term {
+            return;
+        }
+        let Some(follower) = self.state.identify_follower(sender) else { return };
+        if epoch != follower.epoch {
             return;
         }
         let common_index = if self.log.contains(last) { last.index } else { commit_index };
@@ -161,9 +185,21 @@ impl Member {
         follower.in_flight_bytes = 0;
     }
 
+    /// Returns how far `member` is known to have synced this leader's log.
+    pub fn get_synced_index_of(&self, member: MemberId) -> LogIndex {
+        if member == self.id {
+            return self.log.get_synced_index();
+        }
+        let follower =
+            self.get_followers().iter().find(|other| other.get_member_id() == Some(member));
+        follower.map_or(LogIndex(0), |follower| follower.synced_index)
+    }
+
     pub(super) fn advance_leader_commit(&mut self) {
-        let follower_indexes = self.get_followers().iter().map(|follower| follower.synced_index);
-        let index = find_majority_value(follower_indexes.chain([self.log.get_synced_index()]));
+        let voters = self.log.get_voters();
+        let majority_indexes = (voters.iter().map(|&voter| self.get_synced_index_of(voter)))
+            .filter(|&index| is_majority(voters, |voter| self.get_synced_index_of(voter) >= index));
+        let index = majority_indexes.max().unwrap_or_default();
         if self.log.get_point(index).is_some_and(|point| point.term == self.term) {
             self.log.advance_commit(index);
         }
@@ -243,6 +279,15 @@ impl Member {
 }
 
 impl State {
+    /// Returns the progress of `sender`, without what another incarnation of its node had synced.
+    fn identify_follower(&mut self, sender: MemberId) -> Option<&mut FollowerProgress> {
+        let follower = self.find_follower(sender.node)?;
+        if follower.incarnation.replace(sender.incarnation) != Some(sender.incarnation) {
+            follower.synced_index = LogIndex(0);
+        }
+        Some(follower)
+    }
+
     fn find_follower(&mut self, node: NodeId) -> Option<&mut FollowerProgress> {
         match self {
             State::Leader { followers } => followers.iter_mut().find(|other| other.node == node),

@@ -1,11 +1,17 @@
 //! `lanecast node`: runs one node of a cluster, with the ledger as its state machine.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::ExitCode;
+use std::process::{Command, ExitCode};
+use std::time::Duration;
 
+use anyhow::Context;
 use lanecast_ledger::{Ledger, get_result_name};
 use lanecast_node::{NodeOptions, run_node};
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
+
+/// Limits the rate of restarts while their cause lasts.
+const RESTART_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -47,6 +53,13 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         history_directory: arguments.history_dir,
         get_result_name,
     };
-    run_node(config, options, Ledger::default())?;
-    Ok(ExitCode::SUCCESS)
+    match run_node(config, options, Ledger::default()) {
+        Err(error) if error.is_cured_by_restart() => {
+            tracing::error!(%error, "restarting this process");
+            std::thread::sleep(RESTART_DELAY);
+            let mut command = Command::new(std::env::current_exe()?);
+            Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot restart the node")
+        }
+        result => Ok(result.map(|()| ExitCode::SUCCESS)?),
+    }
 }

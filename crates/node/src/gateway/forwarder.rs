@@ -26,6 +26,8 @@ struct Leadership {
     /// The highest term announced; its owner is the leader.
     term: Term,
     lease_end: Timestamp,
+    /// Until this time, a full disk is given as the reason for having no leader.
+    full_disk_until: Timestamp,
 }
 
 /// What is being gathered for, or is in flight to, one leader.
@@ -84,10 +86,15 @@ impl Forwarder {
                 changed_lanes.push(lane);
             }
             if term >= leadership.term {
-                *leadership = Leadership { term, lease_end: now + LEADER_TIMEOUT };
+                (leadership.term, leadership.lease_end) = (term, now + LEADER_TIMEOUT);
             }
         }
         changed_lanes
+    }
+
+    /// Records that the disk of a member of `lane` is full.
+    pub fn record_full_disk(&mut self, now: Timestamp, lane: LaneId) {
+        self.leaderships[lane.to_index()].full_disk_until = now + LEADER_TIMEOUT;
     }
 
     /// Queues `transaction` for the leader of `lane`.
@@ -102,7 +109,8 @@ impl Forwarder {
     ) -> Result<(), Refusal> {
         let leadership = self.leaderships[lane.to_index()];
         if now >= leadership.lease_end {
-            return Err(Refusal::Unavailable);
+            let is_disk_full = now < leadership.full_disk_until;
+            return Err(if is_disk_full { Refusal::DiskFull } else { Refusal::Unavailable });
         }
         let leader = leadership.term.get_owner();
         let queue = self.queues.entry(leader).or_default();

@@ -162,8 +162,16 @@ impl Gateway {
                 }
             }
             NodeMessage::Summary(summary) => self.handle_summary(now, source, &summary),
-            NodeMessage::Leaderships(announced) => {
-                let changed_lanes = self.forwarder.handle_leaderships(now, source.node, &announced);
+            NodeMessage::Leaderships { leaderships, is_disk_full } => {
+                if is_disk_full {
+                    let lanes = self
+                        .config
+                        .iter_lanes()
+                        .filter(|lane| lane.1.members.contains(&source.node));
+                    lanes.for_each(|(lane, _)| self.forwarder.record_full_disk(now, lane));
+                }
+                let changed_lanes =
+                    self.forwarder.handle_leaderships(now, source.node, &leaderships);
                 if !changed_lanes.is_empty() {
                     self.handle_new_leaders(now, &changed_lanes);
                 }

@@ -17,11 +17,13 @@ pub struct MemoryDisk {
     state: Arc<Mutex<DiskState>>,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct DiskState {
     directories: BTreeSet<PathBuf>,
     locked_directories: BTreeSet<PathBuf>,
     inodes: Vec<Inode>,
+    /// Part of every fingerprint.
+    copy_id: u64,
     names: BTreeMap<PathBuf, usize>,
     durable_names: BTreeMap<PathBuf, usize>,
     unsynced_links: Vec<Link>,
@@ -30,7 +32,7 @@ struct DiskState {
 }
 
 /// A create, or with `source` a rename.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Link {
     source: Option<PathBuf>,
     path: PathBuf,
@@ -46,7 +48,7 @@ impl Link {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Inode {
     bytes: Vec<u8>,
     durable_bytes: Vec<u8>,
@@ -119,6 +121,24 @@ impl DiskState {
         self.unsynced_links.push(link);
     }
 
+    /// Moves a directory without subdirectories. Like its creation, this is durable at once.
+    fn rename_directory(&mut self, source: &Path, destination: &Path) -> io::Result<()> {
+        self.begin_modification()?;
+        let rename_path = |path: &Path| {
+            path.strip_prefix(source).map_or(path.to_owned(), |name| destination.join(name))
+        };
+        self.directories.remove(source);
+        self.directories.insert(destination.into());
+        for names in [&mut self.names, &mut self.durable_names] {
+            *names = names.iter().map(|(path, &inode)| (rename_path(path), inode)).collect();
+        }
+        for link in &mut self.unsynced_links {
+            (link.source, link.path) =
+                (link.source.as_deref().map(rename_path), rename_path(&link.path));
+        }
+        Ok(())
+    }
+
     fn create_file(&mut self, path: &Path) -> io::Result<usize> {
         self.check_directory(path.parent().ok_or(ErrorKind::NotFound)?)?;
         self.begin_modification()?;
@@ -156,6 +176,17 @@ impl MemoryDisk {
         for &inode in state.names.values() {
             state.inodes[inode].lose_power(rng);
         }
+    }
+
+    /// Returns an independent, unlocked disk with the same contents. Its files have other
+    /// fingerprints if `copy_id` is given, as after a file copy, and the same ones if it is not, as
+    /// after a block-level snapshot.
+    pub fn copy_disk(&self, copy_id: Option<u64>) -> MemoryDisk {
+        let mut state = self.lock_state().clone();
+        state.locked_directories.clear();
+        state.failure = None;
+        state.copy_id = copy_id.unwrap_or(state.copy_id);
+        MemoryDisk { state: Arc::new(Mutex::new(state)) }
     }
 
     /// Returns the contents of a file, including unsynced writes.
@@ -229,10 +260,23 @@ impl Disk for MemoryDisk {
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         let mut state = self.lock_state();
+        if state.directories.contains(source) {
+            return state.rename_directory(source, destination);
+        }
         let inode = state.find_inode(source)?;
         state.begin_modification()?;
         state.add_link(Link { source: Some(source.into()), path: destination.into(), inode });
         Ok(())
+    }
+
+    fn get_fingerprint(&self, path: &Path) -> io::Result<u64> {
+        let state = self.lock_state();
+        Ok(state.copy_id ^ state.find_inode(path)? as u64)
+    }
+
+    fn get_free_bytes(&self, _path: &Path) -> io::Result<u64> {
+        let is_full = matches!(self.lock_state().failure, Some((0, ErrorKind::StorageFull)));
+        Ok(if is_full { 0 } else { u64::MAX })
     }
 }
 

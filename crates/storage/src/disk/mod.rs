@@ -49,8 +49,13 @@ pub trait Disk: Debug + Send + Sync {
     /// Fails with [`io::ErrorKind::WouldBlock`] if the directory is already locked.
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock>;
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn DiskFile>>;
-    /// Atomically replaces `destination`, which is in the same directory as `source`.
+    /// Atomically replaces `destination`, which is in the same directory as `source`. `source` may
+    /// be a directory if `destination` does not exist.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Returns a value that is constant for the file at `path`, and differs for any copy of it.
+    fn get_fingerprint(&self, path: &Path) -> io::Result<u64>;
+    /// Returns the bytes that can still be written to the file system of `path`.
+    fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;
 }
 
 /// An open file of a [`Disk`].

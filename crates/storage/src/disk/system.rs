@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
-use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statx};
+use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statvfs, statx};
 
 use super::{BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES};
 
@@ -61,6 +61,18 @@ impl Disk for SystemDisk {
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         fs::rename(source, destination)
+    }
+
+    /// A copy that overwrites the file in place keeps its inode, but cannot keep its change time.
+    fn get_fingerprint(&self, path: &Path) -> io::Result<u64> {
+        let metadata = fs::metadata(path)?;
+        let change_time_ns = metadata.ctime() as u64 * 1_000_000_000 + metadata.ctime_nsec() as u64;
+        Ok(change_time_ns ^ metadata.ino().rotate_left(32))
+    }
+
+    fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
+        let status = statvfs(path)?;
+        Ok(status.f_bavail * status.f_frsize)
     }
 }
 

@@ -23,6 +23,9 @@ pub use writer::{Wal, WalOptions};
 
 use crate::DataDirectory;
 
+/// The subdirectory of the data directory that holds the segments.
+pub(crate) const DIRECTORY_NAME: &str = "wal";
+
 /// Creates the empty log of a new data directory.
 pub(crate) fn initialize_log(directory: &DataDirectory) -> Result<(), WalError> {
     segment::SegmentDirectory::new(directory).initialize()

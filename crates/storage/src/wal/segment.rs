@@ -51,7 +51,7 @@ impl SegmentDirectory {
             disk: Arc::clone(&directory.disk),
             directory_id: directory.directory_id,
             identity: directory.identity,
-            path: directory.get_path().join("wal"),
+            path: directory.get_path().join(super::DIRECTORY_NAME),
         }
     }
 

@@ -1,26 +1,55 @@
-//! The disk side of the lane role: recovery, then one thread each for the write-ahead log, the ID
+//! The disk side of the lane role: one thread each for the write-ahead log, the ID
 //! index and historical reads, so that the consensus thread never waits for the disk.
 //!
 //! The channels here have no limit of their own: [`lanecast_lane::LaneHost`] bounds the bytes that
 //! it has outstanding on each.
 
 use std::iter::once;
+use std::path::Path;
 use std::sync::mpsc;
+use std::time::Duration;
 
-use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, IdStore, LaneRecovery, WalWrite};
-use lanecast_protocol::{ClusterConfig, IdHasher, IdKey, IdRecord, LaneId, LogIndex, NodeId};
-use lanecast_storage::{DataDirectory, IdIndex, IdIndexError, IdIndexOptions, Wal, WalReader};
+use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, IdStore, WalWrite};
+use lanecast_protocol::{ClusterId, IdHasher, IdKey, IdRecord, LaneId, LogIndex};
+use lanecast_storage::{
+    DataDirectory, ID_INDEX_DIRECTORY_NAME, IdIndex, IdIndexError, IdIndexOptions,
+};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use crate::NodeError;
 use crate::process::Threads;
+use crate::{LaneStorage, NodeError};
 
-const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
+/// The write-ahead log waits while less than this is free, which leaves room for the ID index and
+/// for a restart.
+const RESERVED_DISK_BYTES: u64 = 64 << 20;
+const FREE_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-struct DiskIdStore(IdIndex);
+pub struct DiskIdStore(IdIndex);
+
+impl DiskIdStore {
+    /// Opens the index of the data directory at `path`. A corrupt one is discarded, and recovery
+    /// then rebuilds it from the write-ahead log.
+    pub fn open(path: &Path, cluster_id: ClusterId) -> Result<DiskIdStore, IdIndexError> {
+        let path = path.join(ID_INDEX_DIRECTORY_NAME);
+        let open_index =
+            || IdIndex::open(&path, cluster_id, IdIndexOptions::default()).map(DiskIdStore);
+        match open_index() {
+            Err(error @ IdIndexError::Corrupt { .. }) => {
+                tracing::warn!(%error, "rebuilding the ID index from the write-ahead log");
+                IdIndex::discard(&path)?;
+                open_index()
+            }
+            result => result,
+        }
+    }
+}
 
 impl IdStore for DiskIdStore {
     type Error = IdIndexError;
+
+    fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
+        self.0.get_indexed_through(lane)
+    }
 
     fn insert_batch(
         &mut self,
@@ -40,13 +69,6 @@ impl IdStore for DiskIdStore {
     }
 }
 
-pub struct RecoveredStorage {
-    wal: Wal,
-    wal_reader: WalReader,
-    id_store: DiskIdStore,
-    hasher: IdHasher,
-}
-
 /// The consensus thread's side of the storage threads.
 pub struct StorageWorkers {
     wal_writes: mpsc::Sender<WalWrite>,
@@ -55,42 +77,13 @@ pub struct StorageWorkers {
     pub completions: UnboundedReceiver<Vec<Completion>>,
 }
 
-impl RecoveredStorage {
-    /// Replays the write-ahead log into the members, and into the ID index what that lacks.
-    pub fn recover(
-        config: &ClusterConfig,
-        node: NodeId,
-        directory: &DataDirectory,
+impl StorageWorkers {
+    pub fn spawn(
+        storage: LaneStorage<DiskIdStore>,
         hasher: IdHasher,
-    ) -> Result<(RecoveredStorage, LaneRecovery), NodeError> {
-        let index_path = directory.get_path().join(ID_INDEX_DIRECTORY_NAME);
-        let open_index =
-            || IdIndex::open(&index_path, config.cluster_id, IdIndexOptions::default());
-        let mut id_store = DiskIdStore(match open_index() {
-            Err(error @ IdIndexError::Corrupt { .. }) => {
-                tracing::warn!(%error, "rebuilding the ID index from the write-ahead log");
-                IdIndex::discard(&index_path)?;
-                open_index()?
-            }
-            result => result?,
-        });
-
-        let mut recovery =
-            LaneRecovery::new(config, node, |lane| id_store.0.get_indexed_through(lane));
-        let (mut commands, mut index_result) = (Vec::new(), Ok(()));
-        let (wal, wal_reader) = Wal::open(directory, &mut |record| {
-            if index_result.is_ok() {
-                recovery.restore_record(record, &mut commands);
-                index_result = (commands.drain(..))
-                    .try_for_each(|command| command.execute(&hasher, &mut id_store).map(drop));
-            }
-        })?;
-        index_result?;
-        Ok((RecoveredStorage { wal, wal_reader, id_store, hasher }, recovery))
-    }
-
-    pub fn spawn_workers(self, threads: &Threads) -> Result<StorageWorkers, NodeError> {
-        let RecoveredStorage { mut wal, wal_reader, mut id_store, hasher } = self;
+        threads: &Threads,
+    ) -> Result<StorageWorkers, NodeError> {
+        let LaneStorage { directory, mut wal, wal_reader, mut id_store } = storage;
         let (completion_sender, completions) = unbounded_channel();
         // A failed send means that the consensus thread has stopped, which ends the node.
         let send_completions = move |completions| drop(completion_sender.send(completions));
@@ -99,6 +92,9 @@ impl RecoveredStorage {
         let complete = send_completions.clone();
         threads.spawn_thread("wal-writer", move || {
             while let Ok(first_write) = receiver.recv() {
+                wait_for_free_space(&directory, |is_full| {
+                    complete(vec![Completion::DiskSpace { is_full }])
+                })?;
                 let mut tokens = Vec::new();
                 for write in once(first_write).chain(receiver.try_iter()) {
                     write.records.into_iter().for_each(|record| wal.append(record));
@@ -133,9 +129,7 @@ impl RecoveredStorage {
         })?;
         Ok(StorageWorkers { wal_writes, id_commands, disk_reads, completions })
     }
-}
 
-impl StorageWorkers {
     /// Hands the disk work in `effects` to its threads. A thread that has failed ends the node, so
     /// work sent to it is dropped.
     pub fn submit_work(&self, effects: &mut Effects) {
@@ -149,4 +143,24 @@ impl StorageWorkers {
             let _ = self.disk_reads.send(read);
         }
     }
+}
+
+/// Blocks while the disk is nearly full. To the lanes that is a stalled disk: they lead elsewhere.
+fn wait_for_free_space(
+    directory: &DataDirectory,
+    report_full: impl Fn(bool),
+) -> Result<(), NodeError> {
+    let free_bytes = directory.get_free_bytes()?;
+    if free_bytes >= RESERVED_DISK_BYTES {
+        return Ok(());
+    }
+    let path = directory.get_path().display();
+    tracing::error!(%path, free_bytes, RESERVED_DISK_BYTES, "the disk is full; writes wait for space");
+    report_full(true);
+    while directory.get_free_bytes()? < RESERVED_DISK_BYTES {
+        std::thread::sleep(FREE_SPACE_POLL_INTERVAL);
+    }
+    tracing::info!(%path, "the disk has space again");
+    report_full(false);
+    Ok(())
 }

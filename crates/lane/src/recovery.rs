@@ -1,0 +1,81 @@
+//! Rebuilds a node's members from its write-ahead log.
+
+use lanecast_protocol::{ClusterConfig, DiskStamp, LaneId, LogIndex, NodeId, WalRecord};
+
+use crate::consensus::Member;
+use crate::disk_check::DiskOrigin;
+use crate::id_command::IdCommand;
+use crate::id_tracker::IdTracker;
+use crate::limits::LaneLimits;
+
+/// What the storage layer knows about a data directory.
+#[derive(Clone, Copy, Debug)]
+pub struct DirectoryState {
+    /// Differs between a directory and any copy of it.
+    pub fingerprint: u64,
+    /// Whether the directory was empty or damaged, and has just been initialized anew.
+    pub is_replacement: bool,
+}
+
+pub struct LaneRecovery {
+    /// Indexed by lane; `None` for the lanes of other nodes.
+    pub(crate) lanes: Vec<Option<(Member, IdTracker)>>,
+    pub(crate) limits: LaneLimits,
+    pub(crate) stamp: DiskStamp,
+    pub(crate) directory: DirectoryState,
+    recorded_fingerprint: Option<u64>,
+}
+
+impl LaneRecovery {
+    /// `get_indexed_through` returns the last batch of a lane that the ID index holds.
+    pub fn new(
+        config: &ClusterConfig,
+        node: NodeId,
+        directory: DirectoryState,
+        get_indexed_through: impl Fn(LaneId) -> LogIndex,
+    ) -> LaneRecovery {
+        let lanes: Vec<_> = (config.iter_lanes())
+            .map(|(lane, lane_config)| {
+                lane_config.members.contains(&node).then(|| {
+                    let member = Member::new(lane, node, lane_config.members.clone());
+                    (member, IdTracker::new(get_indexed_through(lane)))
+                })
+            })
+            .collect();
+        let limits = LaneLimits::new(config, lanes.iter().flatten().count());
+        let stamp = DiskStamp::default();
+        LaneRecovery { lanes, limits, stamp, directory, recorded_fingerprint: None }
+    }
+
+    /// Replays the next record. Execute `id_commands` before [`crate::LaneHost::new`], and discard
+    /// their completions.
+    pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
+        self.stamp.record_count += 1;
+        let lane = match record {
+            WalRecord::Term { lane, .. } | WalRecord::VoteFloor { lane, .. } => lane,
+            WalRecord::Entry(ref entry) => entry.lane,
+            WalRecord::Identity { incarnation, directory_fingerprint } => {
+                self.stamp.incarnation = incarnation;
+                self.recorded_fingerprint = Some(directory_fingerprint);
+                let members = self.lanes.iter_mut().flatten();
+                return members.for_each(|(member, _)| member.restore_record(record.clone()));
+            }
+        };
+        let Some(Some((member, id_tracker))) = self.lanes.get_mut(lane.to_index()) else {
+            panic!("the write-ahead log holds lane={lane}, of which this node is not a member");
+        };
+        member.restore_record(record);
+        while let Some(entry) = member.take_next_committed() {
+            id_tracker.handle_committed(entry, id_commands);
+        }
+        member.evict_entries(self.limits.cache_bytes);
+    }
+
+    pub(crate) fn get_disk_origin(&self) -> DiskOrigin {
+        match self.recorded_fingerprint {
+            Some(fingerprint) if fingerprint == self.directory.fingerprint => DiskOrigin::Same,
+            None if self.directory.is_replacement => DiskOrigin::Lost,
+            _ => DiskOrigin::Unconfirmed,
+        }
+    }
+}
