@@ -8,7 +8,8 @@ pub(crate) const PAYLOAD_FINGERPRINT_MASK: u64 = (1 << 48) - 1;
 /// Returns the fingerprint under which traces record the transaction `id` of `client_id`.
 #[inline]
 pub fn compute_id_fingerprint(client_id: u32, id: &[u8]) -> u64 {
-    xxh3_64_with_seed(id, u64::from(client_id))
+    // XXH3 combines a short input with its seed by XOR, so similar seeds would collide.
+    xxh3_64_with_seed(id, xxh3_64(&client_id.to_le_bytes()))
 }
 
 /// Returns the 48-bit fingerprint under which traces record `payload`.

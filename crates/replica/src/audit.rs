@@ -91,7 +91,8 @@ fn append_trace_records(applied: AppliedBatch<'_>, applied_at: Timestamp, block:
         block.resize(TRACE_HEADER_BYTES, 0);
     }
     for (transaction, result) in applied.batch.iter().zip(applied.results) {
-        let id_fingerprint = xxh3_64_with_seed(transaction.id, transaction.client_id.0.into());
+        let seed = xxh3_64(&transaction.client_id.0.to_le_bytes());
+        let id_fingerprint = xxh3_64_with_seed(transaction.id, seed);
         block.extend_from_slice(&id_fingerprint.to_le_bytes());
         block.extend_from_slice(&xxh3_64(transaction.payload).to_le_bytes()[..6]);
         block.extend_from_slice(&result.0.to_le_bytes());
@@ -152,7 +153,8 @@ mod tests {
 
         let read_file = |name| fs::read(directory.path().join(name)).unwrap();
         assert_eq!(read_file("trace-r-0.bin"), []);
-        let id_fingerprint = hex::encode(xxh3_64_with_seed(b"k", 7).to_le_bytes());
+        let id_fingerprint =
+            hex::encode(xxh3_64_with_seed(b"k", xxh3_64(&[7, 0, 0, 0])).to_le_bytes());
         assert_eq!(
             hex::encode(read_file("trace-r-1.bin")),
             format!(

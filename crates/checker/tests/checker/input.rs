@@ -1,8 +1,9 @@
-//! Timelines, and files that are partial or malformed.
+//! Fingerprints, timelines, and files that are partial or malformed.
 
+use std::collections::HashSet;
 use std::fs;
 
-use lanecast_checker::{TimelinePoint, check_history, check_traces};
+use lanecast_checker::{TimelinePoint, check_history, check_traces, compute_id_fingerprint};
 use tempfile::TempDir;
 
 use crate::history::*;
@@ -16,6 +17,15 @@ fn edit_file(directory: &TempDir, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
     let mut bytes = fs::read(&path).unwrap();
     edit(&mut bytes);
     fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn distinguishes_short_sequential_ids_of_different_clients() {
+    let fingerprints: HashSet<u64> = (0..100)
+        .flat_map(|client_id| (0..2000).map(move |number| (client_id, number.to_string())))
+        .map(|(client_id, id)| compute_id_fingerprint(client_id, id.as_bytes()))
+        .collect();
+    assert_eq!(fingerprints.len(), 100 * 2000);
 }
 
 #[test]
