@@ -13,9 +13,10 @@ const BUSY_BANK_RATE: f64 = 2000.0;
 const BUSY_FLUSH_INTERVAL_US: RunTime = 2000;
 const QUIET_FLUSH_INTERVAL_US: RunTime = 4000;
 
-/// The estimated CPU time of the generator and the client, which only sizes the thread pool.
+/// The estimated CPU time of the generator and the client, which only sizes the thread pool. The
+/// cost of a flush includes reading its answers.
 const POSTING_COST_US: f64 = 0.8;
-const FLUSH_COST_US: f64 = 14.0;
+const FLUSH_COST_US: f64 = 24.0;
 /// The share of one core that a thread is planned to use, so that it keeps its schedule.
 const THREAD_UTILIZATION: f64 = 0.5;
 

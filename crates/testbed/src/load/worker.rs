@@ -118,8 +118,7 @@ async fn receive_events(
     }
 }
 
-/// A periodic timer. tokio's own timers round up to milliseconds twice, which would add up to 2 ms
-/// to the lag of every posting.
+/// A periodic timer. tokio's own timers have a resolution of 1 ms, which is a whole tick.
 struct Ticker(pipe::Receiver);
 
 impl Ticker {
