@@ -15,12 +15,13 @@ use lanecast_transport::{
 use tokio::time::MissedTickBehavior;
 
 use crate::audit::AuditLog;
+use crate::frontier_file::{FrontierFile, FrontierWriter};
 use crate::{AppliedBatch, Replica, ReplicaError, ReplicaHost};
 
 /// Where a replica keeps its files.
 #[derive(Clone, Debug)]
 pub struct ReplicaOptions {
-    /// The replica uses the subdirectory `replica`, which it creates and can always rebuild.
+    /// The replica uses the subdirectory `replica`, which it creates if it is missing.
     pub data_directory: PathBuf,
     /// If set, receives `trace-NAME-N.bin`: 16 bytes per applied transaction.
     pub trace_directory: Option<PathBuf>,
@@ -71,16 +72,20 @@ pub fn run_replica<S: StateMachine>(
     options: ReplicaOptions,
 ) -> Result<(), ReplicaError> {
     let node = require_replica(config.find_node(node), || format!("id={node}"))?;
-    let (result_path, result_file) = create_result_file(&options.data_directory)?;
+    let directory = options.data_directory.join("replica");
+    let (result_path, result_file) = create_result_file(&directory)?;
     let audit_log = AuditLog::create(&node.name, &options)?;
     // The standard library seeds each `RandomState` from the operating system.
     let first_stream_id = u64::from(RandomState::new().hash_one(()) as u32) << 16;
     let storage = Box::new(result_file);
-    let replica =
+    let mut replica =
         Replica::new(read_clock(), config.clone(), node, first_stream_id, state_machine, storage);
+    let frontier_file = FrontierFile::new(directory, config.cluster_id, config.lanes.len());
+    replica.restore_frontiers(frontier_file.load_frontiers());
+    let frontier_writer = FrontierWriter::spawn(frontier_file).map_err(ReplicaError::Thread)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(ReplicaError::Runtime)?.block_on(async {
-        let driver = Driver { bus: Bus::start(bus), audit_log, result_path };
+        let driver = Driver { bus: Bus::start(bus), audit_log, frontier_writer, result_path };
         driver.run_loop(&config, replica).await
     })
 }
@@ -94,9 +99,8 @@ fn require_replica(
 }
 
 /// Locks and empties the result log.
-fn create_result_file(data_directory: &Path) -> Result<(PathBuf, File), ReplicaError> {
-    let directory = data_directory.join("replica");
-    fs::create_dir_all(&directory).map_err(ReplicaError::wrap_file_error(&directory))?;
+fn create_result_file(directory: &Path) -> Result<(PathBuf, File), ReplicaError> {
+    fs::create_dir_all(directory).map_err(ReplicaError::wrap_file_error(directory))?;
     let path = directory.join("results");
     let file = (File::options().read(true).write(true).create(true).truncate(false).open(&path))
         .map_err(ReplicaError::wrap_file_error(&path))?;
@@ -111,6 +115,7 @@ fn create_result_file(data_directory: &Path) -> Result<(PathBuf, File), ReplicaE
 struct Driver {
     bus: Bus,
     audit_log: AuditLog,
+    frontier_writer: FrontierWriter,
     result_path: PathBuf,
 }
 
@@ -136,6 +141,7 @@ impl Driver {
                 .map_err(ReplicaError::wrap_file_error(&self.result_path))?;
             self.audit_log.write_records()?;
             self.bus.send(&mut outbox);
+            self.frontier_writer.poll_write(now, || replica.build_frontiers());
             if has_work {
                 // Lets the connections of this thread read and write between two passes.
                 tokio::task::yield_now().await;

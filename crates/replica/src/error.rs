@@ -16,6 +16,8 @@ pub enum ReplicaError {
     File { path: PathBuf, source: io::Error },
     #[error("cannot start the replica's async runtime")]
     Runtime(#[source] io::Error),
+    #[error("cannot start the thread that writes the replica's frontiers")]
+    Thread(#[source] io::Error),
     #[error(transparent)]
     Setup(#[from] SetupError),
 }

@@ -9,6 +9,7 @@ mod audit;
 mod cursor_table;
 mod driver;
 mod error;
+mod frontier_file;
 mod query_queue;
 mod replica;
 mod result_log;

@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use lanecast_merge::{Subscribers, Subscription};
 use lanecast_protocol::{
-    Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, ErrorKind, Input, NodeConfig,
-    NodeMessage, Outbox, Position, ReplicaStatus, Request, Response, ResultCode, Role, RoleStatus,
-    Round, SessionId, StateMachine, Summary, Timestamp,
+    Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, ErrorKind, Evidence, Input, LaneId,
+    LogEnd, NodeConfig, NodeMessage, Outbox, Position, ReplicaStatus, Request, Response,
+    ResultCode, Role, RoleStatus, Round, SessionId, StateMachine, Summary, Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
@@ -52,6 +52,8 @@ pub struct Replica<S> {
     head: Option<Checkpoint>,
     /// The end of the order when this replica started. It answers no query from an earlier state.
     catch_up_position: Option<Position>,
+    /// Each lane's committed frontier before this start.
+    restored_frontiers: Vec<LogEnd>,
     gateways: Subscribers,
     clients: BTreeMap<SessionId, ClientId>,
     /// The sessions that have waiting queries.
@@ -88,6 +90,7 @@ impl<S: StateMachine> Replica<S> {
             aggregators: Subscription::new(ranked_aggregators, now),
             head: None,
             catch_up_position: None,
+            restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
             gateways: Subscribers::default(),
             clients: BTreeMap::new(),
             query_queues: BTreeMap::new(),
@@ -98,6 +101,23 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn get_state_machine(&self) -> &S {
         &self.state.state_machine
+    }
+
+    /// Returns the highest entry of each lane that this replica knows to be committed. The caller
+    /// stores them a few times a second. They never decrease, not even during a replay.
+    pub fn build_frontiers(&self) -> Vec<LogEnd> {
+        let pairs = self.stream.iter_committed_ends().zip(&self.restored_frontiers);
+        pairs.map(|(committed, &restored)| committed.max(restored)).collect()
+    }
+
+    /// Takes what `build_frontiers` returned before a restart. Call it before the first input.
+    pub fn restore_frontiers(&mut self, frontiers: Vec<LogEnd>) {
+        assert_eq!(
+            frontiers.len(),
+            self.restored_frontiers.len(),
+            "expected one frontier per lane"
+        );
+        self.restored_frontiers = frontiers;
     }
 
     pub fn build_status(&self) -> ReplicaStatus {
@@ -174,6 +194,11 @@ impl<S: StateMachine> Replica<S> {
                 {
                     stream.handle_feed(source.node, feed);
                 }
+            }
+            (Role::Lane, NodeMessage::EvidenceRequest { nonce, .. }) => {
+                let frontiers = (0..).map(LaneId).zip(self.build_frontiers()).collect();
+                let evidence = Evidence { frontiers, ..Evidence::default() };
+                outbox.send_message(source, NodeMessage::Evidence { nonce, evidence });
             }
             (Role::Aggregator, NodeMessage::Summary(summary)) => {
                 self.handle_summary(now, source, &summary);

@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{Entry, EntryId, LaneId, LogIndex, Round};
+use lanecast_protocol::{Entry, EntryId, LaneId, LogEnd, LogIndex, Round};
 
 use super::BatchMerger;
 
@@ -41,6 +41,8 @@ pub(super) struct LaneBuffer {
     unconsumed: VecDeque<UnconsumedEntry>,
     unconsumed_bytes: usize,
     committed: EntryId,
+    /// The term and index of `committed`, or the default until this buffer commits an entry.
+    committed_end: LogEnd,
     tail: VecDeque<(EntryId, Entry)>,
     tail_bytes: usize,
     /// IDs above `committed` that summaries have named as committed, ascending.
@@ -56,6 +58,7 @@ impl LaneBuffer {
             unconsumed: VecDeque::new(),
             unconsumed_bytes: 0,
             committed: start,
+            committed_end: LogEnd::default(),
             tail: VecDeque::new(),
             tail_bytes: 0,
             pending_frontiers: VecDeque::new(),
@@ -68,6 +71,10 @@ impl LaneBuffer {
 
     pub fn get_committed(&self) -> EntryId {
         self.committed
+    }
+
+    pub fn get_committed_end(&self) -> LogEnd {
+        self.committed_end
     }
 
     /// Returns the highest ID that is known to be committed, whether or not its entry has arrived.
@@ -141,6 +148,7 @@ impl LaneBuffer {
             let byte_count = entry.estimate_bytes();
             self.tail_bytes -= byte_count;
             self.unconsumed_bytes += byte_count;
+            self.committed_end = LogEnd { term: entry.term, index: id.index };
             self.unconsumed.push_back(UnconsumedEntry { id, round: entry.round, byte_count });
             match entry.batch.get_count() {
                 0 => merger.close_lane(lane, entry.round),

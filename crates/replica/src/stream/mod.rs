@@ -15,8 +15,8 @@ use std::time::Duration;
 
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
-    Batch, ChainHash, Checkpoint, ClusterConfig, Endpoint, EntryId, FeedEntries, NodeConfig,
-    NodeId, NodeMessage, Outbox, Position, Role, Round, Summary, Timestamp,
+    Batch, ChainHash, Checkpoint, ClusterConfig, Endpoint, EntryId, FeedEntries, LogEnd,
+    NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round, Summary, Timestamp,
 };
 
 use lane_feed::{Credit, LaneFeed, Sources};
@@ -144,6 +144,11 @@ impl OrderedStream {
     pub fn build_cursor(&self) -> StreamCursor {
         let entries = self.lanes.iter().map(|lane| lane.buffer.get_consumed()).collect();
         StreamCursor { checkpoint: self.consumed, entries }
+    }
+
+    /// Returns the last entry of each lane that this stream has received and committed.
+    pub fn iter_committed_ends(&self) -> impl Iterator<Item = LogEnd> {
+        self.lanes.iter().map(|lane| lane.buffer.get_committed_end())
     }
 
     /// Returns whether the last `take_rounds` left merged batches behind.

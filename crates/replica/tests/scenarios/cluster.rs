@@ -101,6 +101,7 @@ pub struct Cluster {
     pub is_replica_paused: bool,
     pub responses: BTreeMap<SessionId, Vec<Response>>,
     pub gateway_messages: Vec<NodeMessage>,
+    pub evidence_messages: Vec<NodeMessage>,
 }
 
 fn build_config(lane_count: usize) -> Arc<ClusterConfig> {
@@ -146,6 +147,7 @@ impl Cluster {
             is_replica_paused: false,
             responses: BTreeMap::new(),
             gateway_messages: Vec::new(),
+            evidence_messages: Vec::new(),
         }
     }
 
@@ -302,6 +304,9 @@ impl Cluster {
         for (destination, message) in outbox.messages {
             let index = usize::from(destination.node.0);
             match destination.role {
+                Role::Lane if matches!(message, NodeMessage::Evidence { .. }) => {
+                    self.evidence_messages.push(message);
+                }
                 Role::Lane => self.transmit(index, || Delivery::ToSource(index, message.clone())),
                 Role::Aggregator => self.send_summary(),
                 Role::Gateway | Role::Replica => self.gateway_messages.push(message),

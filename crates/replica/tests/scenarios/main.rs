@@ -5,3 +5,4 @@ mod failover;
 mod ordering;
 mod sessions;
 mod source;
+mod witness;

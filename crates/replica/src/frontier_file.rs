@@ -1,0 +1,163 @@
+//! The file in which a replica keeps each lane's committed frontier, as a witness for lane nodes.
+//!
+//! ```text
+//! file = magic: "LCFRONTS", version: u32, cluster_id: 16 bytes, (term: u64, index: u64) per lane,
+//!        checksum: u64
+//! ```
+//!
+//! Integers are little-endian, and the checksum is the XXH3-64 of all bytes before it. The file is
+//! replaced atomically. It is one witness among several, so no failure here stops the replica.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::path::PathBuf;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread;
+use std::time::Duration;
+
+use lanecast_protocol::{ClusterId, LogEnd, LogIndex, Term, Timestamp};
+use xxhash_rust::xxh3::xxh3_64;
+
+const FILE_NAME: &str = "frontiers";
+const TEMPORARY_FILE_NAME: &str = "frontiers.new";
+const MAGIC: [u8; 8] = *b"LCFRONTS";
+const FORMAT_VERSION: u32 = 1;
+const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct FrontierFile {
+    directory: PathBuf,
+    header: Vec<u8>,
+    lane_count: usize,
+}
+
+impl FrontierFile {
+    pub fn new(directory: PathBuf, cluster_id: ClusterId, lane_count: usize) -> FrontierFile {
+        let header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &cluster_id.0].concat();
+        FrontierFile { directory, header, lane_count }
+    }
+
+    /// Returns the stored frontiers, or those of empty logs if the file is missing or unusable.
+    pub fn load_frontiers(&self) -> Vec<LogEnd> {
+        self.read_frontiers().unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                let path = self.directory.join(FILE_NAME);
+                tracing::warn!(path = %path.display(), %error, "ignored the frontier file");
+            }
+            vec![LogEnd::default(); self.lane_count]
+        })
+    }
+
+    fn read_frontiers(&self) -> io::Result<Vec<LogEnd>> {
+        let expected_bytes = self.header.len() + 16 * self.lane_count + 8;
+        let mut bytes = Vec::new();
+        let file = File::open(self.directory.join(FILE_NAME))?;
+        file.take(expected_bytes as u64 + 1).read_to_end(&mut bytes)?;
+        let (content, _) = (bytes.split_last_chunk())
+            .filter(|_| bytes.len() == expected_bytes)
+            .filter(|&(content, checksum)| xxh3_64(content).to_le_bytes() == *checksum)
+            .ok_or_else(|| {
+                io::Error::other(format!("expected {expected_bytes} bytes with a valid checksum"))
+            })?;
+        let records = content.strip_prefix(&self.header[..]).ok_or_else(|| {
+            io::Error::other(format!("expected version={FORMAT_VERSION} and this cluster's ID"))
+        })?;
+        let decode_record = |&[term, index]: &[[u8; 8]; 2]| LogEnd {
+            term: Term(u64::from_le_bytes(term)),
+            index: LogIndex(u64::from_le_bytes(index)),
+        };
+        Ok(records.as_chunks().0.as_chunks().0.iter().map(decode_record).collect())
+    }
+
+    fn write_frontiers(&self, frontiers: &[LogEnd]) -> io::Result<()> {
+        let mut bytes = self.header.clone();
+        let fields = frontiers.iter().flat_map(|frontier| [frontier.term.0, frontier.index.0]);
+        bytes.extend(fields.flat_map(u64::to_le_bytes));
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&bytes)?;
+        file.sync_data()?;
+        fs::rename(temporary_path, self.directory.join(FILE_NAME))?;
+        File::open(&self.directory)?.sync_all()
+    }
+}
+
+/// Writes the file on its own thread, which ends when this value is dropped.
+pub(crate) struct FrontierWriter {
+    sender: SyncSender<Vec<LogEnd>>,
+    next_write: Timestamp,
+}
+
+impl FrontierWriter {
+    pub fn spawn(file: FrontierFile) -> io::Result<FrontierWriter> {
+        let (sender, receiver) = mpsc::sync_channel::<Vec<LogEnd>>(1);
+        thread::Builder::new().name("frontiers".to_owned()).spawn(move || {
+            let (mut written, mut is_failing) = (Vec::new(), false);
+            for frontiers in receiver {
+                if frontiers == written {
+                    continue;
+                }
+                match file.write_frontiers(&frontiers) {
+                    Ok(()) => (written, is_failing) = (frontiers, false),
+                    Err(_) if is_failing => {}
+                    Err(error) => {
+                        is_failing = true;
+                        let directory = file.directory.display();
+                        tracing::warn!(%directory, %error, "cannot write the frontier file");
+                    }
+                }
+            }
+        })?;
+        Ok(FrontierWriter { sender, next_write: Timestamp(0) })
+    }
+
+    /// Starts a write if one is due. Never blocks: while the disk is stalled, writes are skipped.
+    pub fn poll_write(&mut self, now: Timestamp, build_frontiers: impl FnOnce() -> Vec<LogEnd>) {
+        if now >= self.next_write {
+            self.next_write = now + WRITE_INTERVAL;
+            let _ = self.sender.try_send(build_frontiers());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRONTIERS: [LogEnd; 1] = [LogEnd { term: Term(2), index: LogIndex(0x0304) }];
+
+    #[test]
+    fn frontiers_are_read_back_from_the_pinned_format() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = FrontierFile::new(directory.path().into(), ClusterId([7; 16]), 1);
+        assert_eq!(file.load_frontiers(), [LogEnd::default()]);
+        file.write_frontiers(&FRONTIERS).unwrap();
+        assert_eq!(file.load_frontiers(), FRONTIERS);
+        let bytes = fs::read(directory.path().join(FILE_NAME)).unwrap();
+        let record = b"\x02\0\0\0\0\0\0\0\x04\x03\0\0\0\0\0\0";
+        let content = [&b"LCFRONTS\x01\0\0\0"[..], &[7; 16], record].concat();
+        assert_eq!(bytes, [&content[..], &xxh3_64(&content).to_le_bytes()].concat());
+    }
+
+    #[test]
+    fn damaged_and_foreign_files_are_ignored() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = |cluster_byte, lane_count| {
+            FrontierFile::new(directory.path().into(), ClusterId([cluster_byte; 16]), lane_count)
+        };
+        open_file(7, 1).write_frontiers(&FRONTIERS).unwrap();
+        assert_eq!(open_file(8, 1).load_frontiers(), [LogEnd::default()]);
+        assert_eq!(open_file(7, 2).load_frontiers(), [LogEnd::default(); 2]);
+
+        let path = directory.path().join(FILE_NAME);
+        let bytes = fs::read(&path).unwrap();
+        for offset in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[offset] ^= 1;
+            for damaged in [&flipped, &bytes[..offset], &[&bytes, &bytes[offset..]].concat()] {
+                fs::write(&path, damaged).unwrap();
+                assert_eq!(open_file(7, 1).load_frontiers(), [LogEnd::default()], "{offset}");
+            }
+        }
+    }
+}
