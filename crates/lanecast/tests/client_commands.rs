@@ -62,6 +62,7 @@ impl SerialOrder {
                     Response::Error { kind: ErrorKind::Invalid, message: error.to_string() }
                 }
             },
+            Request::SelectStateMachine { .. } => panic!("unexpected request {request:?}"),
             Request::Tail { from } => {
                 let iter_suffix = || self.iter_transactions().skip(from.0 as usize);
                 let outcomes = iter_suffix().map(|(it, _)| (it, self.results[it.0 as usize]));

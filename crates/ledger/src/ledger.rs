@@ -224,6 +224,10 @@ impl Ledger {
 }
 
 impl StateMachine for Ledger {
+    fn get_name(&self) -> &str {
+        "ledger"
+    }
+
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         let mut transactions = batch.iter();
         for _ in 0..(batch.get_count() as usize).div_ceil(PREFETCH_TRANSACTION_COUNT) {

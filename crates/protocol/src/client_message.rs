@@ -24,6 +24,9 @@ pub enum Request {
     Query { min_position: Position, request: Vec<u8> },
     /// To a replica: stream the visible transactions from position `from` until the session closes.
     Tail { from: Position },
+    /// To a replica, without a response: this session's later queries and tails are for the state
+    /// machine `name`, not the cluster's `settings.state_machine`.
+    SelectStateMachine { name: String },
 }
 
 /// A frame from a node to a client.

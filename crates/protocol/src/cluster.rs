@@ -55,11 +55,19 @@ pub struct Settings {
     pub failure_timeout_ms: u64,
     /// The memory in which a lane node caches committed entries.
     pub log_cache_mib: u64,
+    /// The name of the state machine whose results gateways report, and that clients read by
+    /// default.
+    pub state_machine: String,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { round_ms: 5, failure_timeout_ms: 40, log_cache_mib: 256 }
+        Settings {
+            round_ms: 5,
+            failure_timeout_ms: 40,
+            log_cache_mib: 256,
+            state_machine: "ledger".to_owned(),
+        }
     }
 }
 

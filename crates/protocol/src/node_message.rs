@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Checkpoint, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, MemberId, Message,
-    Position, Refusal, ResultCode, Round, Term, Timestamp,
+    Position, Refusal, ResultCode, Round, StateDigest, Term, Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -77,6 +77,20 @@ pub enum NodeMessage {
     EvidenceRequest { nonce: u64, incarnation: Incarnation },
     /// The reply, with the request's `nonce`.
     Evidence { nonce: u64, evidence: Evidence },
+
+    /// Replica to replica: asks for the receiver's sample at `position`.
+    SampleRequest { state_machine: String, position: Position },
+    /// The reply. `latest_position` is that of the sender's latest sample. It is `None` if the
+    /// sender has none, runs another state machine or has stopped serving.
+    SampleReply { sample: Option<StateSample>, latest_position: Option<Position> },
+}
+
+/// A replica's hashes after it has applied the positions below `position`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateSample {
+    pub position: Position,
+    pub chain_hash: [u8; 32],
+    pub state_digest: StateDigest,
 }
 
 /// How far the sender's disk was synced when it sent a message. Receivers remember the highest

@@ -61,6 +61,9 @@ impl Outbox {
             Request::Submit { .. } => refuse("only a gateway accepts a Submit request"),
             Request::Query { .. } => refuse("only a replica accepts a Query request"),
             Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
+            Request::SelectStateMachine { .. } => {
+                refuse("only a replica accepts a SelectStateMachine request")
+            }
         };
         self.send_response(session, response);
     }

@@ -22,6 +22,11 @@ pub enum QueryError {
 /// numbers, hash iteration order or batch boundaries. Payloads come from untrusted clients, so no
 /// payload may cause a panic.
 pub trait StateMachine: Send + 'static {
+    /// Names the rules that this state machine applies. Replicas compare themselves only with
+    /// those of the same name, and give results to gateways only if it equals the cluster's
+    /// `settings.state_machine`, which is `ledger` by default.
+    fn get_name(&self) -> &str;
+
     /// Applies `batch`, whose first transaction is at `first_position`, and appends one code per
     /// transaction to `results`.
     fn apply_batch(
@@ -31,9 +36,15 @@ pub trait StateMachine: Send + 'static {
         results: &mut Vec<ResultCode>,
     );
 
-    /// Returns the hash of the current state. It runs between batches and delays the next one, so
-    /// a large state should maintain it incrementally.
+    /// Returns the hash of the current state. It runs about four times a second and delays the next
+    /// batch, so a large state should maintain it incrementally.
     fn compute_digest(&self) -> StateDigest;
+
+    /// Checks the next part of the state for damage that an incremental digest does not show. It
+    /// runs once per round, and should take about 50 µs. An error stops the replica from serving.
+    fn verify_next_part(&mut self) -> Result<(), String> {
+        Ok(())
+    }
 
     /// Writes the whole state. Equal states write equal bytes.
     fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()>;

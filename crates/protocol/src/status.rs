@@ -59,4 +59,10 @@ pub struct ReplicaStatus {
     /// The hash chain over the applied transactions and their results.
     pub chain_hash: [u8; 32],
     pub state_digest: StateDigest,
+    /// The result of [`crate::StateMachine::get_name`].
+    pub state_machine: String,
+    /// The peers whose latest compared hashes differed from this replica's.
+    pub differing_peers: Vec<NodeId>,
+    /// Why this replica has stopped applying and serving, if it has.
+    pub halt_reason: Option<String>,
 }

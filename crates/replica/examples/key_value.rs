@@ -39,6 +39,10 @@ impl KeyValueStore {
 }
 
 impl StateMachine for KeyValueStore {
+    fn get_name(&self) -> &str {
+        "key-value"
+    }
+
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         results.extend(batch.iter().map(|transaction| self.apply_transaction(transaction)));
     }

@@ -127,6 +127,9 @@ impl<S: StateMachine> Replica<S> {
             head_position: self.head.unwrap_or_default().position.max(applied.position),
             chain_hash: self.state.get_chain_hash(),
             state_digest: self.state.state_machine.compute_digest(),
+            state_machine: self.state.state_machine.get_name().to_owned(),
+            differing_peers: Vec::new(),
+            halt_reason: None,
         }
     }
 
@@ -260,6 +263,7 @@ impl<S: StateMachine> Replica<S> {
                 outbox
                     .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
             }
+            Request::SelectStateMachine { .. } => {}
             Request::Status => {
                 let status = RoleStatus::Replica(self.build_status());
                 outbox.send_response(session, Response::Status(status));

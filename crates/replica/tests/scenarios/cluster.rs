@@ -29,6 +29,10 @@ pub fn compute_expected_result(position: Position) -> ResultCode {
 }
 
 impl StateMachine for Counter {
+    fn get_name(&self) -> &str {
+        "counter"
+    }
+
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         for _ in batch.iter() {
             results.push(compute_expected_result(Position(self.0)));
@@ -111,6 +115,7 @@ fn build_config(lane_count: usize) -> Arc<ClusterConfig> {
         cluster_id = '00000000000000000000000000000000'
         regions = ['east', 'central', 'west']
         rtt_ms = {{ east-central = 30, east-west = 80 }}
+        settings.state_machine = 'counter'
         lanes = [{lane}]
         nodes = [
           {{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator'] }},
