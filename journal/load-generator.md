@@ -27,9 +27,10 @@ generator that falls behind silently makes the system look faster than it is.
 A bank flushes at most once per interval; a posting of an idle bank leaves on the next 1 ms tick. The generator's lag
 runs from the due time and includes that wait.
 
-Measured with 400,000 postings per second for 4 s, 900 banks, 9 lane nodes, 6 replicas and 5 load threads, on a
-32-core virtual machine that was busy with builds. The three runs alternated. In the third round the load average was
-29 to 38, so its figures show only that the lag is reported when the machine is oversubscribed.
+Measured with 400,000 postings per second for 4 s, 900 banks, 9 lane nodes and 6 replicas, on a 32-core virtual
+machine that was busy with builds. The generator used 7 threads at 1 / 1 ms, 6 at 2 / 2 ms and 5 at 2 / 4 ms. The
+settings alternated over three rounds. In the third the load average was 29 to 38,
+so its figures show only that the lag is reported when the machine is oversubscribed.
 
 | Interval, busy / other banks | Timer | Client cores | Lane node cores | Lag p50, ms | Lag p99, ms |
 |---|---|---|---|---|---|

@@ -55,7 +55,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     })
 }
 
-/// Runs the bench, passes its report to `save_report`, prints the summary and returns the exit code.
+/// Runs the bench, calls `save_report`, prints the summary and returns the exit code.
 pub fn run_and_summarize(
     options: &BenchOptions,
     save_report: impl FnOnce(&Report) -> Result<()>,

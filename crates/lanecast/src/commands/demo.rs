@@ -43,7 +43,7 @@ fn print_introduction(workload: &Workload) {
     );
     println!("Regions     emulated round trips: {}", round_trips.join(", "));
     println!(
-        "Load        {} banks send {} payments per second for {} s, while a lane leader pauses once",
+        "Load        {} banks send {} payments per second for {} s, while a lane leader pauses",
         workload.traffic.bank_count,
         HumanCount(workload.compute_peak_rate() as u64),
         workload.compute_duration_s()

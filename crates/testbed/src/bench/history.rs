@@ -15,7 +15,7 @@ const ATTEMPTS_FILE: &str = "attempts.csv";
 const EVENTS_FILE: &str = "events.csv";
 const PAYLOAD_HASH_BYTES: usize = 16;
 
-/// Creates `directory`. Fails if it has files of another history, which would mix with the new ones.
+/// Creates `directory`. Fails if it has files of another history, which the check would read.
 pub fn prepare_history_directory(directory: &Path) -> Result<()> {
     let entries = fs::create_dir_all(directory).and_then(|()| fs::read_dir(directory));
     for entry in entries.with_context(|| format!("cannot create {}", directory.display()))? {

@@ -2,8 +2,8 @@
 //!
 //! Dropping a [`ManagedProcess`] kills it. If the parent dies without running destructors, the
 //! kernel kills the child, even a stopped one, because of its parent-death signal. The child sets
-//! that signal itself, in [`bind_to_parent_process`]: setting it before `exec` would require `fork`,
-//! which stalls a parent with gigabytes of attempt records.
+//! that signal itself, in [`bind_to_parent_process`]: setting it before `exec` would require a
+//! `fork` of a parent with gigabytes of attempt records.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom};

@@ -13,7 +13,7 @@ use crate::workload::Workload;
 const DURATION_MS: u32 = 20_000;
 const POSTING_SPACING_MS: u32 = 10;
 
-/// A run of 20 s with one posting every 10 ms, alternately from east and west, in order of due time.
+/// A run of 20 s with one posting every 10 ms, alternately from east and west, ordered as due.
 struct TestRun {
     run: RunRecord,
     findings: Findings,
