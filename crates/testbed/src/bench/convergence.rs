@@ -1,4 +1,4 @@
-//! Waits until all replicas have applied the whole order, and compares their states.
+//! Waits until the cluster has recovered from all faults, and compares the replicas' states.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -7,13 +7,40 @@ use lanecast_protocol::{ClusterConfig, NodeId, Position, ReplicaStatus, Role};
 
 use crate::cluster::{ClusterStatus, LocalCluster};
 
-/// The time without any replica's progress after which the wait ends.
+/// The time without any progress after which the wait ends.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Waits until every running replica is at the head of the order, which is at least
-/// `acknowledged_end`, and returns the violations. Requires that clients have stopped.
+/// `acknowledged_end`, and every running lane node votes in all of its lanes. Returns the
+/// violations. Requires that clients have stopped.
 pub async fn check_convergence(cluster: &LocalCluster, acknowledged_end: Position) -> Vec<String> {
+    let (replicas, voters) =
+        tokio::join!(check_replicas(cluster, acknowledged_end), check_voters(cluster));
+    [replicas, voters].concat()
+}
+
+async fn check_voters(cluster: &LocalCluster) -> Vec<String> {
+    let (config, down_nodes) = (cluster.get_config(), cluster.list_down_nodes());
+    let (mut transaction_count_max, mut advanced_at) = (0, Instant::now());
+    loop {
+        let reader = cluster.get_status_reader();
+        let status = reader.fetch_cluster_status(&[Role::Lane], &down_nodes).await;
+        // Without clients, this sum grows only while a member catches up.
+        let transaction_count = status.iter_members().map(|(_, it)| it.transaction_count).sum();
+        if transaction_count > transaction_count_max {
+            (transaction_count_max, advanced_at) = (transaction_count, Instant::now());
+        }
+        let mut violations = list_silent_nodes(config, &status);
+        violations.extend(list_non_voters(config, &status));
+        if violations.is_empty() || advanced_at.elapsed() > STALL_TIMEOUT {
+            return violations;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+async fn check_replicas(cluster: &LocalCluster, acknowledged_end: Position) -> Vec<String> {
     let (config, down_nodes) = (cluster.get_config(), cluster.list_down_nodes());
     let mut applied_positions = BTreeMap::<NodeId, Position>::new();
     let mut advanced_at = Instant::now();
@@ -40,6 +67,24 @@ fn get_node_name(config: &ClusterConfig, node: NodeId) -> &str {
     &config.find_node(node).expect("only configured nodes are asked for their status").name
 }
 
+fn list_silent_nodes(config: &ClusterConfig, status: &ClusterStatus) -> Vec<String> {
+    let messages = status.errors.iter().map(|(endpoint, error)| {
+        format!("coverage: {} did not report: {error}", get_node_name(config, endpoint.node))
+    });
+    messages.collect()
+}
+
+fn list_non_voters(config: &ClusterConfig, status: &ClusterStatus) -> Vec<String> {
+    let mut lanes_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
+    for (node, member) in status.iter_members().filter(|(_, member)| !member.is_voter) {
+        lanes_by_node.entry(node).or_default().push(member.lane.to_index());
+    }
+    let messages = lanes_by_node.into_iter().map(|(node, lanes)| {
+        format!("P8: {} is not a voter again in lanes={lanes:?}", get_node_name(config, node))
+    });
+    messages.collect()
+}
+
 fn list_incomplete_replicas(
     config: &ClusterConfig,
     status: &ClusterStatus,
@@ -48,15 +93,12 @@ fn list_incomplete_replicas(
     let head = (status.iter_replicas())
         .flat_map(|(_, replica)| [replica.head_position, replica.applied.position])
         .fold(acknowledged_end, Position::max);
-    let silent = status.errors.iter().map(|(endpoint, error)| {
-        format!("coverage: {} did not report: {error}", get_node_name(config, endpoint.node))
-    });
     let behind = status.iter_replicas().filter(|(_, replica)| replica.applied.position < head);
     let behind = behind.map(|(node, replica)| {
         let (name, position) = (get_node_name(config, node), replica.applied.position);
         format!("coverage: {name} stopped at position={position}, before the head at {head}")
     });
-    silent.chain(behind).collect()
+    list_silent_nodes(config, status).into_iter().chain(behind).collect()
 }
 
 fn list_divergent_replicas(config: &ClusterConfig, status: &ClusterStatus) -> Vec<String> {

@@ -7,22 +7,24 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use lanecast_protocol::{ClusterConfig, NodeId};
 use tokio::sync::Mutex;
 
+use super::estimate_data_bytes;
 use super::targets::{list_status_roles, select_nodes};
-use crate::cluster::{LocalCluster, OPERATOR_NAME};
+use crate::cluster::{LocalCluster, OPERATOR_NAME, RestoreMode, VolumeKind};
 use crate::link_emulator::{Command, IsolationTarget};
 use crate::load::clock::{MILLISECOND, RunClock, RunTime, SECOND, convert_from_seconds};
 use crate::load::{LoadGenerator, OperatorLog, build_interest_run};
 use crate::report::{AffectedBanks, EventRecord, Window};
-use crate::workload::{Action, Event, Target};
+use crate::workload::{Action, Event, Target, Workload};
 
 /// How long an event waits for its target to exist, for example during an election.
 const TARGET_TIMEOUT: RunTime = 2 * SECOND;
 const TARGET_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const IMAGE_SPARE_BYTES: u64 = 1 << 30;
 
 /// What the events of a run have produced.
 #[derive(Default)]
@@ -42,6 +44,30 @@ struct EventRunner<'a> {
     faulty_nodes: RefCell<Vec<NodeId>>,
     /// Locked during an interest run, so that business dates are ordered as they were chosen.
     interest_runs: Mutex<Vec<OperatorLog>>,
+}
+
+/// Returns the file system that the events of `workload` need for each node, if any.
+pub fn select_volume_kind(workload: &Workload) -> Result<Option<VolumeKind>> {
+    if !workload.has_action(Action::PowerLoss) {
+        return Ok(None);
+    }
+    let user_id = rustix::process::geteuid();
+    ensure!(
+        user_id.is_root(),
+        "action=power_loss needs root, to mount a disk image per node; this process has uid={}",
+        user_id.as_raw()
+    );
+    // Images are sparse, so each can be large enough for the data of all nodes.
+    let capacity_bytes = estimate_data_bytes(workload) + IMAGE_SPARE_BYTES;
+    Ok(Some(VolumeKind::Ext4Image { capacity_bytes }))
+}
+
+/// Takes the backups that `restore_old_disk` restores. Any node can become its target.
+pub fn prepare_backups(workload: &Workload, cluster: &LocalCluster) -> Result<()> {
+    if !workload.has_action(Action::RestoreOldDisk) {
+        return Ok(());
+    }
+    cluster.get_config().nodes.iter().try_for_each(|node| cluster.back_up_node(&node.name))
 }
 
 /// Runs `events` at their times within `phases`, and returns once all are undone.
@@ -179,6 +205,7 @@ impl EventRunner<'_> {
         let cluster = &mut *self.cluster.borrow_mut();
         match (event.action, &event.target) {
             (Action::Kill, _) if enabled => return cluster.kill_nodes(nodes),
+            (Action::PowerLoss, _) if enabled => return cluster.cut_power(nodes),
             (Action::Isolate, Some(Target::Region(region))) => {
                 let target = IsolationTarget::Region(region.clone());
                 return cluster.control_links(&Command::Isolate { target, enabled }).map(drop);
@@ -189,7 +216,10 @@ impl EventRunner<'_> {
             (Action::Pause, true) => cluster.pause_node(node),
             (Action::Pause, false) => cluster.resume_node(node),
             (Action::Wipe, true) => cluster.wipe_node(node),
-            (Action::Kill | Action::Wipe, false) => cluster.restart_node(node),
+            (Action::RestoreOldDisk, true) => cluster.restore_node(node, RestoreMode::Copy),
+            (Action::Kill | Action::Wipe | Action::RestoreOldDisk | Action::PowerLoss, false) => {
+                cluster.restart_node(node)
+            }
             (Action::Slow, _) => {
                 let delay_ms = event.delay_ms.filter(|_| enabled).unwrap_or(0).into();
                 cluster.control_links(&Command::Slow { node: node.clone(), delay_ms }).map(drop)

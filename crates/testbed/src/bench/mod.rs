@@ -53,6 +53,7 @@ pub struct BenchOptions {
 /// Runs the workload of `options` from start to report, and shows its progress on stderr.
 pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     let workload = &options.workload;
+    let volume_kind = events::select_volume_kind(workload)?;
     let directory = RunDirectory::create(&options.parent_directory)?;
     prepare_disks(options, directory.get_path())?;
     let node_count = workload.topology.lane_node_count + workload.topology.replica_count;
@@ -66,6 +67,7 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
         log_directory: options.log_directory.clone(),
         trace_directory: Some(trace_directory.clone()),
         history_directory: options.history_directory.clone(),
+        volume_kind,
         ..ClusterOptions::new(&options.binary, directory.get_path())
     })?;
     cluster.wait_until_ready().await?;
@@ -74,6 +76,7 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     progress
         .begin_stage(format!("Opening {} accounts", HumanCount(workload.traffic.account_count)));
     let openings = open_accounts(&mut cluster, workload, clock).await?;
+    events::prepare_backups(workload, &cluster)?;
     progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
     let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
     let generator = LoadGenerator::connect_banks(workload, config, layout, clock).await?;

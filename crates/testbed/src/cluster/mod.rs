@@ -4,10 +4,13 @@
 //! and nothing restarts it implicitly. No process outlives the [`LocalCluster`] or its process.
 
 mod directory;
+mod disk_faults;
 mod emulator;
+mod files;
 mod ports;
 mod process;
 mod status;
+mod volume;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -24,11 +27,13 @@ use serde_json::json;
 use crate::link_emulator::{Command, Reply};
 use crate::workload::Topology;
 use directory::OpenDirectory;
+pub use disk_faults::RestoreMode;
 use emulator::EmulatorProcess;
 pub use emulator::LINK_EMULATOR_NAME;
 use process::ManagedProcess;
 pub use process::{ResourceUsage, UnexpectedExit, bind_to_parent_process};
 pub use status::{ClusterStatus, StatusReader};
+pub use volume::{Volume, VolumeKind};
 
 /// The name of the client that holds the operator role.
 pub const OPERATOR_NAME: &str = "operator";
@@ -56,6 +61,8 @@ pub struct ClusterOptions {
     pub trace_directory: Option<PathBuf>,
     /// Receives the replicas' `applied-NAME-N.csv` files.
     pub history_directory: Option<PathBuf>,
+    /// Gives each node a file system of its own, whose data ends with the [`LocalCluster`].
+    pub volume_kind: Option<VolumeKind>,
 }
 
 impl ClusterOptions {
@@ -71,6 +78,7 @@ impl ClusterOptions {
             log_directory: None,
             trace_directory: None,
             history_directory: None,
+            volume_kind: None,
         }
     }
 }
@@ -79,6 +87,8 @@ impl ClusterOptions {
 pub struct LocalCluster {
     /// One element per node of the configuration, in its order.
     nodes: Vec<ManagedProcess>,
+    /// Empty, or in the order of `nodes`. Declared later, so that it is dropped once they are dead.
+    volumes: Vec<Volume>,
     emulator: Option<EmulatorProcess>,
     status_reader: StatusReader,
     directory: OpenDirectory,
@@ -107,6 +117,7 @@ impl LocalCluster {
         let emulator = emulator.transpose()?;
 
         let replica_arguments = prepare_replica_arguments(options)?;
+        let volumes = disk_faults::create_volumes(options.volume_kind, &directory)?;
         let mut nodes = Vec::new();
         for node in &config.nodes {
             let mut arguments = vec!["--name".to_owned(), node.name.clone()];
@@ -119,7 +130,7 @@ impl LocalCluster {
         }
         let operator = ClientCredentials::load(layout.get_client_path(OPERATOR_NAME))?;
         let status_reader = StatusReader::new(config, &operator)?;
-        let cluster = LocalCluster { nodes, emulator, status_reader, directory };
+        let cluster = LocalCluster { nodes, volumes, emulator, status_reader, directory };
         cluster.remove_process_list();
         Ok(cluster)
     }
@@ -210,12 +221,16 @@ impl LocalCluster {
         self.write_process_list()
     }
 
-    /// Kills a node and empties its data directory.
-    pub fn wipe_node(&mut self, name: &str) -> Result<()> {
-        self.kill_node(name)?;
-        let path = self.get_directory().get_node_data_path(name);
-        (fs::remove_dir_all(&path).and_then(|()| fs::create_dir(&path)))
-            .with_context(|| format!("cannot empty {}", path.display()))
+    /// Adds a variable to the environment of a node's later starts.
+    pub fn set_node_variable(&mut self, name: &str, key: &str, value: &str) -> Result<()> {
+        let index = self.find_node_index(name)?;
+        self.nodes[index].set_variable(key, value);
+        Ok(())
+    }
+
+    pub fn get_node_pid(&self, name: &str) -> Result<u32> {
+        let pid = self.nodes[self.find_node_index(name)?].get_pid();
+        pid.with_context(|| format!("{name} is not running"))
     }
 
     /// Sends `command` to the link emulator, and returns once it is in effect.
@@ -286,6 +301,8 @@ impl Drop for LocalCluster {
     fn drop(&mut self) {
         self.remove_process_list();
         self.iter_processes().for_each(ManagedProcess::begin_kill);
+        // A node that writes to a frozen volume cannot exit. The call fails for all other volumes.
+        self.volumes.iter().for_each(|volume| drop(volume.set_frozen(false)));
     }
 }
 

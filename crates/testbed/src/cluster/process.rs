@@ -15,7 +15,11 @@ use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use rustix::process::{Pid, Signal, getppid, kill_process, set_parent_process_death_signal};
+use rustix::io::retry_on_intr;
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process, set_parent_process_death_signal,
+    waitid,
+};
 
 const PARENT_PID_VARIABLE: &str = "LANECAST_PARENT_PID";
 const LOG_TAIL_BYTES: u64 = 4096;
@@ -103,6 +107,7 @@ pub struct UnexpectedExit {
 pub(super) struct ManagedProcess {
     name: String,
     command_line: Vec<String>,
+    environment: Vec<(String, String)>,
     log_path: PathBuf,
     child: Option<Child>,
     /// The usage of the earlier runs.
@@ -114,6 +119,7 @@ impl ManagedProcess {
         ManagedProcess {
             name: name.to_owned(),
             command_line,
+            environment: Vec::new(),
             log_path: log_directory.join(format!("{name}.log")),
             child: None,
             retired_usage: ResourceUsage::default(),
@@ -128,6 +134,10 @@ impl ManagedProcess {
         self.child.as_ref().map(Child::id)
     }
 
+    pub fn set_variable(&mut self, key: &str, value: &str) {
+        self.environment.push((key.to_owned(), value.to_owned()));
+    }
+
     /// Starts the command, after killing its previous run.
     pub fn start(&mut self, stdin: Stdio, stdout: Stdio) -> Result<()> {
         self.kill();
@@ -135,6 +145,7 @@ impl ManagedProcess {
             .with_context(|| format!("cannot open {}", self.log_path.display()))?;
         let mut command = Command::new(&self.command_line[0]);
         command.args(&self.command_line[1..]).stdin(stdin).stdout(stdout).stderr(log);
+        command.envs(self.environment.iter().cloned());
         announce_parent(&mut command);
         let child = spawn_from_permanent_thread(command)
             .with_context(|| format!("cannot start {} as {}", self.name, self.command_line[0]))?;
@@ -147,6 +158,14 @@ impl ManagedProcess {
         let child = self.child.as_ref().with_context(|| format!("{name} is not running"))?;
         kill_process(Pid::from_child(child), signal)
             .with_context(|| format!("cannot signal {name}"))
+    }
+
+    /// Waits until a SIGSTOP has stopped every thread, or the process has exited.
+    pub fn wait_until_stopped(&self) -> Result<()> {
+        let Some(child) = &self.child else { return Ok(()) };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), options))?;
+        Ok(())
     }
 
     /// Sends SIGKILL without waiting, so that several processes can die at the same time.

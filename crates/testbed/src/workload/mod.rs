@@ -222,6 +222,10 @@ impl Workload {
         self.phases.iter().map(|phase| phase.rate.max(phase.get_end_rate())).fold(0.0, f64::max)
     }
 
+    pub fn has_action(&self, action: Action) -> bool {
+        self.events.iter().any(|event| event.action == action)
+    }
+
     /// Returns one relative weight per element of `topology.regions`.
     pub fn get_region_weights(&self) -> Vec<f64> {
         let regions = &self.topology.regions;

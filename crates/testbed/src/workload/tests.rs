@@ -88,8 +88,11 @@ fn invalid_events_are_refused() {
         ("at_s = 1\naction = 'kill'\ntarget = 'leader'", "unknown target \"leader\""),
         ("at_s = 1\naction = 'kill'\ntarget = 'region:north'", "region \"north\""),
         ("at_s = 1\naction = 'slow'\ntarget = 'all'", "requires delay_ms"),
-        ("at_s = 1\naction = 'wipe'\ntarget = 'lane_leader'", "not supported"),
-        ("at_s = 1\naction = 'power_loss'\ntarget = 'all'", "action=power_loss is not supported"),
+        ("at_s = 1\naction = 'wipe'\ntarget = 'all'", "would erase a majority"),
+        (
+            "at_s = 1\naction = 'restore_old_disk'\ntarget = 'gateway'\n[topology]\nmember_count = 1",
+            "would erase a majority",
+        ),
         ("at_s = 1\naction = 'pause'\ntarget = 'relay'", "target=relay is not supported"),
     ] {
         assert_refused(&format!("[[events]]\n{keys}"), expected);
@@ -97,13 +100,9 @@ fn invalid_events_are_refused() {
 }
 
 #[test]
-fn example_workloads_are_valid_or_name_an_unsupported_feature() {
+fn example_workloads_are_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
     for entry in fs::read_dir(directory).unwrap() {
-        let path = entry.unwrap().path();
-        if let Err(error) = Workload::load(&path) {
-            assert!(path.ends_with("faults.toml"), "{error:#}");
-            assert!(format!("{error:#}").contains("action=wipe is not supported"), "{error:#}");
-        }
+        Workload::load(&entry.unwrap().path()).unwrap();
     }
 }

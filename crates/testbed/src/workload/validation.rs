@@ -151,23 +151,31 @@ fn validate_event(event: &Event, workload: &Workload) -> Result<()> {
         check_region(region, &workload.topology)?;
     }
     match (action, &event.target) {
-        (Action::PowerLoss | Action::RestoreOldDisk, _) => {
-            bail!("action={action} is not supported")
-        }
         (_, Some(Target::Relay)) => bail!("target=relay is not supported"),
         (Action::InterestRun, None | Some(Target::All))
         | (Action::RestartClients, None | Some(Target::All | Target::Region(_)))
-        | (Action::Wipe, Some(Target::Replica)) => Ok(()),
+        | (Action::Wipe | Action::RestoreOldDisk, Some(Target::Replica)) => Ok(()),
         (Action::InterestRun | Action::RestartClients, Some(target)) => {
             bail!("action={action} does not apply to target={target}")
         }
-        (Action::Wipe, Some(target)) => {
-            bail!("action=wipe is not supported for target={target}, only for target=replica")
+        (Action::Wipe | Action::RestoreOldDisk, Some(target))
+            if can_cover_majority(target, &workload.topology) =>
+        {
+            bail!("action={action} with target={target} would erase a majority of a lane's members")
         }
         (_, Some(Target::LaneFollower)) if workload.topology.member_count == 1 => {
             bail!("target=lane_follower does not exist with member_count=1")
         }
         (_, Some(_)) => Ok(()),
         (_, None) => bail!("action={action} requires a target"),
+    }
+}
+
+/// Returns whether the lane nodes of `target` can be a majority of one lane's members.
+fn can_cover_majority(target: &Target, topology: &Topology) -> bool {
+    match target {
+        Target::All => true,
+        Target::Region(_) => topology.member_count == 1 || topology.regions.len() < 3,
+        _ => topology.member_count == 1,
     }
 }

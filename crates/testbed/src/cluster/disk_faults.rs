@@ -1,0 +1,98 @@
+//! Faults of a node's disk. A node that one of them kills stays down until it is restarted.
+
+use std::fs;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use super::directory::OpenDirectory;
+use super::files::{copy_entries, remove_entries};
+use super::{LocalCluster, Volume, VolumeKind};
+
+/// The file by whose inode and change time a node recognizes a copy of its data directory.
+const IDENTITY_FILE_NAME: &str = "identity.toml";
+
+/// How a backup returns to a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreMode {
+    /// All files are new, as after `cp`.
+    Copy,
+    /// The identity file is untouched, as after the rollback of a block-level snapshot.
+    InPlace,
+}
+
+pub(super) fn create_volumes(
+    kind: Option<VolumeKind>,
+    directory: &OpenDirectory,
+) -> Result<Vec<Volume>> {
+    let Some(kind) = kind else { return Ok(Vec::new()) };
+    let volumes = directory.config.nodes.iter().map(|node| {
+        let path = directory.layout.get_node_data_path(&node.name);
+        Volume::create(kind, &path)
+            .with_context(|| format!("cannot mount {kind:?} on {}", path.display()))
+    });
+    volumes.collect()
+}
+
+impl LocalCluster {
+    /// Kills a node and empties its data directory.
+    pub fn wipe_node(&mut self, name: &str) -> Result<()> {
+        self.kill_node(name)?;
+        let path = self.get_directory().get_node_data_path(name);
+        remove_entries(&path, &[]).with_context(|| format!("cannot empty {}", path.display()))
+    }
+
+    /// Copies a running node's data directory, once per node. The node is paused meanwhile, so the
+    /// copy is what a crash would leave.
+    pub fn back_up_node(&self, name: &str) -> Result<()> {
+        let (source, backup) = self.get_backup_paths(name);
+        self.pause_node(name)?;
+        self.nodes[self.find_node_index(name)?].wait_until_stopped()?;
+        let outcome = fs::create_dir(&backup).and_then(|()| copy_entries(&source, &backup, &[]));
+        self.resume_node(name)?;
+        outcome.with_context(|| format!("cannot copy {} to {}", source.display(), backup.display()))
+    }
+
+    /// Kills a node and replaces its data with the copy that [`LocalCluster::back_up_node`] took.
+    pub fn restore_node(&mut self, name: &str, mode: RestoreMode) -> Result<()> {
+        self.kill_node(name)?;
+        let (path, backup) = self.get_backup_paths(name);
+        let kept_names: &[&str] = match mode {
+            RestoreMode::Copy => &[],
+            RestoreMode::InPlace => &[IDENTITY_FILE_NAME],
+        };
+        (remove_entries(&path, kept_names).and_then(|()| copy_entries(&backup, &path, kept_names)))
+            .with_context(|| format!("cannot restore {} from {}", path.display(), backup.display()))
+    }
+
+    /// Kills the nodes at the same time, and discards all that they have not synced. A node may
+    /// already be dead. Requires [`VolumeKind::Ext4Image`].
+    pub fn cut_power(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        // A node that ran on would react to its file system's errors, which no power loss shows it.
+        for name in names.iter().map(AsRef::as_ref) {
+            if self.get_node_pid(name).is_ok() {
+                self.pause_node(name)?;
+            }
+        }
+        let shutdown = names
+            .iter()
+            .try_for_each(|name| self.get_volume(name.as_ref())?.shut_down_file_system());
+        self.kill_nodes(names)?;
+        shutdown?;
+        names.iter().try_for_each(|name| {
+            let index = self.find_node_index(name.as_ref())?;
+            self.volumes[index].remount_file_system()
+        })
+    }
+
+    pub fn get_volume(&self, name: &str) -> Result<&Volume> {
+        self.volumes.get(self.find_node_index(name)?).context("the cluster has no volume_kind")
+    }
+
+    /// Returns a node's data directory and the directory of its backup.
+    fn get_backup_paths(&self, name: &str) -> (PathBuf, PathBuf) {
+        let path = self.get_directory().get_node_data_path(name);
+        let backup = path.with_extension("backup");
+        (path, backup)
+    }
+}
