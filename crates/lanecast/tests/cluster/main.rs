@@ -1,0 +1,12 @@
+//! End-to-end tests: real processes, sockets, TLS and files, driven through the real client.
+//!
+//! Each test ends with [`support::TestCluster::verify_order`], which compares every answer that a
+//! client got with the global order and with a serial reference ledger.
+
+mod ledger;
+#[path = "../../../ledger/tests/reference/mod.rs"]
+#[allow(dead_code)]
+mod reference;
+mod restart;
+#[allow(dead_code)]
+mod support;
