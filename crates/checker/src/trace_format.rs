@@ -16,6 +16,7 @@ pub(crate) struct TraceFormat;
 impl HistoryFormat for TraceFormat {
     fn read_blocks(&self, path: &Path, visit: &mut dyn FnMut(Block<'_>)) -> Result<(), CheckError> {
         let file = File::open(path).map_err(|cause| CheckError::from_io(path, cause))?;
+        let file_bytes = file.metadata().map_err(|cause| CheckError::from_io(path, cause))?.len();
         let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
         let mut try_fill = |buffer: &mut [u8]| match reader.read_exact(buffer) {
             Ok(()) => Ok(true),
@@ -35,6 +36,11 @@ impl HistoryFormat for TraceFormat {
                 );
                 return Err(CheckError::MalformedBlock { path: path.to_owned(), offset, reason });
             }
+            // A truncated last block is ignored before its `count` causes an allocation.
+            let end_offset = offset + HEADER_BYTES as u64 + count * RECORD_BYTES as u64;
+            if end_offset > file_bytes {
+                break;
+            }
             body.resize(count as usize, [0; RECORD_BYTES]);
             if !try_fill(body.as_flattened_mut())? {
                 break;
@@ -47,7 +53,7 @@ impl HistoryFormat for TraceFormat {
             if count > 0 {
                 visit(Block { first_position, applied_us, records: &records });
             }
-            offset += (HEADER_BYTES + body.len() * RECORD_BYTES) as u64;
+            offset = end_offset;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use lanecast_protocol::{LaneId, LogIndex};
 
 use super::directory::Directory;
-use super::error::Result;
+use super::error::{IdIndexError, Result};
 use super::filter::{FilterShape, fit_shapes};
 use super::manifest::{LaneManifest, Manifest};
 use super::run::Run;
@@ -29,10 +29,18 @@ impl Catalog {
     pub fn open(directory: &Directory, manifest: Manifest) -> Result<Catalog> {
         let mut files = BTreeMap::new();
         for number in manifest.list_file_numbers() {
-            files.insert(number, directory.open_run_file(number)?);
+            let file = directory.open_run_file(number)?;
+            files.insert(number, (file.read_page_count()?, file));
+        }
+        for run in manifest.lanes.iter().flat_map(|lane| &lane.runs) {
+            let (page_count, file) = &files[&run.file_number];
+            if !run.is_valid(*page_count) {
+                let reason = format!("{run:?} is invalid for a file of {page_count} pages");
+                return Err(IdIndexError::from_corruption(&file.path, reason));
+            }
         }
         let open_lane = |LaneManifest { indexed_through, runs }| {
-            let runs = runs.iter().map(|&run| Run::new(run, files[&run.file_number].clone()));
+            let runs = runs.iter().map(|&run| Run::new(run, files[&run.file_number].1.clone()));
             LaneRuns { indexed_through, runs: runs.collect() }
         };
         Ok(Catalog { lanes: manifest.lanes.into_iter().map(open_lane).collect() })

@@ -118,9 +118,16 @@ impl Filter {
             && let Some(payload) = reader.read_payload()?
         {
             for bytes in payload.as_chunks().0 {
-                folded_blocks[block_index >> shape.fold_count].add_bits(&Block::decode(bytes));
+                if let Some(block) = folded_blocks.get_mut(block_index >> shape.fold_count) {
+                    block.add_bits(&Block::decode(bytes));
+                }
                 block_index += 1;
             }
+        }
+        if length > 0 && block_index as u64 != shape.block_count {
+            let reason =
+                format!("a filter has {block_index} blocks; expected {}", shape.block_count);
+            return Err(reader.build_corruption_error(reason));
         }
         Ok(Filter { shape, blocks })
     }

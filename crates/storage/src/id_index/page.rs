@@ -55,8 +55,17 @@ impl PageFile {
                 let reason = format!("checksum mismatch in page {index}");
                 return Err(IdIndexError::from_corruption(&self.path, reason));
             }
+            let payload_bytes = decode_payload_bytes(page);
+            if payload_bytes > PAYLOAD_BYTES_MAX {
+                let reason = format!("page {index} has payload_bytes={payload_bytes}");
+                return Err(IdIndexError::from_corruption(&self.path, reason));
+            }
         }
         Ok(())
+    }
+
+    pub fn read_page_count(&self) -> Result<u64> {
+        Ok(self.file.metadata().with_path(&self.path)?.len() / PAGE_BYTES as u64)
     }
 
     pub fn prefetch_page(&self, index: u64) {
@@ -70,7 +79,11 @@ impl PageFile {
 
 /// Returns the payload of a verified page.
 pub(super) fn get_payload(page: &Page) -> &[u8] {
-    &page[..usize::from(u16::from_le_bytes([page[LENGTH_OFFSET], page[LENGTH_OFFSET + 1]]))]
+    &page[..decode_payload_bytes(page)]
+}
+
+fn decode_payload_bytes(page: &Page) -> usize {
+    usize::from(u16::from_le_bytes([page[LENGTH_OFFSET], page[LENGTH_OFFSET + 1]]))
 }
 
 fn compute_offset(page_index: u64) -> u64 {
@@ -93,6 +106,10 @@ pub(super) struct PageReader {
 impl PageReader {
     pub fn new(file: Arc<PageFile>, digest: u64, indexes: Range<u64>) -> PageReader {
         PageReader { file, digest, unread_indexes: indexes, buffer: Vec::new(), consumed_count: 0 }
+    }
+
+    pub fn build_corruption_error(&self, reason: String) -> IdIndexError {
+        IdIndexError::from_corruption(&self.file.path, reason)
     }
 
     /// Returns the next page's payload, or `None` after the last page.

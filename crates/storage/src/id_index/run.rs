@@ -35,6 +35,16 @@ pub(super) struct RunDescriptor {
 }
 
 impl RunDescriptor {
+    /// Returns whether the run's filter and home pages fit in its range, and that range in a file
+    /// of `file_page_count` pages. This bounds all that is computed or allocated from the fields.
+    pub fn is_valid(&self, file_page_count: u64) -> bool {
+        self.first_page_index < self.end_page_index
+            && self.end_page_index <= file_page_count
+            && (1..=file_page_count).contains(&self.get_home_page_count())
+            && self.get_first_record_page_index() + self.get_home_page_count()
+                <= self.end_page_index
+    }
+
     fn get_first_record_page_index(&self) -> u64 {
         self.first_page_index + FilterShape::new(self.record_count).get_page_count()
     }

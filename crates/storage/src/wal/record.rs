@@ -121,7 +121,9 @@ impl RecordCodec {
 
     fn update_next_skip(&mut self, record: &WalRecord) {
         if let WalRecord::Entry(entry) = record {
-            let next_skip = entry.batch.is_empty().then(|| build_next_skip(entry));
+            // Recovery checks an entry's index only after it is decoded.
+            let has_next_skip = entry.batch.is_empty() && entry.index.0 < u64::MAX;
+            let next_skip = has_next_skip.then(|| build_next_skip(entry));
             self.next_skips.insert(entry.lane, next_skip);
         }
     }
