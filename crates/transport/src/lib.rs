@@ -9,6 +9,8 @@ mod client;
 mod clock;
 mod dialer;
 mod error;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod hello;
 mod listener;
 mod setup;

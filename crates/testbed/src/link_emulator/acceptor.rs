@@ -190,3 +190,16 @@ fn parse_request(bytes: &[u8], topology: &Topology) -> Result<Option<Request>> {
         early_bytes: bytes[header_bytes..].to_vec(),
     }))
 }
+
+/// Checks that a CONNECT request ends with its header, and reaches only a node of `config`. See
+/// `docs/fuzzing.md`.
+#[cfg(feature = "fuzzing")]
+pub fn check_connect_request(config: &lanecast_protocol::ClusterConfig, input: &[u8]) -> bool {
+    let topology = Topology::new(config, Duration::ZERO).expect("config has numeric addresses");
+    let Ok(Some(request)) = parse_request(input, &topology) else { return false };
+    let header = input.strip_suffix(&request.early_bytes[..]).expect("early_bytes end the input");
+    assert!(matches!(parse_request(&header[..header.len() - 1], &topology), Ok(None)));
+    let is_node = config.nodes.iter().any(|node| node.address == request.address);
+    assert_eq!(topology.find_destination(&request.address).is_ok(), is_node);
+    is_node
+}

@@ -22,6 +22,8 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use acceptor::Acceptor;
+#[cfg(feature = "fuzzing")]
+pub use acceptor::check_connect_request;
 use anyhow::{Context, Result, ensure};
 pub use control::{Command, IsolationTarget, READY_LINE, Reply};
 use lanecast_protocol::ClusterConfig;

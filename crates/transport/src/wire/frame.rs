@@ -19,7 +19,7 @@ const IDLE_FRAME_COUNT_MAX: usize = 32;
 
 /// Splits a byte stream into frames. Each frame has its own allocation of exactly its length, so a
 /// retained batch holds no memory beyond its own message.
-pub(super) struct FrameDecoder {
+pub(crate) struct FrameDecoder {
     pub frame_bytes_max: usize,
     state: DecoderState,
     frames: VecDeque<Bytes>,

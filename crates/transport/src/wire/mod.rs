@@ -6,6 +6,8 @@ mod socket;
 mod tls;
 
 pub(crate) use connection::Connection;
+#[cfg(feature = "fuzzing")]
+pub(crate) use frame::FrameDecoder;
 pub(crate) use frame::FrameQueue;
 pub use socket::raise_open_file_limit;
 pub(crate) use socket::{bind_listener, configure_stream, get_open_file_limit, set_user_timeout};

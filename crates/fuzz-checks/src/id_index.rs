@@ -1,0 +1,57 @@
+//! The ID index's manifest, pages, filters and records, with correct checksums around arbitrary
+//! contents. Opening, look-ups and scans succeed or fail, and never panic.
+
+use std::fs;
+
+use lanecast_protocol::{ClusterId, IdKey, LaneId};
+use lanecast_storage::{IdIndex, IdIndexOptions};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::input::{create_temporary_directory, join_chunks, split_chunks};
+
+const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+const VERSION_BYTES: [u8; 2] = 1_u16.to_le_bytes();
+const PAYLOAD_BYTES_MAX: usize = 4064;
+const PAGE_COUNT_MAX: usize = 16;
+const DIGEST: u64 = 5;
+const SEED_KEY: IdKey = IdKey(7);
+
+/// The first chunk is the manifest's body. Each other chunk is a page of run file 0: its
+/// `payload_bytes`, and the start of its payload.
+pub fn check_files(input: &[u8]) -> bool {
+    let directory = create_temporary_directory();
+    let mut chunks = split_chunks(input);
+    let mut manifest =
+        [b"LCIM", &VERSION_BYTES[..], &CLUSTER_ID.0, chunks.next().unwrap()].concat();
+    manifest.extend(xxh3_64(&manifest).to_le_bytes());
+    fs::write(directory.path().join("manifest"), manifest).unwrap();
+    let pages = chunks.filter_map(<[u8]>::split_first_chunk).take(PAGE_COUNT_MAX).zip(0..);
+    let pages: Vec<_> = pages.map(|(fields, index)| build_page(fields, index)).collect();
+    fs::write(directory.path().join("000000000000.runs"), pages.concat()).unwrap();
+
+    // No merge starts, because it would run in the background at an arbitrary time.
+    let options =
+        IdIndexOptions { memtable_record_count: 1, merge_fan_in: 1 << 16, ..Default::default() };
+    let Ok(mut index) = IdIndex::open(directory.path(), CLUSTER_ID, options) else { return false };
+    let scan_count = index.scan_lane(LaneId(0)).map_or(0, |(_, scan)| scan.flatten().count());
+    let mut answers = Vec::new();
+    let keys = [SEED_KEY, IdKey(u128::MAX / 2), IdKey(u128::MAX)].map(|key| (LaneId(0), key));
+    index.look_up(&keys, &mut answers).is_ok() && answers[0].is_some() && scan_count > 0
+}
+
+pub fn build_seeds() -> Vec<Vec<u8>> {
+    let (file_number, page_indexes, record_count, level) = (0_u64, (0_u64, 2_u64), 1_u64, 0_u32);
+    let runs = vec![(file_number, page_indexes, record_count, DIGEST, level)];
+    let manifest = postcard::to_vec(&vec![(1_u64, runs)]).unwrap();
+    let filter_page = [&64_u16.to_le_bytes()[..], &[0xff; 64]].concat();
+    let record_page = [&32_u16.to_le_bytes()[..], &SEED_KEY.0.to_le_bytes(), &[1; 16]].concat();
+    vec![join_chunks(&[manifest, filter_page, record_page])]
+}
+
+fn build_page((payload_bytes, payload): (&[u8; 2], &[u8]), page_index: u64) -> Vec<u8> {
+    let mut page = payload.to_vec();
+    page.resize(PAYLOAD_BYTES_MAX, 0);
+    page.extend([b"LCIR", &VERSION_BYTES[..], &CLUSTER_ID.0, payload_bytes].concat());
+    page.extend(xxh3_64_with_seed(&page, DIGEST + page_index).to_le_bytes());
+    page
+}

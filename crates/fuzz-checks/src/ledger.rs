@@ -1,0 +1,152 @@
+//! The ledger's formats, and the ledger itself under arbitrary payloads.
+
+use std::collections::BTreeSet;
+
+use lanecast_ledger::*;
+use lanecast_protocol::{Batch, ClientId, Position, ResultCode, StateMachine, Transaction};
+
+use crate::input::{build_tagged_chunk, join_chunks, split_tagged_chunks};
+
+/// Larger valid openings would only make a check slow.
+const CHECKED_OPEN_COUNT_MAX: u32 = 300;
+const TRANSACTION_COUNT_MAX: usize = 100;
+
+/// Returns one operation of each kind with its submitter. All are posted, in this order.
+pub fn build_operations() -> Vec<(ClientId, Operation)> {
+    let (operator, bank) = (ClientId::OPERATOR, ClientId(1));
+    let open_accounts = |first, owner| Operation::OpenAccounts {
+        first: AccountId(first),
+        count: 2,
+        owner,
+        overdraft_limit: AMOUNT_MAX,
+    };
+    let (debit, credit, amount) = (AccountId(2), AccountId(4), 1 << 61);
+    let (business_date, funding_account) = (BusinessDate(20_000), AccountId(0));
+    vec![
+        (operator, open_accounts(0, operator)),
+        (operator, open_accounts(2, bank)),
+        (operator, open_accounts(4, ClientId(2))),
+        (bank, Operation::Transfer { debit, credit, amount }),
+        (bank, Operation::MultiTransfer { legs: vec![Leg { debit, credit, amount }; 2] }),
+        (operator, Operation::SetLimit { account: debit, overdraft_limit: 5 }),
+        (operator, Operation::InterestRun { rate_ppb: -500, business_date, funding_account }),
+    ]
+}
+
+pub fn encode_payload(operation: &Operation, memo: &[u8]) -> Vec<u8> {
+    let mut payload = Vec::new();
+    operation.encode(memo, &mut payload);
+    payload
+}
+
+/// Returns the transaction of a chunk of `client_id`, unless it opens too many accounts.
+pub fn build_transaction(client_id: ClientId, payload: &[u8]) -> Option<Transaction<'_>> {
+    let is_slow = matches!(Operation::decode(payload), Ok((Operation::OpenAccounts { count, .. }, _))
+        if (CHECKED_OPEN_COUNT_MAX..=OPEN_COUNT_MAX).contains(&count));
+    let is_usable = !is_slow && u16::try_from(payload.len()).is_ok();
+    is_usable.then_some(Transaction { client_id, id: b"id", payload })
+}
+
+pub fn apply_transaction(ledger: &mut Ledger, transaction: Transaction<'_>) -> ResultCode {
+    let mut results = Vec::new();
+    ledger.apply_batch(Position(0), &Batch::from_iter([transaction]), &mut results);
+    results[0]
+}
+
+/// Each chunk is a client ID and a payload. Balances sum to zero, a refusal changes nothing, batch
+/// boundaries do not matter, and the final state survives a snapshot.
+pub fn check_payloads(input: &[u8]) -> bool {
+    let batch: Batch = (split_tagged_chunks(input).take(TRANSACTION_COUNT_MAX))
+        .filter_map(|(tag, payload)| build_transaction(ClientId(u32::from(tag % 3)), payload))
+        .collect();
+    let (mut ledger, mut results, mut accounts) = (Ledger::default(), Vec::new(), BTreeSet::new());
+    for transaction in batch.iter() {
+        let digest = ledger.compute_digest();
+        let result = apply_transaction(&mut ledger, transaction);
+        results.push(result);
+        if result != ResultCode::SUCCESS {
+            assert_eq!(ledger.compute_digest(), digest);
+        } else if let (Operation::OpenAccounts { first, count, .. }, _) =
+            Operation::decode(transaction.payload).unwrap()
+        {
+            assert!((0..count).all(|offset| accounts.insert(first.0 + u64::from(offset))));
+        }
+    }
+    let read_balance = |&account: &u64| {
+        let request = encode_balance_query(&[AccountId(account)]);
+        let response = ledger.answer_query(ClientId::OPERATOR, &request).unwrap();
+        i128::from(decode_balance_response(&response).unwrap()[0].balance)
+    };
+    assert_eq!(accounts.iter().map(read_balance).sum::<i128>(), 0);
+
+    let (mut other, mut batch_results) = (Ledger::default(), Vec::new());
+    other.apply_batch(Position(0), &batch, &mut batch_results);
+    assert_eq!((&batch_results, other.compute_digest()), (&results, ledger.compute_digest()));
+    other.restore_snapshot(&mut &write_snapshot(&ledger)[..]).unwrap();
+    assert_eq!(other.compute_digest(), ledger.compute_digest());
+    results.iter().all(|&result| result == ResultCode::SUCCESS)
+}
+
+pub fn build_payload_seeds() -> Vec<Vec<u8>> {
+    let build_chunk = |(client_id, operation): (ClientId, Operation)| {
+        build_tagged_chunk(client_id.0 as u8, &encode_payload(&operation, b""))
+    };
+    vec![join_chunks(&build_operations().into_iter().map(build_chunk).collect::<Vec<_>>())]
+}
+
+/// Decodes `input` as an operation, a business date, a balance response and a bank's query.
+pub fn check_formats(input: &[u8]) -> bool {
+    let operation = Operation::decode(input).inspect(|(operation, memo)| {
+        assert_eq!(encode_payload(operation, memo), input);
+        let text = serde_json::to_string(operation).unwrap();
+        assert_eq!(&serde_json::from_str::<Operation>(&text).unwrap(), operation);
+    });
+    let date = (String::from_utf8_lossy(input).parse::<BusinessDate>())
+        .inspect(|date| assert_eq!(date.to_string().parse(), Ok(*date)));
+    let _ = decode_balance_response(input);
+    let response = build_ledger().answer_query(ClientId(1), input).inspect(|response| {
+        let balances = decode_balance_response(response).unwrap();
+        assert!(balances.iter().all(|balance| balance.owner == ClientId(1)));
+        let accounts: Vec<_> = balances.iter().map(|balance| balance.account).collect();
+        assert_eq!(encode_balance_query(&accounts), input);
+    });
+    operation.is_ok() || date.is_ok() || response.is_ok()
+}
+
+pub fn build_format_seeds() -> Vec<Vec<u8>> {
+    (build_operations().iter().map(|(_, operation)| encode_payload(operation, b"memo")))
+        .chain([encode_balance_query(&[AccountId(2), AccountId(3)]), b"2024-02-29".into()])
+        .collect()
+}
+
+/// A failed restore changes nothing, and a restored state round-trips. The digest is verified
+/// last, so it hides no decoding from the fuzzer.
+pub fn check_snapshot(mut input: &[u8]) -> bool {
+    let mut ledger = Ledger::default();
+    let is_accepted = ledger.restore_snapshot(&mut input).is_ok();
+    let mut expected = Ledger::default();
+    if is_accepted {
+        expected.restore_snapshot(&mut &write_snapshot(&ledger)[..]).unwrap();
+    }
+    assert_eq!(ledger.compute_digest(), expected.compute_digest());
+    is_accepted
+}
+
+pub fn build_snapshot_seeds() -> Vec<Vec<u8>> {
+    vec![write_snapshot(&build_ledger())]
+}
+
+fn build_ledger() -> Ledger {
+    let mut ledger = Ledger::default();
+    for (client_id, operation) in build_operations() {
+        let payload = &encode_payload(&operation, b"");
+        apply_transaction(&mut ledger, Transaction { client_id, id: b"id", payload });
+    }
+    ledger
+}
+
+fn write_snapshot(ledger: &Ledger) -> Vec<u8> {
+    let mut snapshot = Vec::new();
+    ledger.write_snapshot(&mut snapshot).unwrap();
+    snapshot
+}

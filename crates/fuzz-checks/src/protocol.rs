@@ -1,0 +1,75 @@
+//! Batches, messages and the cluster file.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use lanecast_protocol::*;
+
+use crate::input::{CLUSTER_FILE, build_batch};
+
+pub fn check_batch(input: &[u8]) -> bool {
+    let Ok(batch) = Batch::from_bytes(Bytes::copy_from_slice(input)) else { return false };
+    assert_eq!(batch.iter().collect::<Batch>(), batch);
+    true
+}
+
+pub fn build_batch_seeds() -> Vec<Vec<u8>> {
+    vec![build_batch(ClientId(1)).as_bytes().to_vec()]
+}
+
+pub fn check_messages(input: &[u8]) -> bool {
+    let frame = Bytes::copy_from_slice(input);
+    check_message::<Request>(&frame)
+        | check_message::<Response>(&frame)
+        | check_message::<NodeMessage>(&frame)
+        | check_message::<WalRecord>(&frame)
+}
+
+/// The bytes may differ after a round trip, because a varint has several encodings.
+fn check_message<M: Message + Clone + Debug + PartialEq>(frame: &Bytes) -> bool {
+    let Ok(message) = decode_message::<M>(frame) else { return false };
+    let encoded = encode_to_vec(message.clone());
+    assert!(encoded.len() <= frame.len());
+    assert_eq!(decode_message(&encoded.into()), Ok(message));
+    true
+}
+
+pub fn build_message_seeds() -> Vec<Vec<u8>> {
+    let batch = build_batch(ClientId(1));
+    let entry = Entry::new(LaneId(0), Term(1), EntryId::default(), Round(1), None, batch.clone())
+        .with_voters(vec![MemberId::new_founder(NodeId(0))]);
+    let message =
+        ConsensusMessage::Append { term: Term(1), epoch: 0, entries: vec![entry.clone(); 2] };
+    vec![
+        encode_to_vec(Request::Submit { tags: vec![1, 300], batch }),
+        encode_to_vec(Response::Answers {
+            statuses: vec![(1, SubmitStatus::Ordered(Position(7)))],
+            results: vec![(1, ResultCode(2))],
+        }),
+        encode_to_vec(NodeMessage::Consensus {
+            lane: LaneId(0),
+            stamp: DiskStamp::default(),
+            message,
+        }),
+        encode_to_vec(WalRecord::Entry(entry)),
+    ]
+}
+
+/// A valid file round-trips, and routing and ranking work on it.
+pub fn check_cluster_file(input: &[u8]) -> bool {
+    let Ok(config) = ClusterConfig::from_toml(&String::from_utf8_lossy(input)) else {
+        return false;
+    };
+    assert_eq!(ClusterConfig::from_toml(&config.to_toml()).unwrap(), config);
+    for node in &config.nodes {
+        assert!(!config.rank_endpoints_for_node(Role::Gateway, node).is_empty());
+        let client = ClientIdentity { client_id: ClientId(1), home_region: node.region.clone() };
+        let lane = config.build_lane_router(&client).select_lane(input);
+        assert!(lane.to_index() < config.lanes.len());
+    }
+    true
+}
+
+pub fn build_cluster_file_seeds() -> Vec<Vec<u8>> {
+    vec![CLUSTER_FILE.into()]
+}

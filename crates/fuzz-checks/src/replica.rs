@@ -1,0 +1,201 @@
+//! A replica of the ledger under arbitrary requests and payloads, with a scripted lane.
+//!
+//! Every request except an accepted tail gets one response, and every tail gets exactly the
+//! transactions that its client may read, in order.
+
+#[path = "../../replica/tests/scenarios/source.rs"]
+#[allow(dead_code, reason = "the faults of the source are for the replica's scenarios")]
+mod source;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanecast_ledger::{AccountId, Ledger, encode_balance_query};
+use lanecast_protocol::*;
+use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
+use source::ScriptedSource;
+
+use crate::input::{CONFIG, build_tagged_chunk, join_chunks, split_tagged_chunks};
+use crate::ledger::{apply_transaction, build_operations, build_transaction, encode_payload};
+
+const CLIENT_COUNT: u8 = 3;
+const ACTION_COUNT_MAX: usize = 100;
+
+struct Host;
+
+impl ReplicaHost for Host {
+    fn get_queued_bytes(&self, _: SessionId) -> usize {
+        0
+    }
+
+    fn record_batch(&mut self, _: AppliedBatch<'_>) {}
+}
+
+struct Session {
+    id: SessionId,
+    request_count: usize,
+    tail_start: Option<Position>,
+    responses: Vec<Response>,
+}
+
+struct Harness {
+    replica: Replica<Ledger>,
+    now: Timestamp,
+    source: ScriptedSource,
+    /// One transaction per entry.
+    log: Vec<Entry>,
+    sessions: BTreeMap<ClientId, Session>,
+    session_count: u64,
+}
+
+/// A chunk's tag is `action * CLIENT_COUNT + client_id`.
+pub fn check_requests(input: &[u8]) -> bool {
+    let (now, storage) = (Timestamp(0), Box::new(Vec::new()));
+    let mut harness = Harness {
+        replica: Replica::new(now, CONFIG.clone(), &CONFIG.nodes[1], 1, Ledger::default(), storage),
+        now,
+        source: ScriptedSource::new(1),
+        log: Vec::new(),
+        sessions: BTreeMap::new(),
+        session_count: 0,
+    };
+    for (tag, body) in split_tagged_chunks(input).take(ACTION_COUNT_MAX) {
+        let client_id = ClientId(u32::from(tag % CLIENT_COUNT));
+        match tag / CLIENT_COUNT % 4 {
+            0 => harness.commit_transaction(client_id, body),
+            1 => harness.send_request(client_id, body),
+            2 => {
+                harness.advance_time(body.first().map_or(0, |&value| u64::from(value).pow(2) / 20))
+            }
+            _ => harness.close_session(client_id),
+        }
+    }
+    (0..12).for_each(|_| harness.advance_time(250));
+    harness.check_sessions();
+    !harness.log.is_empty() && !harness.sessions.is_empty()
+}
+
+pub fn build_seeds() -> Vec<Vec<u8>> {
+    let build_chunk = |(client_id, operation): (ClientId, _)| {
+        build_tagged_chunk(client_id.0 as u8, &encode_payload(&operation, b""))
+    };
+    let mut chunks: Vec<_> = build_operations().into_iter().map(build_chunk).collect();
+    let request = encode_balance_query(&[AccountId(4)]);
+    let requests = [
+        Request::Tail { from: Position(1) },
+        Request::Query { min_position: Position(5), request },
+        Request::Status,
+    ];
+    chunks.splice(4..4, requests.map(|request| build_tagged_chunk(5, &encode_to_vec(request))));
+    chunks.insert(3, vec![6, 10]);
+    vec![join_chunks(&chunks)]
+}
+
+impl Harness {
+    fn commit_transaction(&mut self, client_id: ClientId, payload: &[u8]) {
+        let Some(transaction) = build_transaction(client_id, payload) else { return };
+        let previous = self.log.last().map_or(EntryId::default(), Entry::compute_id);
+        let (round, batch) = (Round(previous.index.0 + 1), Batch::from_iter([transaction]));
+        self.log.push(Entry::new(LaneId(0), Term(1), previous, round, None, batch));
+        self.source.replicate_log(LaneId(0), &self.log);
+    }
+
+    fn send_request(&mut self, client_id: ClientId, frame: &[u8]) {
+        let Ok(request) = decode_message(&Bytes::copy_from_slice(frame)) else { return };
+        if !self.sessions.contains_key(&client_id) {
+            self.session_count += 1;
+            let id = SessionId(self.session_count);
+            let session = Session { id, request_count: 0, tail_start: None, responses: Vec::new() };
+            self.sessions.insert(client_id, session);
+            let identity = ClientIdentity { client_id, home_region: "east".to_owned() };
+            self.deliver_input(Input::SessionOpened { session: id, identity });
+        }
+        let tail_start = if let Request::Tail { from } = request { Some(from) } else { None };
+        let Session { id, responses, .. } = &self.sessions[&client_id];
+        let response_count = responses.len();
+        self.deliver_input(Input::Request { session: *id, request });
+        let session = self.sessions.get_mut(&client_id).unwrap();
+        // A replica refuses a tail at once.
+        if tail_start.is_some() && session.responses.len() == response_count {
+            assert_eq!(std::mem::replace(&mut session.tail_start, tail_start), None);
+        } else {
+            session.request_count += 1;
+        }
+    }
+
+    fn close_session(&mut self, client_id: ClientId) {
+        if let Some(session) = self.sessions.remove(&client_id) {
+            self.deliver_input(Input::SessionClosed { session: session.id });
+        }
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        self.now = self.now + Duration::from_millis(duration_ms);
+        let frontier = self.log.last().map_or(EntryId::default(), Entry::compute_id);
+        let end =
+            Checkpoint { round: Round(frontier.index.0), position: Position(frontier.index.0) };
+        let mut messages = VecDeque::from([(
+            Role::Aggregator,
+            NodeMessage::Summary(Summary {
+                after_round: end.round,
+                end,
+                floor: Checkpoint::default(),
+                slots: Vec::new(),
+                frontiers: vec![frontier],
+            }),
+        )]);
+        while let Some((role, message)) = messages.pop_front() {
+            let source = Endpoint { node: NodeId(0), role };
+            self.deliver_input(Input::Message { source, message });
+            let mut outbox = Outbox::default();
+            self.replica.run_pass(self.now, &mut Host, &mut outbox).unwrap();
+            self.route_outbox(outbox);
+            let feeds = self.source.poll_feeds().into_iter();
+            messages.extend(feeds.map(|feed| (Role::Lane, NodeMessage::Feed(feed))));
+        }
+    }
+
+    fn deliver_input(&mut self, input: Input) {
+        let mut outbox = Outbox::default();
+        self.replica.handle_input(self.now, input, &mut outbox).unwrap();
+        self.route_outbox(outbox);
+    }
+
+    fn route_outbox(&mut self, outbox: Outbox) {
+        for (_, message) in outbox.messages {
+            if let NodeMessage::FeedRequest { stream_id, cursors } = message {
+                self.source.handle_request(stream_id, &cursors);
+            }
+        }
+        for (id, response) in outbox.responses {
+            let session = self.sessions.values_mut().find(|session| session.id == id);
+            session.expect("only an open session gets a response").responses.push(response);
+        }
+    }
+
+    fn check_sessions(&self) {
+        let mut ledger = Ledger::default();
+        let order: Vec<_> = (self.log.iter().flat_map(|entry| entry.batch.iter()).zip(0..))
+            .map(|(item, index)| (item, (Position(index), apply_transaction(&mut ledger, item))))
+            .collect();
+        assert_eq!(self.replica.get_state_machine().compute_digest(), ledger.compute_digest());
+        for (&client_id, session) in &self.sessions {
+            let (mut actual, mut response_count) = (Vec::new(), 0);
+            for response in &session.responses {
+                match response {
+                    Response::Transactions { outcomes, batch, .. } => {
+                        actual.extend(batch.iter().zip(outcomes.iter().copied()));
+                    }
+                    _ => response_count += 1,
+                }
+            }
+            assert_eq!(response_count, session.request_count);
+            let expected = order.iter().copied().filter(|&(transaction, (position, result))| {
+                session.tail_start.is_some_and(|start| position >= start)
+                    && ledger.is_visible_to(client_id, transaction, result)
+            });
+            assert_eq!(actual, expected.collect::<Vec<_>>());
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The replica's result log. It reads only what the same process wrote, so the input chooses the
+//! results and not the file's bytes. The module is private and self-contained, so it is included.
+
+#[path = "../../replica/src/result_log.rs"]
+mod implementation;
+
+use implementation::ResultLog;
+use lanecast_protocol::{Position, ResultCode};
+
+/// Each pair of bytes is a result and the number of consecutive positions that have it.
+pub fn check_round_trip(input: &[u8]) -> bool {
+    let mut log = ResultLog::new(Box::new(Vec::new()));
+    let (mut expected, mut actual) = (Vec::new(), Vec::new());
+    for &[code, count] in input.as_chunks().0.iter().take(64) {
+        let result = ResultCode(u16::from(code / 64) * 0x1ff);
+        for _ in 0..count {
+            if result != ResultCode::SUCCESS {
+                log.append_refusal(Position(expected.len() as u64), result).unwrap();
+            }
+            expected.push(result);
+        }
+        let first = expected.len() * usize::from(code % 64) / 64;
+        let count = (expected.len() - first).min(4 * usize::from(count));
+        log.read_results(Position(first as u64), count, &mut actual).unwrap();
+        assert_eq!(actual, expected[first..][..count]);
+    }
+    true
+}
+
+pub fn build_seeds() -> Vec<Vec<u8>> {
+    vec![vec![70, 255, 3, 9, 150, 255, 220, 255, 63, 1, 100, 255]]
+}
