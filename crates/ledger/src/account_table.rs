@@ -7,6 +7,7 @@
 use lanecast_protocol::ClientId;
 
 use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
+use crate::block_checksums::BlockChecksums;
 use crate::{ACCOUNT_COUNT_MAX, AccountId};
 
 /// From this many rows on, the array has address space for all possible rows, because copying it to
@@ -54,6 +55,7 @@ pub(crate) struct AccountTable {
     ranges: Vec<AccountRange>,
     index: AccountIndex,
     totals: Totals,
+    block_checksums: BlockChecksums,
 }
 
 impl AccountTable {
@@ -105,6 +107,10 @@ impl AccountTable {
         assert_eq!(self.rows.len() - first_row_index, range.count as usize, "range={range:?}");
         self.index.insert_range(range, first_row_index as u32);
         self.ranges.push(range);
+        self.block_checksums.extend_to(self.rows.len());
+        for (row_index, row) in (first_row_index..).zip(&self.rows[first_row_index..]) {
+            self.block_checksums.record_change(row_index, row.balance, row.overdraft_limit as i64);
+        }
         let totals = &mut self.totals;
         for (id, account) in range.iter_ids().zip(&self.rows[first_row_index..]) {
             totals.gross_balance += i128::from(account.balance.abs());
@@ -119,6 +125,7 @@ impl AccountTable {
         let account = &mut self.rows[handle.row_index as usize];
         let change = overdraft_limit as i64 - account.overdraft_limit as i64;
         add_to_checksum(&mut self.totals.limit_checksum, handle.id, change);
+        self.block_checksums.record_change(handle.row_index as usize, 0, change);
         account.overdraft_limit = overdraft_limit;
     }
 
@@ -128,6 +135,7 @@ impl AccountTable {
         let balance = &mut self.rows[handle.row_index as usize].balance;
         self.totals.gross_balance += i128::from((*balance + change).abs() - balance.abs());
         add_to_checksum(&mut self.totals.balance_checksum, handle.id, change);
+        self.block_checksums.record_change(handle.row_index as usize, change, 0);
         *balance += change;
     }
 
@@ -135,16 +143,65 @@ impl AccountTable {
     /// new absolute balance exceeds `AMOUNT_MAX`.
     pub fn add_to_all_balances(&mut self, mut compute_change: impl FnMut(i64) -> i64) {
         let (mut gross_balance, mut balance_checksum) = (0, 0);
-        let mut rows = &mut self.rows[..];
+        let mut rows = self.rows.iter_mut().enumerate();
         for range in &self.ranges {
-            let accounts;
-            (accounts, rows) = rows.split_at_mut(range.count as usize);
-            for (id, account) in range.iter_ids().zip(accounts) {
-                account.balance += compute_change(account.balance);
+            for (id, (row_index, account)) in range.iter_ids().zip(&mut rows) {
+                let change = compute_change(account.balance);
+                self.block_checksums.record_change(row_index, change, 0);
+                account.balance += change;
                 gross_balance += i128::from(account.balance.unsigned_abs());
                 add_to_checksum(&mut balance_checksum, id, account.balance);
             }
         }
         self.totals = Totals { gross_balance, balance_checksum, ..self.totals };
+    }
+
+    /// Checks that the next block of rows holds what was written to it.
+    pub fn verify_next_block(&mut self) -> Result<(), String> {
+        self.block_checksums.verify_next_block(&self.rows).map_err(|rows| {
+            format!("the accounts at rows={rows:?}, in opening order, do not match their checksum")
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ACCOUNT_COUNT: u32 = 10_000;
+
+    /// Makes every kind of write, then verifies all three blocks.
+    fn write_and_verify(table: &mut AccountTable) -> Result<(), String> {
+        for id in (0..u64::from(ACCOUNT_COUNT)).step_by(7) {
+            let handle = table.find_account(AccountId(id)).unwrap();
+            table.add_to_balance(handle, 5000 - id as i64);
+            table.set_limit(handle, id);
+        }
+        table.add_to_all_balances(|balance| balance / 10);
+        (0..3).try_for_each(|_| table.verify_next_block())
+    }
+
+    #[test]
+    fn an_account_altered_in_memory_is_found_although_the_totals_are_unchanged() {
+        let mut table = AccountTable::default();
+        assert_eq!(table.verify_next_block(), Ok(()));
+        for (first, count) in [(0, 5000), (5000, ACCOUNT_COUNT - 5000)] {
+            let range = AccountRange::new(AccountId(first), count, ClientId(1)).unwrap();
+            let account = Account { balance: -3, overdraft_limit: 9 };
+            table.insert_range(range, std::iter::repeat_n(account, count as usize));
+        }
+        assert_eq!(write_and_verify(&mut table), Ok(()));
+
+        let alterations: [fn(&mut [Account]); 4] = [
+            |rows| rows[0].balance += 1,
+            |rows| rows[9999].balance ^= 1 << 40,
+            |rows| rows[7].overdraft_limit += 1,
+            |rows| (rows[1].balance, rows[2].balance) = (rows[1].balance - 5, rows[2].balance + 5),
+        ];
+        for (index, alter_rows) in alterations.into_iter().enumerate() {
+            let mut altered = table.clone();
+            alter_rows(&mut altered.rows);
+            assert!(write_and_verify(&mut altered).is_err(), "alteration {index}");
+        }
     }
 }

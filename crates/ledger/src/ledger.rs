@@ -24,6 +24,8 @@ use crate::{
 
 /// The number of transactions whose accounts are loaded into the CPU cache together.
 const PREFETCH_TRANSACTION_COUNT: usize = 128;
+/// The blocks that one call of `verify_next_part` reads: 16,384 accounts.
+const VERIFIED_BLOCK_COUNT: usize = 4;
 
 /// A double-entry ledger. See [`Operation`] for what it does.
 #[derive(Clone, Default)]
@@ -248,6 +250,10 @@ impl StateMachine for Ledger {
 
     fn compute_digest(&self) -> StateDigest {
         self.state.compute_digest()
+    }
+
+    fn verify_next_part(&mut self) -> Result<(), String> {
+        (0..VERIFIED_BLOCK_COUNT).try_for_each(|_| self.state.accounts.verify_next_block())
     }
 
     fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()> {

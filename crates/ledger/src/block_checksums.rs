@@ -1,0 +1,51 @@
+//! Checksums that reveal an account whose memory has changed without a write.
+//!
+//! The digest is updated by each write's difference, so it does not show such a change. Each block
+//! of rows therefore has a linear checksum that is updated in the same way, and that can be
+//! recomputed from the block alone. Weights are odd, so a change of one field always shows.
+
+use std::ops::Range;
+
+use crate::account_table::Account;
+
+/// At 10 million accounts the checksums take 20 KB, and stay in the CPU cache.
+const BLOCK_ROW_COUNT: usize = 4096;
+
+#[derive(Clone, Default)]
+pub(crate) struct BlockChecksums {
+    checksums: Vec<u64>,
+    next_block_index: usize,
+}
+
+#[inline]
+fn weigh_changes(row_index: usize, balance_change: i64, limit_change: i64) -> u64 {
+    const LIMIT_WEIGHT: u64 = 0x9e37_79b9_7f4a_7c15;
+    let change =
+        (limit_change as u64).wrapping_mul(LIMIT_WEIGHT).wrapping_add(balance_change as u64);
+    change.wrapping_mul(2 * row_index as u64 + 1)
+}
+
+impl BlockChecksums {
+    /// Makes room for `row_count` rows. New ones count as zero until their values are recorded.
+    pub fn extend_to(&mut self, row_count: usize) {
+        self.checksums.resize(row_count.div_ceil(BLOCK_ROW_COUNT), 0);
+    }
+
+    #[inline]
+    pub fn record_change(&mut self, row_index: usize, balance_change: i64, limit_change: i64) {
+        let checksum = &mut self.checksums[row_index / BLOCK_ROW_COUNT];
+        *checksum = checksum.wrapping_add(weigh_changes(row_index, balance_change, limit_change));
+    }
+
+    /// Recomputes the checksum of the next block, cyclically. The error holds the block's rows.
+    pub fn verify_next_block(&mut self, rows: &[Account]) -> Result<(), Range<usize>> {
+        let Some(&expected) = self.checksums.get(self.next_block_index) else { return Ok(()) };
+        let start = self.next_block_index * BLOCK_ROW_COUNT;
+        let range = start..rows.len().min(start + BLOCK_ROW_COUNT);
+        self.next_block_index = (self.next_block_index + 1) % self.checksums.len();
+        let actual = (range.clone().zip(&rows[range.clone()]))
+            .map(|(index, row)| weigh_changes(index, row.balance, row.overdraft_limit as i64))
+            .fold(0, u64::wrapping_add);
+        if actual == expected { Ok(()) } else { Err(range) }
+    }
+}
