@@ -26,6 +26,7 @@ mod client;
 mod connection;
 mod driver;
 mod error;
+mod head;
 mod options;
 mod pipeline;
 mod pipeline_core;

@@ -24,6 +24,8 @@ pub struct ClientOptions {
     pub retry_refusals: bool,
     /// The region whose gateways and replicas are preferred. The default is the home region.
     pub gateway_region: Option<String>,
+    /// The state machine that a reader reads. The default is the cluster's `settings.state_machine`.
+    pub state_machine: Option<String>,
 }
 
 impl Default for ClientOptions {
@@ -34,6 +36,7 @@ impl Default for ClientOptions {
             linger: Duration::from_millis(1),
             retry_refusals: true,
             gateway_region: None,
+            state_machine: None,
         }
     }
 }

@@ -4,22 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, Position, Request, Response, ResultCode, Role, RoleStatus, Round,
-    Transaction,
+    Batch, ClusterConfig, Position, Request, Response, ResultCode, Role, Transaction,
 };
 use lanecast_transport::{ClientCredentials, Connector};
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::connection::build_connector;
-use crate::error::describe_failure;
+use crate::head::HeadSearch;
 use crate::ranking::rank_by_distance;
 use crate::replica_link::ReplicaLink;
-use crate::{ClientError, ClientOptions, fetch_status};
-
-/// How long after the first gateway has reported its head the others may take.
-const HEAD_COLLECTION_TIMEOUT: Duration = Duration::from_millis(500);
-const HEAD_RETRY_DELAY: Duration = Duration::from_millis(100);
+use crate::{ClientError, ClientOptions};
 
 /// A state machine's answer to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -59,7 +52,13 @@ impl Reader {
         let connector = build_connector(&config, credentials)?;
         let deadline = options.get_deadline();
         Ok(Reader {
-            link: ReplicaLink::new(config.clone(), connector.clone(), replicas, deadline),
+            link: ReplicaLink::new(
+                config.clone(),
+                connector.clone(),
+                replicas,
+                deadline,
+                options.state_machine,
+            ),
             config,
             connector,
             deadline,
@@ -97,40 +96,10 @@ impl Reader {
         Tail { link: self.link.clone_disconnected(), next_position: from }
     }
 
-    /// Returns the highest end of the order that a gateway reports. It is above the position of
-    /// every transaction that those gateways have acknowledged since they started.
+    /// Returns an end of the order that is above the position of every transaction acknowledged
+    /// before this call. Waits, and at the deadline fails, while the order does not advance.
     pub async fn fetch_head_position(&self) -> Result<Position, ClientError> {
-        let deadline = Instant::now() + self.deadline;
-        let mut cause = "no attempt has completed".to_owned();
-        while Instant::now() < deadline {
-            let mut requests = JoinSet::new();
-            for endpoint in self.config.rank_endpoints(Role::Gateway, &self.config.regions[0], 0) {
-                let connector = self.connector.clone();
-                requests.spawn(async move { (endpoint, fetch_status(&connector, endpoint).await) });
-            }
-            let (mut head, mut rejection, mut collection_end) = (None, None, deadline);
-            while let Ok(Some(Ok((endpoint, status)))) =
-                timeout_at(collection_end, requests.join_next()).await
-            {
-                let describe = |cause: &str| describe_failure(&self.config, endpoint, cause);
-                match status {
-                    Ok(RoleStatus::Gateway(status)) if status.head.round > Round(0) => {
-                        head = head.max(Some(status.head.position));
-                        collection_end =
-                            collection_end.min(Instant::now() + HEAD_COLLECTION_TIMEOUT);
-                    }
-                    Ok(_) => cause = describe("it does not know the end of the order yet"),
-                    Err(ClientError::Rejected(cause)) => rejection = Some(describe(&cause)),
-                    Err(error) => cause = describe(&error.to_string()),
-                }
-            }
-            match (head, rejection) {
-                (Some(head), _) => return Ok(head),
-                (None, Some(rejection)) => return Err(ClientError::Rejected(rejection)),
-                (None, None) => sleep(HEAD_RETRY_DELAY).await,
-            }
-        }
-        Err(ClientError::DeadlineExceeded { role: Role::Gateway, timeout: self.deadline, cause })
+        HeadSearch::new(&self.config, &self.connector, self.deadline).fetch_head_position().await
     }
 }
 

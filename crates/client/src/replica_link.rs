@@ -24,6 +24,8 @@ pub(crate) struct ReplicaLink {
     /// The replicas and their round trips, in order of preference. One that fails moves to the end.
     replicas: Vec<(Endpoint, Duration)>,
     deadline: Duration,
+    /// The state machine that each connection selects, if not the default one.
+    state_machine: Option<String>,
     connection: Option<(Endpoint, Connection)>,
     latest_failure: String,
 }
@@ -34,15 +36,30 @@ impl ReplicaLink {
         connector: Connector,
         replicas: Vec<(Endpoint, Duration)>,
         deadline: Duration,
+        state_machine: Option<String>,
     ) -> ReplicaLink {
         let latest_failure = "no attempt has completed".to_owned();
-        ReplicaLink { config, connector, replicas, deadline, connection: None, latest_failure }
+        ReplicaLink {
+            config,
+            connector,
+            replicas,
+            deadline,
+            state_machine,
+            connection: None,
+            latest_failure,
+        }
     }
 
     /// Returns a link with the same preferences and no connection.
     pub fn clone_disconnected(&self) -> ReplicaLink {
-        let ReplicaLink { config, connector, replicas, deadline, .. } = self;
-        ReplicaLink::new(config.clone(), connector.clone(), replicas.clone(), *deadline)
+        let ReplicaLink { config, connector, replicas, deadline, state_machine, .. } = self;
+        ReplicaLink::new(
+            config.clone(),
+            connector.clone(),
+            replicas.clone(),
+            *deadline,
+            state_machine.clone(),
+        )
     }
 
     pub fn close_connection(&mut self) {
@@ -70,6 +87,9 @@ impl ReplicaLink {
                     Some(connection) => connection,
                     None => {
                         let (endpoint, mut connection) = self.connect_replica().await?;
+                        if let Some(name) = self.state_machine.clone() {
+                            connection.writer.queue_message(Request::SelectStateMachine { name });
+                        }
                         connection.writer.queue_message(request.clone());
                         self.connection.insert((endpoint, connection))
                     }

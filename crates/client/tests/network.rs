@@ -1,10 +1,13 @@
 //! The pipeline, `Client` and `Reader` over TLS connections to mock nodes.
 
+#[path = "mock_cluster/lane_status.rs"]
+mod lane_status;
 mod mock_cluster;
 
 use std::net::TcpListener;
 use std::time::Duration;
 
+use lane_status::build_lane_status;
 use lanecast_client::*;
 use lanecast_protocol::*;
 use lanecast_transport::ClientCredentials;
@@ -247,12 +250,47 @@ async fn a_tail_has_no_gap_or_repeat_across_stopped_silent_and_lagging_replicas(
 }
 
 #[tokio::test]
-async fn the_head_is_the_highest_that_a_gateway_reports() {
+async fn the_head_waits_for_a_gateway_to_reach_the_highest_round_of_a_lane_majority() {
     let cluster = MockCluster::new(0);
-    let heads = [(0, 0), (9, 40), (8, 30)];
-    let _gateways = [0, 1, 2].map(|rank| {
-        let (round, position) = heads[rank];
-        cluster.start_node(Role::Gateway, rank, move |_, _| build_gateway_status(round, position))
+    let _members = [(1, 9), (2, 5)].map(|(rank, round)| {
+        cluster.start_node(Role::Lane, rank, move |_, _| build_lane_status(true, round))
+    });
+    let mut heads = [(0, 0), (5, 20), (8, 30), (9, 40)].into_iter();
+    let _gateway = cluster.start_node(Role::Gateway, 0, move |_, _| {
+        let (round, position) = heads.next().unwrap();
+        build_gateway_status(round, position)
     });
     assert_eq!(open_reader(&cluster).fetch_head_position().await, Ok(Position(40)));
+}
+
+#[tokio::test]
+async fn the_head_is_unknown_without_a_majority_of_voters() {
+    let cluster = MockCluster::new(0);
+    let _members = [(1, true), (2, false)].map(|(rank, is_voter)| {
+        cluster.start_node(Role::Lane, rank, move |_, _| build_lane_status(is_voter, 5))
+    });
+    let _gateway = cluster.start_node(Role::Gateway, 0, |_, _| build_gateway_status(5, 20));
+    let options = ClientOptions { deadline: Duration::from_millis(500), ..Default::default() };
+    let reader = Reader::new(cluster.config.clone(), &load_operator(&cluster), options).unwrap();
+    let error = reader.fetch_head_position().await.unwrap_err();
+    assert!(matches!(error, ClientError::DeadlineExceeded { role: Role::Lane, .. }), "{error}");
+}
+
+#[tokio::test]
+async fn a_reader_selects_its_state_machine_before_its_first_request() {
+    let cluster = MockCluster::new(0);
+    let mut selected_name = String::new();
+    let _replica = cluster.start_node(Role::Replica, 0, move |_, request| match request {
+        Request::SelectStateMachine { name } => {
+            selected_name = name;
+            Vec::new()
+        }
+        _ => {
+            vec![Response::Query { position: Position(0), response: selected_name.clone().into() }]
+        }
+    });
+    let options = ClientOptions { state_machine: Some("key-value".into()), ..Default::default() };
+    let mut reader =
+        Reader::new(cluster.config.clone(), &load_operator(&cluster), options).unwrap();
+    assert_eq!(reader.query(Position(0), b"").await.unwrap().response, b"key-value");
 }
