@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 
-use lanecast_protocol::{Batch, Position, ResultCode, Round, StateMachine};
+use lanecast_protocol::{Batch, Position, ResultCode, Round, StateMachine, StateSample};
 
 use crate::result_log::{ResultLog, ResultStorage};
 use crate::stream::OrderedBatch;
@@ -56,8 +56,9 @@ impl<S: StateMachine> AppliedState<S> {
         self.position
     }
 
-    pub fn get_chain_hash(&self) -> [u8; 32] {
-        self.chain_hash
+    pub fn build_sample(&self) -> StateSample {
+        let state_digest = self.state_machine.compute_digest();
+        StateSample { position: self.position, chain_hash: self.chain_hash, state_digest }
     }
 
     /// Returns the first position that `find_recent_batch` can return.

@@ -6,6 +6,7 @@
 
 mod applied_state;
 mod audit;
+mod comparator;
 mod cursor_table;
 mod driver;
 mod error;
@@ -13,6 +14,7 @@ mod frontier_file;
 mod query_queue;
 mod replica;
 mod result_log;
+mod sample_history;
 mod stream;
 mod tail;
 mod tail_set;

@@ -27,6 +27,8 @@ pub(crate) struct QueryContext<'a, S> {
     pub position: Position,
     /// Whether the replica has applied all that was ordered before it started.
     pub is_caught_up: bool,
+    /// The reason why this session gets no answers, if there is one.
+    pub refusal: Option<String>,
 }
 
 pub(crate) struct QueryQueue {
@@ -60,7 +62,9 @@ impl QueryQueue {
     ) -> Option<Response> {
         let &WaitingQuery { min_position, deadline, .. } = self.queries.front()?;
         let position = context.position;
-        let failure = if context.is_caught_up && position >= min_position {
+        let failure = if context.refusal.is_some() {
+            context.refusal.clone()
+        } else if context.is_caught_up && position >= min_position {
             None
         } else if self.queries.len() > QUERY_COUNT_MAX || self.request_bytes > QUERY_BYTES_MAX {
             Some(format!(

@@ -3,20 +3,25 @@
 //! The caller alternates between [`Replica::handle_input`] for all that has arrived and one
 //! [`Replica::run_pass`]. A pass does a bounded amount of work, so a replay never keeps the caller
 //! from its sockets. Equal calls give equal outputs.
+//!
+//! A replica that finds that it has diverged *halts* until its next start: its state stays as it is,
+//! and it answers only status and evidence requests.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeBounds;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanecast_merge::{Subscribers, Subscription};
 use lanecast_protocol::{
     Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, ErrorKind, Evidence, Input, LaneId,
     LogEnd, NodeConfig, NodeMessage, Outbox, Position, ReplicaStatus, Request, Response,
-    ResultCode, Role, RoleStatus, Round, SessionId, StateMachine, Summary, Timestamp,
+    ResultCode, Role, RoleStatus, Round, SessionId, StateMachine, StateSample, Summary, Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
+use crate::comparator::Comparator;
 use crate::query_queue::{QueryContext, QueryQueue};
 use crate::result_log::ResultStorage;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamOptions};
@@ -42,6 +47,25 @@ pub trait ReplicaHost {
     fn record_batch(&mut self, applied: AppliedBatch<'_>);
 }
 
+struct Session {
+    client_id: ClientId,
+    /// Whether the state machine that the client reads is the one that this replica runs.
+    has_selected_state_machine: bool,
+}
+
+impl Session {
+    /// Returns why this session's queries and tails are refused, if they are.
+    fn describe_refusal(&self, state_machine: &str, halt_reason: Option<&str>) -> Option<String> {
+        match halt_reason {
+            Some(reason) => Some(format!("the replica has halted: {reason}")),
+            None if self.has_selected_state_machine => None,
+            None => Some(format!(
+                "the replica runs state_machine={state_machine:?}, which the client has not selected"
+            )),
+        }
+    }
+}
+
 /// The protocol logic of one replica. After any `Err`, which comes from the result log, the
 /// replica must be discarded.
 pub struct Replica<S> {
@@ -55,7 +79,13 @@ pub struct Replica<S> {
     /// Each lane's committed frontier before this start.
     restored_frontiers: Vec<LogEnd>,
     gateways: Subscribers,
-    clients: BTreeMap<SessionId, ClientId>,
+    /// Whether the state machine is the cluster's `settings.state_machine`.
+    is_primary: bool,
+    comparator: Comparator,
+    round_duration: Duration,
+    next_verification: Timestamp,
+    halt_reason: Option<String>,
+    sessions: BTreeMap<SessionId, Session>,
     /// The sessions that have waiting queries.
     query_queues: BTreeMap<SessionId, QueryQueue>,
     tails: TailSet,
@@ -84,6 +114,16 @@ impl<S: StateMachine> Replica<S> {
             failure_timeout: config.get_failure_timeout(),
         };
         let ranked_aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
+        let (name, primary_name) = (state_machine.get_name(), &config.settings.state_machine);
+        let is_primary = name == primary_name;
+        if !is_primary {
+            tracing::warn!(
+                state_machine = name,
+                settings.state_machine = primary_name,
+                "this replica gives no results to gateways, and serves only clients that select \
+                 its state machine"
+            );
+        }
         Replica {
             stream: OrderedStream::new(now, &config, node, &start, options),
             state: AppliedState::new(state_machine, result_storage),
@@ -92,7 +132,12 @@ impl<S: StateMachine> Replica<S> {
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
             gateways: Subscribers::default(),
-            clients: BTreeMap::new(),
+            is_primary,
+            comparator: Comparator::new(now, &config, node.id),
+            round_duration: config.get_round_duration(),
+            next_verification: now,
+            halt_reason: None,
+            sessions: BTreeMap::new(),
             query_queues: BTreeMap::new(),
             tails: TailSet::new(config, node.clone(), start, first_stream_id),
             batches: VecDeque::new(),
@@ -122,14 +167,15 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn build_status(&self) -> ReplicaStatus {
         let applied = self.stream.get_checkpoint();
+        let StateSample { chain_hash, state_digest, .. } = self.state.build_sample();
         ReplicaStatus {
             applied,
             head_position: self.head.unwrap_or_default().position.max(applied.position),
-            chain_hash: self.state.get_chain_hash(),
-            state_digest: self.state.state_machine.compute_digest(),
+            chain_hash,
+            state_digest,
             state_machine: self.state.state_machine.get_name().to_owned(),
-            differing_peers: Vec::new(),
-            halt_reason: None,
+            differing_peers: self.comparator.list_differing_peers(),
+            halt_reason: self.halt_reason.clone(),
         }
     }
 
@@ -144,13 +190,14 @@ impl<S: StateMachine> Replica<S> {
                 self.handle_message(now, source, message, outbox)?;
             }
             Input::SessionOpened { session, identity } => {
-                self.clients.insert(session, identity.client_id);
+                let (client_id, has_selected_state_machine) = (identity.client_id, self.is_primary);
+                self.sessions.insert(session, Session { client_id, has_selected_state_machine });
             }
             Input::Request { session, request } => {
                 self.handle_request(now, session, request, outbox);
             }
             Input::SessionClosed { session } => {
-                self.clients.remove(&session);
+                self.sessions.remove(&session);
                 self.query_queues.remove(&session);
                 self.tails.close_tail(session, outbox);
             }
@@ -167,6 +214,13 @@ impl<S: StateMachine> Replica<S> {
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
+        if self.halt_reason.is_some() {
+            return Ok(false);
+        }
+        if let Err(reason) = self.check_divergence(now, outbox) {
+            self.halt_service(now, reason, outbox);
+            return Ok(false);
+        }
         self.apply_rounds(now, host, outbox)?;
         self.stream.poll_sources(now, outbox);
         for aggregator in self.aggregators.poll_renewals(now) {
@@ -176,9 +230,28 @@ impl<S: StateMachine> Replica<S> {
         }
         self.answer_queries(now, .., outbox);
         let get_queued_bytes = |session| host.get_queued_bytes(session);
+        let round = self.stream.get_checkpoint().round;
         let has_tail_work =
-            self.tails.poll_tails(now, &mut self.state, &get_queued_bytes, outbox)?;
+            self.tails.poll_tails(now, round, &mut self.state, &get_queued_bytes, outbox)?;
         Ok(has_tail_work || self.stream.has_ready_batches())
+    }
+
+    /// Returns the reason to halt if the state is damaged or the peers have outvoted this replica.
+    fn check_divergence(&mut self, now: Timestamp, outbox: &mut Outbox) -> Result<(), String> {
+        if now >= self.next_verification {
+            self.next_verification = now.max(self.next_verification + self.round_duration);
+            let position = self.state.get_position();
+            (self.state.state_machine.verify_next_part())
+                .map_err(|cause| format!("its state at position={position} is damaged: {cause}"))?;
+        }
+        self.comparator.poll_comparison(now, self.state.state_machine.get_name(), outbox)
+    }
+
+    fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {
+        tracing::error!(reason, "this replica has diverged, and serves nothing until it restarts");
+        self.tails.end_all_tails(&format!("the replica has halted: {reason}"), outbox);
+        self.halt_reason = Some(reason);
+        self.answer_queries(now, .., outbox);
     }
 
     fn handle_message(
@@ -188,6 +261,7 @@ impl<S: StateMachine> Replica<S> {
         message: NodeMessage,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
+        let is_serving = self.halt_reason.is_none();
         match (source.role, message) {
             (Role::Lane, NodeMessage::Feed(feed)) => {
                 let mut streams =
@@ -206,17 +280,30 @@ impl<S: StateMachine> Replica<S> {
             (Role::Aggregator, NodeMessage::Summary(summary)) => {
                 self.handle_summary(now, source, &summary);
             }
-            (Role::Gateway, NodeMessage::ResultsRequest) => {
+            (Role::Gateway, NodeMessage::ResultsRequest) if is_serving && self.is_primary => {
                 self.gateways.renew_lease(now, source);
                 let end = self.state.get_position();
                 let refusals = Vec::new();
                 outbox.send_message(source, NodeMessage::Results { start: end, end, refusals });
             }
-            (Role::Gateway, NodeMessage::ResultLookup(positions)) => {
+            (Role::Gateway, NodeMessage::ResultLookup(positions))
+                if is_serving && self.is_primary =>
+            {
                 let results = self.look_up_results(&positions)?;
                 outbox.send_message(source, NodeMessage::ResultLookupReply(results));
             }
-            _ => tracing::debug!(?source, "ignored a message that is not for a replica"),
+            (Role::Replica, NodeMessage::SampleRequest { state_machine, position }) => {
+                let has_vote = is_serving && state_machine == self.state.state_machine.get_name();
+                let history = has_vote.then_some(&self.comparator.history);
+                let sample = history.and_then(|history| history.find_sample(position));
+                let latest = history.and_then(|history| history.get_latest_sample());
+                let latest_position = latest.map(|latest| latest.position);
+                outbox.send_message(source, NodeMessage::SampleReply { sample, latest_position });
+            }
+            (Role::Replica, NodeMessage::SampleReply { sample, latest_position }) if is_serving => {
+                self.comparator.handle_reply(source.node, sample, latest_position);
+            }
+            _ => tracing::debug!(?source, "ignored a message that this replica does not serve"),
         }
         Ok(())
     }
@@ -254,16 +341,17 @@ impl<S: StateMachine> Replica<S> {
         request: Request,
         outbox: &mut Outbox,
     ) {
-        let client_id = self.clients[&session];
-        let position = self.state.get_position();
-        let is_replaying = self.catch_up_position.is_some_and(|end| position < end);
+        let client = self.sessions.get_mut(&session).expect("a request follows SessionOpened");
+        let client_id = client.client_id;
         match request {
             Request::Submit { .. } => {
                 let message = "the role replica does not accept Submit; use a gateway".to_owned();
                 outbox
                     .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
             }
-            Request::SelectStateMachine { .. } => {}
+            Request::SelectStateMachine { name } => {
+                client.has_selected_state_machine = name == self.state.state_machine.get_name();
+            }
             Request::Status => {
                 let status = RoleStatus::Replica(self.build_status());
                 outbox.send_response(session, Response::Status(status));
@@ -273,16 +361,27 @@ impl<S: StateMachine> Replica<S> {
                 queue.push_query(now, min_position, request);
                 self.answer_queries(now, session..=session, outbox);
             }
-            Request::Tail { from } if is_replaying && from > position => {
-                let message = format!(
+            Request::Tail { from } => match self.describe_tail_refusal(session, from) {
+                None => self.tails.open_tail(session, client_id, from, outbox),
+                Some(message) => {
+                    let kind = ErrorKind::Unavailable;
+                    outbox.send_response(session, Response::Error { kind, message });
+                }
+            },
+        }
+    }
+
+    fn describe_tail_refusal(&self, session: SessionId, from: Position) -> Option<String> {
+        let (name, position) = (self.state.state_machine.get_name(), self.state.get_position());
+        let is_replaying = self.catch_up_position.is_some_and(|end| position < end);
+        self.sessions[&session].describe_refusal(name, self.halt_reason.as_deref()).or_else(|| {
+            (is_replaying && from > position).then(|| {
+                format!(
                     "the replica is catching up after its start, at position={position}, below \
                      from={from}"
-                );
-                let kind = ErrorKind::Unavailable;
-                outbox.send_response(session, Response::Error { kind, message });
-            }
-            Request::Tail { from } => self.tails.open_tail(session, client_id, from, outbox),
-        }
+                )
+            })
+        })
     }
 
     fn answer_queries(
@@ -294,8 +393,10 @@ impl<S: StateMachine> Replica<S> {
         let position = self.state.get_position();
         let is_caught_up = self.catch_up_position.is_some_and(|end| position >= end);
         let state_machine = &self.state.state_machine;
-        let context = QueryContext { state_machine, position, is_caught_up };
+        let (name, halt_reason) = (state_machine.get_name(), self.halt_reason.as_deref());
         let emptied_queues = self.query_queues.extract_if(sessions, |&session, queue| {
+            let refusal = self.sessions[&session].describe_refusal(name, halt_reason);
+            let context = QueryContext { state_machine, position, is_caught_up, refusal };
             while let Some(response) = queue.pop_response(now, &context) {
                 outbox.send_response(session, response);
             }
@@ -315,6 +416,7 @@ impl<S: StateMachine> Replica<S> {
         let mut start = self.state.get_position();
         let mut refusals = Vec::new();
         while let Some(ordered) = self.batches.pop_front() {
+            self.advance_samples(ordered.round);
             host.record_batch(self.state.apply_batch(ordered, &mut refusals)?);
             if self.batches.is_empty() || refusals.len() >= PUBLISHED_REFUSAL_COUNT_MAX {
                 let end = self.state.get_position();
@@ -325,6 +427,12 @@ impl<S: StateMachine> Replica<S> {
                 (start, refusals) = (end, Vec::new());
             }
         }
+        self.advance_samples(Round(self.stream.get_checkpoint().round.0 + 1));
         Ok(())
+    }
+
+    fn advance_samples(&mut self, next_round: Round) {
+        let head_round = self.head.unwrap_or_default().round;
+        self.comparator.history.advance_to(next_round, head_round, || self.state.build_sample());
     }
 }

@@ -5,13 +5,14 @@
 //!   order and once. Only applied transactions are sent.
 //! - A tail is a cursor, not a queue. It reads the replica's recent batches, or its own history
 //!   stream while it is behind them, and stops reading while its connection is backed up.
+//! - Rounds advance even in an idle order, so a tail that passes none is stalled, not idle.
 
 use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchBuilder, ClientId, Outbox, Position, Response, ResultCode, SessionId, StateMachine,
+    BatchBuilder, ClientId, Outbox, Position, Response, ResultCode, Round, SessionId, StateMachine,
     Timestamp,
 };
 
@@ -24,6 +25,8 @@ const QUEUED_BYTES_MAX: usize = 1 << 20;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
 /// The shortest interval before a frame that only advances `end`.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
+/// A tail that passes no round for this long ends, so that its client tries another replica.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A stream that reads positions that are no longer in memory from the lanes.
 struct HistoryReader {
@@ -39,6 +42,8 @@ pub(crate) struct Tail {
     history: Option<HistoryReader>,
     /// The time and the `end` of the last frame.
     last_frame: Option<(Timestamp, Position)>,
+    /// The latest position and round that differed from those before, and the time of that change.
+    last_progress: Option<((Position, Round), Timestamp)>,
     /// The next frame.
     outcomes: Vec<(Position, ResultCode)>,
     transactions: BatchBuilder,
@@ -54,6 +59,7 @@ impl Tail {
             position: from,
             history: None,
             last_frame: None,
+            last_progress: None,
             outcomes: Vec::new(),
             transactions: BatchBuilder::default(),
             results: Vec::new(),
@@ -92,6 +98,21 @@ impl Tail {
         if let Some(history) = self.history.take() {
             history.stream.close(outbox);
         }
+    }
+
+    /// Returns whether the tail has waited `STALL_TIMEOUT` for the lanes. Waiting for its own
+    /// connection, which has `queued_bytes`, does not count.
+    pub fn poll_stall(
+        &mut self,
+        now: Timestamp,
+        applied_round: Round,
+        queued_bytes: usize,
+    ) -> bool {
+        let history_round = self.history.as_ref().map(|it| it.stream.get_checkpoint().round);
+        let progress = (self.position, history_round.unwrap_or(applied_round));
+        self.last_progress.take_if(|last| last.0 != progress || queued_bytes >= QUEUED_BYTES_MAX);
+        let &mut (_, changed_at) = self.last_progress.get_or_insert((progress, now));
+        now >= changed_at + STALL_TIMEOUT
     }
 
     /// Scans batches until they reach `bytes_max` and sends at most one frame, unless the

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, SessionId,
+    ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, Round, SessionId,
     StateMachine, Timestamp,
 };
 
 use crate::applied_state::AppliedState;
 use crate::cursor_table::CursorTable;
 use crate::stream::{OrderedStream, StreamCursor, StreamOptions};
-use crate::tail::Tail;
+use crate::tail::{STALL_TIMEOUT, Tail};
 
 const TAIL_COUNT_MAX: usize = 64;
 const CLIENT_TAIL_COUNT_MAX: usize = 8;
@@ -87,6 +87,13 @@ impl TailSet {
         }
     }
 
+    /// Ends every tail with `Unavailable` and `message`.
+    pub fn end_all_tails(&mut self, message: &str, outbox: &mut Outbox) {
+        for (session, tail) in std::mem::take(&mut self.tails) {
+            end_tail(session, tail, message.to_owned(), outbox);
+        }
+    }
+
     pub fn iter_history_streams(&mut self) -> impl Iterator<Item = &mut OrderedStream> {
         self.tails.values_mut().filter_map(Tail::get_history_stream)
     }
@@ -95,6 +102,7 @@ impl TailSet {
     pub fn poll_tails(
         &mut self,
         now: Timestamp,
+        applied_round: Round,
         state: &mut AppliedState<impl StateMachine>,
         get_queued_bytes: &dyn Fn(SessionId) -> usize,
         outbox: &mut Outbox,
@@ -113,6 +121,13 @@ impl TailSet {
                 }
             }
         }
+        let stalled_tails = self.tails.extract_if(.., |&session, tail| {
+            tail.poll_stall(now, applied_round, get_queued_bytes(session))
+        });
+        for (session, tail) in stalled_tails {
+            let message = format!("the replica has received no new round for {STALL_TIMEOUT:?}");
+            end_tail(session, tail, message, outbox);
+        }
         for tail in self.tails.values_mut() {
             let open_stream = |position| {
                 self.last_stream_id = self.last_stream_id.wrapping_add(1);
@@ -129,4 +144,9 @@ impl TailSet {
         }
         Ok(remaining_bytes == 0)
     }
+}
+
+fn end_tail(session: SessionId, mut tail: Tail, message: String, outbox: &mut Outbox) {
+    tail.close_history(outbox);
+    outbox.send_response(session, Response::Error { kind: ErrorKind::Unavailable, message });
 }

@@ -53,6 +53,9 @@ pub struct Arguments {
     /// The shortest silence after which a leader or gateway is suspected.
     #[arg(long, default_value_t = Settings::default().failure_timeout_ms)]
     failure_timeout_ms: u64,
+    /// The name of the state machine whose results gateways report.
+    #[arg(long, value_name = "NAME", default_value_t = Settings::default().state_machine)]
+    state_machine: String,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -112,6 +115,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         settings: Settings {
             round_ms: arguments.round_ms,
             failure_timeout_ms: arguments.failure_timeout_ms,
+            state_machine: arguments.state_machine,
             ..Settings::default()
         },
     })

@@ -21,7 +21,9 @@ const HASH_PREFIX_DIGITS: usize = 16;
 type Answers = BTreeMap<Endpoint, Result<RoleStatus, ClientError>>;
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 if a role does not answer or a lane has no leader.")]
+#[command(
+    after_help = "Exits with 1 if a role does not answer, a lane has no leader, or a replica has halted or differs from a peer."
+)]
 pub struct Arguments {
     /// Print one JSON object, with every lane and whole hashes.
     #[arg(long)]
@@ -37,6 +39,8 @@ pub struct Arguments {
 struct ClusterReport<'a> {
     cluster_id: String,
     is_healthy: bool,
+    /// Whether a replica has halted or differs from a peer.
+    has_divergence: bool,
     nodes: Vec<NodeReport<'a>>,
     lanes: Vec<LaneReport<'a>>,
 }
@@ -76,6 +80,9 @@ enum RoleReport {
         head_position: Position,
         chain_hash: String,
         state_digest: String,
+        state_machine: String,
+        differing_peers: Vec<String>,
+        halt_reason: Option<String>,
     },
 }
 
@@ -137,14 +144,25 @@ fn build_report<'a>(config: &'a ClusterConfig, answers: &Answers) -> ClusterRepo
             is_reachable: node_answers.clone().all(|(_, answer)| answer.is_ok()),
             roles: node_answers
                 .map(|(endpoint, answer)| {
-                    (endpoint.role, build_role_report(answer, led_lane_count))
+                    (endpoint.role, build_role_report(config, answer, led_lane_count))
                 })
                 .collect(),
         });
     }
-    let is_healthy =
-        nodes.iter().all(|node| node.is_reachable) && lanes.iter().all(|it| it.leader.is_some());
-    ClusterReport { cluster_id: config.cluster_id.to_string(), is_healthy, nodes, lanes }
+    let has_divergence = answers.values().any(|answer| {
+        matches!(answer, Ok(RoleStatus::Replica(status))
+            if status.halt_reason.is_some() || !status.differing_peers.is_empty())
+    });
+    let is_healthy = !has_divergence
+        && nodes.iter().all(|node| node.is_reachable)
+        && lanes.iter().all(|it| it.leader.is_some());
+    ClusterReport {
+        cluster_id: config.cluster_id.to_string(),
+        is_healthy,
+        has_divergence,
+        nodes,
+        lanes,
+    }
 }
 
 fn build_lane_reports<'a>(config: &'a ClusterConfig, answers: &Answers) -> Vec<LaneReport<'a>> {
@@ -177,6 +195,7 @@ fn build_lane_reports<'a>(config: &'a ClusterConfig, answers: &Answers) -> Vec<L
 }
 
 fn build_role_report(
+    config: &ClusterConfig,
     answer: &Result<RoleStatus, ClientError>,
     led_lane_count: usize,
 ) -> RoleReport {
@@ -200,6 +219,11 @@ fn build_role_report(
             head_position: status.head_position,
             chain_hash: hex::encode(status.chain_hash),
             state_digest: hex::encode(status.state_digest),
+            state_machine: status.state_machine.clone(),
+            differing_peers: (status.differing_peers.iter())
+                .map(|&id| config.find_node(id).map_or(id.to_string(), |node| node.name.clone()))
+                .collect(),
+            halt_reason: status.halt_reason.clone(),
         },
     }
 }
@@ -216,11 +240,27 @@ fn describe_role(report: &RoleReport) -> String {
         RoleReport::Aggregator { head_position, head_round } => {
             format!("head_position={head_position} head_round={head_round}")
         }
-        RoleReport::Replica { position, head_position, chain_hash, state_digest } => format!(
-            "position={position} lag={} chain_hash={} state_digest={}",
+        RoleReport::Replica { position, halt_reason: Some(reason), .. } => {
+            format!("HALTED at position={position}: {}", escape_message(reason))
+        }
+        RoleReport::Replica {
+            position,
+            head_position,
+            chain_hash,
+            state_digest,
+            state_machine,
+            differing_peers,
+            halt_reason: None,
+        } => format!(
+            "position={position} lag={} chain_hash={} state_digest={} state_machine={}{}",
             head_position.0.saturating_sub(position.0),
             &chain_hash[..HASH_PREFIX_DIGITS],
             &state_digest[..HASH_PREFIX_DIGITS],
+            escape_message(state_machine),
+            match differing_peers.is_empty() {
+                true => String::new(),
+                false => format!(" DIFFERS from {}", differing_peers.join(", ")),
+            },
         ),
     }
 }
@@ -261,5 +301,9 @@ fn write_text(
         "\n{reachable_count} of {} nodes are reachable. {led_lane_count} of {} lanes have a leader.",
         report.nodes.len(),
         report.lanes.len()
-    )
+    )?;
+    if report.has_divergence {
+        writeln!(output, "A replica has diverged.")?;
+    }
+    Ok(())
 }

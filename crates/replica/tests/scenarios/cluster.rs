@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use lanecast_protocol::*;
 use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
@@ -16,13 +16,31 @@ pub const NEAR: usize = 0;
 pub const MIDDLE: usize = 1;
 pub const FAR: usize = 2;
 pub const ROUND_MS: u64 = 5;
+pub const FIRST_REPLICA_ID: u16 = 3;
 pub const GATEWAY: Endpoint = Endpoint { node: NodeId(0), role: Role::Gateway };
 const AGGREGATOR: Endpoint = Endpoint { node: NodeId(0), role: Role::Aggregator };
 const ONE_WAY_DELAYS_MS: [u64; 3] = [0, 15, 40];
 
-/// Refuses every third position, and echoes queries.
 #[derive(Default)]
-pub struct Counter(u64);
+pub struct Faults {
+    pub digest_offset: u8,
+    pub is_next_result_wrong: bool,
+    pub is_damaged: bool,
+}
+
+/// Refuses every third position, and echoes queries. Clones share their faults.
+#[derive(Clone)]
+pub struct Counter {
+    name: &'static str,
+    count: u64,
+    pub faults: Arc<Mutex<Faults>>,
+}
+
+impl Counter {
+    pub fn new(name: &'static str) -> Counter {
+        Counter { name, count: 0, faults: Arc::default() }
+    }
+}
 
 pub fn compute_expected_result(position: Position) -> ResultCode {
     ResultCode(if position.0.is_multiple_of(3) { 1 + (position.0 % 7) as u16 } else { 0 })
@@ -30,18 +48,26 @@ pub fn compute_expected_result(position: Position) -> ResultCode {
 
 impl StateMachine for Counter {
     fn get_name(&self) -> &str {
-        "counter"
+        self.name
     }
 
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         for _ in batch.iter() {
-            results.push(compute_expected_result(Position(self.0)));
-            self.0 += 1;
+            let is_wrong = std::mem::take(&mut self.faults.lock().unwrap().is_next_result_wrong);
+            let expected = compute_expected_result(Position(self.count));
+            results.push(ResultCode(expected.0 + u16::from(is_wrong)));
+            self.count += 1;
         }
     }
 
     fn compute_digest(&self) -> StateDigest {
-        blake3::hash(&self.0.to_le_bytes()).into()
+        let mut digest: StateDigest = blake3::hash(&self.count.to_le_bytes()).into();
+        digest[0] ^= self.faults.lock().unwrap().digest_offset;
+        digest
+    }
+
+    fn verify_next_part(&mut self) -> Result<(), String> {
+        if self.faults.lock().unwrap().is_damaged { Err("injected fault".into()) } else { Ok(()) }
     }
 
     fn write_snapshot(&self, _: &mut dyn io::Write) -> io::Result<()> {
@@ -87,6 +113,9 @@ enum Delivery {
 
 pub struct Cluster {
     config: Arc<ClusterConfig>,
+    replica_index: usize,
+    /// The replica's initial state.
+    pub counter: Counter,
     pub replica: Replica<Counter>,
     pub host: Host,
     pub sources: Vec<ScriptedSource>,
@@ -102,14 +131,24 @@ pub struct Cluster {
     pub loss_ratio: f64,
     pub jitter_ms: u64,
     pub payload_bytes: usize,
+    /// Whether all new entries are skips.
+    pub is_idle: bool,
     pub is_replica_paused: bool,
     pub responses: BTreeMap<SessionId, Vec<Response>>,
     pub gateway_messages: Vec<NodeMessage>,
     pub evidence_messages: Vec<NodeMessage>,
+    pub peer_messages: Vec<(NodeId, NodeMessage)>,
 }
 
-fn build_config(lane_count: usize) -> Arc<ClusterConfig> {
+fn build_config(lane_count: usize, replica_count: usize) -> Arc<ClusterConfig> {
     let lane = "{ home_region = 'east', members = [2, 1, 0] },".repeat(lane_count);
+    let format_replica = |index| {
+        let id = usize::from(FIRST_REPLICA_ID) + index;
+        format!(
+            "{{ id = {id}, name = 'r{index}', region = 'east', address = '127.0.0.1:1{id}', roles = ['replica'] }},"
+        )
+    };
+    let replicas: String = (0..replica_count).map(format_replica).collect();
     let text = format!(
         "format_version = 1
         cluster_id = '00000000000000000000000000000000'
@@ -121,22 +160,41 @@ fn build_config(lane_count: usize) -> Arc<ClusterConfig> {
           {{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator'] }},
           {{ id = 1, name = 'b', region = 'central', address = '127.0.0.1:2', roles = ['lane'] }},
           {{ id = 2, name = 'c', region = 'west', address = '127.0.0.1:3', roles = ['lane'] }},
-          {{ id = 3, name = 'r', region = 'east', address = '127.0.0.1:4', roles = ['replica'] }},
+          {replicas}
         ]"
     );
     Arc::new(ClusterConfig::from_toml(&text).unwrap())
 }
 
-fn create_replica(config: &Arc<ClusterConfig>, now_ms: u64) -> Replica<Counter> {
+fn create_replica(
+    config: &Arc<ClusterConfig>,
+    index: usize,
+    counter: &Counter,
+    now_ms: u64,
+) -> Replica<Counter> {
     let (now, storage) = (Timestamp(now_ms * 1000), Box::new(Vec::new()));
-    Replica::new(now, config.clone(), &config.nodes[3], now_ms << 16, Counter::default(), storage)
+    let node = &config.nodes[usize::from(FIRST_REPLICA_ID) + index];
+    Replica::new(now, config.clone(), node, now_ms << 16, counter.clone(), storage)
 }
 
 impl Cluster {
     pub fn new(lane_count: usize, seed: u64) -> Cluster {
-        let config = build_config(lane_count);
+        let random = StdRng::seed_from_u64(seed);
+        Cluster { random, ..Cluster::with_peers(lane_count, 0, 1, Counter::new("counter")) }
+    }
+
+    /// Runs one of `replica_count` replicas. The caller delivers its `peer_messages`.
+    pub fn with_peers(
+        lane_count: usize,
+        replica_index: usize,
+        replica_count: usize,
+        counter: Counter,
+    ) -> Cluster {
+        let config = build_config(lane_count, replica_count);
         Cluster {
-            replica: create_replica(&config, 0),
+            replica: create_replica(&config, replica_index, &counter, 0),
+            replica_index,
+            counter,
             config,
             host: Host::default(),
             sources: (0..3).map(|_| ScriptedSource::new(lane_count)).collect(),
@@ -145,19 +203,21 @@ impl Cluster {
             now_ms: 0,
             in_flight: BTreeMap::new(),
             message_count: 0,
-            random: StdRng::seed_from_u64(seed),
+            random: StdRng::seed_from_u64(replica_index as u64),
             loss_ratio: 0.0,
             jitter_ms: 0,
             payload_bytes: 8,
+            is_idle: false,
             is_replica_paused: false,
             responses: BTreeMap::new(),
             gateway_messages: Vec::new(),
             evidence_messages: Vec::new(),
+            peer_messages: Vec::new(),
         }
     }
 
     pub fn restart_replica(&mut self) {
-        self.replica = create_replica(&self.config, self.now_ms);
+        self.replica = create_replica(&self.config, self.replica_index, &self.counter, self.now_ms);
         self.host.applied_count = 0;
         self.sources.iter_mut().for_each(ScriptedSource::clear_cursors);
     }
@@ -198,7 +258,7 @@ impl Cluster {
     /// Commits the next entry of `lane`, a skip or up to 3 transactions, and replicates it.
     pub fn commit_entry(&mut self, lane: LaneId) {
         let log = &self.logs[lane.to_index()];
-        let count = (log.len() as u64 * 3 + u64::from(lane.0)) % 4;
+        let count = if self.is_idle { 0 } else { (log.len() as u64 * 3 + u64::from(lane.0)) % 4 };
         let entry = self.build_entry(lane, 2, log.last(), count);
         self.logs[lane.to_index()].push(entry);
         for source in &mut self.sources {
@@ -314,7 +374,8 @@ impl Cluster {
                 }
                 Role::Lane => self.transmit(index, || Delivery::ToSource(index, message.clone())),
                 Role::Aggregator => self.send_summary(),
-                Role::Gateway | Role::Replica => self.gateway_messages.push(message),
+                Role::Gateway => self.gateway_messages.push(message),
+                Role::Replica => self.peer_messages.push((destination.node, message)),
             }
         }
         for (session, response) in outbox.responses {

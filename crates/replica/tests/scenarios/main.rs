@@ -1,6 +1,7 @@
-//! Scenarios in virtual time: one replica against scripted lane members and summaries.
+//! Scenarios in virtual time: replicas against scripted lane members and summaries.
 
 mod cluster;
+mod divergence;
 mod failover;
 mod ordering;
 mod sessions;

@@ -2,7 +2,7 @@
 
 use lanecast_protocol::*;
 
-use crate::cluster::{Cluster, GATEWAY, NEAR, compute_expected_result};
+use crate::cluster::{Cluster, GATEWAY, NEAR, ROUND_MS, compute_expected_result};
 
 /// More rounds than a replica keeps in memory.
 const HISTORY_ROUND_COUNT: u64 = 1500;
@@ -189,7 +189,8 @@ fn tail_survives_loss_and_a_paused_source() {
         let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 10);
         (cluster.loss_ratio, cluster.sources[NEAR].is_paused) = (0.02, true);
         cluster.run_rounds(200);
-        cluster.advance_time(5000);
+        cluster.is_idle = true;
+        cluster.run_rounds(5000 / ROUND_MS);
         assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 10);
     }
 }
@@ -198,10 +199,60 @@ fn tail_survives_loss_and_a_paused_source() {
 fn idle_tail_gets_a_frame_every_second() {
     let mut cluster = Cluster::new(1, 0);
     let session = start_tail(&mut cluster, 1, ClientId(1), 0);
-    for _ in 0..3 {
-        cluster.advance_time(1000);
-        assert!((1..=3).contains(&cluster.take_responses(session).len()));
+    cluster.is_idle = true;
+    for _ in 0..5 {
+        cluster.run_rounds(1000 / ROUND_MS);
+        let responses = cluster.take_responses(session);
+        assert!((1..=3).contains(&responses.len()));
+        assert!(responses.iter().all(|frame| matches!(frame, Response::Transactions { .. })));
     }
+}
+
+#[test]
+fn tail_ends_when_the_replica_is_cut_off_from_the_lanes() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.run_rounds(HISTORY_ROUND_COUNT);
+    cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
+    let starts = [0, cluster.get_head().0];
+    let sessions = starts.map(|from| start_tail(&mut cluster, from, ClientId(1), from));
+    cluster.run_rounds(2100 / ROUND_MS);
+    for session in sessions {
+        // The frames before the error keep a client's deadline from expiring in a stalled order.
+        let responses = cluster.take_responses(session);
+        assert!(matches!(responses[0], Response::Transactions { .. }));
+        assert!(matches!(
+            responses.last(),
+            Some(Response::Error { kind: ErrorKind::Unavailable, .. })
+        ));
+    }
+}
+
+#[test]
+fn subscriber_that_reads_one_byte_a_second_holds_bounded_memory() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.payload_bytes = 4000;
+    let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
+    let (mut queued_bytes, mut history_bytes) = (0, Vec::new());
+    for round in 0..30_000 / ROUND_MS {
+        cluster.run_rounds(1);
+        for response in cluster.take_responses(session) {
+            assert!(matches!(response, Response::Transactions { .. }), "{response:?}");
+            queued_bytes += encode_to_vec(response).len();
+        }
+        cluster.host.queued_bytes.insert(session, queued_bytes);
+        assert!(queued_bytes < 2 << 20, "queued_bytes={queued_bytes}");
+        if (round + 1).is_multiple_of(1000 / ROUND_MS) {
+            queued_bytes -= 1;
+            assert_eq!(cluster.get_applied(), cluster.get_head());
+            let live_bytes: usize = cluster.logs.iter().flatten().map(Entry::estimate_bytes).sum();
+            history_bytes.push(cluster.sources[NEAR].sent_bytes - live_bytes);
+        }
+    }
+    // All that the tail has fetched for itself is at most its credit, and stops growing.
+    assert!(
+        history_bytes[29] < 17 << 20 && history_bytes[29] == history_bytes[15],
+        "{history_bytes:?}"
+    );
 }
 
 #[test]

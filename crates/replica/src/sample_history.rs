@@ -1,0 +1,90 @@
+//! The hashes of a replica's recent states, at points of the order that all replicas share.
+//!
+//! The rounds are divided into intervals of equal length, and a sample is taken between two
+//! intervals. The sampled positions therefore depend only on the order, not on how a replica's
+//! passes divide it. While the order is idle, each sample replaces the one at the same position.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lanecast_protocol::{Position, Round, StateSample};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+const SAMPLE_COUNT_MAX: usize = 1024;
+
+pub(crate) struct SampleHistory {
+    interval_round_count: u64,
+    /// The interval of the next round to be applied.
+    interval_index: u64,
+    /// Ascending by position.
+    samples: VecDeque<StateSample>,
+}
+
+impl SampleHistory {
+    pub fn new(round_duration: Duration) -> SampleHistory {
+        let round_count = SAMPLE_INTERVAL.as_micros().div_ceil(round_duration.as_micros());
+        SampleHistory {
+            interval_round_count: round_count as u64,
+            interval_index: 0,
+            samples: VecDeque::new(),
+        }
+    }
+
+    /// Records that all rounds below `next_round` are applied, and takes a sample if one is due.
+    /// A replay takes none so far behind `head_round` that its peers may have discarded theirs.
+    pub fn advance_to(
+        &mut self,
+        next_round: Round,
+        head_round: Round,
+        build_sample: impl FnOnce() -> StateSample,
+    ) {
+        let index = next_round.0 / self.interval_round_count;
+        if index <= self.interval_index {
+            return;
+        }
+        self.interval_index = index;
+        if index + (SAMPLE_COUNT_MAX as u64) <= head_round.0 / self.interval_round_count {
+            return;
+        }
+        let sample = build_sample();
+        self.samples.pop_back_if(|latest| latest.position == sample.position);
+        if self.samples.len() == SAMPLE_COUNT_MAX {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(sample);
+    }
+
+    pub fn get_latest_sample(&self) -> Option<StateSample> {
+        self.samples.back().copied()
+    }
+
+    pub fn find_sample(&self, position: Position) -> Option<StateSample> {
+        let index = self.samples.binary_search_by_key(&position, |sample| sample.position);
+        index.ok().map(|index| self.samples[index])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_sample(position: u64) -> StateSample {
+        StateSample { position: Position(position), chain_hash: [0; 32], state_digest: [0; 32] }
+    }
+
+    #[test]
+    fn history_is_bounded_and_a_replay_samples_only_what_it_would_retain() {
+        let head = 5000;
+        let [mut live, mut replay] = [(); 2].map(|()| SampleHistory::new(SAMPLE_INTERVAL));
+        let mut replay_sample_count = 0;
+        for round in 1..=head {
+            live.advance_to(Round(round), Round(round), || build_sample(round));
+            replay.advance_to(Round(round), Round(head), || {
+                replay_sample_count += 1;
+                build_sample(round)
+            });
+        }
+        assert_eq!(live.samples, replay.samples);
+        assert_eq!([live.samples.len(), replay_sample_count], [SAMPLE_COUNT_MAX; 2]);
+    }
+}

@@ -1,0 +1,215 @@
+//! Several replicas that apply the same order and compare their hashes.
+
+use lanecast_protocol::*;
+
+use crate::cluster::{Cluster, Counter, FIRST_REPLICA_ID, GATEWAY, ROUND_MS};
+
+/// The rounds of one second.
+const SECOND: u64 = 1000 / ROUND_MS;
+
+/// Each replica has its own copy of the lanes, so that it can lag without the others.
+struct Replicas {
+    clusters: Vec<Cluster>,
+    round_count: u64,
+    request_count: usize,
+}
+
+impl Replicas {
+    fn new(replica_count: usize) -> Replicas {
+        Replicas::from_names(&vec!["counter"; replica_count])
+    }
+
+    fn from_names(names: &[&'static str]) -> Replicas {
+        let create_cluster =
+            |(index, &name)| Cluster::with_peers(2, index, names.len(), Counter::new(name));
+        let clusters = names.iter().enumerate().map(create_cluster).collect();
+        Replicas { clusters, round_count: 0, request_count: 0 }
+    }
+
+    fn run_rounds(&mut self, round_count: u64) {
+        for _ in 0..round_count {
+            self.round_count += 1;
+            // Rounds arrive in bursts of different lengths, so that passes divide the order differently.
+            for (burst_length, cluster) in [1, 3, 7].into_iter().cycle().zip(&mut self.clusters) {
+                cluster.complete_round();
+                if self.round_count.is_multiple_of(burst_length) {
+                    cluster.advance_time(burst_length * ROUND_MS);
+                }
+            }
+            for index in 0..self.clusters.len() {
+                let node = NodeId(FIRST_REPLICA_ID + index as u16);
+                let source = Endpoint { node, role: Role::Replica };
+                for (peer, message) in std::mem::take(&mut self.clusters[index].peer_messages) {
+                    self.request_count +=
+                        usize::from(matches!(message, NodeMessage::SampleRequest { .. }));
+                    let peer = &mut self.clusters[usize::from(peer.0 - FIRST_REPLICA_ID)];
+                    if !peer.is_replica_paused {
+                        peer.deliver_input(Input::Message { source, message });
+                    }
+                }
+            }
+        }
+    }
+
+    fn alter_digest(&mut self, index: usize, offset: u8) {
+        self.clusters[index].counter.faults.lock().unwrap().digest_offset = offset;
+    }
+
+    fn list_matching(&self, predicate: impl Fn(ReplicaStatus) -> bool) -> Vec<usize> {
+        let indexes = 0..self.clusters.len();
+        indexes.filter(|&index| predicate(self.clusters[index].replica.build_status())).collect()
+    }
+
+    fn list_halted(&self) -> Vec<usize> {
+        self.list_matching(|status| status.halt_reason.is_some())
+    }
+
+    fn list_alarmed(&self) -> Vec<usize> {
+        self.list_matching(|status| !status.differing_peers.is_empty())
+    }
+}
+
+fn is_unavailable(response: &Response) -> bool {
+    matches!(response, Response::Error { kind: ErrorKind::Unavailable, .. })
+}
+
+#[track_caller]
+fn assert_gateway_gets_nothing(cluster: &mut Cluster) {
+    cluster.gateway_messages.clear();
+    for message in [NodeMessage::ResultsRequest, NodeMessage::ResultLookup(vec![Position(0)])] {
+        cluster.deliver_input(Input::Message { source: GATEWAY, message });
+    }
+    cluster.run_rounds(10);
+    assert_eq!(cluster.gateway_messages, []);
+}
+
+#[test]
+fn equal_replicas_never_halt_and_ask_a_bounded_number_of_peers() {
+    let mut replicas = Replicas::new(20);
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!((replicas.list_halted(), replicas.list_alarmed()), (vec![], vec![]));
+    let peer_request_count = replicas.request_count / (20 * 6);
+    assert!((9..=12).contains(&peer_request_count), "{peer_request_count} requests in 3 s");
+}
+
+#[test]
+fn replica_with_other_results_halts_and_serves_nothing() {
+    let mut replicas = Replicas::new(3);
+    replicas.run_rounds(SECOND);
+    let cluster = &mut replicas.clusters[1];
+    let query = Request::Query { min_position: Position(u64::MAX), request: vec![1] };
+    let requests = [Request::Tail { from: Position(0) }, query];
+    for (session, request) in (0..).zip(requests.clone()) {
+        let session = cluster.open_session(session, ClientId(1));
+        cluster.send_request(session, request);
+    }
+    cluster.counter.faults.lock().unwrap().is_next_result_wrong = true;
+    replicas.run_rounds(SECOND);
+    assert_eq!(replicas.list_halted(), [1]);
+
+    let cluster = &mut replicas.clusters[1];
+    let status = cluster.replica.build_status();
+    let reason = status.halt_reason.as_deref().unwrap();
+    assert!(reason.contains("at position=") && reason.ends_with("of r2, r0"), "{reason}");
+    for (session, request) in (0..).map(SessionId).zip(requests) {
+        assert!(is_unavailable(cluster.take_responses(session).last().unwrap()));
+        cluster.send_request(session, request);
+        assert!(matches!(&cluster.take_responses(session)[..], [it] if is_unavailable(it)));
+    }
+    assert_gateway_gets_nothing(cluster);
+    assert_eq!(cluster.replica.build_status().applied, status.applied);
+    replicas.run_rounds(5 * SECOND);
+    assert_eq!((replicas.list_halted(), replicas.list_alarmed()), (vec![1], vec![1]));
+}
+
+#[test]
+fn digest_that_changes_in_an_idle_order_halts_only_its_replica() {
+    for replica_count in [3, 4, 12] {
+        let mut replicas = Replicas::new(replica_count);
+        replicas.run_rounds(SECOND);
+        replicas.clusters.iter_mut().for_each(|cluster| cluster.is_idle = true);
+        replicas.run_rounds(SECOND);
+        replicas.alter_digest(2, 1);
+        replicas.run_rounds(SECOND);
+        assert_eq!(replicas.list_halted(), [2], "replica_count={replica_count}");
+    }
+}
+
+#[test]
+fn one_peer_against_one_raises_an_alarm_and_halts_neither() {
+    for replica_count in [2, 3] {
+        let mut replicas = Replicas::new(replica_count);
+        replicas.clusters[2..].iter_mut().for_each(|cluster| cluster.is_replica_paused = true);
+        replicas.alter_digest(0, 1);
+        replicas.run_rounds(5 * SECOND);
+        assert_eq!((replicas.list_halted(), replicas.list_alarmed()), (vec![], vec![0, 1]));
+    }
+}
+
+#[test]
+fn majority_of_those_that_answer_suffices() {
+    let mut replicas = Replicas::new(7);
+    replicas.clusters[3..].iter_mut().for_each(|cluster| cluster.is_replica_paused = true);
+    replicas.alter_digest(0, 1);
+    replicas.run_rounds(2 * SECOND);
+    assert_eq!(replicas.list_halted(), [0]);
+}
+
+#[test]
+fn two_bad_peers_do_not_outvote_a_replica_whose_correct_peers_lag() {
+    let mut replicas = Replicas::new(6);
+    for source in replicas.clusters[3..].iter_mut().flat_map(|cluster| &mut cluster.sources) {
+        source.lag_entry_count = 3 * SECOND as usize;
+    }
+    replicas.run_rounds(5 * SECOND);
+    [1, 2].into_iter().for_each(|index| replicas.alter_digest(index, 1));
+    replicas.run_rounds(5 * SECOND);
+    assert_eq!(replicas.list_halted(), [1, 2]);
+}
+
+#[test]
+fn restarted_replica_is_compared_during_its_replay() {
+    let mut replicas = Replicas::new(3);
+    replicas.run_rounds(30 * SECOND);
+    replicas.alter_digest(0, 1);
+    let cluster = &mut replicas.clusters[0];
+    cluster.restart_replica();
+    cluster.sources.iter_mut().for_each(|source| source.entry_rate = 1);
+    replicas.run_rounds(SECOND);
+    assert_eq!(replicas.list_halted(), [0]);
+    assert!(replicas.clusters[0].get_applied().0 < replicas.clusters[0].get_head().0 / 2);
+}
+
+#[test]
+fn damaged_state_halts_a_replica_without_peers() {
+    let mut replicas = Replicas::new(1);
+    replicas.run_rounds(10);
+    replicas.clusters[0].counter.faults.lock().unwrap().is_damaged = true;
+    replicas.run_rounds(2);
+    let reason = replicas.clusters[0].replica.build_status().halt_reason.unwrap();
+    assert!(reason.ends_with("is damaged: injected fault"), "{reason}");
+}
+
+#[test]
+fn other_state_machine_is_not_compared_and_serves_only_clients_that_select_it() {
+    let mut replicas = Replicas::from_names(&["counter", "counter", "other"]);
+    replicas.alter_digest(2, 1);
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!((replicas.list_halted(), replicas.list_alarmed()), (vec![], vec![]));
+    assert_gateway_gets_nothing(&mut replicas.clusters[2]);
+
+    let cases = [(2, None, false), (2, Some("other"), true), (0, Some("other"), false)];
+    for (session, (index, name, is_served)) in (0..).zip(cases) {
+        let cluster = &mut replicas.clusters[index];
+        let session = cluster.open_session(session, ClientId(1));
+        if let Some(name) = name {
+            cluster.send_request(session, Request::SelectStateMachine { name: name.to_owned() });
+        }
+        cluster
+            .send_request(session, Request::Query { min_position: Position(0), request: vec![] });
+        cluster.send_request(session, Request::Tail { from: Position(0) });
+        cluster.advance_time(1);
+        let responses = cluster.take_responses(session);
+        assert_eq!(responses.iter().map(is_unavailable).collect::<Vec<_>>(), [!is_served; 2]);
+    }
+}
