@@ -121,4 +121,6 @@ fn altered_replica_is_named_and_clients_read_from_the_others() {
     assert!(text.contains("HALTED at position=1: its hashes at position=1 differ"), "{text}");
     let output = run_command(&cluster, "balance 1 --client bank-1 --format jsonl");
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["balance"], 0);
+    let data_path = cluster.get_directory().get_node_data_path(ALTERED_REPLICA);
+    assert!(data_path.join("replica/frontiers").is_file());
 }
