@@ -27,9 +27,9 @@ The first idea was to give every copied directory a new incarnation. Then moving
 another file system would have destroyed all its voters at once. The second was to count a copy's votes
 only in unanimous elections, but a copy that forgot a promise must not confirm entries either.
 
-A copy now waits for all its peers, and takes their highest term and log end as its own lower bounds.
-The log end becomes a *vote floor*, which reuses the rule that a vote counts only for a log that reaches
-it. A directory that has never been used is treated the same way, because copying the output of `init`
+A copy now waits for all its peers. At first it took their highest term and log end as its own lower
+bounds; the model found two forks in that, and [model.md](model.md) has the rule that replaced it.
+A directory that has never been used is treated the same way, because copying the output of `init`
 to a machine a second time is the likeliest operator mistake. The cost is that all members must be
 present at the very first start.
 

@@ -6,7 +6,7 @@
 //! - If a witness saw the node claim more records than the disk has, the disk is old. The node
 //!   becomes a new incarnation.
 //! - If the data directory is a copy, or has never been used, the witnesses' silence proves nothing.
-//!   The node waits for all of its lane peers and takes on their terms and log ends.
+//!   The node waits for all of its lane peers and moves past their terms.
 //! - Otherwise it proceeds once all witnesses have answered, or after a timeout. A disk that was
 //!   rolled back in place while no witness is reachable cannot be told from an intact one.
 //!
@@ -42,8 +42,8 @@ pub enum DiskOrigin {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LaneEvidence {
     pub frontier: LogEnd,
-    /// The highest term and log end among the peers, if the directory is unconfirmed.
-    pub peer_state: (Term, LogEnd),
+    /// The highest term among the peers, if the directory is unconfirmed.
+    pub peer_term: Term,
 }
 
 pub struct DiskCheck {
@@ -51,7 +51,7 @@ pub struct DiskCheck {
     stamp: DiskStamp,
     nonce: u64,
     silent_witnesses: BTreeSet<Endpoint>,
-    /// The lane peers that have yet to state their term and log end as voters.
+    /// The lane peers that have yet to state their term as voters.
     unconfirmed: BTreeSet<(NodeId, LaneId)>,
     lanes: BTreeMap<LaneId, LaneEvidence>,
     next_request: Timestamp,
@@ -134,10 +134,10 @@ impl DiskCheck {
             let known = self.lanes.entry(lane).or_default();
             known.frontier = known.frontier.max(frontier);
         }
-        for (lane, term, end) in evidence.voter_states {
+        for (lane, term) in evidence.voter_terms {
             if self.unconfirmed.remove(&(source.node, lane)) {
-                let known = &mut self.lanes.entry(lane).or_default().peer_state;
-                *known = (known.0.max(term), known.1.max(end));
+                let known = &mut self.lanes.entry(lane).or_default().peer_term;
+                *known = term.max(*known);
             }
         }
     }

@@ -218,14 +218,10 @@ impl LaneHost {
     fn build_evidence(&self, subject: MemberId) -> Evidence {
         let is_lost = self.disk_check.as_ref().is_some_and(DiskCheck::is_disk_lost);
         let voters = self.iter_members().filter(|member| member.is_voter() && !is_lost);
-        let voter_states = voters.map(|member| {
-            let (term, end) = member.get_voter_state();
-            (member.get_lane(), term, end)
-        });
         Evidence {
             record_count: self.witness.get_record_count(subject.node, subject.incarnation),
             frontiers: Vec::new(),
-            voter_states: voter_states.collect(),
+            voter_terms: voters.map(|member| (member.get_lane(), member.get_term())).collect(),
         }
     }
 

@@ -119,7 +119,7 @@ impl Lane {
     ) {
         self.member.set_incarnation(incarnation);
         self.member.raise_vote_floor(evidence.frontier);
-        self.member.adopt_voter_state(evidence.peer_state, &mut self.output);
+        self.member.confirm_copied_disk(evidence.peer_term, &mut self.output);
         self.liveness = Liveness::new(config, &self.member, now);
     }
 

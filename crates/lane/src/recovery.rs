@@ -52,7 +52,7 @@ impl LaneRecovery {
     pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
         self.stamp.record_count += 1;
         let lane = match record {
-            WalRecord::Term { lane, .. } | WalRecord::VoteFloor { lane, .. } => lane,
+            WalRecord::Term { lane, .. } | WalRecord::ForgottenTerm { lane, .. } => lane,
             WalRecord::Entry(ref entry) => entry.lane,
             WalRecord::Identity { incarnation, directory_fingerprint } => {
                 self.stamp.incarnation = incarnation;

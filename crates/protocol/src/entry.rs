@@ -149,8 +149,8 @@ pub enum WalRecord {
     Term { lane: LaneId, term: Term },
     /// Replaces the entries of `entry.lane` from `entry.index` on. It leaves no gap.
     Entry(Entry),
-    /// The member of `lane` helps to elect only logs that reach `floor`, which it may once have held.
-    VoteFloor { lane: LaneId, floor: LogEnd },
+    /// The member of `lane` may have forgotten entries that it confirmed in `term` or earlier.
+    ForgottenTerm { lane: LaneId, term: Term },
     /// From here on the node is `incarnation`, and its data directory has this fingerprint.
     Identity { incarnation: Incarnation, directory_fingerprint: u64 },
 }

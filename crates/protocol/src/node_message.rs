@@ -109,8 +109,8 @@ pub struct Evidence {
     pub record_count: u64,
     /// An entry that each lane is known to have committed.
     pub frontiers: Vec<(LaneId, LogEnd)>,
-    /// From a lane node: its highest term and its log's end, for each lane in which it is a voter.
-    pub voter_states: Vec<(LaneId, Term, LogEnd)>,
+    /// From a lane node: its term in each lane in which it is a voter.
+    pub voter_terms: Vec<(LaneId, Term)>,
 }
 
 /// An entry without its content.
@@ -155,8 +155,9 @@ pub enum ConsensusMessage {
     /// From the owner of `term`.
     VoteRequest { term: Term, commit_index: LogIndex, last: EntryId },
     /// To the owner of `term`: the sender has synced `term` and its log, of which `tail` is a
-    /// suffix. The vote counts only for a log that reaches `required`.
-    Vote { term: Term, required: LogEnd, tail: Vec<Entry> },
+    /// suffix. The vote counts only for a log that reaches `required`; and only in a unanimous
+    /// election, unless that log ends after `forgotten_term`.
+    Vote { term: Term, required: LogEnd, forgotten_term: Option<Term>, tail: Vec<Entry> },
     /// From the preferred leader, once it has been a healthy follower for a while.
     TransferRequest { term: Term },
 }

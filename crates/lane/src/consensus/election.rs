@@ -24,6 +24,7 @@ pub(super) struct Vote {
     pub voter: MemberId,
     pub term: Term,
     pub required: LogEnd,
+    pub forgotten_term: Option<Term>,
     pub tail: Vec<Entry>,
 }
 
@@ -188,8 +189,8 @@ impl Member {
         });
         let mut tail: Vec<Entry> = within_limit.cloned().collect();
         tail.reverse();
-        let message =
-            ConsensusMessage::Vote { term: self.term, required: self.get_required_end(), tail };
+        let (required, forgotten_term) = (self.get_required_end(), self.forgotten_term);
+        let message = ConsensusMessage::Vote { term: self.term, required, forgotten_term, tail };
         output.messages.push((self.term.get_owner(), message));
     }
 
@@ -214,9 +215,21 @@ impl Member {
         );
         tracing::info!(lane = %self.lane, %term, reason, "election started");
         self.enter_term(term, output);
-        self.state = State::Candidate { supporters: Vec::new() };
-        let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last().id);
-        self.broadcast(&ConsensusMessage::VoteRequest { term, commit_index, last }, output);
+        self.state = State::Candidate { supporters: Vec::new(), has_requested_votes: false };
+        self.request_votes(output);
+    }
+
+    /// Broadcasts this candidate's request once. It waits for a sync only if the disk holds no term
+    /// at all, so that no vote exists in a lane whose other members are all in term 0.
+    pub(super) fn request_votes(&mut self, output: &mut MemberOutput) {
+        if let State::Candidate { has_requested_votes, .. } = &mut self.state
+            && self.synced_term != Term::default()
+            && !std::mem::replace(has_requested_votes, true)
+        {
+            let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last().id);
+            let request = ConsensusMessage::VoteRequest { term: self.term, commit_index, last };
+            self.broadcast(&request, output);
+        }
     }
 
     fn count_vote(&mut self, vote: Vote, output: &mut MemberOutput) {
@@ -227,24 +240,32 @@ impl Member {
         if tail_end > Some(self.log.get_last().to_log_end()) {
             self.merge_entries(vote.tail, output);
         }
-        if let State::Candidate { supporters } = &mut self.state
+        if let State::Candidate { supporters, .. } = &mut self.state
             && self.log.get_last().to_log_end() >= vote.required
-            && !supporters.contains(&vote.voter)
+            && !supporters.iter().any(|&(voter, _)| voter == vote.voter)
         {
-            supporters.push(vote.voter);
+            supporters.push((vote.voter, vote.forgotten_term));
             self.lead_if_elected();
         }
     }
 
-    /// The majority is of the voters in the log as it is now, adopted entries included.
+    /// The voters are those in the log as it is now, adopted entries included. A log that ends after
+    /// a forgotten term holds all that was committed through that term. So does one that all voters
+    /// support, since another voter has each entry that the copied disk lacks.
+    fn has_quorum(&self, supporters: &[(MemberId, Option<Term>)]) -> bool {
+        let own_vote = (self.id, self.forgotten_term);
+        let find_vote = |voter| supporters.iter().chain([&own_vote]).find(|vote| vote.0 == voter);
+        let (voters, last_term) = (self.log.get_voters(), self.log.get_last().term);
+        is_majority(voters, |voter| find_vote(voter).is_some_and(|vote| vote.1 < Some(last_term)))
+            || voters.iter().all(|&voter| find_vote(voter).is_some())
+    }
+
     pub(super) fn lead_if_elected(&mut self) {
-        if let State::Candidate { supporters } = &self.state
+        if let State::Candidate { supporters, .. } = &self.state
             && self.synced_term == self.term
             && self.is_voter()
             && self.log.get_last().to_log_end() >= self.vote_floor
-            && is_majority(self.log.get_voters(), |voter| {
-                voter == self.id || supporters.contains(&voter)
-            })
+            && self.has_quorum(supporters)
         {
             let next_index = self.log.get_last().id.index.next();
             let followers = self.iter_peers().map(|peer| FollowerProgress::new(peer, next_index));

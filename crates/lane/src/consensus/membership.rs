@@ -10,6 +10,11 @@ use lanecast_protocol::{LogEnd, MemberId, NodeId, Term, WalRecord};
 
 use super::{Member, MemberOutput};
 
+/// How far a member with a copied disk moves past its peers' terms. A pushed vote is one election
+/// ahead of them. A requested vote is further ahead only by elections that a candidate started and
+/// then lost in a crash, before any peer had synced them.
+const SKIPPED_ELECTION_COUNT: u32 = 1000;
+
 impl Member {
     /// Returns whether this member is a voter according to its own log.
     pub fn is_voter(&self) -> bool {
@@ -21,24 +26,24 @@ impl Member {
         self.vote_floor = self.vote_floor.max(floor);
     }
 
-    /// Returns the highest term that anyone has promised to this member or that it has promised, and
-    /// the log end that its vote requires.
-    pub fn get_voter_state(&self) -> (Term, LogEnd) {
-        let held_terms = self.held_votes.iter().map(|vote| vote.term);
-        (held_terms.fold(self.term, Term::max), self.get_required_end())
-    }
-
-    /// Takes on a peer's [`Member::get_voter_state`], before this member handles any message. After
-    /// a call for every peer, this member breaks no promise even if its disk is an old copy: each
-    /// term that it voted in, and each entry that it helped to commit, is known to some peer.
-    pub fn adopt_voter_state(&mut self, (term, floor): (Term, LogEnd), output: &mut MemberOutput) {
-        if term > self.term {
-            self.enter_term(term, output);
+    /// Makes a disk that may be an old copy safe to use, before this member handles any message.
+    /// `peer_term` is the highest term that all peers have stated since this member started.
+    ///
+    /// The peers' logs and terms do not bound what this member has promised: its votes, its marks
+    /// and the entries that it confirmed may still be in flight. But no entry exists in a term after
+    /// `peer_term`, and no vote far after it. If `peer_term` is 0, there has been no vote at all.
+    pub fn confirm_copied_disk(&mut self, peer_term: Term, output: &mut MemberOutput) {
+        if peer_term == Term::default() {
+            return;
         }
-        if floor > self.log.get_last().to_log_end() {
-            self.raise_vote_floor(floor);
-            output.records.push(WalRecord::VoteFloor { lane: self.lane, floor });
-        }
+        let term = peer_term.max(self.term);
+        self.forgotten_term = Some(term);
+        output.records.push(WalRecord::ForgottenTerm { lane: self.lane, term });
+        let elections = 0..SKIPPED_ELECTION_COUNT;
+        self.enter_term(
+            elections.fold(term, |term, _| term.advance_to_owner(self.id.node)),
+            output,
+        );
     }
 
     /// Returns the least up-to-date log that this member helps to elect.

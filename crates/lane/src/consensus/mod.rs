@@ -12,6 +12,8 @@
 //! - An entry is committed by a majority that synced it, or a later entry, during that entry's term.
 //! - A majority is of the voters in the log's last membership change. Voters are incarnations, so a
 //!   node that has lost data counts for nothing until it is added anew; see [`membership`].
+//! - A member whose disk may be an old copy moves past every term that it may have voted in. For a
+//!   log that ends in a term that it may have forgotten, its vote counts only if all voters vote.
 
 mod election;
 mod log;
@@ -59,7 +61,9 @@ enum State {
     },
     /// This member owns the current term; `supporters` excludes itself.
     Candidate {
-        supporters: Vec<MemberId>,
+        /// Each with the `forgotten_term` of its vote.
+        supporters: Vec<(MemberId, Option<Term>)>,
+        has_requested_votes: bool,
     },
     Leader {
         followers: Vec<FollowerProgress>,
@@ -79,6 +83,8 @@ pub struct Member {
     truncation_count: u32,
     /// No log below this is elected with this member's help, even if its own log is.
     vote_floor: LogEnd,
+    /// This member may have forgotten entries that it confirmed in this term or earlier.
+    forgotten_term: Option<Term>,
     state: State,
     /// Whether the leader's silence has outlasted the failure timeout, or there is no leader.
     is_leader_suspected: bool,
@@ -100,6 +106,7 @@ impl Member {
             members,
             truncation_count: 0,
             vote_floor: LogEnd::default(),
+            forgotten_term: None,
             state: State::Waiting { unsent_vote: None },
             is_leader_suspected: true,
             held_votes: Vec::new(),
@@ -116,7 +123,7 @@ impl Member {
                 self.log.put_entry(entry);
                 self.log.set_synced_index(index);
             }
-            WalRecord::VoteFloor { floor, .. } => self.raise_vote_floor(floor),
+            WalRecord::ForgottenTerm { term, .. } => self.forgotten_term = Some(term),
             WalRecord::Identity { incarnation, .. } => self.set_incarnation(incarnation),
         }
     }
@@ -207,8 +214,11 @@ impl Member {
             ConsensusMessage::VoteRequest { term, commit_index, last } => {
                 self.handle_vote_request(source, term, commit_index, last, output);
             }
-            ConsensusMessage::Vote { term, required, tail } => {
-                self.handle_vote(Vote { voter: sender, term, required, tail }, output);
+            ConsensusMessage::Vote { term, required, forgotten_term, tail } => {
+                self.handle_vote(
+                    Vote { voter: sender, term, required, forgotten_term, tail },
+                    output,
+                );
             }
             // Whether to grant it is a matter of timing, which the caller decides.
             ConsensusMessage::TransferRequest { .. } => {}
@@ -233,7 +243,10 @@ impl Member {
         match self.state {
             State::Waiting { .. } => self.send_vote_if_synced(output),
             State::Follower { .. } => self.report_synced_index(output),
-            State::Candidate { .. } => self.lead_if_elected(),
+            State::Candidate { .. } => {
+                self.request_votes(output);
+                self.lead_if_elected();
+            }
             State::Leader { .. } => self.advance_leader_commit(),
         }
     }
