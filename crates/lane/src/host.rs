@@ -6,8 +6,8 @@ use std::time::Duration;
 use lanecast_merge::{OrderView, RoundClock, Witness};
 use lanecast_protocol::{
     Batch, ClusterConfig, Endpoint, Evidence, IdHasher, Incarnation, Input, LaneId, MemberId,
-    NodeConfig, NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL, Timestamp, Verdict,
-    WalRecord,
+    MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL,
+    Timestamp, Verdict, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -112,18 +112,18 @@ impl LaneHost {
         self.lanes.iter().map(|(lane, _)| lane.get_member())
     }
 
+    pub fn iter_statuses(&self) -> impl Iterator<Item = MemberStatus> {
+        self.lanes.iter().map(|(lane, _)| lane.get_status(self.disk_check.is_none()))
+    }
+
     pub fn handle_input(&mut self, now: Timestamp, input: Input, effects: &mut Effects) {
         match input {
             Input::Message { source, message } => {
                 self.handle_message(now, source, message, effects)
             }
             Input::Request { session, request } => {
-                effects.outbox.answer_status_request(session, &request, || {
-                    let is_checked = self.disk_check.is_none();
-                    RoleStatus::Lane(
-                        self.lanes.iter().map(|lane| lane.0.get_status(is_checked)).collect(),
-                    )
-                });
+                let get_status = || RoleStatus::Lane(self.iter_statuses().collect());
+                effects.outbox.answer_status_request(session, &request, get_status);
             }
             Input::SessionOpened { .. } | Input::SessionClosed { .. } => {}
         }

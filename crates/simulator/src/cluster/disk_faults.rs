@@ -1,0 +1,129 @@
+//! The faults of disks.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lanecast_protocol::NodeId;
+use lanecast_storage::disk::MemoryDisk;
+use rand::RngExt;
+
+use super::{Cluster, to_index};
+use crate::disk::NodeDisk;
+use crate::scheduler::Event;
+use crate::{DiskSnapshot, RestoreMode};
+
+impl Cluster {
+    /// Sets the time of a sync or a read, which the topology gives as `disk_latency`.
+    pub fn set_disk_latency(&mut self, node: NodeId, latency: Duration) {
+        tracing::info!(%node, ?latency, "disk latency");
+        self.change_disk(node).latency = latency;
+    }
+
+    /// Sets the time of a group of ID look-ups and inserts.
+    pub fn set_id_latency(&mut self, node: NodeId, latency: Duration) {
+        tracing::info!(%node, ?latency, "ID index latency");
+        self.change_disk(node).id_latency = latency;
+    }
+
+    /// Lets no sync or read complete until [`Cluster::heal_disk`].
+    pub fn stall_disk(&mut self, node: NodeId) {
+        tracing::info!(%node, "disk stall");
+        self.change_disk(node).is_stalled = true;
+    }
+
+    /// Leaves less than the reserve free, so that the write-ahead log waits for space.
+    pub fn fill_disk(&mut self, node: NodeId) {
+        tracing::info!(%node, "disk nearly full");
+        self.change_disk(node).is_nearly_full = true;
+    }
+
+    /// Leaves no space at all: a sync in progress fails, and so does recovery.
+    pub fn exhaust_disk(&mut self, node: NodeId) {
+        tracing::info!(%node, "disk exhausted");
+        let disk = self.change_disk(node);
+        disk.is_exhausted = true;
+        disk.reset_failure();
+    }
+
+    /// Lets the next write succeed and its sync fail. The fault ends with the process.
+    pub fn fail_next_sync(&mut self, node: NodeId) {
+        tracing::info!(%node, "sync failure");
+        self.change_disk(node).files.inject_failure(1, ErrorKind::Other);
+    }
+
+    /// Ends a stall, a lack of space, a pending sync failure and any changed latency.
+    pub fn heal_disk(&mut self, node: NodeId) {
+        tracing::info!(%node, "disk healed");
+        let latency = self.topology.disk_latency;
+        let disk = self.change_disk(node);
+        (disk.latency, disk.id_latency) = (latency, latency);
+        (disk.is_stalled, disk.is_nearly_full, disk.is_exhausted) = (false, false, false);
+        disk.reset_failure();
+    }
+
+    /// Kills the process of `node` and empties its disk. The node stays down.
+    pub fn wipe_disk(&mut self, node: NodeId) {
+        self.crash_node(node);
+        tracing::info!(%node, "disk wiped");
+        let disk = self.change_disk(node);
+        (disk.files, disk.is_damaged) = (MemoryDisk::default(), true);
+        disk.id_store.clear_records();
+        disk.reset_failure();
+        self.oracle.replace_disk(node, None);
+    }
+
+    /// Returns what the disk of `node` holds now. The node keeps running.
+    pub fn take_disk_snapshot(&self, node: NodeId) -> DiskSnapshot {
+        let disk = &self.nodes[to_index(node)].disk;
+        DiskSnapshot {
+            files: disk.files.copy_disk(None),
+            id_store: disk.id_store.copy_store(),
+            logs: self.oracle.get_disk_logs(node).clone(),
+            is_damaged: disk.is_damaged,
+        }
+    }
+
+    /// Kills the process of `node` and gives it the disk of `snapshot`, which may be of another node
+    /// or cluster. The node stays down.
+    pub fn restore_disk(&mut self, node: NodeId, snapshot: &DiskSnapshot, mode: RestoreMode) {
+        self.crash_node(node);
+        tracing::info!(%node, ?mode, "disk restored");
+        let copy_id = (mode == RestoreMode::Copy).then(|| self.random.random());
+        let disk = self.change_disk(node);
+        disk.files = snapshot.files.copy_disk(copy_id);
+        (disk.id_store, disk.is_damaged) = (snapshot.id_store.copy_store(), snapshot.is_damaged);
+        disk.reset_failure();
+        self.oracle.replace_disk(node, Some(snapshot.logs.clone()));
+    }
+
+    /// Returns the path and length of each file in the `wal` directory of `node`, in order of name.
+    pub fn list_wal_files(&self, node: NodeId) -> Vec<(PathBuf, u64)> {
+        self.nodes[to_index(node)].disk.list_wal_files()
+    }
+
+    /// Durably changes a file under [`crate::DATA_PATH`], whether or not the node is running.
+    pub fn damage_file(&mut self, node: NodeId, path: &Path, modify: impl FnOnce(&mut Vec<u8>)) {
+        tracing::info!(%node, ?path, "file damaged");
+        let disk = self.change_disk(node);
+        disk.is_damaged = true;
+        disk.files.modify_file(path, modify).expect("the file exists");
+    }
+
+    /// Flips one random bit in the write-ahead log of `node`, if it has one.
+    pub fn flip_random_bit(&mut self, node: NodeId) {
+        let mut files = self.list_wal_files(node);
+        files.retain(|file| file.1 > 0);
+        if !files.is_empty() {
+            let (path, length) = &files[self.random.random_range(0..files.len())];
+            let bit_index = self.random.random_range(0..8 * *length as usize);
+            self.damage_file(node, path, |bytes| bytes[bit_index / 8] ^= 1 << (bit_index % 8));
+        }
+    }
+
+    /// Returns the disk of `node`, whose workers see the change at the next event.
+    fn change_disk(&mut self, node: NodeId) -> &mut NodeDisk {
+        self.scheduler.schedule_event(self.scheduler.get_time(), Event::DiskWork(node));
+        &mut self.nodes[to_index(node)].disk
+    }
+}

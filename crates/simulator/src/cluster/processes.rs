@@ -1,0 +1,286 @@
+//! The life of each node's process, and the faults of processes, power and clocks.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_lane::LaneHost;
+use lanecast_ledger::Ledger;
+use lanecast_merge::Aggregator;
+use lanecast_node::{Gateway, NodeError, StorageOptions, recover_lanes};
+use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, Role, Timestamp};
+use lanecast_replica::Replica;
+use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
+use rand::RngExt;
+
+use super::roles::{LaneRole, Process};
+use super::{Cluster, to_index};
+use crate::clock::Clock;
+use crate::disk::{DATA_PATH, DiskWorkers, NodeDisk};
+use crate::scheduler::Event;
+use crate::{Random, RareState, Topology, trace};
+
+/// The delay with which `lanecast node` restarts itself after an error that a restart can cure.
+const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// A node that writes every round begins a sync within this time.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+/// A machine's monotonic clock starts below this value.
+const CLOCK_ORIGIN_US_MAX: u64 = 100_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeState {
+    Running,
+    Paused,
+    /// The process was killed, or stopped by an error. The machine refuses connections.
+    Stopped,
+    /// The process met an error, and is about to start again by itself.
+    Restarting,
+    /// The machine answers nothing.
+    PoweredOff,
+}
+
+pub(super) struct Node {
+    pub state: NodeState,
+    /// Present in the states `Running` and `Paused`.
+    pub process: Option<Box<Process>>,
+    pub start_count: u32,
+    pub clock: Clock,
+    pub disk: NodeDisk,
+    pub last_error: Option<NodeError>,
+}
+
+fn draw_clock(now: Timestamp, random: &mut Random) -> Clock {
+    Clock::new(now, Timestamp(random.random_range(0..CLOCK_ORIGIN_US_MAX)))
+}
+
+impl Node {
+    pub fn new(
+        config: &ClusterConfig,
+        node: &NodeConfig,
+        topology: &Topology,
+        random: &mut Random,
+    ) -> Node {
+        let latency = topology.disk_latency;
+        let disk = NodeDisk { latency, id_latency: latency, ..NodeDisk::default() };
+        if node.roles.contains(&Role::Lane) {
+            let (files, identity) =
+                (Arc::new(disk.files.clone()), NodeIdentity::new(config, node.id));
+            DataDirectory::initialize_on_disk(
+                files,
+                Path::new(DATA_PATH),
+                identity,
+                random.random(),
+            )
+            .expect("a new disk can be initialized");
+        }
+        let clock = draw_clock(Timestamp(0), random);
+        Node {
+            state: NodeState::Stopped,
+            process: None,
+            start_count: 0,
+            clock,
+            disk,
+            last_error: None,
+        }
+    }
+}
+
+impl Cluster {
+    /// Starts a process on `node`, unless it has one. If recovery fails, the node stays down with
+    /// [`Cluster::get_last_error`].
+    pub fn start_node(&mut self, node: NodeId) {
+        let (now, machine) = (self.scheduler.get_time(), &mut self.nodes[to_index(node)]);
+        if machine.process.is_some() {
+            return;
+        }
+        trace::set_context(now, None);
+        tracing::info!(%node, "start");
+        if machine.state == NodeState::PoweredOff {
+            machine.clock = draw_clock(now, &mut self.random);
+        }
+        (machine.state, machine.last_error) = (NodeState::Running, None);
+        machine.start_count += 1;
+        match self.create_process(node) {
+            Ok(process) => self.nodes[to_index(node)].process = Some(Box::new(process)),
+            Err(error) => return self.fail_process(node, error),
+        }
+        self.wake_roles(node);
+    }
+
+    /// Kills the process of `node` and starts a new one.
+    pub fn restart_node(&mut self, node: NodeId) {
+        self.crash_node(node);
+        self.start_node(node);
+    }
+
+    /// Kills the process, at a random point of any sync in progress. Unsynced writes stay.
+    pub fn crash_node(&mut self, node: NodeId) {
+        tracing::info!(%node, "crash");
+        let operation_count = self.draw_operation_count();
+        self.stop_process(node, NodeState::Stopped, operation_count);
+    }
+
+    /// Runs until `node` syncs, and kills its process between the write and the sync.
+    pub fn crash_node_during_sync(&mut self, node: NodeId) {
+        self.wait_until(SYNC_TIMEOUT, "the node syncs", |cluster| cluster.is_syncing(node));
+        tracing::info!(%node, "crash between a write and its sync");
+        self.stop_process(node, NodeState::Stopped, Some(1));
+    }
+
+    /// Stops the machine, at a random point of any sync in progress. A random subset of the
+    /// unsynced sectors, creates and renames is lost, also those of an earlier process.
+    pub fn cut_power(&mut self, node: NodeId) {
+        tracing::info!(%node, "power loss");
+        let operation_count = self.draw_operation_count();
+        self.stop_process(node, NodeState::PoweredOff, operation_count);
+        self.nodes[to_index(node)].disk.files.lose_power(&mut self.random);
+    }
+
+    /// Stops all threads of the process. Its inputs accumulate.
+    pub fn pause_node(&mut self, node: NodeId) {
+        let state = &mut self.nodes[to_index(node)].state;
+        if *state == NodeState::Running {
+            tracing::info!(%node, "pause");
+            *state = NodeState::Paused;
+        }
+    }
+
+    /// Ends a pause. Each role sees either its timer or its inputs first.
+    pub fn resume_node(&mut self, node: NodeId) {
+        let state = &mut self.nodes[to_index(node)].state;
+        if *state != NodeState::Paused {
+            return;
+        }
+        tracing::info!(%node, "resume");
+        *state = NodeState::Running;
+        for role in self.config.nodes[to_index(node)].roles.clone() {
+            if self.random.random() {
+                self.run_role(Endpoint { node, role }, false);
+            }
+        }
+        self.wake_roles(node);
+    }
+
+    /// Makes the monotonic clock of `node` advance at `rate`: 1 is correct, and 0 stops it.
+    pub fn set_clock_rate(&mut self, node: NodeId, rate: f64) {
+        tracing::info!(%node, rate, "clock rate");
+        self.nodes[to_index(node)].clock.set_rate(self.scheduler.get_time(), rate);
+        self.wake_roles(node);
+    }
+
+    /// Makes the monotonic clock of `node` jump forward.
+    pub fn step_clock(&mut self, node: NodeId, step: Duration) {
+        tracing::info!(%node, ?step, "clock step");
+        self.nodes[to_index(node)].clock.step_forward(step);
+        self.wake_roles(node);
+    }
+
+    pub(super) fn handle_restart(&mut self, node: NodeId, start_count: u32) {
+        let machine = &self.nodes[to_index(node)];
+        if (machine.state, machine.start_count) == (NodeState::Restarting, start_count) {
+            self.start_node(node);
+        }
+    }
+
+    pub(super) fn fail_process(&mut self, node: NodeId, error: NodeError) {
+        tracing::info!(%node, %error, "the process failed");
+        self.oracle.coverage.record_if(RareState::ProcessFailed, true);
+        let is_cured = error.is_cured_by_restart();
+        let state = if is_cured { NodeState::Restarting } else { NodeState::Stopped };
+        self.stop_process(node, state, None);
+        let machine = &mut self.nodes[to_index(node)];
+        machine.last_error = Some(error);
+        let event = Event::Restart { node, start_count: machine.start_count };
+        self.scheduler.schedule_event(self.scheduler.get_time() + RESTART_DELAY, event);
+    }
+
+    /// Draws how many disk operations of an interrupted sync succeed, if it has begun any. A sync
+    /// has two, and up to a dozen when it creates a segment.
+    fn draw_operation_count(&mut self) -> Option<usize> {
+        let late_count = self.random.random_range(2..12);
+        [None, Some(0), Some(1), Some(1), Some(late_count)][self.random.random_range(0..5)]
+    }
+
+    fn stop_process(&mut self, node: NodeId, state: NodeState, operation_count: Option<usize>) {
+        let machine = &mut self.nodes[to_index(node)];
+        if machine.state != NodeState::PoweredOff {
+            machine.state = state;
+        }
+        if let Some(mut lane) = machine.process.take().and_then(|process| process.lane) {
+            if let Some(operation_count) = operation_count {
+                lane.workers.interrupt_sync(operation_count, &machine.disk, &mut self.oracle);
+            }
+            machine.disk.id_store.lose_recent_inserts(&mut self.random);
+        }
+        machine.disk.reset_failure();
+        if machine.state != NodeState::PoweredOff {
+            self.reset_connections(node);
+        }
+    }
+
+    fn create_process(&mut self, node: NodeId) -> Result<Process, NodeError> {
+        let config = self.config.clone();
+        let node_config = &config.nodes[to_index(node)];
+        let now = self.nodes[to_index(node)].clock.read_time(self.scheduler.get_time());
+        let mut process = Process::default();
+        for role in &node_config.roles {
+            let seed: u64 = self.random.random();
+            match role {
+                Role::Lane => {
+                    process.lane = Some(self.recover_lane_role(node_config, seed, now)?)
+                }
+                Role::Gateway => {
+                    process.gateway =
+                        Some(Gateway::new(config.clone(), node_config, seed >> 1, now));
+                }
+                Role::Aggregator => process.aggregator = Some(Aggregator::new(&config, now)),
+                Role::Replica => {
+                    let (ledger, results) = (Ledger::default(), Box::new(Vec::new()));
+                    let (config, stream_id) = (config.clone(), seed >> 32 << 16);
+                    process.replica =
+                        Some(Replica::new(now, config, node_config, stream_id, ledger, results));
+                }
+            }
+        }
+        Ok(process)
+    }
+
+    fn recover_lane_role(
+        &mut self,
+        node: &NodeConfig,
+        seed: u64,
+        now: Timestamp,
+    ) -> Result<LaneRole, NodeError> {
+        let (disk, hasher) = (&mut self.nodes[to_index(node.id)].disk, IdHasher::new(&[2; 16]));
+        let segment_bytes = self.topology.wal_segment_bytes;
+        let options = StorageOptions {
+            disk: Arc::new(disk.files.clone()),
+            path: Path::new(DATA_PATH),
+            wal: WalOptions { segment_bytes, use_background_thread: false, ..Default::default() },
+            hasher,
+            new_directory_id: self.random.random(),
+        };
+        let old_files = disk.list_wal_files();
+        let (storage, recovery) =
+            recover_lanes(&self.config, node.id, &options, |is_replacement| {
+                if is_replacement {
+                    assert!(disk.is_damaged, "violation of P1: node={} drops intact data", node.id);
+                    disk.is_damaged = false;
+                    disk.id_store.clear_records();
+                    self.oracle.replace_disk(node.id, None);
+                    self.oracle.coverage.record_if(RareState::DirectoryReplaced, true);
+                }
+                Ok(disk.id_store.clone())
+            })?;
+        let host = LaneHost::new(self.config.clone(), node, recovery, hasher, seed, now);
+        let log_ends = host.iter_members().map(|it| (it.get_lane(), it.get_log().get_last().id));
+        let log_ends: Vec<_> = log_ends.collect();
+        self.oracle.check_recovery(node.id, &log_ends);
+
+        let mut files = old_files.iter().zip(disk.list_wal_files());
+        let is_torn = log_ends.iter().any(|(_, end)| end.index.0 > 0)
+            && files.any(|(old, new)| old.0 == new.0 && old.1 > new.1);
+        self.oracle.coverage.record_if(RareState::TornWrite, is_torn);
+        Ok(LaneRole::new(host, DiskWorkers::new(node.id, hasher, storage)))
+    }
+}

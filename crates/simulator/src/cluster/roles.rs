@@ -1,0 +1,259 @@
+//! Drives each role as its thread in `lanecast node` does: inputs, then one poll, then outputs.
+
+use std::mem;
+
+use lanecast_lane::{Effects, LaneHost};
+use lanecast_ledger::Ledger;
+use lanecast_merge::Aggregator;
+use lanecast_node::Gateway;
+use lanecast_protocol::{
+    Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Position, Role, Round, SessionId,
+    Timestamp,
+};
+use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
+
+use super::{Cluster, NodeState, to_index};
+use crate::disk::DiskWorkers;
+use crate::network::draw_us;
+use crate::oracle::Oracle;
+use crate::scheduler::Event;
+use crate::{Envelope, RareState, trace};
+
+#[derive(Default)]
+struct Mailbox {
+    inputs: Vec<Input>,
+    timer: Option<Timestamp>,
+    busy_until: Timestamp,
+}
+
+pub(super) struct LaneRole {
+    pub host: LaneHost,
+    pub workers: DiskWorkers,
+    /// The commit index of each member that the oracle has last checked.
+    checked_indexes: Vec<LogIndex>,
+}
+
+#[derive(Default)]
+pub(super) struct Process {
+    pub lane: Option<LaneRole>,
+    pub gateway: Option<Gateway>,
+    pub aggregator: Option<Aggregator>,
+    pub replica: Option<Replica<Ledger>>,
+    /// The number of transactions that the replica has applied.
+    pub applied_position: Position,
+    /// The end of the aggregator's last summary.
+    summarized_round: Round,
+    /// Indexed by role.
+    mailboxes: [Mailbox; 4],
+}
+
+struct AppliedLog<'a> {
+    oracle: &'a Oracle,
+    position: &'a mut Position,
+}
+
+impl ReplicaHost for AppliedLog<'_> {
+    fn get_queued_bytes(&self, _session: SessionId) -> usize {
+        0
+    }
+
+    fn record_batch(&mut self, applied: AppliedBatch<'_>) {
+        self.oracle.check_applied_batch(*self.position, applied);
+        self.position.0 += u64::from(applied.batch.get_count());
+    }
+}
+
+impl LaneRole {
+    pub fn new(host: LaneHost, workers: DiskWorkers) -> LaneRole {
+        LaneRole {
+            checked_indexes: host.iter_members().map(|_| LogIndex(0)).collect(),
+            host,
+            workers,
+        }
+    }
+
+    fn run_step(&mut self, now: Timestamp, inputs: &mut Vec<Input>, effects: &mut Effects) {
+        inputs.drain(..).for_each(|input| self.host.handle_input(now, input, effects));
+        for completion in self.workers.completions.drain(..) {
+            self.host.handle_completion(completion, effects);
+        }
+        self.host.poll(now, effects);
+    }
+
+    fn check_step(&mut self, node: NodeId, effects: &Effects, oracle: &mut Oracle) {
+        oracle.observe_records(node, &effects.wal_write.records);
+        oracle.coverage.record_if(RareState::DiskRead, !effects.disk_reads.is_empty());
+        for (member, checked_index) in self.host.iter_members().zip(&mut self.checked_indexes) {
+            let index = member.get_log().get_commit_index();
+            if mem::replace(checked_index, index) != index {
+                let point = member.get_log().get_point(index).expect("the commit index is cached");
+                oracle.observe_commit(member.get_lane(), point.id);
+            }
+        }
+    }
+}
+
+impl Process {
+    fn run_aggregator(
+        &mut self,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        outbox: &mut Outbox,
+        oracle: &mut Oracle,
+    ) {
+        let aggregator = self.aggregator.as_mut().expect("the node has the role");
+        inputs.drain(..).for_each(|input| aggregator.handle_input(now, input, outbox));
+        aggregator.poll(now, outbox);
+        if let Some((_, NodeMessage::Summary(summary))) = outbox.messages.last() {
+            let is_first = mem::replace(&mut self.summarized_round, summary.end.round) == Round(0);
+            let is_from_floor = is_first && summary.after_round > Round(0);
+            oracle.coverage.record_if(RareState::AggregatorStartedFromFloor, is_from_floor);
+        }
+    }
+
+    /// Returns whether work remains.
+    fn run_replica(
+        &mut self,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        outbox: &mut Outbox,
+        oracle: &Oracle,
+    ) -> bool {
+        let replica = self.replica.as_mut().expect("the node has the role");
+        let mut log = AppliedLog { oracle, position: &mut self.applied_position };
+        (inputs.drain(..))
+            .try_for_each(|input| replica.handle_input(now, input, outbox))
+            .and_then(|()| replica.run_pass(now, &mut log, outbox))
+            .expect("a result log in memory does not fail")
+    }
+}
+
+impl Cluster {
+    pub(super) fn deliver_message(&mut self, envelope: Envelope, start_count: Option<u32>) {
+        let Envelope { source, destination, message } = envelope;
+        if start_count.is_none_or(|it| it == self.nodes[to_index(destination.node)].start_count) {
+            self.deliver_input(destination, Input::Message { source, message });
+        }
+    }
+
+    pub(super) fn deliver_input(&mut self, endpoint: Endpoint, input: Input) {
+        if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process {
+            process.mailboxes[endpoint.role as usize].inputs.push(input);
+            self.wake_role(endpoint);
+        }
+    }
+
+    pub(super) fn handle_role_timer(&mut self, endpoint: Endpoint) {
+        let now = self.scheduler.get_time();
+        if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process
+            && process.mailboxes[endpoint.role as usize].timer.take_if(|it| *it == now).is_some()
+        {
+            self.wake_role(endpoint);
+        }
+    }
+
+    /// Makes every role and worker of `node` look at its inputs and its clock again.
+    pub(super) fn wake_roles(&mut self, node: NodeId) {
+        let now = self.scheduler.get_time();
+        let Some(process) = &mut self.nodes[to_index(node)].process else { return };
+        for &role in &self.config.nodes[to_index(node)].roles {
+            let timer = &mut process.mailboxes[role as usize].timer;
+            self.scheduler.arm_timer(timer, now, Event::RoleTimer(Endpoint { node, role }));
+        }
+        self.scheduler.schedule_event(now, Event::DiskWork(node));
+    }
+
+    pub(super) fn run_disk_workers(&mut self, node: NodeId) {
+        let machine = &mut self.nodes[to_index(node)];
+        let process = machine.process.as_mut().filter(|_| machine.state == NodeState::Running);
+        let Some(LaneRole { workers, .. }) = process.and_then(|it| it.lane.as_mut()) else {
+            return;
+        };
+        let now = self.scheduler.get_time();
+        if let Err(error) = workers.finish_work(now, &machine.disk, &mut self.oracle) {
+            return self.fail_process(node, error);
+        }
+        workers.start_work(&machine.disk, &mut self.scheduler, &mut self.random);
+        if !workers.completions.is_empty() {
+            self.wake_role(Endpoint { node, role: Role::Lane });
+        }
+    }
+
+    /// Runs a step of `endpoint` now, or as soon as it is no longer busy.
+    fn wake_role(&mut self, endpoint: Endpoint) {
+        let machine = &mut self.nodes[to_index(endpoint.node)];
+        let process = machine.process.as_mut().filter(|_| machine.state == NodeState::Running);
+        let Some(process) = process else { return };
+        let Mailbox { timer, busy_until, .. } = &mut process.mailboxes[endpoint.role as usize];
+        if self.scheduler.get_time() < *busy_until {
+            self.scheduler.arm_timer(timer, *busy_until, Event::RoleTimer(endpoint));
+        } else {
+            self.run_role(endpoint, true);
+        }
+    }
+
+    /// Runs one step of `endpoint`, whose process exists.
+    pub(super) fn run_role(&mut self, endpoint: Endpoint, reads_inputs: bool) {
+        let (Endpoint { node, role }, time) = (endpoint, self.scheduler.get_time());
+        trace::set_context(time, Some(endpoint));
+        let machine = &mut self.nodes[to_index(node)];
+        let process = machine.process.as_mut().expect("the node has a process");
+        let (now, effects) = (machine.clock.read_time(time), &mut self.effects);
+        let mut inputs = Vec::new();
+        if reads_inputs {
+            mem::swap(&mut inputs, &mut process.mailboxes[role as usize].inputs);
+        }
+        let deadline = match role {
+            Role::Lane => {
+                let lane = process.lane.as_mut().expect("the node has the role");
+                lane.run_step(now, &mut inputs, effects);
+                lane.check_step(node, effects, &mut self.oracle);
+                lane.workers.submit_work(effects);
+                lane.workers.start_work(&machine.disk, &mut self.scheduler, &mut self.random);
+                Some(lane.host.get_next_tick())
+            }
+            Role::Gateway => {
+                let gateway = process.gateway.as_mut().expect("the node has the role");
+                inputs.drain(..).for_each(|it| gateway.handle_input(now, it, &mut effects.outbox));
+                gateway.poll(now, &mut effects.outbox);
+                Some(gateway.get_next_poll())
+            }
+            Role::Aggregator => {
+                process.run_aggregator(now, &mut inputs, &mut effects.outbox, &mut self.oracle);
+                None
+            }
+            Role::Replica => {
+                let has_work =
+                    process.run_replica(now, &mut inputs, &mut effects.outbox, &self.oracle);
+                Some(if has_work { now } else { now + self.config.get_round_duration() })
+            }
+        };
+        let mailbox = &mut process.mailboxes[role as usize];
+        if reads_inputs {
+            mailbox.inputs = inputs;
+        }
+        mailbox.busy_until.0 = time.0 + draw_us(&mut self.random, self.topology.step_duration_max);
+        if let Some(time) = deadline.and_then(|it| machine.clock.convert_deadline(time, it)) {
+            self.scheduler.arm_timer(&mut mailbox.timer, time, Event::RoleTimer(endpoint));
+        }
+        self.send_outbox(endpoint);
+    }
+
+    fn send_outbox(&mut self, source: Endpoint) {
+        let mut outbox = mem::take(&mut self.effects.outbox);
+        for (destination, message) in outbox.messages.drain(..) {
+            tracing::debug!("to {}@{}: {message:?}", destination.role, destination.node);
+            let envelope = Envelope { source, destination, message };
+            self.oracle.observe_message(self.scheduler.get_time(), &envelope);
+            if let Some(filtered) = self.network.apply_filters(envelope) {
+                self.transmit_message(filtered);
+            }
+        }
+        for (session, response) in outbox.responses.drain(..) {
+            tracing::debug!("to session {}: {response:?}", session.0);
+            self.oracle.check_response(session, &response);
+            self.send_response(session, response);
+        }
+        self.effects.outbox = outbox;
+    }
+}

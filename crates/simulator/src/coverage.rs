@@ -1,0 +1,96 @@
+//! Counts of the rare states that runs reach, observed from outside the product.
+
+use std::ops::AddAssign;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_rare_states {
+    ($($(#[$attribute:meta])* $name:ident,)*) => {
+        /// A state that a large sample of seeds must reach.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum RareState {
+            $($(#[$attribute])* $name,)*
+        }
+
+        impl RareState {
+            pub const ALL: &[RareState] = &[$(RareState::$name,)*];
+        }
+    };
+}
+
+define_rare_states! {
+    /// A skip committed at an index for which a deposed leader had appended a batch.
+    SkipReplacedBatch,
+    /// A batch committed only after a later term had begun.
+    BatchSurvivedTakeover,
+    /// A member replaced entries of its log.
+    Truncation,
+    /// A candidate wrote entries from the tail of a vote.
+    AdoptedVoteTail,
+    /// A follower voted without a request.
+    PushedVote,
+    /// A leader voted for its successor.
+    LeadershipTransfer,
+    /// A membership change committed.
+    MembershipChange,
+    /// A lane changed its leader between the removal and the addition of a voter.
+    InterruptedMembershipChange,
+    /// A member replaced an entry that changed the membership.
+    TruncatedMembershipChange,
+    /// Recovery discarded a partly written group.
+    TornWrite,
+    /// Recovery found entries whose sync had not completed.
+    UnsyncedWriteSurvived,
+    /// A node became a new incarnation because a witness had seen more than its disk holds.
+    OldDiskDetected,
+    /// A node kept its incarnation in a copied directory.
+    CopiedDiskConfirmed,
+    /// Recovery replaced an empty or damaged directory.
+    DirectoryReplaced,
+    /// A process stopped because of an error.
+    ProcessFailed,
+    /// An aggregator's first summary started from a floor.
+    AggregatorStartedFromFloor,
+    /// An aggregator asked for headers that it had missed.
+    HeaderGap,
+    /// A leader matched a retry with a pending entry of another leader.
+    InheritedPendingDuplicate,
+    /// A lane read evicted entries from its disk.
+    DiskRead,
+    /// A gateway looked up a result that was older than its window.
+    ResultLookup,
+    /// A gateway answered `duplicate`.
+    DuplicateStatus,
+    /// A gateway answered `conflict`.
+    ConflictStatus,
+    /// A gateway answered `unknown`.
+    UnknownStatus,
+    /// A gateway answered `unavailable`.
+    UnavailableStatus,
+    /// A gateway gave a full disk as the reason for a refusal.
+    DiskFullStatus,
+}
+
+/// How often each [`RareState`] was reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage([u64; RareState::ALL.len()]);
+
+impl Coverage {
+    pub fn get_count(&self, state: RareState) -> u64 {
+        self.0[state as usize]
+    }
+
+    pub fn list_unreached_states(&self) -> Vec<RareState> {
+        RareState::ALL.iter().copied().filter(|&state| self.get_count(state) == 0).collect()
+    }
+
+    pub(crate) fn record_if(&mut self, state: RareState, is_reached: bool) {
+        self.0[state as usize] += u64::from(is_reached);
+    }
+}
+
+impl AddAssign<&Coverage> for Coverage {
+    fn add_assign(&mut self, other: &Coverage) {
+        self.0.iter_mut().zip(other.0).for_each(|(count, other_count)| *count += other_count);
+    }
+}

@@ -1,0 +1,214 @@
+//! A node's disk, and the three workers that carry out a lane host's disk work.
+//!
+//! As in the real process, each worker handles its queue in order, and the write-ahead log gathers
+//! all waiting writes into one sync. Work takes effect when it completes.
+
+use std::io::ErrorKind;
+use std::mem;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, WalWrite};
+use lanecast_node::{LaneStorage, NodeError};
+use lanecast_protocol::{IdHasher, NodeId, Timestamp};
+use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
+use rand::RngExt;
+
+use crate::Random;
+use crate::id_store::MemoryIdStore;
+use crate::oracle::{DiskLogs, Oracle};
+use crate::scheduler::{Event, Scheduler};
+
+/// The data directory on each node's [`MemoryDisk`].
+pub const DATA_PATH: &str = "/data";
+
+/// The contents of a node's disk at one moment.
+pub struct DiskSnapshot {
+    pub(crate) files: MemoryDisk,
+    pub(crate) id_store: MemoryIdStore,
+    pub(crate) logs: DiskLogs,
+    pub(crate) is_damaged: bool,
+}
+
+/// How a [`DiskSnapshot`] is put back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RestoreMode {
+    /// As copied files, which have a new fingerprint.
+    Copy,
+    /// As a block-level rollback, which the node cannot see by itself.
+    InPlace,
+}
+
+#[derive(Default)]
+pub(crate) struct NodeDisk {
+    pub files: MemoryDisk,
+    pub id_store: MemoryIdStore,
+    pub latency: Duration,
+    pub id_latency: Duration,
+    pub is_stalled: bool,
+    /// Whether less than the reserve is free, so that the write-ahead log waits.
+    pub is_nearly_full: bool,
+    /// Whether every write fails for lack of space.
+    pub is_exhausted: bool,
+    /// Whether files were changed or removed from outside, so that recovery may replace them.
+    pub is_damaged: bool,
+}
+
+impl NodeDisk {
+    /// Ends an injected failure, except the lack of space.
+    pub fn reset_failure(&self) {
+        self.files.clear_failure();
+        if self.is_exhausted {
+            self.files.inject_failure(0, ErrorKind::StorageFull);
+        }
+    }
+
+    /// Returns the path and length of each file of the write-ahead log.
+    pub fn list_wal_files(&self) -> Vec<(PathBuf, u64)> {
+        let directory = Path::new(DATA_PATH).join("wal");
+        let names = self.files.list_directory(&directory).unwrap_or_default();
+        let files = names.into_iter().filter_map(|name| {
+            let path = directory.join(name);
+            let length = self.files.open_file(&path, OpenMode::Read).ok()?.get_length().ok()?;
+            Some((path, length))
+        });
+        files.collect()
+    }
+}
+
+struct Worker<T> {
+    waiting: Vec<T>,
+    running: Vec<T>,
+    end_time: Timestamp,
+}
+
+impl<T> Worker<T> {
+    fn new() -> Worker<T> {
+        Worker { waiting: Vec::new(), running: Vec::new(), end_time: Timestamp(0) }
+    }
+
+    fn can_start(&self) -> bool {
+        self.running.is_empty() && !self.waiting.is_empty()
+    }
+
+    fn is_finished(&self, now: Timestamp) -> bool {
+        !self.running.is_empty() && self.end_time <= now
+    }
+
+    /// Starts all waiting work, and returns when it ends.
+    fn start_work(&mut self, now: Timestamp, latency: Duration, random: &mut Random) -> Timestamp {
+        mem::swap(&mut self.waiting, &mut self.running);
+        let latency_us = latency.as_micros() as u64;
+        self.end_time = Timestamp(now.0 + random.random_range(latency_us / 2..=latency_us));
+        self.end_time
+    }
+}
+
+pub(crate) struct DiskWorkers {
+    node: NodeId,
+    hasher: IdHasher,
+    storage: LaneStorage<MemoryIdStore>,
+    writes: Worker<WalWrite>,
+    id_commands: Worker<IdCommand>,
+    reads: Worker<DiskRead>,
+    is_waiting_for_space: bool,
+    pub completions: Vec<Completion>,
+}
+
+impl DiskWorkers {
+    pub fn new(node: NodeId, hasher: IdHasher, storage: LaneStorage<MemoryIdStore>) -> DiskWorkers {
+        DiskWorkers {
+            node,
+            hasher,
+            storage,
+            writes: Worker::new(),
+            id_commands: Worker::new(),
+            reads: Worker::new(),
+            is_waiting_for_space: false,
+            completions: Vec::new(),
+        }
+    }
+
+    pub fn is_syncing(&self) -> bool {
+        !self.writes.running.is_empty()
+    }
+
+    pub fn submit_work(&mut self, effects: &mut Effects) {
+        if !effects.wal_write.records.is_empty() {
+            self.writes.waiting.push(mem::take(&mut effects.wal_write));
+        }
+        self.id_commands.waiting.append(&mut effects.id_commands);
+        self.reads.waiting.append(&mut effects.disk_reads);
+    }
+
+    /// Starts each idle worker that has work.
+    pub fn start_work(&mut self, disk: &NodeDisk, scheduler: &mut Scheduler, random: &mut Random) {
+        let (now, node) = (scheduler.get_time(), self.node);
+        let mut schedule_end = |time| scheduler.schedule_event(time, Event::DiskWork(node));
+        if self.writes.can_start() {
+            let is_full = disk.is_nearly_full || disk.is_exhausted;
+            if mem::replace(&mut self.is_waiting_for_space, is_full) != is_full {
+                self.completions.push(Completion::DiskSpace { is_full });
+                schedule_end(now);
+            }
+            if !is_full {
+                schedule_end(self.writes.start_work(now, disk.latency, random));
+            }
+        }
+        if self.id_commands.can_start() {
+            schedule_end(self.id_commands.start_work(now, disk.id_latency, random));
+        }
+        if self.reads.can_start() {
+            schedule_end(self.reads.start_work(now, disk.latency, random));
+        }
+    }
+
+    /// Carries out the work that has ended by `now`. After an error the process must stop.
+    pub fn finish_work(
+        &mut self,
+        now: Timestamp,
+        disk: &NodeDisk,
+        oracle: &mut Oracle,
+    ) -> Result<(), NodeError> {
+        if self.id_commands.is_finished(now) {
+            for command in self.id_commands.running.drain(..) {
+                self.completions.push(command.execute(&self.hasher, &mut self.storage.id_store)?);
+            }
+        }
+        if self.writes.is_finished(now) && !disk.is_stalled {
+            self.sync_writes(oracle)?;
+        }
+        if self.reads.is_finished(now) && !disk.is_stalled {
+            for read in self.reads.running.drain(..) {
+                let (DiskRead { lane, first_index, last_index, .. }, reader) =
+                    (read, &self.storage.wal_reader);
+                let entries =
+                    reader.read_entries(lane, first_index, last_index, DiskRead::BYTES_MAX)?;
+                self.completions.push(Completion::Read { read, entries });
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets the sync in progress run for `operation_count` disk operations, as its process dies.
+    pub fn interrupt_sync(&mut self, operation_count: usize, disk: &NodeDisk, oracle: &mut Oracle) {
+        if self.is_syncing() && !disk.is_exhausted {
+            disk.files.inject_failure(operation_count, ErrorKind::Interrupted);
+            // An error is the interruption itself.
+            let _ = self.sync_writes(oracle);
+        }
+    }
+
+    fn sync_writes(&mut self, oracle: &mut Oracle) -> Result<(), NodeError> {
+        let mut tokens = Vec::new();
+        for write in self.writes.running.drain(..) {
+            oracle.begin_sync(self.node, &write.records);
+            write.records.into_iter().for_each(|record| self.storage.wal.append(record));
+            tokens.extend(write.tokens);
+        }
+        self.storage.wal.sync()?;
+        oracle.finish_sync(self.node);
+        self.completions.push(Completion::Synced(tokens));
+        Ok(())
+    }
+}

@@ -1,0 +1,43 @@
+//! A deterministic simulator that runs the production code of whole clusters in virtual time.
+//!
+//! A [`Cluster`] holds nodes, disks, a network and clients. Every step is checked against the
+//! promises, and a violation panics. Set `LANECAST_TRACE` to `info` (faults and the product's log)
+//! or `debug` (also every message) to see what a test does.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use lanecast_protocol::LaneId;
+//! use lanecast_simulator::{Cluster, Topology};
+//!
+//! let mut cluster = Cluster::start(Topology::default(), 1);
+//! let leader = cluster.get_leader(LaneId(0));
+//! cluster.pause_node(leader);
+//! let call = cluster.submit_to_lane(LaneId(0));
+//! assert!(cluster.wait_for_status(call, Duration::from_secs(2)).is_acknowledged());
+//! cluster.resume_node(leader);
+//! cluster.wait_until_converged(Duration::from_secs(5));
+//! ```
+
+mod clock;
+mod cluster;
+mod coverage;
+mod disk;
+mod id_store;
+mod network;
+mod oracle;
+mod scheduler;
+mod topology;
+mod trace;
+
+pub use cluster::Cluster;
+pub use cluster::{Call, CallId, ClientHandle, ClientSetup, Load, NodeState};
+pub use coverage::{Coverage, RareState};
+pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
+pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
+pub use oracle::OrderedTransaction;
+pub use topology::Topology;
+pub use trace::enable_trace;
+
+/// The one source of randomness in a run.
+type Random = rand::rngs::Xoshiro256PlusPlus;

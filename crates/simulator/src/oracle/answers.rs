@@ -1,0 +1,191 @@
+//! What clients submitted, and whether each answer is true at the moment it is given.
+
+use hashbrown::HashMap;
+use lanecast_protocol::{
+    AttemptTag, ClientId, Position, Refusal, Request, Response, ResultCode, SessionId,
+    SubmitStatus, Transaction,
+};
+
+use super::Oracle;
+use crate::RareState;
+
+/// Identifies one payload under one transaction ID.
+#[derive(Clone, Copy, Debug)]
+pub struct PostingKey(usize, usize);
+
+struct Posting {
+    payload: Vec<u8>,
+    /// The calls of the client library, and their attempts, that have not been refused.
+    unrefused_call_count: usize,
+    unrefused_attempt_count: usize,
+    is_committed: bool,
+}
+
+struct IdHistory {
+    name: String,
+    postings: Vec<Posting>,
+    position: Option<Position>,
+    /// The end of the acknowledged positions when the ID was first submitted.
+    position_min: Position,
+    has_ordered_status: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Submissions {
+    id_indexes: HashMap<(ClientId, Vec<u8>), usize>,
+    ids: Vec<IdHistory>,
+    attempts: HashMap<(SessionId, AttemptTag), PostingKey>,
+    acknowledged_end: Position,
+}
+
+impl Submissions {
+    fn intern_posting(&mut self, transaction: Transaction<'_>) -> PostingKey {
+        let Transaction { client_id, id, payload } = transaction;
+        let id_index = *self.id_indexes.entry((client_id, id.to_vec())).or_insert_with(|| {
+            self.ids.push(IdHistory {
+                name: format!("client_id={client_id} id={}", id.escape_ascii()),
+                postings: Vec::new(),
+                position: None,
+                position_min: self.acknowledged_end,
+                has_ordered_status: false,
+            });
+            self.ids.len() - 1
+        });
+        let postings = &mut self.ids[id_index].postings;
+        let index = postings.iter().position(|it| it.payload == payload).unwrap_or_else(|| {
+            postings.push(Posting {
+                payload: payload.to_vec(),
+                unrefused_call_count: 0,
+                unrefused_attempt_count: 0,
+                is_committed: false,
+            });
+            postings.len() - 1
+        });
+        PostingKey(id_index, index)
+    }
+
+    /// Changes a posting, and checks that it is not both committed and always refused.
+    fn update_posting(&mut self, key: PostingKey, update: impl FnOnce(&mut Posting)) {
+        let IdHistory { name, postings, .. } = &mut self.ids[key.0];
+        let posting = &mut postings[key.1];
+        update(posting);
+        let has_source = posting.unrefused_call_count > 0 && posting.unrefused_attempt_count > 0;
+        require!(
+            !posting.is_committed || has_source,
+            "refusal",
+            "{name} is committed, but every submission of its payload was refused"
+        );
+    }
+
+    pub fn record_commit(&mut self, transaction: Transaction<'_>) {
+        let key = self.intern_posting(transaction);
+        let IdHistory { name, postings, .. } = &self.ids[key.0];
+        require!(!postings.iter().any(|it| it.is_committed), "P3", "{name} is committed twice");
+        self.update_posting(key, |posting| posting.is_committed = true);
+    }
+
+    pub fn record_position(&mut self, transaction: Transaction<'_>, position: Position) {
+        let key = self.intern_posting(transaction);
+        let history = &mut self.ids[key.0];
+        history.position = Some(position);
+        let IdHistory { name, position_min, .. } = history;
+        require!(
+            position >= *position_min,
+            "P6",
+            "{name} has position={position}, but {position_min} were acknowledged before it"
+        );
+    }
+}
+
+impl Oracle {
+    pub fn find_position(&self, key: PostingKey) -> Option<Position> {
+        self.submissions.ids[key.0].position
+    }
+
+    pub fn observe_call(&mut self, transaction: Transaction<'_>) -> PostingKey {
+        let key = self.submissions.intern_posting(transaction);
+        self.submissions.update_posting(key, |posting| posting.unrefused_call_count += 1);
+        key
+    }
+
+    pub fn observe_request(&mut self, session: SessionId, request: &Request) {
+        let Request::Submit { tags, batch } = request else { return };
+        for (&tag, transaction) in tags.iter().zip(batch.iter()) {
+            let key = self.submissions.intern_posting(transaction);
+            self.submissions.update_posting(key, |posting| posting.unrefused_attempt_count += 1);
+            self.submissions.attempts.insert((session, tag), key);
+        }
+    }
+
+    /// Checks the answers that a gateway sends.
+    pub fn check_response(&mut self, session: SessionId, response: &Response) {
+        let Response::Answers { statuses, results } = response else { return };
+        for &(tag, status) in statuses {
+            let key = self.submissions.attempts[&(session, tag)];
+            self.check_position(key, status);
+            let state = match status {
+                SubmitStatus::Ordered(_) => {
+                    let IdHistory { name, has_ordered_status, .. } =
+                        &mut self.submissions.ids[key.0];
+                    require!(!*has_ordered_status, "P3", "{name} is answered `ordered` twice");
+                    *has_ordered_status = true;
+                    continue;
+                }
+                SubmitStatus::Duplicate(_) => RareState::DuplicateStatus,
+                SubmitStatus::Conflict(_) => RareState::ConflictStatus,
+                SubmitStatus::Unknown => RareState::UnknownStatus,
+                SubmitStatus::Refused(refusal) => {
+                    self.submissions.update_posting(key, |it| it.unrefused_attempt_count -= 1);
+                    match refusal {
+                        Refusal::Unavailable => RareState::UnavailableStatus,
+                        Refusal::DiskFull => RareState::DiskFullStatus,
+                        _ => continue,
+                    }
+                }
+            };
+            self.coverage.record_if(state, true);
+        }
+        for &(tag, result) in results {
+            self.check_result(self.submissions.attempts[&(session, tag)], result);
+        }
+    }
+
+    /// Checks the status that the client library gives its caller.
+    pub fn check_call_status(&mut self, key: PostingKey, status: SubmitStatus) {
+        self.check_position(key, status);
+        if let SubmitStatus::Refused(_) = status {
+            self.submissions.update_posting(key, |posting| posting.unrefused_call_count -= 1);
+        }
+    }
+
+    pub fn check_result(&self, key: PostingKey, result: ResultCode) {
+        let IdHistory { name, position, .. } = &self.submissions.ids[key.0];
+        let expected = position.map(|it| self.order.transactions[it.0 as usize].result);
+        require!(
+            expected == Some(result),
+            "P2",
+            "{name} gets result={result}; expected {expected:?}"
+        );
+    }
+
+    /// An ID has a position only once every lane has committed the closing of its round.
+    fn check_position(&mut self, key: PostingKey, status: SubmitStatus) {
+        let Some(position) = status.get_position() else { return };
+        let IdHistory { name, postings, position: expected, .. } = &self.submissions.ids[key.0];
+        require!(
+            *expected == Some(position),
+            "P1",
+            "{name} is answered {status:?}, but its position in the complete rounds is {expected:?}"
+        );
+        let is_committed = postings[key.1].is_committed;
+        require!(
+            is_committed == status.is_acknowledged(),
+            "conflict detection",
+            "{name} is answered {status:?} for a payload with is_committed={is_committed}"
+        );
+        let ordered = &self.order.transactions[position.0 as usize];
+        self.check_majority(ordered.lane, ordered.entry);
+        let acknowledged_end = &mut self.submissions.acknowledged_end;
+        *acknowledged_end = Position(position.0 + 1).max(*acknowledged_end);
+    }
+}

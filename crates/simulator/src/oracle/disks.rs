@@ -1,0 +1,131 @@
+//! What each disk has synced, and whether recovery finds all of it.
+
+use std::mem;
+
+use lanecast_protocol::{EntryId, Incarnation, LaneId, NodeId, WalRecord};
+
+use super::Oracle;
+use crate::RareState;
+
+/// The synced logs of one disk.
+#[derive(Clone)]
+pub struct DiskLogs {
+    /// Indexed by lane, then by log index from 1.
+    lanes: Vec<Vec<EntryId>>,
+    /// The entries of a sync that has begun. After a crash, any prefix of them may be on the disk.
+    unsynced: Vec<(LaneId, EntryId)>,
+    incarnation: Option<Incarnation>,
+}
+
+impl DiskLogs {
+    pub fn new(lane_count: usize) -> DiskLogs {
+        DiskLogs { lanes: vec![Vec::new(); lane_count], unsynced: Vec::new(), incarnation: None }
+    }
+
+    fn contains(&self, lane: LaneId, id: EntryId) -> bool {
+        self.lanes[lane.to_index()].get(id.index.0 as usize - 1) == Some(&id)
+    }
+
+    /// Returns the entries that `id` replaces.
+    fn put_entry(&mut self, lane: LaneId, id: EntryId) -> Vec<EntryId> {
+        let log = &mut self.lanes[lane.to_index()];
+        let replaced_ids = log.split_off(id.index.0 as usize - 1);
+        log.push(id);
+        replaced_ids
+    }
+}
+
+pub(super) struct DiskHistory {
+    current: DiskLogs,
+    /// What the node's disks held when a fault destroyed them or rolled them back.
+    destroyed: Vec<DiskLogs>,
+}
+
+impl DiskHistory {
+    pub fn new(lane_count: usize) -> DiskHistory {
+        DiskHistory { current: DiskLogs::new(lane_count), destroyed: Vec::new() }
+    }
+}
+
+impl Oracle {
+    pub fn get_disk_logs(&self, node: NodeId) -> &DiskLogs {
+        &self.disks[usize::from(node.0)].current
+    }
+
+    /// Records that a fault has replaced the contents of the disk of `node`, by default with nothing.
+    pub fn replace_disk(&mut self, node: NodeId, logs: Option<DiskLogs>) {
+        let history = &mut self.disks[usize::from(node.0)];
+        let logs = logs.unwrap_or_else(|| DiskLogs::new(self.lanes.len()));
+        history.destroyed.push(mem::replace(&mut history.current, logs));
+    }
+
+    pub fn begin_sync(&mut self, node: NodeId, records: &[WalRecord]) {
+        let logs = &mut self.disks[usize::from(node.0)].current;
+        for record in records {
+            match record {
+                WalRecord::Entry(entry) => logs.unsynced.push((entry.lane, entry.compute_id())),
+                &WalRecord::Identity { incarnation, .. } => {
+                    if let Some(previous) = logs.incarnation.replace(incarnation) {
+                        self.coverage
+                            .record_if(RareState::OldDiskDetected, previous != incarnation);
+                        let is_confirmed = previous == incarnation;
+                        self.coverage.record_if(RareState::CopiedDiskConfirmed, is_confirmed);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    pub fn finish_sync(&mut self, node: NodeId) {
+        let logs = &mut self.disks[usize::from(node.0)].current;
+        for (lane, id) in mem::take(&mut logs.unsynced) {
+            let replaced_ids = logs.put_entry(lane, id);
+            let history = &self.lanes[lane.to_index()];
+            let mut replaced = replaced_ids.iter().filter_map(|&id| history.find_entry(id));
+            let has_change = replaced.any(|entry| entry.voters.is_some());
+            self.coverage.record_if(RareState::Truncation, !replaced_ids.is_empty());
+            self.coverage.record_if(RareState::TruncatedMembershipChange, has_change);
+        }
+    }
+
+    /// Checks that recovery found all that `node` had synced. `log_ends` is what it found.
+    pub fn check_recovery(&mut self, node: NodeId, log_ends: &[(LaneId, EntryId)]) {
+        let logs = &mut self.disks[usize::from(node.0)].current;
+        let mut unsynced = mem::take(&mut logs.unsynced).into_iter();
+        let find_difference = |logs: &DiskLogs| {
+            let get_end = |lane: LaneId| logs.lanes[lane.to_index()].last().copied();
+            let ends = log_ends.iter().map(|&(lane, id)| (lane, id, get_end(lane)));
+            ends.into_iter().find(|&(_, id, expected_id)| id != expected_id.unwrap_or_default())
+        };
+        let difference = find_difference(logs);
+        self.coverage.record_if(RareState::UnsyncedWriteSurvived, difference.is_some());
+        while find_difference(logs).is_some()
+            && let Some((lane, id)) = unsynced.next()
+        {
+            logs.put_entry(lane, id);
+        }
+        require!(
+            find_difference(logs).is_none(),
+            "P1",
+            "node={node} lost synced entries: (lane, recovered end, synced end)={difference:?}"
+        );
+    }
+
+    /// Checks that a majority of the members of `lane` has synced `id`. A disk that a fault has
+    /// destroyed since still counts.
+    pub(super) fn check_majority(&self, lane: LaneId, id: EntryId) {
+        let members = &self.lanes[lane.to_index()].members;
+        let holders = members.iter().filter(|node| {
+            let DiskHistory { current, destroyed } = &self.disks[usize::from(node.0)];
+            current.contains(lane, id) || destroyed.iter().any(|logs| logs.contains(lane, id))
+        });
+        require!(
+            holders.clone().count() > members.len() / 2,
+            "P1",
+            "lane={lane} index={} is synced only on {:?}",
+            id.index,
+            holders.collect::<Vec<_>>()
+        );
+    }
+}

@@ -1,0 +1,130 @@
+//! The entries of each lane, and the one log that it has committed.
+
+use hashbrown::HashMap;
+use lanecast_protocol::{Entry, EntryId, LaneId, NodeId, Round, Term, WalRecord};
+
+use super::Oracle;
+use crate::RareState;
+
+pub(super) struct LaneHistory {
+    pub members: Vec<NodeId>,
+    /// Every entry that was ever written, by index from 1. Most indexes have one version.
+    versions: Vec<Vec<(EntryId, Entry)>>,
+    pub committed: Vec<Entry>,
+    committed_ids: Vec<EntryId>,
+    /// The number of voters at the end of `committed`.
+    voter_count: usize,
+    /// The highest term of any entry.
+    latest_term: Term,
+    /// The term that each node has last handed to its disk.
+    written_terms: HashMap<NodeId, Term>,
+}
+
+impl LaneHistory {
+    pub fn new(members: &[NodeId]) -> LaneHistory {
+        LaneHistory {
+            members: members.to_vec(),
+            versions: Vec::new(),
+            committed: Vec::new(),
+            committed_ids: Vec::new(),
+            voter_count: members.len(),
+            latest_term: Term(0),
+            written_terms: HashMap::new(),
+        }
+    }
+
+    pub fn get_closed_round(&self) -> Round {
+        self.committed.last().map_or(Round(0), |entry| entry.round)
+    }
+
+    pub fn find_entry(&self, id: EntryId) -> Option<&Entry> {
+        let versions = self.versions.get(id.index.0 as usize - 1)?;
+        versions.iter().find(|version| version.0 == id).map(|version| &version.1)
+    }
+
+    fn add_entry(&mut self, entry: &Entry) {
+        let (id, Entry { lane, term, index, .. }) = (entry.compute_id(), entry);
+        self.versions.resize_with(self.versions.len().max(index.0 as usize), Vec::new);
+        let versions = &mut self.versions[index.0 as usize - 1];
+        match versions.iter().find(|version| version.1.term == *term) {
+            Some(&(known_id, _)) => {
+                require!(known_id == id, "P2", "lane={lane} term={term} has two of index={index}")
+            }
+            None => versions.push((id, entry.clone())),
+        }
+        self.latest_term = self.latest_term.max(*term);
+    }
+}
+
+impl Oracle {
+    /// Observes the records that `node` hands to its disk.
+    pub fn observe_records(&mut self, node: NodeId, records: &[WalRecord]) {
+        for record in records {
+            match record {
+                WalRecord::Term { lane, term } => {
+                    self.lanes[lane.to_index()].written_terms.insert(node, *term);
+                }
+                WalRecord::Entry(entry) => {
+                    let history = &mut self.lanes[entry.lane.to_index()];
+                    history.add_entry(entry);
+                    let term = history.written_terms.get(&node).copied().unwrap_or_default();
+                    let is_adopted = term.get_owner() == node && entry.term < term;
+                    self.coverage.record_if(RareState::AdoptedVoteTail, is_adopted);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Checks a process's claim that `lane` has committed its log through `id`.
+    pub fn observe_commit(&mut self, lane: LaneId, id: EntryId) {
+        let history = &self.lanes[lane.to_index()];
+        let (mut new_entries, mut known_id) = (Vec::new(), id);
+        while known_id.index.0 as usize > history.committed.len() {
+            let entry = history.find_entry(known_id);
+            require!(entry.is_some(), "P2", "lane={lane} commits {known_id:?}, which nobody wrote");
+            new_entries.extend(entry.map(|entry| (known_id, entry.clone())));
+            known_id = entry.map(Entry::get_previous_id).unwrap_or_default();
+        }
+        let offset = (known_id.index.0 as usize).checked_sub(1);
+        let expected_id = offset.map_or(EntryId::default(), |it| history.committed_ids[it]);
+        require!(
+            known_id == expected_id,
+            "P2",
+            "lane={lane} commits {known_id:?} after it committed {expected_id:?}"
+        );
+        if !new_entries.is_empty() {
+            self.check_majority(lane, id);
+            new_entries.into_iter().rev().for_each(|(id, entry)| self.commit_entry(id, entry));
+            self.extend_order();
+        }
+    }
+
+    fn commit_entry(&mut self, id: EntryId, entry: Entry) {
+        self.update_digest(id.hash.0);
+        entry.batch.iter().for_each(|transaction| self.submissions.record_commit(transaction));
+        let Entry { lane, term, index, round, .. } = entry;
+        let history = &mut self.lanes[lane.to_index()];
+        let (closed_round, is_skip) = (history.get_closed_round(), entry.batch.is_empty());
+        require!(
+            round > closed_round || (round == closed_round && is_skip),
+            "P2",
+            "lane={lane} index={index} has round={round} after closed round={closed_round}"
+        );
+
+        let versions = &history.versions[index.0 as usize - 1];
+        let had_batch = versions.iter().any(|version| !version.1.batch.is_empty());
+        let is_new_term = history.committed.last().is_some_and(|last| last.term != term);
+        let is_interrupted = is_new_term && history.voter_count < history.members.len();
+        let coverage = &mut self.coverage;
+        coverage.record_if(RareState::SkipReplacedBatch, is_skip && had_batch);
+        coverage
+            .record_if(RareState::BatchSurvivedTakeover, !is_skip && term < history.latest_term);
+        coverage.record_if(RareState::MembershipChange, entry.voters.is_some());
+        coverage.record_if(RareState::InterruptedMembershipChange, is_interrupted);
+
+        history.voter_count = entry.voters.as_ref().map_or(history.voter_count, |it| it.len());
+        history.committed.push(entry);
+        history.committed_ids.push(id);
+    }
+}

@@ -1,0 +1,82 @@
+//! What messages between nodes claim, and the rare states that they reveal.
+
+use hashbrown::{HashMap, HashSet};
+use lanecast_protocol::{
+    ConsensusMessage, LaneId, NodeId, NodeMessage, Summary, Term, Timestamp, Verdict,
+};
+
+use super::Oracle;
+use crate::{Envelope, RareState};
+
+#[derive(Default)]
+pub(super) struct Elections {
+    requested_terms: HashSet<(LaneId, Term)>,
+    /// The last term in which each node sent a heartbeat.
+    led_terms: HashMap<(LaneId, NodeId), Term>,
+}
+
+impl Oracle {
+    /// Observes a message as it is sent.
+    pub fn observe_message(&mut self, now: Timestamp, envelope: &Envelope) {
+        let (source, destination) = (envelope.source.node, envelope.destination.node);
+        self.update_digest(now.0 << 16 ^ u64::from(source.0) << 8 ^ u64::from(destination.0));
+        match &envelope.message {
+            NodeMessage::Summary(summary) => self.check_summary(summary),
+            NodeMessage::Feed(feed) => self.observe_commit(feed.lane, feed.commit),
+            NodeMessage::Consensus { lane, message, .. } => {
+                self.observe_election(*lane, source, message);
+            }
+            NodeMessage::Verdicts { verdicts, .. } => {
+                let is_inherited = verdicts.iter().any(
+                    |it| matches!(it, Verdict::Pending { term, .. } if term.get_owner() != source),
+                );
+                self.coverage.record_if(RareState::InheritedPendingDuplicate, is_inherited);
+            }
+            NodeMessage::MarkRequest { .. } => self.coverage.record_if(RareState::HeaderGap, true),
+            NodeMessage::ResultLookup(_) => self.coverage.record_if(RareState::ResultLookup, true),
+            _ => {}
+        }
+    }
+
+    fn check_summary(&mut self, summary: &Summary) {
+        for (lane, &frontier) in (0..).map(LaneId).zip(&summary.frontiers) {
+            self.observe_commit(lane, frontier);
+        }
+        let (end, complete_round, order) =
+            (summary.end, self.get_complete_round(), self.get_order());
+        let position = order.partition_point(|it| it.round <= end.round) as u64;
+        require!(
+            end.round <= complete_round && end.position.0 == position,
+            "P1",
+            "a summary ends at {end:?}; expected position={position} and round<={complete_round}"
+        );
+        for slot in &summary.slots {
+            let first = order.get(slot.position.0 as usize);
+            require!(
+                first.is_some_and(|it| (it.lane, it.entry.index) == (slot.lane, slot.header.index)),
+                "P1",
+                "a summary has {slot:?} at the position of {first:?}"
+            );
+        }
+    }
+
+    fn observe_election(&mut self, lane: LaneId, source: NodeId, message: &ConsensusMessage) {
+        let Elections { requested_terms, led_terms } = &mut self.elections;
+        match *message {
+            ConsensusMessage::Heartbeat { term, .. } => {
+                led_terms.insert((lane, source), term);
+            }
+            ConsensusMessage::VoteRequest { term, .. } => {
+                requested_terms.insert((lane, term));
+            }
+            ConsensusMessage::Vote { term, .. } if !requested_terms.contains(&(lane, term)) => {
+                let led_term = led_terms.get(&(lane, source));
+                let is_transfer =
+                    led_term.is_some_and(|it| it.advance_to_owner(term.get_owner()) == term);
+                self.coverage.record_if(RareState::LeadershipTransfer, is_transfer);
+                self.coverage.record_if(RareState::PushedVote, !is_transfer);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Checks the promises at every step, with none of the product's consensus, merge or deduplication.
+//!
+//! The oracle sees every entry that is written, every sync, every message and every answer. Whenever
+//! a process claims that an entry is committed, the oracle checks the claim and adds the entry to
+//! its own copy of the lane's log. From those logs it derives the global order and the results, to
+//! which it compares every answer of a gateway and every batch that a replica applies.
+
+/// Panics with the name of a promise, unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $promise:literal, $($message:tt)*) => {
+        if !$condition {
+            let (context, message) = (crate::trace::format_context(), format!($($message)*));
+            panic!("violation of {} at {context}: {message}", $promise);
+        }
+    };
+}
+
+mod answers;
+mod disks;
+mod logs;
+mod messages;
+mod order;
+
+use lanecast_protocol::{ClusterConfig, Entry, LaneId};
+
+use crate::Coverage;
+pub(crate) use answers::PostingKey;
+pub(crate) use disks::DiskLogs;
+pub use order::OrderedTransaction;
+
+pub(crate) struct Oracle {
+    pub coverage: Coverage,
+    lanes: Vec<logs::LaneHistory>,
+    /// Indexed by node ID.
+    disks: Vec<disks::DiskHistory>,
+    order: order::GlobalOrder,
+    submissions: answers::Submissions,
+    elections: messages::Elections,
+    digest: u64,
+}
+
+impl Oracle {
+    pub fn new(config: &ClusterConfig) -> Oracle {
+        let lane_count = config.lanes.len();
+        Oracle {
+            coverage: Coverage::default(),
+            lanes: config.lanes.iter().map(|lane| logs::LaneHistory::new(&lane.members)).collect(),
+            disks: (0..=config.nodes.len()).map(|_| disks::DiskHistory::new(lane_count)).collect(),
+            order: order::GlobalOrder::default(),
+            submissions: answers::Submissions::default(),
+            elections: messages::Elections::default(),
+            digest: 0,
+        }
+    }
+
+    pub fn get_committed_entries(&self, lane: LaneId) -> &[Entry] {
+        &self.lanes[lane.to_index()].committed
+    }
+
+    /// Returns a hash of the messages sent and the entries committed so far.
+    pub fn get_digest(&self) -> u64 {
+        self.digest
+    }
+
+    fn update_digest(&mut self, value: u64) {
+        self.digest = (self.digest.rotate_left(23) ^ value).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+}

@@ -1,0 +1,98 @@
+//! The global order and its results, derived from the committed logs.
+
+use lanecast_ledger::Ledger;
+use lanecast_protocol::{
+    Batch, ClientId, EntryId, LaneId, Position, ResultCode, Round, StateMachine, Transaction,
+};
+use lanecast_replica::AppliedBatch;
+
+use super::Oracle;
+
+/// One element of the global order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OrderedTransaction {
+    pub client_id: ClientId,
+    pub id: Vec<u8>,
+    pub payload: Vec<u8>,
+    pub result: ResultCode,
+    pub lane: LaneId,
+    pub round: Round,
+    pub entry: EntryId,
+}
+
+#[derive(Default)]
+pub(super) struct GlobalOrder {
+    pub transactions: Vec<OrderedTransaction>,
+    /// The last round that every lane has closed.
+    complete_round: Round,
+    ledger: Ledger,
+}
+
+impl Oracle {
+    pub fn get_order(&self) -> &[OrderedTransaction] {
+        &self.order.transactions
+    }
+
+    pub fn get_complete_round(&self) -> Round {
+        self.order.complete_round
+    }
+
+    /// Appends the rounds that have become complete.
+    pub(super) fn extend_order(&mut self) {
+        let end_round = self.lanes.iter().map(|lane| lane.get_closed_round()).min();
+        let end_round = end_round.expect("lane_count is positive");
+        let after_round = std::mem::replace(&mut self.order.complete_round, end_round);
+        let mut entries = Vec::new();
+        for lane in &self.lanes {
+            let new_entries = lane.committed.iter().rev().take_while(|it| it.round > after_round);
+            entries.extend(new_entries.filter(|it| it.round <= end_round && !it.batch.is_empty()));
+        }
+        let lane_count = self.lanes.len() as u64;
+        entries.sort_by_key(|entry| {
+            let is_wrapped = u64::from(entry.lane.0) < entry.round.0 % lane_count;
+            (entry.round, is_wrapped, entry.lane)
+        });
+        for entry in entries {
+            for transaction in entry.batch.iter() {
+                let position = Position(self.order.transactions.len() as u64);
+                self.submissions.record_position(transaction, position);
+                let (batch, mut results) = (Batch::from_iter([transaction]), Vec::new());
+                self.order.ledger.apply_batch(position, &batch, &mut results);
+                self.order.transactions.push(OrderedTransaction {
+                    client_id: transaction.client_id,
+                    id: transaction.id.to_vec(),
+                    payload: transaction.payload.to_vec(),
+                    result: results[0],
+                    lane: entry.lane,
+                    round: entry.round,
+                    entry: entry.compute_id(),
+                });
+            }
+        }
+    }
+
+    /// Checks a batch of a replica that has applied the positions below `next_position`.
+    pub fn check_applied_batch(&self, next_position: Position, applied: AppliedBatch<'_>) {
+        let first_position = applied.first_position;
+        require!(
+            first_position == next_position,
+            "P2",
+            "the replica applies position={first_position}; expected {next_position}"
+        );
+        let transactions = applied.batch.iter().zip(applied.results);
+        for (position, (transaction, &result)) in (first_position.0..).zip(transactions) {
+            let expected = self.order.transactions.get(position as usize).map(|it| {
+                (
+                    Transaction { client_id: it.client_id, id: &it.id, payload: &it.payload },
+                    it.result,
+                )
+            });
+            require!(
+                expected == Some((transaction, result)),
+                "P2",
+                "the replica applies {transaction:?} with result={result} at position={position}; \
+                 expected {expected:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! The shape and settings of a simulated cluster.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, NodeConfig, NodeId, Role, Settings,
+    place_lanes,
+};
+use lanecast_storage::WalOptions;
+
+const REGIONS: [&str; 3] = ["east", "central", "west"];
+const REGION_PAIRS: [&str; 3] = ["east-central", "central-west", "east-west"];
+
+/// Node IDs count from 1: lane nodes, then replicas, dedicated gateways and dedicated aggregators.
+/// Node `k` of each kind, from 0, is in region `k % region_count`, and so is lane `k`'s home.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The first 1 to 3 of `east`, `central` and `west`.
+    pub region_count: usize,
+    /// The round trips east-central, central-west and east-west.
+    pub rtt_ms: [u64; 3],
+    pub lane_count: usize,
+    /// The members per lane: 1, 3 or 5.
+    pub member_count: usize,
+    pub lane_node_count: usize,
+    pub replica_count: usize,
+    /// Dedicated processes; 0 puts the role in every lane node.
+    pub gateway_count: usize,
+    /// Dedicated processes; 0 puts the role in the first three lane nodes.
+    pub aggregator_count: usize,
+    /// With `log_cache_mib = 0`, every entry is evicted as early as under heavy load.
+    pub settings: Settings,
+    pub wal_segment_bytes: u64,
+    /// A sync, a read or a group of ID commands takes half of this to all of it.
+    pub disk_latency: Duration,
+    /// After a step, a role is busy for up to this long, and its inputs accumulate.
+    pub step_duration_max: Duration,
+}
+
+impl Default for Topology {
+    /// Three lanes on three nodes, and three replicas, in three regions with default settings.
+    fn default() -> Topology {
+        Topology {
+            region_count: 3,
+            rtt_ms: [30, 50, 80],
+            lane_count: 3,
+            member_count: 3,
+            lane_node_count: 3,
+            replica_count: 3,
+            gateway_count: 0,
+            aggregator_count: 0,
+            settings: Settings::default(),
+            wal_segment_bytes: WalOptions::default().segment_bytes,
+            disk_latency: Duration::from_millis(1),
+            step_duration_max: Duration::ZERO,
+        }
+    }
+}
+
+impl Topology {
+    pub(crate) fn build_config(&self) -> ClusterConfig {
+        let regions: Vec<String> =
+            REGIONS[..self.region_count].iter().map(|&it| it.into()).collect();
+        let kinds = [
+            (Role::Lane, self.lane_node_count),
+            (Role::Replica, self.replica_count),
+            (Role::Gateway, self.gateway_count),
+            (Role::Aggregator, self.aggregator_count),
+        ];
+        let kinds = kinds.into_iter().flat_map(|(role, count)| (0..count).map(move |k| (role, k)));
+        let nodes = kinds.zip(1..).map(|((role, index), id)| {
+            let mut roles = vec![role];
+            if role == Role::Lane {
+                roles.extend((self.gateway_count == 0).then_some(Role::Gateway));
+                roles.extend((self.aggregator_count == 0 && index < 3).then_some(Role::Aggregator));
+            }
+            let region = regions[index % regions.len()].clone();
+            let name = format!("{role}-{region}-{}", index / regions.len() + 1);
+            NodeConfig { id: NodeId(id), address: format!("{name}:1"), name, region, roles }
+        });
+        let pairs = REGION_PAIRS.iter().zip(self.rtt_ms);
+        let pairs = pairs.take(self.region_count * (self.region_count - 1) / 2);
+        let mut config = ClusterConfig {
+            format_version: CLUSTER_FORMAT_VERSION,
+            cluster_id: ClusterId([1; 16]),
+            rtt_ms: pairs.map(|(&pair, rtt_ms)| (pair.into(), rtt_ms as f64)).collect(),
+            settings: self.settings.clone(),
+            proxy: None,
+            nodes: nodes.collect(),
+            regions,
+            lanes: Vec::new(),
+        };
+        config.lanes = place_lanes(&config, self.lane_count, self.member_count)
+            .unwrap_or_else(|error| panic!("invalid topology: {error}"));
+        config
+    }
+}
