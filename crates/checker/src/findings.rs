@@ -54,6 +54,7 @@ pub enum ViolationKind {
     NeverSubmitted,
     RefusedButApplied,
     AppliedBeforeSubmission,
+    UnexpectedTransaction,
 }
 
 impl ViolationKind {
@@ -79,6 +80,9 @@ impl ViolationKind {
             Self::RefusedButApplied => "validity: a refused transaction was applied",
             Self::AppliedBeforeSubmission => {
                 "validity: a transaction was applied before its submission"
+            }
+            Self::UnexpectedTransaction => {
+                "validity: an applied transaction is repeated, misplaced or was never submitted"
             }
         }
     }

@@ -10,6 +10,9 @@
 //!
 //! Logs are streamed, so memory depends on the number of transactions and blocks, and not on the
 //! size of the files. The findings do not depend on the number of threads.
+//!
+//! A run on several machines has no logs. [`StreamChecker`] applies the rules of step 3 to a stream
+//! of the order, and [`RealTimeSummary`] carries P6 between machines.
 
 mod applied_order;
 mod attempt;
@@ -17,7 +20,9 @@ mod csv_format;
 mod error;
 mod findings;
 mod log_file;
+mod real_time;
 mod replica_logs;
+mod stream;
 mod submissions;
 mod trace_format;
 
@@ -32,7 +37,9 @@ pub use findings::{
     EXAMPLE_COUNT_MAX, Findings, Timeline, TimelinePoint, Violation, ViolationKind,
 };
 use log_file::{HistoryFormat, LogFile, find_log_files};
+pub use real_time::RealTimeSummary;
 use replica_logs::{check_coverage, compare_logs, scan_logs};
+pub use stream::{ClientCalls, StreamChecker, StreamFindings};
 use submissions::check_submissions;
 use trace_format::TraceFormat;
 

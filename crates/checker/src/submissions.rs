@@ -225,16 +225,7 @@ impl SubmissionChecker<'_> {
     }
 
     fn describe_attempt(&self, index: usize, attempt: &Attempt) -> String {
-        format!(
-            "{} with id_fingerprint={:016x} payload_fingerprint={:012x} received status={} \
-             position={} result={}",
-            self.format.describe_attempt(index),
-            attempt.id_fingerprint,
-            attempt.payload_fingerprint,
-            format!("{:?}", attempt.status).to_lowercase(),
-            attempt.position.map_or("none".to_owned(), |position| position.to_string()),
-            attempt.result.map_or("none".to_owned(), |code| self.format.describe_result(code)),
-        )
+        format!("{} {}", self.format.describe_attempt(index), describe_answer(self.format, attempt))
     }
 
     fn describe_position(&self, position: usize) -> String {
@@ -242,8 +233,24 @@ impl SubmissionChecker<'_> {
     }
 }
 
+pub(crate) fn describe_answer(format: &dyn HistoryFormat, attempt: &Attempt) -> String {
+    format!(
+        "with id_fingerprint={:016x} payload_fingerprint={:012x} received status={} position={} \
+         result={}",
+        attempt.id_fingerprint,
+        attempt.payload_fingerprint,
+        format!("{:?}", attempt.status).to_lowercase(),
+        attempt.position.map_or("none".to_owned(), |position| position.to_string()),
+        attempt.result.map_or("none".to_owned(), |code| format.describe_result(code)),
+    )
+}
+
 /// Returns how the answer to `attempt` contradicts `record`, which has its ID at `position`.
-fn classify_answer(attempt: &Attempt, position: usize, record: Record) -> Option<ViolationKind> {
+pub(crate) fn classify_answer(
+    attempt: &Attempt,
+    position: usize,
+    record: Record,
+) -> Option<ViolationKind> {
     let has_applied_payload = attempt.payload_fingerprint == record.get_payload_fingerprint();
     match attempt.status {
         Status::Refused | Status::Unknown => None,

@@ -1,6 +1,7 @@
 //! A mergeable distribution of durations, some of which may be infinite.
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
 use crate::load::clock::{MILLISECOND, NEVER, RunTime};
 
@@ -9,7 +10,8 @@ use crate::load::clock::{MILLISECOND, NEVER, RunTime};
 pub const INFINITELY_LATE: f64 = f64::MAX;
 
 /// Counts durations with 3 significant digits. Quantiles are rounded up.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "SparseHistogram", into = "SparseHistogram")]
 pub struct LatencyHistogram {
     finite: Histogram<u64>,
     infinite_count: u64,
@@ -22,7 +24,43 @@ impl Default for LatencyHistogram {
     }
 }
 
+/// The serialized form of a [`LatencyHistogram`].
+#[derive(Serialize, Deserialize)]
+struct SparseHistogram {
+    /// The upper bound and the count of each bucket that is not empty.
+    buckets: Vec<(RunTime, u64)>,
+    infinite_count: u64,
+}
+
+impl From<LatencyHistogram> for SparseHistogram {
+    fn from(LatencyHistogram { finite, infinite_count }: LatencyHistogram) -> SparseHistogram {
+        let buckets = (finite.iter_recorded())
+            .map(|bucket| (bucket.value_iterated_to() as RunTime, bucket.count_at_value()));
+        SparseHistogram { buckets: buckets.collect(), infinite_count }
+    }
+}
+
+impl From<SparseHistogram> for LatencyHistogram {
+    fn from(SparseHistogram { buckets, infinite_count }: SparseHistogram) -> LatencyHistogram {
+        let mut finite = LatencyHistogram::default().finite;
+        for (duration, count) in buckets {
+            finite.record_n(duration.into(), count).expect("the histogram grows automatically");
+        }
+        LatencyHistogram { finite, infinite_count }
+    }
+}
+
 impl LatencyHistogram {
+    /// Rounds all durations up to 2 significant digits.
+    pub fn reduce_precision(&mut self) {
+        let mut finite = Histogram::new(2).expect("2 significant digits are supported");
+        for bucket in self.finite.iter_recorded() {
+            (finite.record_n(bucket.value_iterated_to(), bucket.count_at_value()))
+                .expect("the histogram grows automatically");
+        }
+        self.finite = finite;
+    }
+
     #[inline]
     pub fn record_duration(&mut self, duration: RunTime) {
         self.finite.record(duration.into()).expect("the histogram grows automatically");

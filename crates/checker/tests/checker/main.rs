@@ -2,4 +2,5 @@
 
 mod history;
 mod input;
+mod stream;
 mod violations;

@@ -1,14 +1,19 @@
-//! `lanecast bench`: runs a workload on a local cluster and writes its report.
+//! `lanecast bench`: runs a workload on a local or an existing cluster, or merges partial reports.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
+use lanecast_testbed::bench::distributed::{
+    Part, PartOptions, PartReport, TIMEOUT_S_MAX, merge_parts, run_part,
+};
 use lanecast_testbed::bench::{BenchOptions, run_bench};
 use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
 use lanecast_testbed::report::Report;
 use lanecast_testbed::workload::Workload;
+use lanecast_transport::{ClusterDirectory, load_cluster_config};
 
 /// As in a shell, the exit code after a signal is this plus the signal's number.
 const SIGNAL_EXIT_CODE_BASE: u8 = 128;
@@ -16,8 +21,8 @@ const SIGNAL_EXIT_CODE_BASE: u8 = 128;
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The workload file.
-    #[arg(value_name = "FILE")]
-    workload: PathBuf,
+    #[arg(value_name = "FILE", required_unless_present = "merge")]
+    workload: Option<PathBuf>,
     /// Write the full report to this JSON file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -34,12 +39,65 @@ pub struct Arguments {
     /// Write the log of each process into DIR, and keep it.
     #[arg(long, value_name = "DIR")]
     keep_logs: Option<PathBuf>,
+    #[command(flatten)]
+    distributed: DistributedFlags,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Several machines")]
+struct DistributedFlags {
+    /// Drive the running, unused cluster of this cluster file, and write a partial report. The
+    /// credentials of the operator and the banks are in clients/ beside it.
+    #[arg(long, value_name = "FILE", requires_all = ["start_at", "report"])]
+    #[arg(conflicts_with_all = ["dir", "history", "keep_logs"])]
+    cluster: Option<PathBuf>,
+    /// Drive the I-th of N shares of the banks. If N is a multiple of the number of regions, part 1
+    /// has banks of the first region, part 2 of the second, and so on in rotation.
+    #[arg(long, value_name = "I/N", default_value = "1/1", requires = "cluster")]
+    part: Part,
+    /// Start the load at this Unix time in seconds, which is the same for all parts.
+    #[arg(long, value_name = "UNIX_TIME", requires = "cluster")]
+    start_at: Option<u64>,
+    /// Wait this many seconds for a cluster that makes no progress, before and after the load.
+    #[arg(long, value_name = "SECONDS", default_value_t = 120, requires = "cluster")]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..=TIMEOUT_S_MAX))]
+    timeout: u64,
+    /// Merge the partial reports of one run.
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    #[arg(conflicts_with_all = ["workload", "cluster", "dir", "history", "keep_logs", "rate_scale"])]
+    merge: Vec<PathBuf>,
+    /// With --merge: the largest difference between the clocks of two load machines.
+    #[arg(long, value_name = "MS", default_value_t = 100, conflicts_with = "workload")]
+    clock_skew_ms: u32,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
-    let workload = Workload::load(&arguments.workload)?.scale_rates(arguments.rate_scale)?;
-    if let Some(path) = &arguments.report {
-        prepare_report_path(path)?;
+    let Arguments { workload, report: report_path, rate_scale, distributed, .. } = arguments;
+    let workload =
+        workload.map(|path| Workload::load(&path)?.scale_rates(rate_scale)).transpose()?;
+    let report_path = report_path.as_deref();
+    report_path.map(prepare_report_path).transpose()?;
+    let save_report =
+        |report: &Report| write_report(report_path, serde_json::to_string_pretty(report)?);
+    let Some(workload) = workload else {
+        let parts = distributed.merge.iter().map(|path| PartReport::load(path));
+        let clock_skew = Duration::from_millis(distributed.clock_skew_ms.into());
+        let report = merge_parts(parts.collect::<Result<_>>()?, clock_skew)?;
+        return print_summary(&report, save_report(&report));
+    };
+    if let Some((cluster, start_at)) = distributed.cluster.zip(distributed.start_at) {
+        let options = PartOptions {
+            workload,
+            config: load_cluster_config(&cluster)?,
+            directory: ClusterDirectory::from_config_path(&cluster),
+            part: distributed.part,
+            start_at,
+            timeout: Duration::from_secs(distributed.timeout),
+        };
+        return run_to_exit_code(run_part(&options), |part| {
+            let saved = write_report(report_path, serde_json::to_string(&part)?);
+            print_summary(&part.build_report(), saved)
+        });
     }
     let options = BenchOptions {
         binary: env::current_exe()?,
@@ -48,11 +106,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         history_directory: arguments.history,
         log_directory: arguments.keep_logs,
     };
-    run_and_summarize(&options, |report| {
-        let Some(path) = &arguments.report else { return Ok(()) };
-        fs::write(path, serde_json::to_string_pretty(report)? + "\n")
-            .with_context(|| format!("cannot write the report {}", path.display()))
-    })
+    run_and_summarize(&options, save_report)
 }
 
 /// Runs the bench, calls `save_report`, prints the summary and returns the exit code.
@@ -60,17 +114,33 @@ pub fn run_and_summarize(
     options: &BenchOptions,
     save_report: impl FnOnce(&Report) -> Result<()>,
 ) -> Result<ExitCode> {
-    match run_until_interrupted(run_bench(options))? {
-        Completion::Finished(report) => {
-            let saved = save_report(&report);
-            print!("{report}");
-            saved?;
-            Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
-        }
+    run_to_exit_code(run_bench(options), |report| print_summary(&report, save_report(&report)))
+}
+
+/// Runs `future` and passes its output to `finish`, unless a signal arrives first.
+fn run_to_exit_code<T>(
+    future: impl Future<Output = Result<T>>,
+    finish: impl FnOnce(T) -> Result<ExitCode>,
+) -> Result<ExitCode> {
+    match run_until_interrupted(future)? {
+        Completion::Finished(output) => finish(output),
         Completion::Interrupted { signal_number } => {
             Ok(ExitCode::from(SIGNAL_EXIT_CODE_BASE + signal_number))
         }
     }
+}
+
+/// Prints the summary even if the report could not be `saved`, and returns the exit code.
+fn print_summary(report: &Report, saved: Result<()>) -> Result<ExitCode> {
+    print!("{report}");
+    saved?;
+    Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn write_report(path: Option<&Path>, json: String) -> Result<()> {
+    let Some(path) = path else { return Ok(()) };
+    fs::write(path, json + "\n")
+        .with_context(|| format!("cannot write the report {}", path.display()))
 }
 
 /// Creates the report's directory, so that a bad path fails before the run instead of after it.

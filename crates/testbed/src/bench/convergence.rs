@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use lanecast_protocol::{ClusterConfig, NodeId, Position, ReplicaStatus, Role};
 
-use crate::cluster::{ClusterStatus, LocalCluster};
+use crate::cluster::{ClusterStatus, LocalCluster, StatusReader};
 
 /// The time without any progress after which the wait ends.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -15,17 +15,41 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// `acknowledged_end`, and every running lane node votes in all of its lanes. Returns the
 /// violations. Requires that clients have stopped.
 pub async fn check_convergence(cluster: &LocalCluster, acknowledged_end: Position) -> Vec<String> {
-    let (replicas, voters) =
-        tokio::join!(check_replicas(cluster, acknowledged_end), check_voters(cluster));
-    [replicas, voters].concat()
+    let check = ConvergenceCheck {
+        config: cluster.get_config(),
+        reader: cluster.get_status_reader(),
+        down_nodes: &cluster.list_down_nodes(),
+        stall_timeout: STALL_TIMEOUT,
+    };
+    check.wait_for_convergence(acknowledged_end).await.1
 }
 
-async fn check_voters(cluster: &LocalCluster) -> Vec<String> {
-    let (config, down_nodes) = (cluster.get_config(), cluster.list_down_nodes());
+/// What [`check_convergence`] needs of a cluster, which may be on other machines.
+#[derive(Clone, Copy)]
+pub struct ConvergenceCheck<'a> {
+    pub config: &'a ClusterConfig,
+    pub reader: &'a StatusReader,
+    pub down_nodes: &'a [NodeId],
+    pub stall_timeout: Duration,
+}
+
+impl ConvergenceCheck<'_> {
+    /// Returns the replicas' last status, and the violations.
+    pub async fn wait_for_convergence(
+        self,
+        acknowledged_end: Position,
+    ) -> (ClusterStatus, Vec<String>) {
+        let ((status, replicas), voters) =
+            tokio::join!(check_replicas(self, acknowledged_end), check_voters(self));
+        (status, [replicas, voters].concat())
+    }
+}
+
+async fn check_voters(check: ConvergenceCheck<'_>) -> Vec<String> {
+    let ConvergenceCheck { config, reader, down_nodes, stall_timeout } = check;
     let (mut transaction_count_max, mut advanced_at) = (0, Instant::now());
     loop {
-        let reader = cluster.get_status_reader();
-        let status = reader.fetch_cluster_status(&[Role::Lane], &down_nodes).await;
+        let status = reader.fetch_cluster_status(&[Role::Lane], down_nodes).await;
         // Without clients, this sum grows only while a member catches up.
         let transaction_count = status.iter_members().map(|(_, it)| it.transaction_count).sum();
         if transaction_count > transaction_count_max {
@@ -33,20 +57,22 @@ async fn check_voters(cluster: &LocalCluster) -> Vec<String> {
         }
         let mut violations = list_silent_nodes(config, &status);
         violations.extend(list_non_voters(config, &status));
-        if violations.is_empty() || advanced_at.elapsed() > STALL_TIMEOUT {
+        if violations.is_empty() || advanced_at.elapsed() > stall_timeout {
             return violations;
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
-async fn check_replicas(cluster: &LocalCluster, acknowledged_end: Position) -> Vec<String> {
-    let (config, down_nodes) = (cluster.get_config(), cluster.list_down_nodes());
+async fn check_replicas(
+    check: ConvergenceCheck<'_>,
+    acknowledged_end: Position,
+) -> (ClusterStatus, Vec<String>) {
+    let ConvergenceCheck { config, reader, down_nodes, stall_timeout } = check;
     let mut applied_positions = BTreeMap::<NodeId, Position>::new();
     let mut advanced_at = Instant::now();
     loop {
-        let reader = cluster.get_status_reader();
-        let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
+        let status = reader.fetch_cluster_status(&[Role::Replica], down_nodes).await;
         for (node, replica) in status.iter_replicas() {
             if applied_positions.insert(node, replica.applied.position)
                 != Some(replica.applied.position)
@@ -55,9 +81,9 @@ async fn check_replicas(cluster: &LocalCluster, acknowledged_end: Position) -> V
             }
         }
         let mut violations = list_incomplete_replicas(config, &status, acknowledged_end);
-        if violations.is_empty() || advanced_at.elapsed() > STALL_TIMEOUT {
+        if violations.is_empty() || advanced_at.elapsed() > stall_timeout {
             violations.extend(list_divergent_replicas(config, &status));
-            return violations;
+            return (status, violations);
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

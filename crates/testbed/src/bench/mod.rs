@@ -6,6 +6,7 @@
 
 mod convergence;
 mod disk;
+pub mod distributed;
 mod events;
 mod history;
 mod targets;
@@ -37,6 +38,7 @@ pub(crate) use disk::{estimate_data_bytes, measure_free_bytes};
 const START_DELAY: RunTime = 50 * MILLISECOND;
 /// How long clients wait for answers after the last event and the longest retry delay.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+const OPENING_ID_PREFIX: &str = "open";
 const MONITOR_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct BenchOptions {
@@ -79,7 +81,9 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     events::prepare_backups(workload, &cluster)?;
     progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
     let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
-    let generator = LoadGenerator::connect_banks(workload, config, layout, clock).await?;
+    let bank_indexes = Vec::from_iter(0..workload.traffic.bank_count as usize);
+    let generator =
+        LoadGenerator::connect_banks(workload, &bank_indexes, config, layout, clock).await?;
     cluster.wait_until_ready().await?;
 
     let (run, mut operator_logs) = run_load(workload, cluster, generator, clock, &progress).await?;
@@ -124,9 +128,14 @@ async fn open_accounts(
     let (config, credentials) =
         (cluster.get_config().clone(), cluster.load_client_credentials(OPERATOR_NAME)?);
     let openings = AccountLayout::new(&workload.traffic).build_openings();
-    let log =
-        OperatorLog::submit_operations(config, &credentials, clock, "open".to_owned(), openings)
-            .await?;
+    let log = OperatorLog::submit_operations(
+        config,
+        &credentials,
+        clock,
+        OPENING_ID_PREFIX.to_owned(),
+        openings,
+    )
+    .await?;
     if let Some(exit) = cluster.poll_unexpected_exit() {
         return Err(exit.into());
     }

@@ -12,7 +12,7 @@ use lanecast_protocol::{Role, SubmitStatus};
 use rayon::prelude::*;
 
 use super::history::write_history;
-use crate::load::clock::RunClock;
+use crate::load::clock::{RunClock, RunTime};
 use crate::load::{AttemptLog, AttemptRecord, OperatorLog, TransactionBuffer};
 use crate::report::{Report, RunRecord, build_report};
 
@@ -52,30 +52,40 @@ fn list_attempts(logs: &[&dyn AttemptLog], clock: RunClock) -> Vec<Attempt> {
         let records: Vec<_> = log.get_records().iter().filter(|record| record.is_sent()).collect();
         let records = records.into_par_iter().with_min_len(CHUNK_RECORD_COUNT);
         attempts.par_extend(records.map_init(TransactionBuffer::default, |transaction, record| {
-            log.write_transaction(record, transaction);
-            Attempt {
-                id_fingerprint: compute_id_fingerprint(log.get_client_id().0, &transaction.id),
-                payload_fingerprint: compute_payload_fingerprint(&transaction.payload),
-                start_us: clock.to_monotonic_us(record.sent_at),
-                end_us: clock.to_monotonic_us(record.answered_at),
-                status: match record.status {
-                    SubmitStatus::Ordered(_) => Status::Ordered,
-                    SubmitStatus::Duplicate(_) => Status::Duplicate,
-                    SubmitStatus::Conflict(_) => Status::Conflict,
-                    SubmitStatus::Refused(_) => Status::Refused,
-                    SubmitStatus::Unknown => Status::Unknown,
-                },
-                position: record.status.get_position().map(|position| position.0),
-                result: record.get_result().map(|result| result.0),
-            }
+            convert_record(log, record, transaction, |time| clock.to_monotonic_us(time))
         }));
     }
     attempts
 }
 
+/// Returns the checker's form of `record`, whose bytes it regenerates in `transaction`.
+pub(super) fn convert_record(
+    log: &dyn AttemptLog,
+    record: &AttemptRecord,
+    transaction: &mut TransactionBuffer,
+    convert_time: impl Fn(RunTime) -> u64,
+) -> Attempt {
+    log.write_transaction(record, transaction);
+    Attempt {
+        id_fingerprint: compute_id_fingerprint(log.get_client_id().0, &transaction.id),
+        payload_fingerprint: compute_payload_fingerprint(&transaction.payload),
+        start_us: convert_time(record.sent_at),
+        end_us: convert_time(record.answered_at),
+        status: match record.status {
+            SubmitStatus::Ordered(_) => Status::Ordered,
+            SubmitStatus::Duplicate(_) => Status::Duplicate,
+            SubmitStatus::Conflict(_) => Status::Conflict,
+            SubmitStatus::Refused(_) => Status::Refused,
+            SubmitStatus::Unknown => Status::Unknown,
+        },
+        position: record.status.get_position().map(|position| position.0),
+        result: record.get_result().map(|result| result.0),
+    }
+}
+
 /// Describes the calls that got a permanent refusal or a wrong ledger result, which the checker
 /// accepts as long as all replicas agree.
-fn find_unexpected_answers(logs: &[&dyn AttemptLog]) -> Option<String> {
+pub(super) fn find_unexpected_answers(logs: &[&dyn AttemptLog]) -> Option<String> {
     let is_unexpected = |log: &dyn AttemptLog, record: &AttemptRecord| match record.status {
         SubmitStatus::Refused(refusal) => !refusal.is_transient(),
         _ => record.get_result().is_some_and(|result| result != log.predict_result(record)),

@@ -71,6 +71,11 @@ impl AccountLayout {
     }
 }
 
+/// Returns an operation that is posted and changes nothing, to mark a position in the order.
+pub fn build_marker() -> Operation {
+    Operation::SetLimit { account: FUNDING_ACCOUNT, overdraft_limit: OVERDRAFT_LIMIT }
+}
+
 /// Returns an interest run whose business date rises with `run_index`.
 pub fn build_interest_run(run_index: u16) -> Operation {
     Operation::InterestRun {

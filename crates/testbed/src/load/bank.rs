@@ -43,9 +43,11 @@ impl Bank {
         let arrivals = Arrivals::new(&workload.phases, share, generator.open_arrival_stream());
         let calls_per_posting = 1.0 + traffic.retry_ratio + traffic.conflict_ratio;
         let call_count = share * workload.compute_posting_count() * calls_per_posting;
+        let expected_count = (call_count + 8.0 * call_count.sqrt()) as usize + 8;
+        // The spare capacity takes resent calls without a copy, and no memory until it is used.
+        let mut records = Vec::with_capacity(expected_count + expected_count / 4);
         // Filling the records moves their page faults out of the phases.
-        let capacity = (call_count + 8.0 * call_count.sqrt()) as usize + 8;
-        let mut records = vec![AttemptRecord::new(0, AttemptKind::First, 0); capacity];
+        records.resize(expected_count, AttemptRecord::new(0, AttemptKind::First, 0));
         records.clear();
         let has_second_route = traffic.retry_from_other_region && region_count > 1;
         Bank {
@@ -193,6 +195,9 @@ impl Bank {
         self.abandon_sent_calls(now);
         self.queue_due_calls(now, |_| {});
         self.log
+            .records
+            .sort_unstable_by_key(|record| (record.sequence, record.kind, record.sent_at));
+        self.log
     }
 }
 
@@ -242,7 +247,7 @@ mod tests {
             complete_call(&mut bank, tag, 3 * SECOND);
         }
         assert!(bank.is_drained());
-        let outcomes = bank.finish_log(4 * SECOND).compute_outcomes();
+        let outcomes: Vec<_> = bank.finish_log(4 * SECOND).iter_outcomes().collect();
         assert_eq!(outcomes.len(), 3);
         assert!(outcomes[0].due_at < outcomes[1].due_at);
         assert_eq!(
@@ -259,9 +264,8 @@ mod tests {
         assert_eq!(send_calls(&mut bank, 0, 2 * SECOND, 1), [1]);
         let log = bank.finish_log(3 * SECOND);
         assert_eq!(log.records.iter().filter(|record| record.is_sent()).count(), 2);
-        let outcomes = log.compute_outcomes();
         assert_eq!(
-            outcomes.iter().map(|outcome| outcome.acknowledged_at).collect::<Vec<_>>(),
+            log.iter_outcomes().map(|outcome| outcome.acknowledged_at).collect::<Vec<_>>(),
             [NEVER; 3]
         );
     }

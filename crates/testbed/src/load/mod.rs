@@ -24,8 +24,9 @@ use lanecast_transport::ClusterDirectory;
 
 use crate::histogram::LatencyHistogram;
 use crate::workload::Workload;
-pub use accounts::{AccountLayout, build_interest_run};
+pub use accounts::{AccountLayout, build_interest_run, build_marker};
 use clock::{RunClock, RunTime};
+pub use distribution::compute_bank_shares;
 pub use operator::OperatorLog;
 pub use posting::{PostingGenerator, TransactionBuffer};
 pub use record::{AttemptKind, AttemptLog, AttemptRecord, BankLog, PostingOutcome, record_event};
@@ -49,16 +50,18 @@ pub struct LoadGenerator {
 }
 
 impl LoadGenerator {
-    /// Starts the threads, and waits until every bank is connected.
+    /// Starts the threads, and waits until the banks of `bank_indexes` are connected.
     pub async fn connect_banks(
         workload: &Workload,
+        bank_indexes: &[usize],
         config: Arc<ClusterConfig>,
         directory: ClusterDirectory,
         clock: RunClock,
     ) -> Result<LoadGenerator> {
-        let bank_shares = distribution::compute_bank_shares(workload);
+        let bank_shares = compute_bank_shares(workload);
         let peak_rate = workload.compute_peak_rate();
-        let bank_rates: Vec<f64> = bank_shares.iter().map(|share| share * peak_rate).collect();
+        let bank_rates: Vec<f64> =
+            bank_indexes.iter().map(|&index| bank_shares[index] * peak_rate).collect();
         let shared = Arc::new(SharedState {
             workload: workload.clone(),
             bank_shares,
@@ -70,9 +73,11 @@ impl LoadGenerator {
             drained_thread_count: 0.into(),
         });
         let mut generator = LoadGenerator { shared, controls: Vec::new(), threads: Vec::new() };
-        for bank_indexes in
+        for rate_indexes in
             pacing::assign_banks(&bank_rates, thread::available_parallelism()?.get())
         {
+            let bank_indexes: Vec<_> =
+                rate_indexes.iter().map(|&index| bank_indexes[index]).collect();
             let (shared, (sender, receiver)) = (generator.shared.clone(), mpsc::channel());
             let thread = (thread::Builder::new().name("load".to_owned()))
                 .spawn(move || worker::run_worker(shared, &bank_indexes, &receiver))

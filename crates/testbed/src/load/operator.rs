@@ -8,7 +8,7 @@ use lanecast_ledger::Operation;
 use lanecast_protocol::{ClientId, ClusterConfig, ResultCode};
 use lanecast_transport::ClientCredentials;
 
-use super::clock::RunClock;
+use super::clock::{NEVER, RunClock};
 use super::posting::TransactionBuffer;
 use super::record::{AttemptKind, AttemptLog, AttemptRecord, record_event};
 
@@ -29,26 +29,44 @@ impl OperatorLog {
         id_prefix: String,
         operations: Vec<Operation>,
     ) -> Result<OperatorLog> {
-        let (submitter, mut receiver) =
-            open_pipeline(config, credentials, ClientOptions::default())?;
-        let mut log = OperatorLog { id_prefix, operations, records: Vec::new() };
+        let log = OperatorLog::new(id_prefix, operations);
+        log.submit_calls(config, credentials, ClientOptions::default(), clock).await
+    }
+
+    /// Returns a log whose calls are not yet sent.
+    pub fn new(id_prefix: String, operations: Vec<Operation>) -> OperatorLog {
+        let records = (0..operations.len() as u32)
+            .map(|sequence| AttemptRecord::new(sequence, AttemptKind::First, NEVER))
+            .collect();
+        OperatorLog { id_prefix, operations, records }
+    }
+
+    /// Sends the calls of a new log, as [`OperatorLog::submit_operations`] does.
+    pub async fn submit_calls(
+        mut self,
+        config: Arc<ClusterConfig>,
+        credentials: &ClientCredentials,
+        options: ClientOptions,
+        clock: RunClock,
+    ) -> Result<OperatorLog> {
+        let (submitter, mut receiver) = open_pipeline(config, credentials, options)?;
         let mut buffer = TransactionBuffer::default();
-        for sequence in 0..log.operations.len() as u32 {
-            let mut record = AttemptRecord::new(sequence, AttemptKind::First, clock.read_time());
+        for index in 0..self.records.len() {
+            let record = &mut self.records[index];
+            record.due_at = clock.read_time();
             record.mark_sent(record.due_at);
-            log.write_transaction(&record, &mut buffer);
-            log.records.push(record);
-            submitter.try_submit(sequence.into(), &buffer.id, &buffer.payload)?;
+            self.write_transaction(&self.records[index], &mut buffer);
+            submitter.try_submit(index as u64, &buffer.id, &buffer.payload)?;
         }
         drop(submitter);
         let mut events = Vec::new();
         while receiver.receive(&mut events).await? > 0 {
             let now = clock.read_time();
             for event in events.drain(..) {
-                record_event(&mut log.records, event, now);
+                record_event(&mut self.records, event, now);
             }
         }
-        Ok(log)
+        Ok(self)
     }
 
     /// Describes the first operation that is not known to be posted.

@@ -107,7 +107,7 @@ pub trait AttemptLog: Sync {
     fn predict_result(&self, record: &AttemptRecord) -> ResultCode;
 }
 
-/// The calls of one bank. The first records of its postings are in order of `sequence`.
+/// The calls of one bank. Once the load has ended, its records are in order of `sequence`.
 pub struct BankLog {
     pub generator: PostingGenerator,
     pub region_index: usize,
@@ -124,26 +124,29 @@ pub struct PostingOutcome {
 }
 
 impl BankLog {
+    /// Returns the records of each posting, in order of due time. The first call comes first.
+    pub fn iter_postings(&self) -> impl Iterator<Item = &[AttemptRecord]> {
+        self.records.chunk_by(|first, second| first.sequence == second.sequence)
+    }
+
     /// Returns one outcome per posting, in order of `due_at`.
-    pub fn compute_outcomes(&self) -> Vec<PostingOutcome> {
-        let mut outcomes = Vec::with_capacity(self.records.len());
-        for record in self.records.iter().filter(|record| record.kind != AttemptKind::Conflict) {
-            if record.sequence as usize == outcomes.len() {
-                outcomes.push(PostingOutcome {
-                    due_at: record.due_at,
-                    acknowledged_at: NEVER,
-                    result_at: NEVER,
-                    position: None,
-                });
+    pub fn iter_outcomes(&self) -> impl Iterator<Item = PostingOutcome> {
+        self.iter_postings().map(|records| {
+            let mut outcome = PostingOutcome {
+                due_at: records[0].due_at,
+                acknowledged_at: NEVER,
+                result_at: NEVER,
+                position: None,
+            };
+            for record in records {
+                if record.kind != AttemptKind::Conflict && record.status.is_acknowledged() {
+                    outcome.acknowledged_at = outcome.acknowledged_at.min(record.answered_at);
+                    outcome.result_at = outcome.result_at.min(record.result_at);
+                    outcome.position = record.status.get_position();
+                }
             }
-            if record.status.is_acknowledged() {
-                let outcome = &mut outcomes[record.sequence as usize];
-                outcome.acknowledged_at = outcome.acknowledged_at.min(record.answered_at);
-                outcome.result_at = outcome.result_at.min(record.result_at);
-                outcome.position = record.status.get_position();
-            }
-        }
-        outcomes
+            outcome
+        })
     }
 }
 

@@ -4,6 +4,7 @@
 //! banks merge exactly, whether they come from different threads or different machines.
 
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use super::window::{EventRecord, Window};
 use crate::histogram::LatencyHistogram;
@@ -31,7 +32,7 @@ impl EventWindows {
 }
 
 /// The latencies of the banks of one region.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RegionLatencies {
     pub healthy_acknowledgements: LatencyHistogram,
     pub healthy_results: LatencyHistogram,
@@ -40,7 +41,7 @@ pub struct RegionLatencies {
     pub recovery_acknowledgements: Vec<LatencyHistogram>,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct BankLatencies {
     pub submitted_count: u64,
     pub acknowledged_count: u64,
@@ -50,6 +51,8 @@ pub struct BankLatencies {
     pub regions: Vec<RegionLatencies>,
     /// The acknowledgements of all regions, by the second of the phases in which they were due.
     pub seconds: Vec<LatencyHistogram>,
+    /// The number of acknowledgements that arrived in each second of the phases.
+    pub acknowledged_counts: Vec<u64>,
 }
 
 impl BankLatencies {
@@ -68,6 +71,7 @@ impl BankLatencies {
             missing_result_count: 0,
             regions: vec![region; windows.region_count],
             seconds: vec![LatencyHistogram::default(); second_count as usize],
+            acknowledged_counts: vec![0; second_count as usize],
         }
     }
 
@@ -77,7 +81,7 @@ impl BankLatencies {
             .fold(
                 || BankLatencies::new(windows),
                 |mut latencies, bank| {
-                    for outcome in bank.compute_outcomes() {
+                    for outcome in bank.iter_outcomes() {
                         latencies.record_posting(bank.region_index, outcome, windows);
                     }
                     latencies
@@ -95,7 +99,11 @@ impl BankLatencies {
         let PostingOutcome { due_at, acknowledged_at, result_at, .. } = outcome;
         self.submitted_count += 1;
         self.acknowledged_count += u64::from(acknowledged_at != NEVER);
-        self.acknowledged_in_phases_count += u64::from(acknowledged_at < windows.phases.end);
+        if acknowledged_at < windows.phases.end {
+            self.acknowledged_in_phases_count += 1;
+            self.acknowledged_counts
+                [((acknowledged_at - windows.phases.start) / SECOND) as usize] += 1;
+        }
         self.missing_result_count += u64::from(acknowledged_at != NEVER && result_at == NEVER);
         let second =
             (((due_at - windows.phases.start) / SECOND) as usize).min(self.seconds.len() - 1);
@@ -123,6 +131,9 @@ impl BankLatencies {
         self.acknowledged_in_phases_count += other.acknowledged_in_phases_count;
         self.missing_result_count += other.missing_result_count;
         merge_histograms(&mut self.seconds, &other.seconds);
+        for (count, other) in self.acknowledged_counts.iter_mut().zip(&other.acknowledged_counts) {
+            *count += other;
+        }
         for (region, other) in self.regions.iter_mut().zip(&other.regions) {
             region.healthy_acknowledgements.merge(&other.healthy_acknowledgements);
             region.healthy_results.merge(&other.healthy_results);

@@ -1,5 +1,7 @@
 //! The report of a run, computed from its records. `docs/workloads.md` defines every field.
 
+mod answer_gap;
+mod clients;
 mod delivery;
 mod latency;
 mod resources;
@@ -12,14 +14,16 @@ use std::collections::BTreeMap;
 
 use lanecast_checker::Findings;
 use lanecast_protocol::NodeConfig;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::histogram::{INFINITELY_LATE, LatencyHistogram};
 use crate::load::clock::{NEVER, RunClock, RunTime, convert_to_milliseconds, convert_to_seconds};
 use crate::load::{BankLog, LoadOutcome};
 use crate::workload::Action;
+pub use answer_gap::AnswerGap;
+pub use clients::ClientMeasurements;
 use delivery::{Delivery, EventDelivery, OrderTimes};
-use latency::{BankLatencies, EventWindows, LatencyWindows, RegionLatencies};
+use latency::{EventWindows, LatencyWindows, RegionLatencies};
 pub use resources::{CpuCores, ResourceSample};
 pub use window::{AffectedBanks, EventRecord, Window};
 
@@ -42,9 +46,9 @@ pub struct RunRecord {
     pub violations: Vec<String>,
 }
 
-/// A figure is `None` if no posting falls in its window, and [`INFINITELY_LATE`] if it falls on a
-/// posting that was never answered.
-#[derive(Clone, Debug, Serialize)]
+/// A figure is `None` if it cannot be measured or no posting falls in its window, and
+/// [`INFINITELY_LATE`] if it falls on a posting that was never answered.
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct Report {
     pub violations: Vec<String>,
     pub schedule_kept: bool,
@@ -54,21 +58,72 @@ pub struct Report {
     pub acknowledged_per_s: f64,
     pub ack_latency_ms: BTreeMap<String, Percentiles>,
     pub result_latency_ms: BTreeMap<String, Percentiles>,
-    pub delivery_gap_ms: f64,
+    pub delivery_gap_ms: Option<f64>,
     pub events: Vec<EventReport>,
     pub replica_lag_ms: Percentiles,
-    pub cpu_cores: CpuCores,
-    pub peak_rss_mib: BTreeMap<String, u64>,
-    pub disk_bytes_per_tx: f64,
-    pub cross_region_bytes_per_tx: f64,
+    pub cpu_cores: Option<CpuCores>,
+    pub peak_rss_mib: Option<BTreeMap<String, u64>>,
+    pub disk_bytes_per_tx: Option<f64>,
+    pub cross_region_bytes_per_tx: Option<f64>,
     pub leader_change_count: u64,
     pub missing_result_count: u64,
     pub applied_count: u64,
     pub generator_lag_ms: Percentiles,
+    pub ack_gap: BTreeMap<String, AnswerGap>,
+    pub result_gap: BTreeMap<String, AnswerGap>,
+    /// The load generators of a merged report.
+    pub parts: Vec<PartSummary>,
+    pub ack_latency_ms_by_second: Vec<Percentiles>,
+    pub acknowledged_count_by_second: Vec<u64>,
+    /// Present only if `schedule_kept` is false.
+    pub diagnostic_latencies: Option<DiagnosticLatencies>,
+}
+
+/// The latencies of a run whose load generator was late. They are not valid measurements.
+#[derive(Clone, Debug, Serialize)]
+pub struct DiagnosticLatencies {
+    pub ack_latency_ms: BTreeMap<String, Percentiles>,
+    pub result_latency_ms: BTreeMap<String, Percentiles>,
+    pub events: Vec<EventReport>,
+    pub replica_lag_ms: Percentiles,
     pub ack_latency_ms_by_second: Vec<Percentiles>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+impl Report {
+    /// Moves all latencies into `diagnostic_latencies`, unless the schedule was kept.
+    pub fn withhold_invalid_latencies(mut self) -> Report {
+        if self.schedule_kept {
+            return self;
+        }
+        self.diagnostic_latencies = Some(DiagnosticLatencies {
+            ack_latency_ms: self.ack_latency_ms.clone(),
+            result_latency_ms: self.result_latency_ms.clone(),
+            events: self.events.clone(),
+            replica_lag_ms: std::mem::take(&mut self.replica_lag_ms),
+            ack_latency_ms_by_second: self.ack_latency_ms_by_second.clone(),
+        });
+        (self.ack_latency_ms.values_mut().chain(self.result_latency_ms.values_mut()))
+            .chain(&mut self.ack_latency_ms_by_second)
+            .for_each(|percentiles| *percentiles = Percentiles::default());
+        for event in &mut self.events {
+            (event.ack_p99_ms, event.ack_max_ms, event.recovery_ack_p99_ms) = (None, None, None);
+            (event.excluded_ack_p99_ms, event.excluded_ack_max_ms) = (None, None);
+        }
+        self
+    }
+}
+
+/// One load generator of a run on several machines.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartSummary {
+    pub part: u16,
+    pub generator_lag_p99_ms: Option<f64>,
+    /// Includes the waits for the other parts and for the replicas.
+    pub check_duration_s: f64,
+    pub peak_rss_mib: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
 pub struct Percentiles {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
@@ -104,7 +159,7 @@ pub struct EventReport {
 pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
     let banks = &run.load.banks;
     let order =
-        OrderTimes::new(findings.applied_count, banks.iter().flat_map(BankLog::compute_outcomes));
+        OrderTimes::new(findings.applied_count, banks.iter().flat_map(BankLog::iter_outcomes));
     let load_window = run.phases.start..run.drained_at;
     let delivery = Delivery::measure_replicas(
         &findings.timelines,
@@ -121,34 +176,22 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         phases: run.phases.clone(),
         events: event_windows.collect(),
     };
-    let latencies = BankLatencies::measure_banks(banks, &windows);
-
-    let tabulate_regions = |select: fn(&RegionLatencies) -> &LatencyHistogram| {
-        let percentiles = latencies.regions.iter().map(|region| select(region).into());
-        run.regions.iter().cloned().zip(percentiles).collect()
-    };
+    let clients =
+        ClientMeasurements::measure_load(&run.load, &run.regions, &windows, run.drained_at);
+    let latencies = &clients.latencies;
     let acknowledged_in_phases = latencies.acknowledged_in_phases_count as f64;
-    let divide_by_postings = |bytes: u64| bytes as f64 / acknowledged_in_phases.max(1.0);
+    let divide_by_postings = |bytes: u64| Some(bytes as f64 / acknowledged_in_phases.max(1.0));
     let [first_sample, last_sample] = &run.samples;
-    let generator_lag_ms = Percentiles::from(&run.load.generator_lag);
     let checker_violations = findings.violations.iter().map(ToString::to_string);
-    Report {
+    let report = Report {
         violations: run.violations.iter().cloned().chain(checker_violations).collect(),
-        schedule_kept: generator_lag_ms.p99.is_none_or(|lag_ms| lag_ms <= GENERATOR_LAG_MS_MAX),
-        submitted_count: latencies.submitted_count,
-        acknowledged_count: latencies.acknowledged_count,
-        unanswered_count: latencies.submitted_count - latencies.acknowledged_count,
-        acknowledged_per_s: acknowledged_in_phases
-            / convert_to_seconds(run.phases.end - run.phases.start),
-        ack_latency_ms: tabulate_regions(|region| &region.healthy_acknowledgements),
-        result_latency_ms: tabulate_regions(|region| &region.healthy_results),
-        delivery_gap_ms: convert_to_milliseconds(delivery.gap),
+        delivery_gap_ms: Some(convert_to_milliseconds(delivery.gap)),
         events: (delivery.events.iter().enumerate())
             .map(|(index, &delivery)| build_event_report(run, index, delivery, &latencies.regions))
             .collect(),
         replica_lag_ms: Percentiles::from(&delivery.lag),
-        cpu_cores: last_sample.compute_cpu_cores(first_sample, &run.nodes),
-        peak_rss_mib: last_sample.list_peak_rss_mib(&run.nodes),
+        cpu_cores: Some(last_sample.compute_cpu_cores(first_sample, &run.nodes)),
+        peak_rss_mib: Some(last_sample.list_peak_rss_mib(&run.nodes)),
         disk_bytes_per_tx: divide_by_postings(
             last_sample.disk_bytes.saturating_sub(first_sample.disk_bytes),
         ),
@@ -156,11 +199,10 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
             last_sample.cross_region_bytes - first_sample.cross_region_bytes,
         ),
         leader_change_count: run.leader_change_count,
-        missing_result_count: latencies.missing_result_count,
         applied_count: findings.applied_count,
-        generator_lag_ms,
-        ack_latency_ms_by_second: latencies.seconds.iter().map(Percentiles::from).collect(),
-    }
+        ..clients.build_report()
+    };
+    report.withhold_invalid_latencies()
 }
 
 fn build_event_report(

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::HumanCount;
 
-use super::{CpuCores, EventReport, GENERATOR_LAG_MS_MAX, Percentiles, Report};
+use super::{AnswerGap, CpuCores, EventReport, GENERATOR_LAG_MS_MAX, Percentiles, Report};
 use crate::histogram::INFINITELY_LATE;
 
 fn format_figure(figure: Option<f64>) -> String {
@@ -31,19 +31,28 @@ impl Display for EventReport {
 
 impl Report {
     fn write_latencies(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let (acknowledgements, results) = match &self.diagnostic_latencies {
+            Some(latencies) => (&latencies.ack_latency_ms, &latencies.result_latency_ms),
+            None => (&self.ack_latency_ms, &self.result_latency_ms),
+        };
         let width = self.ack_latency_ms.keys().map(String::len).fold(7, usize::max);
         let mut write_row = |label: &str, region: &str, cells: [String; 5]| {
             let cells: String = cells.map(|cell| format!("{cell:>12}")).concat();
             writeln!(formatter, "{label:12}{region:width$}{cells}")
         };
         let header = ["ack p50", "ack p99", "ack p99.9", "ack max", "result p99"];
-        write_row("Latency, ms", "healthy", header.map(String::from))?;
-        for (region, &Percentiles { p50, p99, p999, max }) in &self.ack_latency_ms {
-            let result_p99 = self.result_latency_ms[region].p99;
+        let label = if self.schedule_kept { "Latency, ms" } else { "Diagnostic" };
+        // Without replica traces, the faults are unknown too.
+        let period = if self.delivery_gap_ms.is_some() { "healthy" } else { "all" };
+        write_row(label, period, header.map(String::from))?;
+        for (region, &Percentiles { p50, p99, p999, max }) in acknowledgements {
+            let result_p99 = results.get(region).and_then(|result| result.p99);
             write_row("", region, [p50, p99, p999, max, result_p99].map(format_figure))?;
         }
         if !self.schedule_kept {
-            let lag_ms = format_figure(self.generator_lag_ms.p99);
+            let part_lags_ms = self.parts.iter().flat_map(|part| part.generator_lag_p99_ms);
+            let lag_ms =
+                format_figure(part_lags_ms.chain(self.generator_lag_ms.p99).reduce(f64::max));
             writeln!(
                 formatter,
                 "{:12}Not valid as measurements: the load generator's own p99 lag was {lag_ms} ms \
@@ -52,6 +61,30 @@ impl Report {
             )?;
         }
         Ok(())
+    }
+
+    fn write_cluster_figures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Delivery    ")?;
+        if let Some(gap_ms) = self.delivery_gap_ms {
+            let lag_ms = format_figure(self.replica_lag_ms.p99);
+            write!(formatter, "longest gap {gap_ms:.0} ms; replica lag p99 {lag_ms} ms; ")?;
+        } else {
+            for (name, gaps) in [("ack", &self.ack_gap), ("result", &self.result_gap)] {
+                let AnswerGap { duration_ms, at_s } =
+                    gaps.values().copied().fold(AnswerGap::default(), AnswerGap::select_longer);
+                write!(formatter, "longest {name} gap {duration_ms:.0} ms at {at_s:.1} s; ")?;
+            }
+        }
+        writeln!(formatter, "{} leader changes", self.leader_change_count)?;
+        let Some(CpuCores { total, lane_nodes, replicas, clients, link_emulator }) = self.cpu_cores
+        else {
+            return Ok(());
+        };
+        writeln!(
+            formatter,
+            "CPU         {total:.1} cores: lane nodes {lane_nodes:.1}, replicas {replicas:.1}, \
+             clients {clients:.1}, link emulator {link_emulator:.1}"
+        )
     }
 }
 
@@ -70,19 +103,7 @@ impl Display for Report {
         }
         self.write_latencies(formatter)?;
         self.events.iter().try_for_each(|event| writeln!(formatter, "Event       {event}"))?;
-        writeln!(
-            formatter,
-            "Delivery    longest gap {:.0} ms; replica lag p99 {} ms; {} leader changes",
-            self.delivery_gap_ms,
-            format_figure(self.replica_lag_ms.p99),
-            self.leader_change_count,
-        )?;
-        let CpuCores { total, lane_nodes, replicas, clients, link_emulator } = self.cpu_cores;
-        writeln!(
-            formatter,
-            "CPU         {total:.1} cores: lane nodes {lane_nodes:.1}, replicas {replicas:.1}, \
-             clients {clients:.1}, link emulator {link_emulator:.1}"
-        )?;
+        self.write_cluster_figures(formatter)?;
         if self.violations.is_empty() {
             let count = HumanCount(self.applied_count);
             writeln!(

@@ -119,7 +119,10 @@ fn event_windows_are_kept_out_of_the_healthy_tables() {
     assert_figure(event.ack_p99_ms, 300.0);
     assert_figure(event.recovery_ack_p99_ms, 40.0);
     // The last posting before the stall is applied at 6.03 s.
-    assert_eq!((event.delivery_gap_ms, report.delivery_gap_ms), (310.0, 310.0));
+    assert_eq!((event.delivery_gap_ms, report.delivery_gap_ms), (310.0, Some(310.0)));
+    assert_eq!(report.ack_gap["east"], AnswerGap { duration_ms: 320.0, at_s: 6.02 });
+    assert_eq!(report.result_gap["west"].duration_ms, 310.0);
+    assert_eq!(report.acknowledged_count_by_second[..2], [96, 100]);
     assert_figure(report.replica_lag_ms.max, 340.0);
     assert_figure(report.ack_latency_ms_by_second[6].max, 340.0);
     assert_figure(report.ack_latency_ms_by_second[7].max, 40.0);
@@ -138,7 +141,8 @@ fn unanswered_posting_is_infinitely_late_and_stays_outstanding() {
     let report = test.build_report();
     assert_eq!((report.submitted_count, report.unanswered_count), (2000, 1));
     assert_figure(report.ack_latency_ms["east"].p99, 40.0);
-    assert_eq!(report.delivery_gap_ms, 21_000.0 - 20_030.0);
+    assert_eq!(report.delivery_gap_ms, Some(21_000.0 - 20_030.0));
+    assert_eq!(report.ack_gap["east"].duration_ms, 21_000.0 - 20_020.0);
     let json = serde_json::to_value(&report).unwrap();
     assert_eq!(json["ack_latency_ms"]["east"]["max"].as_f64(), Some(f64::MAX));
     assert!(report.to_string().contains("inf"), "{report}");
@@ -166,7 +170,7 @@ fn restarted_replica_has_a_catch_up_time_but_no_gap_or_lag() {
     test.add_event("killed", AffectedBanks::None, 3000..5000);
     let report = test.build_report();
     assert_eq!(report.events[0].catch_up_s, Some(3.95));
-    assert_eq!((report.events[0].delivery_gap_ms, report.delivery_gap_ms), (10.0, 40.0));
+    assert_eq!((report.events[0].delivery_gap_ms, report.delivery_gap_ms), (10.0, Some(40.0)));
     assert_figure(report.replica_lag_ms.max, 40.0);
 }
 
@@ -189,6 +193,28 @@ fn schedule_is_kept_up_to_a_p99_lag_of_5_ms() {
 }
 
 #[test]
+fn late_generator_gives_only_diagnostic_latencies() {
+    let mut test = TestRun::new(|_, due_ms| Some(due_ms + 40));
+    test.add_timeline("replica", |due_ms| Some(due_ms + 40));
+    test.add_event("lane-node", AffectedBanks::None, 6000..6300);
+    assert!(test.build_report().diagnostic_latencies.is_none());
+    test.run.load.generator_lag.record_duration(6000);
+    let json = serde_json::to_value(test.build_report()).unwrap();
+    for pointer in [
+        "/ack_latency_ms/east/p50",
+        "/result_latency_ms/west/max",
+        "/replica_lag_ms/p99",
+        "/events/0/ack_p99_ms",
+        "/events/0/ack_max_ms",
+        "/events/0/recovery_ack_p99_ms",
+        "/ack_latency_ms_by_second/3/p99",
+    ] {
+        assert!(json.pointer(pointer).unwrap().is_null(), "{pointer}");
+        assert!(json["diagnostic_latencies"].pointer(pointer).unwrap().is_number(), "{pointer}");
+    }
+}
+
+#[test]
 fn resources_are_the_difference_between_the_samples() {
     let mut test = TestRun::new(|_, due_ms| Some(due_ms));
     test.run.nodes = Vec::from([Role::Lane, Role::Replica].map(|role| NodeConfig {
@@ -207,7 +233,10 @@ fn resources_are_the_difference_between_the_samples() {
     let report = test.build_report();
     let expected =
         CpuCores { total: 3.75, lane_nodes: 2.0, replicas: 0.5, clients: 1.0, link_emulator: 0.25 };
-    assert_eq!(report.cpu_cores, expected);
-    assert_eq!((report.disk_bytes_per_tx, report.cross_region_bytes_per_tx), (800.0, 500.0));
-    assert_eq!(report.peak_rss_mib["replica"], 2);
+    assert_eq!(report.cpu_cores, Some(expected));
+    assert_eq!(
+        (report.disk_bytes_per_tx, report.cross_region_bytes_per_tx),
+        (Some(800.0), Some(500.0))
+    );
+    assert_eq!(report.peak_rss_mib.unwrap()["replica"], 2);
 }

@@ -1,0 +1,159 @@
+//! `lanecast bench --cluster` and `--merge`, with one process per part.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Output, Stdio};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use lanecast_ledger::{AccountId, Operation};
+use lanecast_testbed::workload::Topology;
+use serde_json::{Value, json};
+use tokio::process::{Child, Command};
+
+use crate::support::*;
+
+const WORKLOAD: &str = r#"
+seed = 1
+phases = [{ duration_s = 3, rate = 600, arrival = "uniform" }]
+
+[traffic]
+bank_count = 6
+account_count = 100
+overdraft_ratio = 0.1
+retry_ratio = 0.1
+retry_delay_ms = [0, 300]
+retry_from_other_region = true
+conflict_ratio = 0.05
+"#;
+const PART_FILES: [&str; 3] = ["part-1.json", "part-2.json", "part-3.json"];
+
+async fn start_cluster() -> TestCluster {
+    let topology = Some(Topology::build_small());
+    let mut cluster =
+        TestCluster::start_without_accounts(|options| options.topology = topology).await;
+    cluster.wait_until_ready().await.unwrap();
+    fs::write(cluster.get_directory().get_path().join("workload.toml"), WORKLOAD).unwrap();
+    cluster
+}
+
+fn compute_start_time() -> String {
+    (SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 3).to_string()
+}
+
+fn spawn_bench(directory: &Path, arguments: &[&str]) -> Child {
+    let mut command = Command::new(BINARY);
+    command.current_dir(directory).arg("bench").args(arguments);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+}
+
+fn spawn_part(directory: &Path, part: &str, start_at: &str, timeout_s: &str) -> Child {
+    let arguments = format!(
+        "workload.toml --cluster cluster.toml --part {part} --start-at {start_at} \
+         --timeout {timeout_s} --report part-{}.json",
+        &part[..1]
+    );
+    spawn_bench(directory, &Vec::from_iter(arguments.split(' ')))
+}
+
+async fn assert_outcome(bench: Child, expected_code: i32, expected_texts: &[&str]) {
+    let Output { status, stdout, stderr } = bench.wait_with_output().await.unwrap();
+    let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+    assert_eq!(status.code(), Some(expected_code), "{text}");
+    assert!(expected_texts.iter().all(|expected| text.contains(expected)), "{text}");
+}
+
+fn spawn_merge(directory: &Path, files: &[&str]) -> Child {
+    spawn_bench(directory, &[&["--report", "report.json", "--merge"], files].concat())
+}
+
+fn read_json(path: &Path) -> Value {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+async fn wait_until_load_runs(cluster: &TestCluster) {
+    let reader = cluster.open_reader(OPERATOR);
+    let is_running = async || reader.fetch_head_position().await.unwrap().0 > 100;
+    wait_until("the load runs", is_running).await;
+}
+
+/// Merges the parts of a correct run after each of several falsifications.
+async fn assert_falsified_parts_are_rejected(directory: &Path) {
+    let [first, second, third] = PART_FILES;
+    assert_outcome(spawn_merge(directory, &[first, third]), 1, &["parts [2] did not report"]).await;
+    assert_outcome(spawn_merge(directory, &[first, second, second]), 2, &["given twice"]).await;
+    assert_outcome(spawn_merge(directory, &["workload.toml"]), 2, &["not the report"]).await;
+    let original = read_json(&directory.join(second));
+    let first_part = read_json(&directory.join(first));
+    for (pointer, value, expected_code, expected_text) in [
+        ("/run/workload_hash", json!(1), 2, "different runs"),
+        ("/run/start_at", json!(1), 2, "different runs"),
+        ("/violations", json!(["P1: example"]), 1, "P1: example (part 2)"),
+        ("/order/order_digest", json!(1), 1, "P2: two parts read different orders"),
+        ("/order/chain_hash", json!("00"), 1, "P2: two parts read different orders"),
+        ("/order/length", json!(1), 1, "different lengths"),
+        ("/applied_counts/2", json!(1), 1, "but the order has"),
+        ("/applied_counts", first_part["applied_counts"].clone(), 1, "2 parts checked bank-1"),
+        ("/real_time/highest_acknowledged/0", json!(1500), 1, "P6: "),
+    ] {
+        let mut part = original.clone();
+        *part.pointer_mut(pointer).unwrap() = value;
+        fs::write(directory.join(second), part.to_string()).unwrap();
+        assert_outcome(spawn_merge(directory, &PART_FILES), expected_code, &[expected_text]).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_parts_survive_killed_nodes_and_merge() {
+    let mut cluster = start_cluster().await;
+    let (directory, start_at) =
+        (&cluster.get_directory().get_path().to_owned(), compute_start_time());
+    let parts = ["1/3", "2/3", "3/3"].map(|part| spawn_part(directory, part, &start_at, "60"));
+    wait_until_load_runs(&cluster).await;
+    cluster.kill_nodes(&["lane-east-1", "replica-west-1"]).unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.restart_node("lane-east-1").unwrap();
+    // The replica is still down when the phases end.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.restart_node("replica-west-1").unwrap();
+    for part in parts {
+        assert_outcome(part, 0, &["0 unanswered"]).await;
+    }
+
+    assert_outcome(spawn_merge(directory, &PART_FILES), 0, &["no violation"]).await;
+    let report = read_json(&directory.join("report.json"));
+    let submitted_count = report["submitted_count"].as_u64().unwrap();
+    assert!(submitted_count.abs_diff(1800) <= 6, "{report:#}");
+    assert_eq!(report["acknowledged_count"], submitted_count);
+    // The order also has 7 openings and 3 end markers.
+    assert_eq!(report["applied_count"], submitted_count + 10);
+    assert!(report["leader_change_count"].as_u64().unwrap() > 0, "{report:#}");
+    assert!(report["delivery_gap_ms"].is_null() && report["cpu_cores"].is_null(), "{report:#}");
+    let latencies =
+        if report["schedule_kept"] == true { &report } else { &report["diagnostic_latencies"] };
+    for region in ["east", "central", "west"] {
+        assert!(latencies["ack_latency_ms"][region]["p50"].is_number(), "{report:#}");
+        assert!(report["result_gap"][region]["duration_ms"].as_f64() > Some(0.0), "{report:#}");
+    }
+
+    assert_falsified_parts_are_rejected(directory).await;
+    let rerun = spawn_part(directory, "1/3", &compute_start_time(), "60");
+    assert_outcome(rerun, 2, &["a run needs a new cluster"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn part_reports_a_foreign_posting_a_dead_replica_and_a_missing_part() {
+    let mut cluster = start_cluster().await;
+    let part = spawn_part(cluster.get_directory().get_path(), "1/2", &compute_start_time(), "2");
+    wait_until_load_runs(&cluster).await;
+    let transfer = Operation::Transfer { debit: AccountId(1), credit: AccountId(2), amount: 1 };
+    assert_all_acknowledged(
+        &cluster.submit_postings([Posting::new(1, "foreign", &transfer)]).await,
+    );
+    cluster.kill_node("replica-west-1").unwrap();
+    let expected_texts = [
+        "no client submitted an applied transaction (count=1)",
+        "replica-west-1 did not report",
+        "1 end markers of parts missing",
+    ];
+    assert_outcome(part, 1, &expected_texts).await;
+}

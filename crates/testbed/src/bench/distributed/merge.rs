@@ -1,0 +1,153 @@
+//! The report of one part, and the checks that need the reports of all parts.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use lanecast_checker::RealTimeSummary;
+use lanecast_protocol::{ClientId, ClusterId};
+use serde::{Deserialize, Serialize};
+
+use crate::report::{ClientMeasurements, PartSummary, Report};
+
+/// What all parts of one run have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RunIdentity {
+    pub cluster_id: ClusterId,
+    /// A hash of the parsed workload, after scaling its rates.
+    pub workload_hash: u64,
+    pub start_at: u64,
+    pub part_count: u16,
+    pub bank_count: u32,
+}
+
+/// The order as one part read it, and the replicas' hashes at its end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct OrderSummary {
+    pub length: u64,
+    pub order_digest: u64,
+    pub chain_hash: Option<String>,
+    pub state_digest: Option<String>,
+}
+
+/// The findings and measurements of one part.
+#[derive(Serialize, Deserialize)]
+pub struct PartReport {
+    pub(super) run: RunIdentity,
+    pub(super) summary: PartSummary,
+    pub(super) violations: Vec<String>,
+    pub(super) order: OrderSummary,
+    /// The checked transactions in the order, by client ID: the part's banks and the operator.
+    pub(super) applied_counts: BTreeMap<u32, u64>,
+    pub(super) leader_change_count: u64,
+    pub(super) real_time: RealTimeSummary,
+    pub(super) clients: ClientMeasurements,
+}
+
+impl PartReport {
+    pub fn load(path: &Path) -> Result<PartReport> {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&bytes)
+            .with_context(|| format!("{} is not the report of a part", path.display()))
+    }
+
+    /// Returns the figures and violations of this part alone.
+    pub fn build_report(&self) -> Report {
+        let report = Report {
+            violations: self.violations.clone(),
+            applied_count: self.count_bank_transactions(),
+            leader_change_count: self.leader_change_count,
+            ..self.clients.build_report()
+        };
+        report.withhold_invalid_latencies()
+    }
+
+    fn count_bank_transactions(&self) -> u64 {
+        self.applied_counts.range(ClientId::OPERATOR.0 + 1..).map(|(_, count)| count).sum()
+    }
+}
+
+/// Merges the reports of one run, whose machines' clocks differed by at most `clock_skew`. A
+/// missing part is a violation; a repeated part or one of another run is an error.
+pub fn merge_parts(mut parts: Vec<PartReport>, clock_skew: Duration) -> Result<Report> {
+    parts.sort_by_key(|part| part.summary.part);
+    let first = parts.first().context("there is no part to merge")?;
+    for [previous, part] in parts.array_windows() {
+        let (previous_number, number) = (previous.summary.part, part.summary.part);
+        ensure!(
+            previous.run == part.run,
+            "the parts are of different runs: part {previous_number} has {:?}, but part {number} \
+             has {:?}",
+            previous.run,
+            part.run
+        );
+        ensure!(previous_number != number, "part {number} is given twice");
+    }
+    let (mut violations, mut real_time) = (Vec::new(), RealTimeSummary::default());
+    for part in &parts {
+        let number = part.summary.part;
+        violations.extend(part.violations.iter().map(|text| format!("{text} (part {number})")));
+        violations.extend(compare_orders(first, part));
+        real_time.merge(&part.real_time);
+    }
+    violations.extend(check_coverage(&parts));
+    let real_time_violation = real_time.check_order(clock_skew.as_micros() as u64);
+    violations.extend(real_time_violation.as_ref().map(ToString::to_string));
+    let applied_count = first.order.length;
+    let leader_change_count = parts.iter().map(|part| part.leader_change_count).fold(0, u64::max);
+    let summaries = parts.iter().map(|part| part.summary.clone()).collect();
+    let clients = parts.into_iter().map(|part| part.clients).reduce(ClientMeasurements::merge);
+    let report = Report {
+        violations,
+        applied_count,
+        leader_change_count,
+        parts: summaries,
+        ..clients.expect("there is a first part").build_report()
+    };
+    Ok(report.withhold_invalid_latencies())
+}
+
+fn compare_orders(first: &PartReport, other: &PartReport) -> Option<String> {
+    let summary = match (&first.order, &other.order) {
+        (first, other) if first == other => return None,
+        (first, other) if first.length == other.length => "P2: two parts read different orders",
+        _ => "coverage: two parts read orders of different lengths",
+    };
+    Some(format!(
+        "{summary}: part {} has {:?}, but part {} has {:?}",
+        first.summary.part, first.order, other.summary.part, other.order
+    ))
+}
+
+/// Checks that each bank, and so each transaction of the order, was checked by exactly one part.
+fn check_coverage(parts: &[PartReport]) -> Vec<String> {
+    let PartReport { run, order, applied_counts, .. } = &parts[0];
+    let is_missing = |number: &u16| parts.iter().all(|part| part.summary.part != *number);
+    let missing_numbers: Vec<u16> = (1..=run.part_count).filter(is_missing).collect();
+    if !missing_numbers.is_empty() {
+        return vec![format!("coverage: parts {missing_numbers:?} did not report")];
+    }
+    let mut violations = Vec::new();
+    let count_parts = |client_id| {
+        parts.iter().filter(|part| part.applied_counts.contains_key(&client_id)).count()
+    };
+    if let Some(client_id) = (1..=run.bank_count).find(|&client_id| count_parts(client_id) != 1) {
+        let count = count_parts(client_id);
+        violations.push(format!("coverage: {count} parts checked bank-{client_id}; expected 1"));
+    }
+    let bank_transaction_count: u64 = parts.iter().map(PartReport::count_bank_transactions).sum();
+    let checked_count =
+        bank_transaction_count + applied_counts.get(&ClientId::OPERATOR.0).unwrap_or(&0);
+    if checked_count != order.length {
+        violations.push(format!(
+            "coverage: the parts checked {checked_count} transactions, but the order has {}",
+            order.length
+        ));
+    }
+    if parts.iter().all(|part| part.clients.get_acknowledged_count() == 0) {
+        violations.push("coverage: no posting was acknowledged".to_owned());
+    }
+    violations
+}
