@@ -1,7 +1,7 @@
 //! A replica of the ledger under arbitrary requests and payloads, with a scripted lane.
 //!
-//! Every request except an accepted tail gets one response, and every tail gets exactly the
-//! transactions that its client may read, in order.
+//! Every request gets one response, except a selection and an accepted tail. Every tail gets
+//! exactly the transactions that its client may read, in order.
 
 #[path = "../../replica/tests/scenarios/source.rs"]
 #[allow(dead_code, reason = "the faults of the source are for the replica's scenarios")]
@@ -21,6 +21,8 @@ use crate::ledger::{apply_transaction, build_operations, build_transaction, enco
 
 const CLIENT_COUNT: u8 = 3;
 const ACTION_COUNT_MAX: usize = 100;
+/// A lane commits at least a skip this often. Without new rounds a replica ends its tails.
+const STEP_MS_MAX: u64 = 250;
 
 struct Host;
 
@@ -43,8 +45,9 @@ struct Harness {
     replica: Replica<Ledger>,
     now: Timestamp,
     source: ScriptedSource,
-    /// One transaction per entry.
+    /// One entry per round.
     log: Vec<Entry>,
+    transaction_count: u64,
     sessions: BTreeMap<ClientId, Session>,
     session_count: u64,
 }
@@ -57,6 +60,7 @@ pub fn check_requests(input: &[u8]) -> bool {
         now,
         source: ScriptedSource::new(1),
         log: Vec::new(),
+        transaction_count: 0,
         sessions: BTreeMap::new(),
         session_count: 0,
     };
@@ -71,9 +75,9 @@ pub fn check_requests(input: &[u8]) -> bool {
             _ => harness.close_session(client_id),
         }
     }
-    (0..12).for_each(|_| harness.advance_time(250));
+    harness.advance_time(3000);
     harness.check_sessions();
-    !harness.log.is_empty() && !harness.sessions.is_empty()
+    harness.transaction_count > 0 && !harness.sessions.is_empty()
 }
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
@@ -95,8 +99,13 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
 impl Harness {
     fn commit_transaction(&mut self, client_id: ClientId, payload: &[u8]) {
         let Some(transaction) = build_transaction(client_id, payload) else { return };
+        self.commit_batch(Batch::from_iter([transaction]));
+    }
+
+    fn commit_batch(&mut self, batch: Batch) {
+        self.transaction_count += u64::from(batch.get_count());
         let previous = self.log.last().map_or(EntryId::default(), Entry::compute_id);
-        let (round, batch) = (Round(previous.index.0 + 1), Batch::from_iter([transaction]));
+        let round = Round(previous.index.0 + 1);
         self.log.push(Entry::new(LaneId(0), Term(1), previous, round, None, batch));
         self.source.replicate_log(LaneId(0), &self.log);
     }
@@ -112,6 +121,7 @@ impl Harness {
             self.deliver_input(Input::SessionOpened { session: id, identity });
         }
         let tail_start = if let Request::Tail { from } = request { Some(from) } else { None };
+        let has_response = !matches!(request, Request::SelectStateMachine { .. });
         let Session { id, responses, .. } = &self.sessions[&client_id];
         let response_count = responses.len();
         self.deliver_input(Input::Request { session: *id, request });
@@ -120,7 +130,7 @@ impl Harness {
         if tail_start.is_some() && session.responses.len() == response_count {
             assert_eq!(std::mem::replace(&mut session.tail_start, tail_start), None);
         } else {
-            session.request_count += 1;
+            session.request_count += usize::from(has_response);
         }
     }
 
@@ -131,10 +141,18 @@ impl Harness {
     }
 
     fn advance_time(&mut self, duration_ms: u64) {
+        (0..duration_ms / STEP_MS_MAX).for_each(|_| self.run_step(STEP_MS_MAX));
+        self.run_step(duration_ms % STEP_MS_MAX);
+    }
+
+    fn run_step(&mut self, duration_ms: u64) {
+        self.commit_batch(Batch::default());
         self.now = self.now + Duration::from_millis(duration_ms);
         let frontier = self.log.last().map_or(EntryId::default(), Entry::compute_id);
-        let end =
-            Checkpoint { round: Round(frontier.index.0), position: Position(frontier.index.0) };
+        let end = Checkpoint {
+            round: Round(frontier.index.0),
+            position: Position(self.transaction_count),
+        };
         let mut messages = VecDeque::from([(
             Role::Aggregator,
             NodeMessage::Summary(Summary {
