@@ -1,18 +1,21 @@
 //! The result of every applied position. Only refusals take space.
 //!
-//! The log is a sequence of records `position: u64, result: u16`, little-endian and ascending. It
-//! is derived data: it is never synced, and a replay rebuilds it. Memory holds the unwritten last
-//! block, the block read last, and an index of at most [`INDEX_LENGTH_MAX`] positions.
+//! The log is a sequence of records `position: u64, result: u16`, little-endian and ascending, in
+//! blocks that end with a checksum. It is derived data: it is never synced, and a replay rebuilds
+//! it. Memory holds the unwritten last block, the block read last, and an index of at most
+//! [`INDEX_LENGTH_MAX`] positions.
 
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
 use lanecast_protocol::{Position, ResultCode};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RECORD_BYTES: usize = 10;
 const BLOCK_RECORD_COUNT: usize = 400;
-const BLOCK_BYTES: usize = BLOCK_RECORD_COUNT * RECORD_BYTES;
+const CHECKSUM_BYTES: usize = 8;
+const BLOCK_BYTES: usize = BLOCK_RECORD_COUNT * RECORD_BYTES + CHECKSUM_BYTES;
 const INDEX_LENGTH_MAX: usize = 1 << 16;
 
 type Record = [u8; RECORD_BYTES];
@@ -132,7 +135,9 @@ impl ResultLog {
 
     fn write_block(&mut self) -> io::Result<()> {
         let offset = self.block_count * BLOCK_BYTES as u64;
-        self.storage.append_bytes(offset, self.unwritten.as_flattened())?;
+        let records = self.unwritten.as_flattened();
+        let checksum = compute_checksum(records, self.block_count);
+        self.storage.append_bytes(offset, &[records, &checksum].concat())?;
         if self.index.len() == self.index_length_max {
             self.index = self.index.iter().step_by(2).copied().collect();
             self.index_stride *= 2;
@@ -152,11 +157,23 @@ impl ResultLog {
         }
         if self.cached_block_index.take() != Some(block_index) {
             let offset = block_index * BLOCK_BYTES as u64;
-            self.storage.read_bytes(offset, self.cached_block.as_flattened_mut())?;
+            let mut block = [0; BLOCK_BYTES];
+            self.storage.read_bytes(offset, &mut block)?;
+            let (records, checksum) = block.split_at(BLOCK_BYTES - CHECKSUM_BYTES);
+            if checksum != compute_checksum(records, block_index) {
+                let message = format!("the block at offset={offset} has a wrong checksum");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+            self.cached_block.as_flattened_mut().copy_from_slice(records);
         }
         self.cached_block_index = Some(block_index);
         Ok(&self.cached_block)
     }
+}
+
+/// The seed detects a block that was written to another offset.
+fn compute_checksum(records: &[u8], block_index: u64) -> [u8; CHECKSUM_BYTES] {
+    xxh3_64_with_seed(records, block_index).to_le_bytes()
 }
 
 fn decode_position(&[position @ .., _, _]: &Record) -> Position {
@@ -170,6 +187,18 @@ mod tests {
     fn compute_expected_result(position: u64) -> ResultCode {
         let is_refused = position > 10 && position.is_multiple_of(3);
         ResultCode(if is_refused { (position % 1000 + 1) as u16 } else { 0 })
+    }
+
+    #[test]
+    fn damaged_block_is_an_error() {
+        let file = tempfile::tempfile().unwrap();
+        let mut log = ResultLog::new(Box::new(file.try_clone().unwrap()));
+        for position in 0..BLOCK_RECORD_COUNT as u64 {
+            log.append_refusal(Position(position), ResultCode(12)).unwrap();
+        }
+        file.write_all_at(&[13], 8).unwrap();
+        let error = log.read_results(Position(0), 1, &mut Vec::new()).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
     }
 
     #[test]
