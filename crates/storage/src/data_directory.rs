@@ -7,6 +7,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use crc_fast::crc32_iscsi;
 use lanecast_protocol::{ClusterConfig, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,18 @@ struct IdentityFile {
     layout_hash: [u8; 8],
     #[serde(with = "hex")]
     directory_id: [u8; 8],
+    /// Tells a damaged file from that of another node.
+    #[serde(with = "hex")]
+    checksum: [u8; 4],
+}
+
+impl IdentityFile {
+    /// Returns the CRC-32C of the fields from `cluster_id` to `directory_id`.
+    fn compute_checksum(&self) -> [u8; 4] {
+        let node_id = self.node_id.0.to_le_bytes();
+        let fields = [&self.cluster_id.0[..], &node_id, &self.layout_hash, &self.directory_id];
+        crc32_iscsi(&fields.concat()).to_be_bytes()
+    }
 }
 
 /// An initialized data directory, locked for as long as this value exists.
@@ -130,13 +143,15 @@ impl DataDirectory {
         let directory = DataDirectory { disk, identity, directory_id, path: path.into(), _lock };
         wal::initialize_log(&directory)?;
 
-        let file = IdentityFile {
+        let mut file = IdentityFile {
             format_version: FORMAT_VERSION,
             cluster_id: identity.cluster_id,
             node_id: identity.node_id,
             layout_hash: identity.layout_hash.to_be_bytes(),
             directory_id: directory_id.to_be_bytes(),
+            checksum: [0; 4],
         };
+        file.checksum = file.compute_checksum();
         let text = toml::to_string(&file).expect("the identity is serializable");
         let file_path = path.join(IDENTITY_FILE_NAME);
         write_file_atomically(&*directory.disk, &file_path, text.as_bytes())
@@ -236,7 +251,12 @@ fn read_identity_file(disk: &dyn Disk, path: &Path) -> Result<IdentityFile, Data
     if actual != FORMAT_VERSION {
         return Err(DataDirectoryError::UnsupportedVersion { path: file_path, actual });
     }
-    toml::from_slice(&bytes).map_err(build_error)
+    let file: IdentityFile = toml::from_slice(&bytes).map_err(build_error)?;
+    if file.checksum != file.compute_checksum() {
+        let reason = "its checksum is wrong".to_owned();
+        return Err(DataDirectoryError::MalformedIdentity { path: file_path, reason });
+    }
+    Ok(file)
 }
 
 fn check_identity(

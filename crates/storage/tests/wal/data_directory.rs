@@ -51,6 +51,16 @@ fn unreadable_identity_is_refused() {
 }
 
 #[test]
+fn damaged_identity_is_not_taken_for_that_of_another_node() {
+    let root = tempfile::tempdir().unwrap();
+    DataDirectory::initialize(&root, IDENTITY).unwrap();
+    let path = root.path().join("identity.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("node_id = 3", "node_id = 2")).unwrap();
+    assert!(matches!(DataDirectory::open(&root, IDENTITY), Err(Error::MalformedIdentity { .. })));
+}
+
+#[test]
 fn locks_are_exclusive_until_dropped() {
     let root = tempfile::tempdir().unwrap();
     let directory = create_real_directory(root.path());

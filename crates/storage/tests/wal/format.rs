@@ -13,6 +13,7 @@ cluster_id = "c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1"
 node_id = 3
 layout_hash = "ffffffffffffffff"
 directory_id = "00000000000000d1"
+checksum = "26a17a2f"
 "#;
 
 /// The offsets and the hexadecimal bytes of a segment. All other bytes are zero.
