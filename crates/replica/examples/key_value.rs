@@ -18,7 +18,7 @@ const UNKNOWN_KEY: ResultCode = ResultCode(2);
 
 /// An ordered map, because a snapshot must not depend on hash iteration order.
 #[derive(Debug, Default, PartialEq)]
-struct KeyValueStore {
+pub struct KeyValueStore {
     values: BTreeMap<(ClientId, Vec<u8>), Vec<u8>>,
 }
 

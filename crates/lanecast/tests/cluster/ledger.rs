@@ -1,8 +1,12 @@
 //! The ledger of a real cluster, against the serial reference and `hledger`.
 
-use lanecast_client::ClientError;
+use std::time::Instant;
+
+use lanecast_client::{Client, ClientError};
 use lanecast_ledger::{AccountId, Leg, Operation, encode_balance_query, get_result_name};
-use lanecast_protocol::{ErrorKind, Position};
+use lanecast_protocol::{ClientId, ErrorKind, Position};
+use lanecast_testbed::link_emulator::Command;
+use tokio::task::JoinSet;
 
 use crate::reference::hledger::assert_hledger_balances;
 use crate::support::*;
@@ -85,4 +89,60 @@ async fn bank_cannot_debit_or_read_the_accounts_of_another_bank() {
     }
     visible_clients.retain(|&client| client != OPERATOR);
     assert_eq!(visible_clients, [1, 1, 1]);
+}
+
+/// Passes the whole balance along `route`, a list of banks and their accounts. Each transfer is
+/// submitted as soon as the previous one is acknowledged, without waiting for its result.
+async fn pass_balance(clients: Vec<Client>, route: Vec<(u32, AccountId)>) -> Vec<Call> {
+    let mut submissions = Vec::new();
+    for (step, &[(bank, debit), (_, credit)]) in route.array_windows().enumerate() {
+        let operation = Operation::Transfer { debit, credit, amount: 100 };
+        let mut call = Call::start(Posting::new(bank, &format!("{debit}-{step}"), &operation));
+        let submission = clients[bank as usize - 1].submit(&call.posting.id, &call.posting.payload);
+        let mut submission = submission.await.unwrap();
+        call.status = submission.wait_for_status().await;
+        call.answered_at = Instant::now();
+        submissions.push((call, submission));
+    }
+    let mut calls = Vec::new();
+    for (call, submission) in submissions {
+        calls.push(Call { result: submission.wait_for_outcome().await.result, ..call });
+    }
+    calls
+}
+
+/// After each acknowledged deposit, the matching withdrawal goes through a lane of another region,
+/// from the slowest lanes to the fastest and back. It never exceeds the overdraft limit of 0.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn withdrawal_after_an_acknowledged_deposit_is_always_posted() {
+    const ROUTE_COUNT: u64 = 32;
+    let mut cluster = TestCluster::start().await;
+    cluster.control_links(&Command::Slow { node: "lane-west-1".into(), delay_ms: 25 }).unwrap();
+    let get_account = |bank: u32, route: u64| AccountId(u64::from(bank) * 1000 + route);
+    let openings = (1..=3).map(|bank| {
+        let (first, count, owner) = (get_account(bank, 0), ROUTE_COUNT as u32, ClientId(bank));
+        let operation = Operation::OpenAccounts { first, count, owner, overdraft_limit: 0 };
+        Posting::new(OPERATOR, &format!("routes-{bank}"), &operation)
+    });
+    let (first, count) = (get_account(4, 0), ROUTE_COUNT as u32);
+    let sources =
+        Operation::OpenAccounts { first, count, owner: ClientId(1), overdraft_limit: 100 };
+    cluster.submit_postings(openings.chain([Posting::new(OPERATOR, "sources", &sources)])).await;
+
+    let mut clients = Vec::new();
+    for bank in 1..=3 {
+        let (config, credentials) = (cluster.get_config().clone(), cluster.load_credentials(bank));
+        clients.push(Client::connect(config, &credentials, build_client_options()).await.unwrap());
+    }
+    let mut routes = JoinSet::new();
+    for index in 0..ROUTE_COUNT {
+        let banks = [3, 2, 3, 1, 2, 1].into_iter().cycle().skip(index as usize).take(12);
+        let mut route = vec![(1, get_account(4, index))];
+        route.extend(banks.map(|bank| (bank, get_account(bank, index))));
+        routes.spawn(pass_balance(clients.clone(), route));
+    }
+    let calls = routes.join_all().await.concat();
+    assert_all_acknowledged(&calls);
+    assert_eq!(list_result_names(&calls), ["posted"; 12 * ROUTE_COUNT as usize]);
+    cluster.verify_order(&calls).await;
 }

@@ -3,11 +3,19 @@
 //! Each test ends with [`support::TestCluster::verify_order`], which compares every answer that a
 //! client got with the global order and with a serial reference ledger.
 
+mod bad_input;
+mod commands;
+mod corruption;
+mod deduplication;
 mod distributed_bench;
+mod failover;
+mod leader_crash;
 mod ledger;
+mod misconfiguration;
+mod overload;
 #[path = "../../../ledger/tests/reference/mod.rs"]
 #[allow(dead_code)]
 mod reference;
 mod restart;
-#[allow(dead_code)]
+mod state_machine;
 mod support;

@@ -13,7 +13,7 @@ use lanecast_ledger::{AccountId, Operation};
 use lanecast_protocol::{ClientId, ResultCode, SubmitStatus, Transaction};
 use tokio::task::{JoinHandle, JoinSet};
 
-use super::{BANKS, TestCluster, build_client_options};
+use super::{BANKS, RESUME_BOUND, TestCluster, build_client_options};
 
 pub const OPERATOR: u32 = 0;
 /// Client `c` owns the accounts from `c * ACCOUNTS_PER_CLIENT`.
@@ -85,6 +85,31 @@ pub struct Call {
     pub result: Option<ResultCode>,
 }
 
+impl Call {
+    /// Returns a call that starts now, and has no answer yet.
+    pub fn start(posting: Posting) -> Call {
+        let (now, status) = (Instant::now(), SubmitStatus::Unknown);
+        Call { posting, submitted_at: now, answered_at: now, status, result: None }
+    }
+}
+
+/// Panics unless each of `calls` got its status within [`RESUME_BOUND`].
+#[track_caller]
+pub fn assert_prompt_answers<'a>(calls: impl IntoIterator<Item = &'a Call>) {
+    let get_latency = |call: &&Call| call.answered_at - call.submitted_at;
+    let slowest = calls.into_iter().max_by_key(get_latency).expect("there are no calls");
+    assert!(get_latency(&slowest) <= RESUME_BOUND, "{:?} for {slowest:?}", get_latency(&slowest));
+}
+
+/// Returns the number of `calls` with each status.
+pub fn count_statuses<'a>(
+    calls: impl IntoIterator<Item = &'a Call>,
+) -> BTreeMap<&'static str, usize> {
+    let mut counts = BTreeMap::new();
+    calls.into_iter().for_each(|call| *counts.entry(call.status.get_name()).or_default() += 1);
+    counts
+}
+
 /// Panics unless each of `calls` has a position and a result.
 #[track_caller]
 pub fn assert_all_acknowledged(calls: &[Call]) {
@@ -117,16 +142,9 @@ impl RecordingClient {
     }
 
     pub async fn submit_posting(&mut self, posting: Posting) {
-        let (tag, now) = (self.calls.len() as u64, Instant::now());
-        self.submitter.submit(tag, &posting.id, &posting.payload).await.unwrap();
-        let status = SubmitStatus::Unknown;
-        self.calls.push(Call {
-            posting,
-            submitted_at: now,
-            answered_at: now,
-            status,
-            result: None,
-        });
+        let (tag, call) = (self.calls.len() as u64, Call::start(posting));
+        self.submitter.submit(tag, &call.posting.id, &call.posting.payload).await.unwrap();
+        self.calls.push(call);
     }
 
     /// Waits until all calls have ended, and returns them in the order of submission.

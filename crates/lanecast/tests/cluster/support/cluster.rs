@@ -2,13 +2,12 @@
 
 use std::fs;
 use std::ops::{Deref, DerefMut, RangeInclusive};
-use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::thread;
 
 use lanecast_client::{ClientOptions, Reader};
 use lanecast_ledger::{AccountId, Operation};
-use lanecast_protocol::{ClientId, ResultCode};
+use lanecast_protocol::{ClientId, ClusterConfig, ResultCode};
 use lanecast_testbed::cluster::{ClusterOptions, LocalCluster, OPERATOR_NAME};
 use lanecast_testbed::workload::Topology;
 use lanecast_transport::ClientCredentials;
@@ -91,6 +90,14 @@ impl TestCluster {
         self.wait_until_ready().await.unwrap();
     }
 
+    /// Restarts all processes with another `settings.log_cache_mib`.
+    pub async fn set_log_cache_mib(&mut self, log_cache_mib: u64) {
+        let mut config = ClusterConfig::clone(self.get_config());
+        config.settings.log_cache_mib = log_cache_mib;
+        fs::write(self.get_directory().get_config_path(), config.to_toml()).unwrap();
+        self.restart_all_processes().await;
+    }
+
     pub fn load_credentials(&self, client: u32) -> ClientCredentials {
         let name = if client == OPERATOR { OPERATOR_NAME.into() } else { format!("bank-{client}") };
         self.load_client_credentials(&name).unwrap()
@@ -101,12 +108,9 @@ impl TestCluster {
         Reader::new(self.get_config().clone(), &credentials, build_client_options()).unwrap()
     }
 
-    pub fn get_log_path(&self, name: &str) -> PathBuf {
-        self.get_directory().get_path().join("logs").join(format!("{name}.log"))
-    }
-
     pub fn read_log(&self, name: &str) -> String {
-        String::from_utf8_lossy(&fs::read(self.get_log_path(name)).unwrap_or_default()).into()
+        let path = self.get_directory().get_path().join("logs").join(format!("{name}.log"));
+        String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).into()
     }
 }
 

@@ -10,6 +10,8 @@ use tokio::task::JoinSet;
 use super::{BANKS, Call, Posting, RecordingClient, TestCluster, build_client_options, wait_until};
 
 const SUBMIT_INTERVAL: Duration = Duration::from_millis(10);
+/// A bank's payloads repeat after this many postings, which bounds the memory of its calls.
+const PAYLOAD_COUNT_MAX: usize = 1000;
 
 #[derive(Clone)]
 pub struct LoadOptions {
@@ -44,14 +46,19 @@ impl Load {
             let mut client = RecordingClient::open(cluster, bank, options.client.clone(), counter);
             let memo = vec![b'm'; options.memo_bytes];
             load.banks.spawn(async move {
-                let (start, mut index) = (Instant::now(), 0);
+                let (start, mut index, mut payloads) = (Instant::now(), 0, Vec::new());
                 while !is_stopped.load(Ordering::Relaxed) {
-                    if f64::from(index) > start.elapsed().as_secs_f64() * bank_rate {
+                    if index as f64 > start.elapsed().as_secs_f64() * bank_rate {
                         tokio::time::sleep(SUBMIT_INTERVAL).await;
                         continue;
                     }
-                    let transfer = Posting::build_transfer(bank, &format!("{prefix}-{index}"));
-                    client.submit_posting(transfer.append_memo(&memo)).await;
+                    let id = format!("{prefix}-{index}");
+                    if payloads.len() < PAYLOAD_COUNT_MAX {
+                        payloads
+                            .push(Posting::build_transfer(bank, &id).append_memo(&memo).payload);
+                    }
+                    let payload = payloads[index % PAYLOAD_COUNT_MAX].clone();
+                    client.submit_posting(Posting { client: bank, id: id.into(), payload }).await;
                     tokio::task::consume_budget().await;
                     index += 1;
                 }

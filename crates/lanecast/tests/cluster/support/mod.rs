@@ -2,14 +2,20 @@
 
 mod calls;
 mod cluster;
+mod inspection;
 mod load;
 mod order;
+mod raw_connection;
+mod session;
 
 use std::time::{Duration, Instant};
 
 pub use calls::*;
 pub use cluster::*;
+pub use inspection::*;
 pub use load::*;
+pub use raw_connection::*;
+pub use session::*;
 
 /// The limit on any wait that the product makes no timing promise about.
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(60);

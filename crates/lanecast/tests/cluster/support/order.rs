@@ -52,9 +52,7 @@ impl TestCluster {
     pub async fn wait_until_replicas_agree(&mut self, minimum_end: Position) -> Position {
         let mut end = minimum_end;
         wait_until(&format!("all replicas are at position={minimum_end}"), async || {
-            if let Some(exit) = self.poll_unexpected_exit() {
-                panic!("{exit}");
-            }
+            self.assert_no_unexpected_exit();
             let (reader, down_nodes) = (self.get_status_reader(), self.list_down_nodes());
             let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
             let replicas: Vec<_> = status.iter_replicas().map(|(_, replica)| replica).collect();

@@ -1,0 +1,91 @@
+//! A gateway that stops answering, and a lane that loses its majority.
+
+use std::time::{Duration, Instant};
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{Refusal, SubmitStatus};
+use lanecast_testbed::workload::Topology;
+
+use crate::support::*;
+
+/// A client's gateway stops answering without a reset, and new clients find their first address
+/// silent and then dead. Every posting is acknowledged within 2 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_leave_a_silent_or_dead_gateway_within_the_bound() {
+    // The only gateway of the home region of banks 1 and 4.
+    const GATEWAY: &str = "lane-east-1";
+    let mut cluster = TestCluster::start().await;
+    let load = Load::start(&cluster, "load", LoadOptions::default());
+    load.wait_for_acknowledgements(1000).await;
+    cluster.pause_node(GATEWAY).unwrap();
+    let mut calls = cluster.submit_postings(build_transfers(1, "silent", 100)).await;
+    // The calls end before the kill resets any connection.
+    calls.extend(load.finish_calls().await);
+    cluster.kill_node(GATEWAY).unwrap();
+    calls.extend(cluster.submit_postings(build_transfers(1, "dead", 100)).await);
+    assert_all_acknowledged(&calls);
+    assert_prompt_answers(&calls);
+    cluster.verify_order(&calls).await;
+}
+
+/// Some of 64 lanes have no majority for 40 s under 48 MB/s of load. They answer `unavailable`
+/// promptly, the others fill their bounded buffers and answer `busy`, and memory stops growing.
+/// Once the members return, every lane admits again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn lane_without_a_majority_refuses_promptly_and_recovers() {
+    const FILL_DURATION: Duration = Duration::from_secs(25);
+    const MEASURED_DURATION: Duration = Duration::from_secs(15);
+    const GROWTH_KIB_MAX: u64 = 32 << 10;
+    let topology = Topology { replica_count: 3, ..Topology::default() };
+    let mut cluster = TestCluster::start_with_topology(topology).await;
+    let config = cluster.get_config().clone();
+    let followers = &config.lanes[0].members[1..];
+    let names: Vec<_> = followers.iter().map(|&node| cluster.get_node_name(node)).collect();
+    let deadline = Duration::from_secs(3);
+    let client = ClientOptions { deadline, retry_refusals: false, ..ClientOptions::default() };
+    let options = LoadOptions { memo_bytes: 16_000, client, ..LoadOptions::default() };
+    let load = Load::start(&cluster, "outage", options.clone());
+    load.wait_for_acknowledgements(1000).await;
+
+    cluster.kill_nodes(&names).unwrap();
+    let killed_at = Instant::now();
+    tokio::time::sleep(FILL_DURATION).await;
+    let usage_before = cluster.read_node_usage();
+    tokio::time::sleep(MEASURED_DURATION).await;
+    cluster.assert_memory_growth(&usage_before, GROWTH_KIB_MAX);
+    let mut calls = load.finish_calls().await;
+
+    let routers: Vec<_> = BANKS
+        .map(|bank| config.build_lane_router(cluster.load_credentials(bank).get_identity()))
+        .collect();
+    let has_majority = |call: &&Call| {
+        let lane = routers[call.posting.client as usize - 1].select_lane(&call.posting.id);
+        !followers.iter().all(|node| config.lanes[lane.to_index()].members.contains(node))
+    };
+    let (live_calls, stopped_calls): (Vec<_>, Vec<_>) = calls
+        .iter()
+        .filter(|call| call.submitted_at > killed_at + RESUME_BOUND)
+        .partition(has_majority);
+    assert_eq!(
+        count_statuses(stopped_calls.clone()),
+        [("unavailable", stopped_calls.len())].into()
+    );
+    assert_prompt_answers(stopped_calls);
+    assert!(live_calls.iter().all(|call| !call.status.is_acknowledged()));
+    let late_calls =
+        live_calls.into_iter().filter(|call| call.submitted_at > killed_at + FILL_DURATION);
+    assert!(late_calls.clone().any(|call| call.status == SubmitStatus::Refused(Refusal::Busy)));
+    assert_prompt_answers(late_calls.filter(|call| call.status != SubmitStatus::Unknown));
+
+    names.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    for name in &names {
+        cluster.wait_until_rejoined(name).await;
+    }
+    let load = Load::start(&cluster, "recovered", options);
+    load.wait_for_acknowledgements(6000).await;
+    let recovered_calls = load.finish_calls().await;
+    assert_eq!(count_statuses(&recovered_calls).get("busy"), None);
+    calls.extend(recovered_calls);
+    cluster.verify_order(&calls).await;
+}

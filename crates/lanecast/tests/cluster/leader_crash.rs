@@ -1,0 +1,160 @@
+//! A leader dies holding 20,000 unacknowledged transactions, at each stage of their replication.
+//! All are retried, and each is then in the order exactly once.
+//!
+//! The stage is proven from outside, by the members' log files and committed counts. The first
+//! attempts go over one session that never resends, so the leader's death is what ends them.
+
+use lanecast_protocol::ProxyScope;
+use lanecast_testbed::link_emulator::Command;
+use lanecast_testbed::workload::Topology;
+
+use crate::support::*;
+
+const HELD_COUNT: usize = 20_000;
+const ID_PREFIX: &str = "held";
+const LEADER: &str = "lane-east-1";
+const NEAR_FOLLOWER: &str = "lane-central-1";
+const FAR_FOLLOWER: &str = "lane-west-1";
+/// A majority of the other lane. While it is paused, no round completes.
+const OTHER_MAJORITY: [&str; 2] = ["lane-central-2", "lane-west-2"];
+
+struct Scenario {
+    cluster: TestCluster,
+    session: GatewaySession,
+    postings: Vec<Posting>,
+}
+
+impl Scenario {
+    /// Starts 2 lanes on disjoint nodes. Bank 1 uses only the one that [`LEADER`] leads.
+    async fn start() -> Scenario {
+        let small = Topology::build_small();
+        let topology = Topology { lane_count: 2, lane_node_count: 6, replica_count: 2, ..small };
+        let mut cluster = TestCluster::start_with_options(|options| {
+            (options.topology, options.proxy_scope) = (Some(topology), ProxyScope::All);
+        })
+        .await;
+        let members = [LEADER, FAR_FOLLOWER, NEAR_FOLLOWER].map(|name| cluster.get_node_id(name));
+        assert_eq!(cluster.get_config().lanes[0].members, members);
+        let postings = build_transfers(1, ID_PREFIX, HELD_COUNT);
+        cluster.wait_until_rejoined(LEADER).await;
+        let session = GatewaySession::open(&cluster, 1, LEADER).await;
+        Scenario { cluster, session, postings }
+    }
+
+    async fn send_postings(&mut self) {
+        for batch in self.postings.chunks(1000) {
+            self.session.send_batch(batch).await;
+        }
+    }
+
+    /// Counts the held transactions in the write-ahead log of the node `name`.
+    fn count_logged(&self, name: &str) -> usize {
+        let paths = self.cluster.list_data_files(name, "wal", ".wal");
+        let pattern = format!("{ID_PREFIX}-");
+        paths.iter().map(|path| find_pattern_offsets(path, pattern.as_bytes()).len()).sum()
+    }
+
+    async fn wait_until_logged(&self, name: &str) {
+        let description = format!("the log of {name} has all transactions");
+        wait_until(&description, async || self.count_logged(name) == HELD_COUNT).await;
+    }
+
+    async fn fetch_committed_count(&self) -> usize {
+        self.cluster.fetch_members(LEADER).await[0].transaction_count as usize
+    }
+
+    /// Kills the leader, calls `undo_faults`, retries all postings from two regions at once, and
+    /// lets the old leader rejoin. Returns the number of `ordered` answers.
+    async fn kill_leader_and_retry(self, undo_faults: impl FnOnce(&mut TestCluster)) -> usize {
+        let Scenario { mut cluster, session, postings } = self;
+        cluster.kill_node(LEADER).unwrap();
+        let first_calls = session.wait_until_closed().await;
+        assert_eq!(count_statuses(&first_calls), [("unknown", HELD_COUNT)].into());
+        undo_faults(&mut cluster);
+
+        let mut remote_options = build_client_options();
+        remote_options.gateway_region = Some("west".into());
+        let (home_retries, remote_retries) = tokio::join!(
+            cluster.submit_postings(postings.clone()),
+            cluster.submit_with_options(postings.into_iter().rev(), &remote_options)
+        );
+        let retries = [home_retries, remote_retries].concat();
+        assert_all_acknowledged(&retries);
+        let ordered_count = count_statuses(&retries).get("ordered").copied().unwrap_or(0);
+
+        cluster.restart_node(LEADER).unwrap();
+        cluster.wait_until_rejoined(LEADER).await;
+        cluster.assert_deduplication(&retries[..HELD_COUNT], &build_client_options()).await;
+        let order = cluster.verify_order(&[first_calls, retries].concat()).await;
+        let bank_postings = order.transactions.iter().filter(|(posting, _)| posting.client == 1);
+        assert_eq!(bank_postings.count(), HELD_COUNT);
+        ordered_count
+    }
+}
+
+/// The leader's connection has accepted the transactions, and no log has them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn transactions_that_were_only_received_are_ordered_once() {
+    let mut scenario = Scenario::start().await;
+    scenario.cluster.pause_node(LEADER).unwrap();
+    scenario.send_postings().await;
+    assert_eq!(
+        [LEADER, NEAR_FOLLOWER, FAR_FOLLOWER].map(|name| scenario.count_logged(name)),
+        [0; 3]
+    );
+    assert!(scenario.kill_leader_and_retry(|_| {}).await > 0);
+}
+
+/// Only the leader's log has the transactions. It returns with that tail, which is overwritten.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn transactions_in_the_log_of_the_leader_only_are_ordered_once() {
+    let mut scenario = Scenario::start().await;
+    let followers = [NEAR_FOLLOWER, FAR_FOLLOWER];
+    followers.iter().for_each(|name| scenario.cluster.pause_node(name).unwrap());
+    scenario.send_postings().await;
+    scenario.wait_until_logged(LEADER).await;
+    assert_eq!(followers.map(|name| scenario.count_logged(name)), [0; 2]);
+    // A restart discards what waits in the followers' sockets.
+    let restart_followers = |cluster: &mut TestCluster| {
+        followers.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    };
+    assert!(scenario.kill_leader_and_retry(restart_followers).await > 0);
+}
+
+/// A majority has the transactions, and the leader does not know it. The next leader inherits them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn transactions_on_a_majority_keep_their_entries() {
+    let mut scenario = Scenario::start().await;
+    let build_delay = |delay_ms| Command::Slow { node: NEAR_FOLLOWER.into(), delay_ms };
+    scenario.cluster.pause_node(FAR_FOLLOWER).unwrap();
+    scenario.cluster.control_links(&build_delay(5000)).unwrap();
+    scenario.send_postings().await;
+    scenario.wait_until_logged(LEADER).await;
+    scenario.wait_until_logged(NEAR_FOLLOWER).await;
+    assert!(scenario.fetch_committed_count().await <= BANKS.count() + 1);
+    let ordered_count = scenario.kill_leader_and_retry(|cluster| {
+        cluster.control_links(&build_delay(0)).unwrap();
+        cluster.restart_node(FAR_FOLLOWER).unwrap();
+    });
+    assert_eq!(ordered_count.await, 0);
+}
+
+/// The transactions are committed, and their rounds are incomplete because another lane is stalled.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn committed_transactions_keep_their_entries() {
+    let mut scenario = Scenario::start().await;
+    OTHER_MAJORITY.iter().for_each(|name| scenario.cluster.pause_node(name).unwrap());
+    // The other lane may have closed some rounds ahead of time.
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    let expected_count = scenario.fetch_committed_count().await + HELD_COUNT;
+    scenario.send_postings().await;
+    let has_committed = async || scenario.fetch_committed_count().await == expected_count;
+    wait_until("all transactions are committed", has_committed).await;
+    let ordered_count = scenario.kill_leader_and_retry(|cluster| {
+        OTHER_MAJORITY.iter().for_each(|name| cluster.resume_node(name).unwrap());
+    });
+    assert_eq!(ordered_count.await, 0);
+}

@@ -1,0 +1,56 @@
+//! A node that is given the wrong directory or cluster file refuses to run, and names the cause.
+
+use std::fs;
+use std::path::Path;
+
+use lanecast_protocol::ClusterConfig;
+use lanecast_transport::ClusterDirectory;
+use tokio::process::Command;
+
+use crate::support::*;
+
+/// Returns the command of the node `name` on `data_directory`, with a port of its own.
+fn build_node_command(cluster: &TestCluster, name: &str, data_directory: &Path) -> Command {
+    let mut command = cluster.build_command(&format!("node --name {name} --listen 127.0.0.1:0"));
+    command.arg("--data-directory").arg(data_directory);
+    command
+}
+
+async fn assert_refusal(command: &mut Command, cause: &str) {
+    let (_, message) = run_command(command, 2).await;
+    assert!(message.contains(cause), "expected {cause:?} in {message:?}");
+}
+
+/// Data directories are swapped between nodes and between clusters, two processes share one, and a
+/// node has another lane count. Each is refused with its cause, and changes no data.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wrong_data_directory_or_lane_count_is_refused_with_the_cause() {
+    let mut cluster = TestCluster::start().await;
+    let calls =
+        cluster.submit_postings(BANKS.flat_map(|bank| build_transfers(bank, "old", 100))).await;
+    let directory = ClusterDirectory::new(cluster.get_directory().get_path());
+    let other_files = initialize_other_cluster().await;
+    let other_directory = ClusterDirectory::new(other_files.path());
+    let mut config = ClusterConfig::clone(cluster.get_config());
+    config.lanes.pop();
+    let other_config_path = directory.get_path().join("fewer-lanes.toml");
+    fs::write(&other_config_path, config.to_toml()).unwrap();
+
+    for (name, peer) in [("lane-east-1", "lane-west-1"), ("replica-east-1", "replica-west-1")] {
+        let own_data = directory.get_node_data_path(name);
+        assert_refusal(&mut build_node_command(&cluster, name, &own_data), "another process").await;
+
+        cluster.kill_nodes(&[name, peer]).unwrap();
+        let mut command = build_node_command(&cluster, name, &directory.get_node_data_path(peer));
+        let cause = format!("belongs to node_id={}", cluster.get_node_id(peer));
+        assert_refusal(&mut command, &cause).await;
+        let mut command =
+            build_node_command(&cluster, name, &other_directory.get_node_data_path(name));
+        assert_refusal(&mut command, "belongs to cluster_id=").await;
+        let mut command = build_node_command(&cluster, name, &own_data);
+        assert_refusal(command.arg("--cluster").arg(&other_config_path), "the lane count").await;
+        [name, peer].iter().for_each(|name| cluster.restart_node(name).unwrap());
+    }
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+    cluster.verify_order(&calls).await;
+}
