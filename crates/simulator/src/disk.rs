@@ -112,6 +112,7 @@ pub(crate) struct DiskWorkers {
     id_commands: Worker<IdCommand>,
     reads: Worker<DiskRead>,
     is_waiting_for_space: bool,
+    pub has_synced: bool,
     pub completions: Vec<Completion>,
 }
 
@@ -125,6 +126,7 @@ impl DiskWorkers {
             id_commands: Worker::new(),
             reads: Worker::new(),
             is_waiting_for_space: false,
+            has_synced: false,
             completions: Vec::new(),
         }
     }
@@ -208,6 +210,7 @@ impl DiskWorkers {
         }
         self.storage.wal.sync()?;
         oracle.finish_sync(self.node);
+        self.has_synced = true;
         self.completions.push(Completion::Synced(tokens));
         Ok(())
     }

@@ -26,6 +26,7 @@ mod disk;
 mod id_store;
 mod network;
 mod oracle;
+mod random_run;
 mod scheduler;
 mod topology;
 mod trace;
@@ -36,6 +37,7 @@ pub use coverage::{Coverage, RareState};
 pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
 pub use oracle::OrderedTransaction;
+pub use random_run::{RunReport, run_seed};
 pub use topology::Topology;
 pub use trace::enable_trace;
 

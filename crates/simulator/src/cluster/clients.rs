@@ -152,10 +152,9 @@ impl Cluster {
         self.get_call(call).result.expect("the call has a result")
     }
 
-    /// Returns whether `call` is acknowledged and every running replica has applied it.
+    /// Returns whether the status of `call` has a position that every running replica has applied.
     pub fn is_delivered(&self, call: CallId) -> bool {
-        let status = self.get_call(call).status.filter(|status| status.is_acknowledged());
-        let position = status.and_then(SubmitStatus::get_position);
+        let position = self.get_call(call).status.and_then(SubmitStatus::get_position);
         position.is_some_and(|position| self.iter_applied_positions().all(|end| end > position))
     }
 

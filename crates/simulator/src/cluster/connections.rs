@@ -19,6 +19,7 @@ pub enum Direction {
     ToClient,
 }
 
+#[derive(Debug)]
 enum Frame {
     Handshake,
     Request(Request),
@@ -138,6 +139,9 @@ impl Cluster {
     fn send_frame(&mut self, index: usize, direction: Direction, frame: Frame) {
         let connection = &mut self.connections[index];
         let (source, destination) = connection.get_hosts(direction);
+        if let Frame::Handshake | Frame::Close = frame {
+            tracing::debug!("session {index} from {source:?} to {destination:?}: {frame:?}");
+        }
         // The handshakes of TCP and TLS take two round trips.
         let trip_count = if matches!(frame, Frame::Handshake) { 2 } else { 1 };
         let delay = self.network.get_delay(source, destination) * trip_count;

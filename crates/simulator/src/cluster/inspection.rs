@@ -11,7 +11,7 @@ use lanecast_protocol::{
 use lanecast_replica::Replica;
 
 use super::roles::{LaneRole, Process};
-use super::{Cluster, NodeState, to_index};
+use super::{Call, Cluster, NodeState, to_index};
 use crate::{Coverage, OrderedTransaction};
 
 impl Cluster {
@@ -72,14 +72,22 @@ impl Cluster {
         self.find_leader(lane).unwrap_or_else(|| panic!("lane={lane} has no leader\n{self}"))
     }
 
-    /// Returns whether `node` has finished its disk check, and is a voter in each of its lanes by a
-    /// change that it knows to be committed and that the lane has not undone.
+    /// Returns whether the process of `node` has finished its disk check and synced the conclusion.
+    pub fn is_disk_checked(&self, node: NodeId) -> bool {
+        let lane = self.find_lane_role(node);
+        lane.is_some_and(|it| it.workers.has_synced || it.host.iter_members().next().is_none())
+    }
+
+    /// Returns whether the disk of `node` is checked, and it is a voter of each of its lanes both in
+    /// the committed log and in the part of its own log that it knows to be committed.
     pub fn is_full_voter(&self, node: NodeId) -> bool {
         let Some(LaneRole { host, .. }) = self.find_lane_role(node) else { return false };
-        host.iter_statuses().all(|status| status.is_voter)
+        self.is_disk_checked(node)
             && host.iter_members().all(|member| {
-                let log = member.get_log();
-                log.get_membership_at(log.get_commit_index()).1.contains(&member.get_id())
+                let (log, id) = (member.get_log(), member.get_id());
+                member.is_voter()
+                    && log.get_membership_at(log.get_commit_index()).1.contains(&id)
+                    && self.oracle.get_committed_voters(member.get_lane()).contains(&id)
             })
     }
 
@@ -172,6 +180,14 @@ impl fmt::Display for Cluster {
             self.get_order().len(),
             self.unfinished_call_count
         )?;
+        for (id, call) in self.iter_calls().filter(|(_, call)| !call.is_finished).take(5) {
+            let Call { client, start_time, status, .. } = call;
+            let (lane, position) = (self.select_lane(*client, &call.id), self.find_position(id));
+            writeln!(
+                formatter,
+                "{id:?} {client:?} lane={lane} start_time={start_time:?} status={status:?} position={position:?}"
+            )?;
+        }
         for (config, node) in self.config.nodes.iter().zip(&self.nodes) {
             write!(formatter, "node={} {} {:?}", config.id, config.name, node.state)?;
             if let Some(error) = &node.last_error {

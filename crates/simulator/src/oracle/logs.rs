@@ -1,7 +1,7 @@
 //! The entries of each lane, and the one log that it has committed.
 
 use hashbrown::HashMap;
-use lanecast_protocol::{Entry, EntryId, LaneId, NodeId, Round, Term, WalRecord};
+use lanecast_protocol::{Entry, EntryId, LaneId, MemberId, NodeId, Round, Term, WalRecord};
 
 use super::Oracle;
 use crate::RareState;
@@ -12,8 +12,8 @@ pub(super) struct LaneHistory {
     versions: Vec<Vec<(EntryId, Entry)>>,
     pub committed: Vec<Entry>,
     committed_ids: Vec<EntryId>,
-    /// The number of voters at the end of `committed`.
-    voter_count: usize,
+    /// The voters at the end of `committed`.
+    pub voters: Box<[MemberId]>,
     /// The highest term of any entry.
     latest_term: Term,
     /// The term that each node has last handed to its disk.
@@ -27,7 +27,7 @@ impl LaneHistory {
             versions: Vec::new(),
             committed: Vec::new(),
             committed_ids: Vec::new(),
-            voter_count: members.len(),
+            voters: members.iter().copied().map(MemberId::new_founder).collect(),
             latest_term: Term(0),
             written_terms: HashMap::new(),
         }
@@ -115,7 +115,7 @@ impl Oracle {
         let versions = &history.versions[index.0 as usize - 1];
         let had_batch = versions.iter().any(|version| !version.1.batch.is_empty());
         let is_new_term = history.committed.last().is_some_and(|last| last.term != term);
-        let is_interrupted = is_new_term && history.voter_count < history.members.len();
+        let is_interrupted = is_new_term && history.voters.len() < history.members.len();
         let coverage = &mut self.coverage;
         coverage.record_if(RareState::SkipReplacedBatch, is_skip && had_batch);
         coverage
@@ -123,7 +123,9 @@ impl Oracle {
         coverage.record_if(RareState::MembershipChange, entry.voters.is_some());
         coverage.record_if(RareState::InterruptedMembershipChange, is_interrupted);
 
-        history.voter_count = entry.voters.as_ref().map_or(history.voter_count, |it| it.len());
+        if let Some(voters) = &entry.voters {
+            history.voters.clone_from(voters);
+        }
         history.committed.push(entry);
         history.committed_ids.push(id);
     }

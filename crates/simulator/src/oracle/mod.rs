@@ -21,7 +21,7 @@ mod logs;
 mod messages;
 mod order;
 
-use lanecast_protocol::{ClusterConfig, Entry, LaneId};
+use lanecast_protocol::{ClusterConfig, Entry, LaneId, MemberId};
 
 use crate::Coverage;
 pub(crate) use answers::PostingKey;
@@ -55,6 +55,10 @@ impl Oracle {
 
     pub fn get_committed_entries(&self, lane: LaneId) -> &[Entry] {
         &self.lanes[lane.to_index()].committed
+    }
+
+    pub fn get_committed_voters(&self, lane: LaneId) -> &[MemberId] {
+        &self.lanes[lane.to_index()].voters
     }
 
     /// Returns a hash of the messages sent and the entries committed so far.

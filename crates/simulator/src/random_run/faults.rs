@@ -1,0 +1,250 @@
+//! The kinds of faults. Each starts one at a node and schedules its repair.
+
+use std::mem::discriminant;
+use std::time::Duration;
+
+use lanecast_protocol::{NodeId, NodeMessage, Role};
+use rand::{RngExt, SeedableRng};
+
+use super::injector::FaultInjector;
+use super::liveness::CONVERGENCE_TIMEOUT;
+use super::{choose_item, draw_duration};
+use crate::{Delivery, Host, LinkState, NetworkFaults, NodeState, Random, RestoreMode};
+
+/// No fault delays a message by more than this, on top of its link's delay.
+const MESSAGE_DELAY_MS_MAX: u64 = 400;
+
+pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
+    pause_node,
+    pause_node,
+    crash_node,
+    crash_node,
+    interrupt_sync,
+    cut_power,
+    cut_all_power,
+    isolate_node,
+    isolate_region,
+    break_links,
+    break_links,
+    delay_links,
+    disturb_messages,
+    filter_messages,
+    disturb_clock,
+    disturb_disk,
+    fill_disks,
+    fail_sync,
+    wipe_disk,
+    wipe_disk,
+    flip_bit,
+    restore_copy,
+    roll_back_disk,
+];
+
+fn schedule_start(injector: &mut FaultInjector<'_>, node: NodeId) {
+    injector.schedule_repair(move |injector| injector.cluster.start_node(node));
+}
+
+fn pause_node(injector: &mut FaultInjector<'_>, node: NodeId) {
+    injector.cluster.pause_node(node);
+    injector.schedule_repair(move |injector| injector.cluster.resume_node(node));
+}
+
+fn crash_node(injector: &mut FaultInjector<'_>, node: NodeId) {
+    injector.cluster.crash_node(node);
+    schedule_start(injector, node);
+}
+
+fn interrupt_sync(injector: &mut FaultInjector<'_>, node: NodeId) {
+    injector.cluster.run_until(Duration::from_millis(30), |cluster| cluster.is_syncing(node));
+    choose_item(injector.random, &[crash_node, cut_power])(injector, node);
+}
+
+fn cut_power(injector: &mut FaultInjector<'_>, node: NodeId) {
+    injector.cluster.cut_power(node);
+    schedule_start(injector, node);
+}
+
+fn cut_all_power(injector: &mut FaultInjector<'_>, node: NodeId) {
+    injector.cluster.run_until(Duration::from_millis(30), |cluster| cluster.is_syncing(node));
+    injector.cluster.list_nodes().into_iter().for_each(|node| cut_power(injector, node));
+}
+
+fn partition_hosts(injector: &mut FaultInjector<'_>, group: Vec<Host>) {
+    let state = choose_item(injector.random, &[LinkState::Down, LinkState::Stalled]);
+    injector.cluster.set_partition(&group, state);
+    injector.schedule_repair(move |injector| injector.cluster.set_partition(&group, LinkState::Up));
+}
+
+fn isolate_node(injector: &mut FaultInjector<'_>, node: NodeId) {
+    partition_hosts(injector, vec![node.into()]);
+}
+
+fn isolate_region(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let region = &injector.cluster.get_config().find_node(node).expect("the node exists").region;
+    partition_hosts(injector, injector.cluster.list_hosts_in_region(region));
+}
+
+/// Draws all links from `node`, all links to it, some of both, or some links of any host.
+fn draw_links(injector: &mut FaultInjector<'_>, node: NodeId) -> Vec<(Host, Host)> {
+    let (hosts, host, shape) =
+        (injector.cluster.list_hosts(), node.into(), injector.random.random_range(0..4));
+    let links = hosts.iter().flat_map(|&source| hosts.iter().map(move |&it| (source, it)));
+    let links = links.filter(|&(source, destination)| {
+        source != destination
+            && match shape {
+                0 => source == host,
+                1 => destination == host,
+                2 => (source == host || destination == host) && injector.random.random(),
+                _ => injector.random.random_bool(0.3),
+            }
+    });
+    links.collect()
+}
+
+fn break_links(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let state = choose_item(injector.random, &[LinkState::Down, LinkState::Stalled]);
+    let links = draw_links(injector, node);
+    tracing::info!(?links, ?state, "links");
+    links.iter().for_each(|link| injector.cluster.set_link(link.0, link.1, state));
+    injector.schedule_repair(move |injector| {
+        tracing::info!(?links, "links up");
+        links.iter().for_each(|link| injector.cluster.set_link(link.0, link.1, LinkState::Up));
+    });
+}
+
+fn delay_links(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let delay = draw_duration(injector.random, 10, MESSAGE_DELAY_MS_MAX);
+    let links = draw_links(injector, node);
+    tracing::info!(?links, ?delay, "links delayed");
+    links.iter().for_each(|link| injector.cluster.set_link_delay(link.0, link.1, delay));
+    injector.schedule_repair(move |injector| {
+        links.iter().for_each(|it| injector.cluster.set_link_delay(it.0, it.1, Duration::ZERO));
+    });
+}
+
+fn disturb_messages(injector: &mut FaultInjector<'_>, _: NodeId) {
+    let mut draw_ratio = || choose_item(injector.random, &[0.0, 0.01, 0.1, 0.3]);
+    let faults = NetworkFaults {
+        loss_ratio: draw_ratio(),
+        duplication_ratio: draw_ratio(),
+        reordering_ratio: draw_ratio(),
+        reordering_delay_max: draw_duration(injector.random, 10, MESSAGE_DELAY_MS_MAX),
+        jitter_max: draw_duration(injector.random, 1, 64),
+    };
+    injector.cluster.set_network_faults(faults);
+    injector.schedule_repair(|it| it.cluster.set_network_faults(NetworkFaults::default()));
+}
+
+/// Drops, delays or holds some kinds of messages, from all nodes or only from `node`.
+fn filter_messages(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let delay = Delivery::Delay(draw_duration(injector.random, 10, MESSAGE_DELAY_MS_MAX));
+    let delivery = choose_item(injector.random, &[Delivery::Drop, Delivery::Hold, delay]);
+    let source = injector.random.random_bool(0.5).then_some(node);
+    tracing::info!(?source, ?delivery, "message filter");
+    let (mut random, mut decisions) = (Random::from_rng(injector.random), Vec::new());
+    let filter = injector.cluster.add_filter(move |envelope| {
+        let consensus_kind = match &envelope.message {
+            NodeMessage::Consensus { message, .. } => Some(discriminant(message)),
+            _ => None,
+        };
+        let kind = (discriminant(&envelope.message), consensus_kind);
+        let known = decisions.iter().find(|(known_kind, _)| *known_kind == kind).copied();
+        let (_, is_selected) =
+            known.unwrap_or_else(|| *decisions.push_mut((kind, random.random_bool(0.2))));
+        let is_affected = is_selected && source.is_none_or(|it| it == envelope.source.node);
+        if is_affected { delivery } else { Delivery::Deliver }
+    });
+    injector.schedule_repair(move |injector| {
+        tracing::info!("message filter removed");
+        injector.cluster.remove_filter(filter);
+        injector.cluster.release_held_messages();
+    });
+}
+
+fn disturb_clock(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if injector.random.random_bool(0.3) {
+        return injector.cluster.step_clock(node, draw_duration(injector.random, 10, 3_600_000));
+    }
+    injector.cluster.set_clock_rate(node, choose_item(injector.random, &[0.0, 0.3, 0.9, 1.1, 2.0]));
+    injector.schedule_repair(move |injector| injector.cluster.set_clock_rate(node, 1.0));
+}
+
+fn disturb_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let latency = draw_duration(injector.random, 20, 640);
+    match injector.random.random_range(0..3) {
+        0 => injector.cluster.stall_disk(node),
+        1 => injector.cluster.set_disk_latency(node, latency),
+        _ => injector.cluster.set_id_latency(node, latency),
+    }
+    injector.schedule_repair(move |injector| injector.cluster.heal_disk(node));
+}
+
+fn fill_disks(injector: &mut FaultInjector<'_>, node: NodeId) {
+    for other in injector.cluster.list_nodes() {
+        match injector.random.random_range(0..if other == node { 2 } else { 4 }) {
+            0 => injector.cluster.fill_disk(other),
+            1 => injector.cluster.exhaust_disk(other),
+            _ => continue,
+        }
+        injector.schedule_repair(move |injector| injector.cluster.heal_disk(other));
+    }
+}
+
+fn fail_sync(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if injector.cluster.get_node_state(node) == NodeState::Running {
+        injector.cluster.fail_next_sync(node);
+        injector.schedule_repair(move |injector| {
+            injector.cluster.heal_disk(node);
+            injector.cluster.start_node(node);
+        });
+    }
+}
+
+fn wipe_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if injector.try_lose_data(node) {
+        injector.cluster.wipe_disk(node);
+        schedule_start(injector, node);
+    }
+}
+
+/// The node meets the damage in a read, or else at the restart.
+fn flip_bit(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if !injector.damaged_nodes.contains(&node) && injector.try_lose_data(node) {
+        injector.cluster.flip_random_bit(node);
+        injector.damaged_nodes.insert(node);
+        injector.schedule_repair(move |injector| {
+            injector.cluster.restart_node(node);
+            injector.damaged_nodes.remove(&node);
+        });
+    }
+}
+
+fn restore_copy(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if injector.snapshots.contains_key(&node) && injector.try_lose_data(node) {
+        injector.cluster.restore_disk(node, &injector.snapshots[&node], RestoreMode::Copy);
+        schedule_start(injector, node);
+    }
+}
+
+/// A rollback in place is detected only by a reachable witness that has received the node's last
+/// messages, so no other fault lasts from before it until the end of the disk check.
+fn roll_back_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if !injector.snapshots.contains_key(&node) || injector.random.random() {
+        return;
+    }
+    injector.end_faults();
+    let cluster = &mut *injector.cluster;
+    let lane_nodes = cluster.list_nodes_with_role(Role::Lane);
+    cluster.wait_until(CONVERGENCE_TIMEOUT, "all members vote", |cluster| {
+        lane_nodes.iter().all(|&node| cluster.is_full_voter(node))
+    });
+    cluster.run_for(Duration::from_millis(2 * MESSAGE_DELAY_MS_MAX));
+    if injector.try_lose_data(node) {
+        let cluster = &mut *injector.cluster;
+        cluster.restore_disk(node, &injector.snapshots[&node], RestoreMode::InPlace);
+        cluster.run_for(Duration::from_millis(100));
+        cluster.start_node(node);
+        cluster
+            .wait_until(CONVERGENCE_TIMEOUT, "the disk is checked", |it| it.is_disk_checked(node));
+    }
+}

@@ -1,0 +1,83 @@
+//! The end of each run: the healed cluster converges, survives one more fault within the bound of
+//! P4, and answers every posting.
+
+use std::time::Duration;
+
+use lanecast_protocol::{NodeId, Role};
+use rand::RngExt;
+
+use super::{choose_item, draw_duration};
+use crate::{Cluster, Load, NodeState, Random};
+
+/// A healed cluster finishes all calls and all recoveries within this time.
+pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
+const RESUMPTION_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Requires a cluster without faults. Returns the time that delivery took to resume.
+pub fn check_liveness(cluster: &mut Cluster, load: Load, random: &mut Random) -> Duration {
+    cluster.stop_load();
+    cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+    cluster.start_load(load);
+    // Leadership returns to the preferred leaders after about 3 s.
+    let (min_ms, max_ms) = if random.random_bool(0.1) { (2000, 3500) } else { (1, 200) };
+    cluster.run_for(draw_duration(random, min_ms, max_ms));
+
+    let resumption_time = check_resumption(cluster, random);
+    cluster.heal_all();
+    cluster.stop_load();
+    cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+    check_answers(cluster, random);
+    check_replicas(cluster);
+    resumption_time
+}
+
+/// Stops one node. A posting to each lane must then be acknowledged and applied everywhere.
+fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
+    let lanes = &cluster.get_config().lanes;
+    let mut nodes: Vec<NodeId> = cluster.list_nodes();
+    nodes.retain(|&node| lanes.iter().all(|lane| lane.members != [node]));
+    if random.random() {
+        let leaders = cluster.list_lanes().into_iter().filter_map(|lane| cluster.find_leader(lane));
+        let leaders: Vec<NodeId> = leaders.filter(|leader| nodes.contains(leader)).collect();
+        nodes = if leaders.is_empty() { nodes } else { leaders };
+    }
+    let stop_node =
+        choose_item(random, &[Cluster::crash_node, Cluster::pause_node, Cluster::cut_power]);
+    stop_node(cluster, choose_item(random, &nodes));
+    let lanes = cluster.list_lanes().into_iter();
+    let calls: Vec<_> = lanes.map(|lane| cluster.submit_to_lane(lane)).collect();
+    cluster.wait_until(RESUMPTION_TIME_MAX, "delivery resumes (P4)", |cluster| {
+        calls.iter().all(|&call| cluster.is_delivered(call))
+    })
+}
+
+/// Repeats each call that ended without a definite answer, and a few others. Each must now get its
+/// position, and its result unless it is a conflict.
+fn check_answers(cluster: &mut Cluster, random: &mut Random) {
+    let calls = cluster.iter_calls().filter(|(_, call)| {
+        let is_conflict =
+            call.status.is_some_and(|it| it.get_position().is_some() && !it.is_acknowledged());
+        (call.result.is_none() && !is_conflict) || random.random_bool(0.02)
+    });
+    let calls: Vec<_> = calls.map(|(id, call)| (id, cluster.get_client_id(call.client))).collect();
+    // The first clients are the default ones, in order of their IDs.
+    let clients = cluster.list_clients();
+    let retries =
+        calls.into_iter().map(|(call, id)| cluster.resubmit_call(call, clients[id.0 as usize]));
+    let retries: Vec<_> = retries.collect();
+    cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+    for call in retries.into_iter().map(|retry| cluster.get_call(retry)) {
+        let status = call.status.filter(|status| status.get_position().is_some());
+        let is_answered = status.is_some_and(|it| it.is_acknowledged() == call.result.is_some());
+        assert!(is_answered, "a healthy cluster gives no definite answer to {call:?}");
+    }
+}
+
+fn check_replicas(cluster: &Cluster) {
+    let is_running = |node| cluster.get_node_state(node) == NodeState::Running;
+    assert!(cluster.list_nodes().into_iter().all(is_running), "a node has stopped\n{cluster}");
+    let replicas = cluster.list_nodes_with_role(Role::Replica).into_iter();
+    let statuses = replicas.filter_map(|node| Some(cluster.find_replica(node)?.build_status()));
+    let hashes: Vec<_> = statuses.map(|status| (status.chain_hash, status.state_digest)).collect();
+    assert!(hashes.iter().all(|it| *it == hashes[0]), "violation of P2: replica hashes differ");
+}

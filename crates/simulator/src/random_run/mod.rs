@@ -1,0 +1,58 @@
+//! One run from a seed: a random cluster under load and faults, then a liveness phase.
+
+mod faults;
+mod injector;
+mod liveness;
+mod setup;
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::{Cluster, Coverage, Random};
+use injector::FaultInjector;
+
+/// What a passed run did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunReport {
+    /// Equal for all runs of one seed on one build.
+    pub digest: u64,
+    pub coverage: Coverage,
+    pub virtual_duration: Duration,
+    pub event_count: u64,
+    pub transaction_count: u64,
+    /// The time from the last fault until every lane had delivered a new transaction.
+    pub resumption_time: Duration,
+}
+
+/// Runs `seed`. Panics if a promise is violated, or if the product panics.
+pub fn run_seed(seed: u64) -> RunReport {
+    let mut random = Random::seed_from_u64(seed);
+    let (topology, load) = (setup::draw_topology(&mut random), setup::draw_load(&mut random));
+    tracing::info!(seed, ?topology, ?load, "run");
+    let mut cluster = Cluster::new(topology, random.random());
+    setup::add_clients(&mut cluster, &mut random);
+    cluster.start_load(load);
+    FaultInjector::new(&mut cluster, &mut random).inject_faults();
+    let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);
+    RunReport {
+        digest: cluster.get_digest(),
+        coverage: cluster.get_coverage().clone(),
+        virtual_duration: cluster.get_time(),
+        event_count: cluster.get_event_count(),
+        transaction_count: cluster.get_order().len() as u64,
+        resumption_time,
+    }
+}
+
+fn choose_item<T: Copy>(random: &mut Random, items: &[T]) -> T {
+    items[random.random_range(0..items.len())]
+}
+
+/// Draws a duration whose logarithm is uniform, so that short ones are as common as long ones.
+fn draw_duration(random: &mut Random, min_ms: u64, max_ms: u64) -> Duration {
+    let exponent = random.random_range(0..=(max_ms / min_ms).ilog2());
+    let low_us = (1000 * min_ms) << exponent;
+    Duration::from_micros(random.random_range(low_us..=(2 * low_us).min(1000 * max_ms)))
+}

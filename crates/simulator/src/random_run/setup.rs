@@ -1,0 +1,65 @@
+//! Draws the topology, settings, clients and load of a run. Most runs are small, because the cost
+//! of a run grows with its nodes, lanes and rounds.
+
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ClientId, Role, Settings};
+use rand::RngExt;
+
+use super::{choose_item, draw_duration};
+use crate::{ClientSetup, Cluster, Load, Random, Topology};
+
+pub fn draw_topology(random: &mut Random) -> Topology {
+    let member_count = choose_item(random, &[1, 3, 3, 3, 3, 3, 3, 3, 5, 5]);
+    let round_ms = choose_item(random, &[5, 10, 15, 20, 20, 25, 25, 25, 25, 25]);
+    let defaults = Topology::default();
+    // The last fault must leave a gateway, an aggregator and a replica.
+    let lane_node_count = member_count.max(2) + choose_item(random, &[0, 0, 0, 0, 1]);
+    Topology {
+        region_count: choose_item(random, &[1, 2, 3, 3, 3, 3]),
+        rtt_ms: choose_item(random, &[defaults.rtt_ms, defaults.rtt_ms, [2, 4, 5], [80, 10, 70]]),
+        lane_count: choose_item(random, &[1, 1, 2, 2, 2, 2, 3, 3, 4]),
+        member_count,
+        lane_node_count,
+        replica_count: choose_item(random, &[2, 2, 2, 3]),
+        gateway_count: choose_item(random, &[0, 0, 2]),
+        aggregator_count: choose_item(random, &[0, 0, 2]),
+        settings: Settings {
+            round_ms,
+            failure_timeout_ms: defaults.settings.failure_timeout_ms.max(3 * round_ms),
+            log_cache_mib: choose_item(random, &[0, 1, defaults.settings.log_cache_mib]),
+            ..defaults.settings
+        },
+        wal_segment_bytes: choose_item(random, &[16 << 10, 64 << 10, defaults.wal_segment_bytes]),
+        disk_latency: draw_duration(random, 1, 16),
+        step_duration_max: Duration::from_micros(choose_item(random, &[0, 500, 3000])),
+    }
+}
+
+pub fn draw_load(random: &mut Random) -> Load {
+    Load {
+        rate: choose_item(random, &[5.0, 30.0, 30.0, 100.0, 100.0, 300.0]),
+        retry_ratio: choose_item(random, &[0.05, 0.4]),
+        conflict_ratio: choose_item(random, &[0.02, 0.2]),
+        memo_bytes_max: choose_item(random, &[10, 10, 300, 2000]),
+    }
+}
+
+/// Adds second processes of the banks: in other regions, bound to one gateway, with a short
+/// deadline, or without retries of refusals.
+pub fn add_clients(cluster: &mut Cluster, random: &mut Random) {
+    let regions = cluster.get_config().regions.clone();
+    let gateways = cluster.list_nodes_with_role(Role::Gateway);
+    for _ in 0..random.random_range(0..=2) {
+        let options = ClientOptions {
+            deadline: draw_duration(random, 100, 30_000),
+            retry_refusals: random.random(),
+            gateway_region: Some(regions[random.random_range(0..regions.len())].clone()),
+            ..ClientOptions::default()
+        };
+        let client_id = ClientId(random.random_range(1..=regions.len() as u32));
+        let gateway = random.random_bool(0.3).then(|| choose_item(random, &gateways));
+        cluster.add_client(ClientSetup { client_id, gateway, options });
+    }
+}
