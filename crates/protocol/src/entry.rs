@@ -63,7 +63,7 @@ pub struct Entry {
     #[serde(with = "postcard::fixint::le")]
     content_checksum: u64,
     pub progress: Option<Box<Progress>>,
-    /// The lane's voters from this entry on. It adds or removes exactly one.
+    /// The lane's voters from this entry on. It adds, removes or replaces exactly one.
     pub voters: Option<Box<[MemberId]>>,
     #[serde(skip)]
     pub batch: Batch,

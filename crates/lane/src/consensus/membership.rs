@@ -5,6 +5,10 @@
 //! and then adds the new one. Each step changes one voter, takes effect when it is appended, and
 //! waits until the previous step and an entry of the leader's own term are committed. Any two
 //! majorities that can exist at once therefore intersect.
+//!
+//! While another node is between its two steps, the old incarnation is replaced in a single step, so
+//! that a majority of the voters is always a majority of the nodes. The number of voters is even
+//! then, and majorities before and after the step still intersect.
 
 use lanecast_protocol::{LogEnd, MemberId, NodeId, Term, WalRecord};
 
@@ -64,7 +68,7 @@ impl Member {
         }
         let mut new_voters: Vec<MemberId> =
             voters.iter().copied().filter(|voter| voter.node != node).collect();
-        if new_voters.len() == voters.len() {
+        if new_voters.len() == voters.len() || voters.len() < self.members.len() {
             new_voters.push(learner);
         }
         tracing::info!(lane = %self.lane, ?new_voters, "membership change proposed");
