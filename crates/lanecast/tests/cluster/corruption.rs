@@ -140,7 +140,7 @@ async fn damaged_location_file_is_rewritten() {
     let postings = BANKS.flat_map(|bank| build_transfers(bank, "large", 1500));
     let postings = postings.map(|posting| posting.append_memo(&[0; 32_000]));
     assert_all_acknowledged(&scenario.cluster.submit_postings(postings).await);
-    scenario.cluster.set_log_cache_mib(16).await;
+    scenario.cluster.change_settings(|settings| settings.log_cache_mib = 16).await;
     let damage = |scenario: &Scenario| flip_bits(&scenario.list_files("wal", ".index"), 0, 101);
     scenario.damage_stopped_node(damage, "node started").await;
 }
@@ -183,7 +183,7 @@ async fn id_page_damaged_while_running_never_admits_an_id_again() {
 #[ignore = "slow"]
 async fn log_record_damaged_while_running_never_reaches_a_replica() {
     let mut scenario = Scenario::start().await;
-    scenario.cluster.set_log_cache_mib(1).await;
+    scenario.cluster.change_settings(|settings| settings.log_cache_mib = 1).await;
     let load = Load::start(&scenario.cluster, "load", LoadOptions::default());
     load.wait_for_acknowledgements(6000).await;
     scenario.flip_bit_in_transaction(b"old-1500");

@@ -17,7 +17,7 @@ const LANE_NODES: [&str; 3] = ["lane-east-1", "lane-central-1", "lane-west-1"];
 async fn stopped_replica_and_slow_subscriber_do_not_grow_their_peers() {
     const GROWTH_KIB_MAX: u64 = 100 << 10;
     let mut cluster = TestCluster::start().await;
-    cluster.set_log_cache_mib(16).await;
+    cluster.change_settings(|settings| settings.log_cache_mib = 16).await;
     let options = LoadOptions { rate: 2000, memo_bytes: 16_000, ..LoadOptions::default() };
     let load = Load::start(&cluster, "load", options);
     // Fills the caches of the lane nodes and replicas.

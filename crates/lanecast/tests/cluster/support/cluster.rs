@@ -7,7 +7,7 @@ use std::thread;
 
 use lanecast_client::{ClientOptions, Reader};
 use lanecast_ledger::{AccountId, Operation};
-use lanecast_protocol::{ClientId, ClusterConfig, ResultCode};
+use lanecast_protocol::{ClientId, ClusterConfig, ResultCode, Settings};
 use lanecast_testbed::cluster::{ClusterOptions, LocalCluster, OPERATOR_NAME};
 use lanecast_testbed::workload::Topology;
 use lanecast_transport::ClientCredentials;
@@ -90,10 +90,10 @@ impl TestCluster {
         self.wait_until_ready().await.unwrap();
     }
 
-    /// Restarts all processes with another `settings.log_cache_mib`.
-    pub async fn set_log_cache_mib(&mut self, log_cache_mib: u64) {
+    /// Restarts all processes with other settings in the cluster file.
+    pub async fn change_settings(&mut self, change: impl FnOnce(&mut Settings)) {
         let mut config = ClusterConfig::clone(self.get_config());
-        config.settings.log_cache_mib = log_cache_mib;
+        change(&mut config.settings);
         fs::write(self.get_directory().get_config_path(), config.to_toml()).unwrap();
         self.restart_all_processes().await;
     }
