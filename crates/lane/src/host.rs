@@ -18,6 +18,7 @@ use crate::consensus::Member;
 use crate::disk_check::{DiskCheck, DiskOrigin};
 use crate::effects::{Completion, Consumer, Effects, WriteToken};
 use crate::feed::Feed;
+use crate::forward_filter::ForwardFilter;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
 use crate::lane::{Lane, Shared};
 use crate::limits::ID_QUEUE_BYTES_MAX;
@@ -30,6 +31,7 @@ pub struct LaneHost {
     directory_fingerprint: u64,
     is_disk_full: bool,
     witness: Witness,
+    forward_filter: ForwardFilter,
     lanes: Vec<(Lane, Feed)>,
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
@@ -79,6 +81,7 @@ impl LaneHost {
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
             witness: Witness::default(),
+            forward_filter: ForwardFilter::default(),
             lanes,
             lane_indexes,
             shared: Shared {
@@ -300,6 +303,9 @@ impl LaneHost {
             "gateway={} omitted lanes",
             gateway.node
         );
+        if !self.forward_filter.accept_request(gateway.node, request_id) {
+            return;
+        }
         // Half of the queue is reserved for inserts, which followers need in order to make progress.
         if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
             let verdicts = vec![Verdict::Refused(Refusal::Busy); lanes.len()];

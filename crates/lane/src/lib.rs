@@ -9,6 +9,7 @@ pub mod consensus;
 mod disk_check;
 mod effects;
 mod feed;
+mod forward_filter;
 mod host;
 mod id_command;
 mod id_tracker;

@@ -47,7 +47,8 @@ pub enum NodeMessage {
 
     /// Lane to gateway, periodically and on change: all lanes that the sender leads.
     Leaderships { leaderships: Vec<(LaneId, Term)>, is_disk_full: bool },
-    /// Gateway to lane: `lanes` has one element per transaction of `batch`.
+    /// Gateway to lane: `lanes` has one element per transaction of `batch`. `request_id` rises within
+    /// a gateway process, and a lane process ignores a request that does not follow the last one.
     Forward {
         request_id: u64,
         lanes: Vec<LaneId>,
