@@ -18,6 +18,9 @@ use crate::ranking::{compute_dial_stagger, rank_by_distance};
 const CONNECTION_COUNT: usize = 2;
 /// A connection that stays silent for this long after it was suspected is closed.
 const SILENT_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval between status requests to a suspected gateway. If its machine has restarted, only
+/// new bytes make it reset the connection.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// For this long after it recovers, a gateway ranks last among those at its distance.
 const PROBATION_DURATION: Duration = Duration::from_secs(5);
 /// The longest random delay before a lost connection is replaced while another one works. It keeps
@@ -40,6 +43,7 @@ enum State {
         probation_end: Timestamp,
     },
     Suspected {
+        probe_time: Timestamp,
         close_time: Timestamp,
     },
 }
@@ -181,13 +185,21 @@ impl GatewayPool {
         gateway.detector.stop_timer();
     }
 
-    /// Suspects the gateways that have been silent for their timeout. Each is sent a status
-    /// request, whose answer ends the suspicion even if no attempt is outstanding any more.
+    /// Suspects the gateways that have been silent for their timeout. Each is sent status
+    /// requests, whose answers end the suspicion even if no attempt is outstanding any more.
     pub fn detect_failures(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         for (index, gateway) in (0..=u16::MAX).map(GatewayIndex).zip(&mut self.gateways) {
             if gateway.is_responsive() && gateway.detector.detect_failure(now) {
-                gateway.state = State::Suspected { close_time: now + SILENT_CONNECTION_TIMEOUT };
+                gateway.state = State::Suspected {
+                    probe_time: now,
+                    close_time: now + SILENT_CONNECTION_TIMEOUT,
+                };
                 self.replacement_time = now + draw_delay(&mut self.random, REPLACEMENT_DELAY_MAX);
+            }
+            if let State::Suspected { probe_time, close_time } = &mut gateway.state
+                && (*probe_time..*close_time).contains(&now)
+            {
+                *probe_time = now + PROBE_INTERVAL;
                 actions.push(Action::Send { gateway: index, request: Request::Status });
             }
         }
@@ -195,8 +207,7 @@ impl GatewayPool {
 
     /// Returns a suspected gateway whose connection is due to be closed.
     pub fn find_silent_gateway(&self, now: Timestamp) -> Option<GatewayIndex> {
-        let is_silent =
-            |it: &Gateway| matches!(it.state, State::Suspected { close_time } if close_time <= now);
+        let is_silent = |it: &Gateway| matches!(it.state, State::Suspected { close_time, .. } if close_time <= now);
         self.iter_gateways().find(|(_, gateway)| is_silent(gateway)).map(|(index, _)| index)
     }
 
@@ -255,7 +266,9 @@ impl GatewayPool {
                     }
                     responsive_count += 1;
                 }
-                State::Suspected { close_time } => schedule_update(close_time),
+                State::Suspected { probe_time, close_time } => {
+                    schedule_update(probe_time.min(close_time))
+                }
                 State::Disconnected { .. } | State::Dialing { .. } => {}
             }
         }
