@@ -67,6 +67,8 @@ define_rare_states! {
     UnknownStatus,
     /// A gateway answered `unavailable`.
     UnavailableStatus,
+    /// A gateway answered `busy`.
+    BusyStatus,
     /// A gateway gave a full disk as the reason for a refusal.
     DiskFullStatus,
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, WalWrite};
 use lanecast_node::{LaneStorage, NodeError};
-use lanecast_protocol::{IdHasher, NodeId, Timestamp};
+use lanecast_protocol::{IdHasher, LogEnd, NodeId, Timestamp};
 use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
 use rand::RngExt;
 
@@ -43,6 +43,8 @@ pub enum RestoreMode {
 pub(crate) struct NodeDisk {
     pub files: MemoryDisk,
     pub id_store: MemoryIdStore,
+    /// What a replica has stored of the lanes' committed ends.
+    pub frontiers: Option<Vec<LogEnd>>,
     pub latency: Duration,
     pub id_latency: Duration,
     pub is_stalled: bool,

@@ -67,7 +67,7 @@ impl Cluster {
         self.crash_node(node);
         tracing::info!(%node, "disk wiped");
         let disk = self.change_disk(node);
-        (disk.files, disk.is_damaged) = (MemoryDisk::default(), true);
+        (disk.files, disk.frontiers, disk.is_damaged) = (MemoryDisk::default(), None, true);
         disk.id_store.clear_records();
         disk.reset_failure();
         self.oracle.replace_disk(node, None);

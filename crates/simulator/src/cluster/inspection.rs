@@ -78,14 +78,17 @@ impl Cluster {
         lane.is_some_and(|it| it.workers.has_synced || it.host.iter_members().next().is_none())
     }
 
-    /// Returns whether the disk of `node` is checked, and it is a voter of each of its lanes both in
-    /// the committed log and in the part of its own log that it knows to be committed.
+    /// Returns whether the disk of `node` is checked, and in each of its lanes it is a voter by a
+    /// committed change and has synced an entry of its current term.
     pub fn is_full_voter(&self, node: NodeId) -> bool {
         let Some(LaneRole { host, .. }) = self.find_lane_role(node) else { return false };
         self.is_disk_checked(node)
             && host.iter_members().all(|member| {
                 let (log, id) = (member.get_log(), member.get_id());
                 member.is_voter()
+                    && log
+                        .get_point(log.get_synced_index())
+                        .is_some_and(|it| it.term == member.get_term())
                     && log.get_membership_at(log.get_commit_index()).1.contains(&id)
                     && self.oracle.get_committed_voters(member.get_lane()).contains(&id)
             })

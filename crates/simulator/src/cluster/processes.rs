@@ -237,8 +237,12 @@ impl Cluster {
                 Role::Replica => {
                     let (ledger, results) = (Ledger::default(), Box::new(Vec::new()));
                     let (config, stream_id) = (config.clone(), seed >> 32 << 16);
-                    process.replica =
-                        Some(Replica::new(now, config, node_config, stream_id, ledger, results));
+                    let mut replica =
+                        Replica::new(now, config, node_config, stream_id, ledger, results);
+                    if let Some(frontiers) = self.nodes[to_index(node)].disk.frontiers.clone() {
+                        replica.restore_frontiers(frontiers);
+                    }
+                    process.replica = Some(replica);
                 }
             }
         }

@@ -1,6 +1,7 @@
 //! Drives each role as its thread in `lanecast node` does: inputs, then one poll, then outputs.
 
 use std::mem;
+use std::time::Duration;
 
 use lanecast_lane::{Effects, LaneHost};
 use lanecast_ledger::Ledger;
@@ -18,6 +19,9 @@ use crate::network::draw_us;
 use crate::oracle::Oracle;
 use crate::scheduler::Event;
 use crate::{Envelope, RareState, trace};
+
+/// The interval at which a replica stores its frontiers.
+const FRONTIER_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 struct Mailbox {
@@ -41,6 +45,7 @@ pub(super) struct Process {
     pub replica: Option<Replica<Ledger>>,
     /// The number of transactions that the replica has applied.
     pub applied_position: Position,
+    next_frontier_write: Timestamp,
     /// The end of the aggregator's last summary.
     summarized_round: Round,
     /// Indexed by role.
@@ -225,6 +230,10 @@ impl Cluster {
             Role::Replica => {
                 let has_work =
                     process.run_replica(now, &mut inputs, &mut effects.outbox, &self.oracle);
+                if now >= process.next_frontier_write {
+                    process.next_frontier_write = now + FRONTIER_WRITE_INTERVAL;
+                    machine.disk.frontiers = process.replica.as_ref().map(Replica::build_frontiers);
+                }
                 Some(if has_work { now } else { now + self.config.get_round_duration() })
             }
         };

@@ -14,6 +14,8 @@ use crate::{Delivery, Host, LinkState, NetworkFaults, NodeState, Random, Restore
 /// No fault delays a message by more than this, on top of its link's delay.
 const MESSAGE_DELAY_MS_MAX: u64 = 400;
 
+const BURST_MEMO_BYTES: usize = 32_000;
+
 pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     pause_node,
     pause_node,
@@ -38,6 +40,7 @@ pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     flip_bit,
     restore_copy,
     roll_back_disk,
+    send_burst,
 ];
 
 fn schedule_start(injector: &mut FaultInjector<'_>, node: NodeId) {
@@ -247,4 +250,22 @@ fn roll_back_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
         cluster
             .wait_until(CONVERGENCE_TIMEOUT, "the disk is checked", |it| it.is_disk_checked(node));
     }
+}
+
+/// Submits more than a pushed vote, a message or a batch can hold, and stops `node` soon after.
+/// Bursts are expensive, so a run has at most one.
+fn send_burst(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if std::mem::replace(&mut injector.has_sent_burst, true) {
+        return;
+    }
+    let cluster = &mut *injector.cluster;
+    let lane = choose_item(injector.random, &cluster.list_lanes());
+    let client = cluster.get_bank(lane);
+    for _ in 0..choose_item(injector.random, &[10, 10, 10, 10, 10, 40, 40, 150]) {
+        let id = cluster.generate_id_for_lane(client, lane);
+        let payload = cluster.generate_transfer(client, BURST_MEMO_BYTES);
+        cluster.submit_transaction(client, &id, &payload);
+    }
+    cluster.run_for(draw_duration(injector.random, 8, 64));
+    choose_item(injector.random, &[pause_node, crash_node, break_links])(injector, node);
 }

@@ -31,6 +31,7 @@ pub struct FaultInjector<'a> {
     pub lost_nodes: BTreeSet<NodeId>,
     /// The nodes with damage that no recovery has seen yet.
     pub damaged_nodes: BTreeSet<NodeId>,
+    pub has_sent_burst: bool,
     pub snapshots: BTreeMap<NodeId, DiskSnapshot>,
 }
 
@@ -43,6 +44,7 @@ impl<'a> FaultInjector<'a> {
             repairs: BTreeMap::new(),
             repair_count: 0,
             damaged_nodes: BTreeSet::new(),
+            has_sent_burst: false,
             snapshots: BTreeMap::new(),
         }
     }
@@ -55,8 +57,8 @@ impl<'a> FaultInjector<'a> {
             (0..kind_count).map(|_| choose_item(self.random, FAULT_KINDS)).collect();
         let start_ms = choose_item(self.random, &[0, 500, 500, 500, 500]);
         self.run_until(Duration::from_millis(start_ms), |_| false);
-        let end_time = self.cluster.get_time() + draw_duration(self.random, 1000, 4000);
-        let gap_ms_max = choose_item(self.random, &[200, 800, 1600]);
+        let end_time = self.cluster.get_time() + draw_duration(self.random, 1500, 12_000);
+        let gap_ms_max = choose_item(self.random, &[100, 400, 400, 1600]);
         while self.cluster.get_time() < end_time {
             self.take_snapshot();
             let node = self.wait_for_target(gap_ms_max);

@@ -31,7 +31,7 @@ pub fn check_liveness(cluster: &mut Cluster, load: Load, random: &mut Random) ->
     resumption_time
 }
 
-/// Stops one node. A posting to each lane must then be acknowledged and applied everywhere.
+/// Stops one node. A posting to each lane must then get its position and be applied everywhere.
 fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
     let lanes = &cluster.get_config().lanes;
     let mut nodes: Vec<NodeId> = cluster.list_nodes();
@@ -41,8 +41,10 @@ fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
         let leaders: Vec<NodeId> = leaders.filter(|leader| nodes.contains(leader)).collect();
         nodes = if leaders.is_empty() { nodes } else { leaders };
     }
-    let stop_node =
-        choose_item(random, &[Cluster::crash_node, Cluster::pause_node, Cluster::cut_power]);
+    let stop_node = choose_item(
+        random,
+        &[Cluster::crash_node, Cluster::pause_node, Cluster::cut_power, Cluster::restart_node],
+    );
     stop_node(cluster, choose_item(random, &nodes));
     let lanes = cluster.list_lanes().into_iter();
     let calls: Vec<_> = lanes.map(|lane| cluster.submit_to_lane(lane)).collect();

@@ -1,0 +1,92 @@
+//! The shortest scenario for each bug that random runs have found.
+
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ClientId, LaneId, NodeId, NodeMessage, Refusal, SubmitStatus};
+use lanecast_simulator::{ClientSetup, Cluster, Delivery, NetworkFaults, Topology};
+
+const LANE: LaneId = LaneId(0);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+#[test]
+fn two_rejoining_members_leave_four_voters() {
+    let topology =
+        Topology { lane_count: 1, member_count: 5, lane_node_count: 5, ..Topology::default() };
+    let mut cluster = Cluster::start(topology, 1);
+    let members = cluster.list_members(LANE);
+    let (leader, first, second) = (members[0], members[3], members[4]);
+    let count_voters = |cluster: &Cluster| {
+        cluster.find_member(leader, LANE).expect("the leader runs").get_log().get_voters().len()
+    };
+    cluster.wipe_disk(first);
+    cluster.wipe_disk(second);
+    cluster.start_node(second);
+    cluster.wait_until(TIMEOUT, "the second is removed", |cluster| count_voters(cluster) == 4);
+    // The removal cannot commit until the first has caught up too, and that one is promoted first.
+    cluster.pause_node(members[1]);
+    cluster.start_node(first);
+    cluster.run_for(Duration::from_millis(300));
+    cluster.resume_node(members[1]);
+
+    cluster.wait_until(TIMEOUT, "both are voters", |cluster| {
+        assert!(count_voters(cluster) >= 4, "{cluster}");
+        cluster.is_full_voter(first) && cluster.is_full_voter(second)
+    });
+}
+
+#[test]
+fn duplicate_of_refused_request_is_not_admitted() {
+    let mut cluster = Cluster::start(Topology { lane_count: 1, ..Topology::default() }, 1);
+    let (leader, gateway) = (cluster.get_leader(LANE), NodeId(2));
+    let options = ClientOptions { retry_refusals: false, ..ClientOptions::default() };
+    let client =
+        cluster.add_client(ClientSetup { client_id: ClientId(1), gateway: Some(gateway), options });
+    cluster.run_for(Duration::from_millis(200));
+    // The gateway keeps forwarding to the restarted leader, which refuses until it leads again.
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Leaderships { .. } => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.restart_node(leader);
+    cluster.set_network_faults(NetworkFaults {
+        duplication_ratio: 1.0,
+        reordering_delay_max: Duration::from_secs(10),
+        ..NetworkFaults::default()
+    });
+    let calls: Vec<_> = (0..20)
+        .map(|_| {
+            cluster.run_for(Duration::from_millis(2));
+            cluster.submit_transfer(client, LANE)
+        })
+        .collect();
+    cluster.run_for(Duration::from_millis(10));
+    cluster.set_network_faults(NetworkFaults::default());
+    cluster.remove_filter(filter);
+    cluster.run_for(Duration::from_secs(11));
+
+    assert_eq!(cluster.get_leader(LANE), leader);
+    for call in calls {
+        assert_eq!(
+            cluster.get_call(call).status,
+            Some(SubmitStatus::Refused(Refusal::Unavailable))
+        );
+        assert_eq!(cluster.find_position(call), None);
+    }
+}
+
+#[test]
+fn client_replaces_half_open_connection() {
+    let mut cluster = Cluster::start(Topology { gateway_count: 2, ..Topology::default() }, 1);
+    let (first_gateway, second_gateway) = (NodeId(7), NodeId(8));
+    // The kernel acknowledges the client's frames, so nothing is left to retransmit after the restart.
+    cluster.pause_node(first_gateway);
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_for_result(call, TIMEOUT);
+    cluster.cut_power(first_gateway);
+    cluster.start_node(first_gateway);
+
+    cluster.pause_node(second_gateway);
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_until_delivered(call, Duration::from_secs(2));
+}

@@ -1,0 +1,33 @@
+//! A small sample of random runs. The binary runs large ones.
+
+use lanecast_simulator::{Coverage, RareState, run_seed};
+
+const SEED_COUNT: u64 = 100;
+
+#[test]
+fn sample_passes_and_reaches_common_states() {
+    let mut coverage = Coverage::default();
+    for seed in 0..SEED_COUNT {
+        println!("seed={seed}");
+        coverage += &run_seed(seed).coverage;
+    }
+    for state in [
+        RareState::SkipReplacedBatch,
+        RareState::AdoptedVoteTail,
+        RareState::InterruptedMembershipChange,
+        RareState::OldDiskDetected,
+        RareState::InheritedPendingDuplicate,
+        RareState::DiskRead,
+    ] {
+        assert!(coverage.get_count(state) > 0, "{SEED_COUNT} seeds never reach {state:?}");
+    }
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let reports: Vec<_> = (0..8).map(run_seed).collect();
+    for (seed, report) in (0..).zip(&reports) {
+        assert_eq!(run_seed(seed), *report, "seed={seed}");
+    }
+    assert!(reports.windows(2).all(|pair| pair[0].digest != pair[1].digest));
+}
