@@ -1,0 +1,335 @@
+//! The configurations that are checked. Each one concentrates its budget on one concern.
+
+use lanecast_protocol::NodeId;
+
+use crate::configuration::{Budget, Configuration, Search, Start};
+use crate::history::Event::*;
+use crate::node::NodeOptions;
+
+const DEFAULT: Configuration = Configuration {
+    name: "",
+    search: Search::Exhaustive,
+    member_count: 3,
+    start: Start::Leader,
+    budget: ZERO,
+    options: NodeOptions {
+        has_asynchronous_sync: false,
+        has_commit_notices: false,
+        splits_appends: false,
+    },
+    faulty_disk: None,
+    restarting_node: None,
+    has_term_replies: false,
+    has_pre_vote_messages: false,
+    keeps_all_marks: true,
+    rewind_count_max: 1,
+    leader_count_max: 4,
+    expected_events: &[],
+};
+const SLOW: Configuration = Configuration { search: Search::SlowExhaustive, ..DEFAULT };
+const ZERO: Budget = Budget {
+    batches: 0,
+    suspicions: 0,
+    campaigns: 0,
+    handovers: 0,
+    probes: 0,
+    restarts: 0,
+    wipes: 0,
+    promotion_steps: 0,
+    disk_swaps: 0,
+    old_copies: 0,
+};
+const ASYNCHRONOUS: NodeOptions = NodeOptions { has_asynchronous_sync: true, ..DEFAULT.options };
+const EVICTING: NodeOptions = NodeOptions { has_commit_notices: true, ..DEFAULT.options };
+const ALL_OPTIONS: NodeOptions = NodeOptions { has_commit_notices: true, ..ASYNCHRONOUS };
+
+pub fn list_configurations() -> Vec<Configuration> {
+    [TAKEOVER, RESTART, MEMBERSHIP, FIVE_MEMBER, SIMULATION].concat()
+}
+
+const TAKEOVER: &[Configuration] = &[
+    Configuration {
+        name: "first_election",
+        start: Start::Empty,
+        budget: Budget { campaigns: 3, ..ZERO },
+        expected_events: &[TailAdopted, EntryOverwritten],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "skip_against_batch",
+        budget: Budget { batches: 1, suspicions: 2, campaigns: 1, ..ZERO },
+        expected_events: &[SkipBeatsBatch, BatchBeatsSkip, InheritedBatchCommitted],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "marks",
+        budget: Budget { batches: 2, suspicions: 2, ..ZERO },
+        expected_events: &[LearnerAheadOfLeader, HeaderGap],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "asynchronous_takeover",
+        budget: Budget { batches: 1, suspicions: 2, ..ZERO },
+        options: ASYNCHRONOUS,
+        expected_events: &[TailAdopted, EntryOverwritten],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "pre_vote",
+        budget: Budget { batches: 1, suspicions: 2, campaigns: 1, ..ZERO },
+        has_pre_vote_messages: true,
+        expected_events: &[SkipBeatsBatch, TailAdopted],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "eviction",
+        budget: Budget { batches: 1, suspicions: 2, ..ZERO },
+        options: EVICTING,
+        expected_events: &[EvictedEntrySent],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "four_terms",
+        options: NodeOptions { splits_appends: true, ..DEFAULT.options },
+        budget: Budget { batches: 1, suspicions: 2, campaigns: 2, ..ZERO },
+        expected_events: &[BatchBeatsSkip],
+        ..SLOW
+    },
+    Configuration {
+        name: "three_terms_with_eviction",
+        budget: Budget { batches: 1, suspicions: 2, campaigns: 1, ..ZERO },
+        options: EVICTING,
+        expected_events: &[EvictedEntrySent, BatchBeatsSkip],
+        ..SLOW
+    },
+    Configuration {
+        name: "transfer_and_false_suspicion",
+        budget: Budget { batches: 1, suspicions: 1, handovers: 1, ..ZERO },
+        has_term_replies: true,
+        expected_events: &[TailAdopted, SkipBeatsBatch],
+        ..SLOW
+    },
+];
+
+const RESTART: &[Configuration] = &[
+    Configuration {
+        name: "single_member",
+        member_count: 1,
+        start: Start::Empty,
+        budget: Budget { batches: 2, campaigns: 3, restarts: 2, ..ZERO },
+        options: ALL_OPTIONS,
+        expected_events: &[UnsyncedRecordLost],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "restart_in_election",
+        budget: Budget { suspicions: 2, restarts: 1, ..ZERO },
+        options: ASYNCHRONOUS,
+        expected_events: &[UnsyncedRecordLost],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "old_disk",
+        budget: Budget { batches: 1, suspicions: 2, old_copies: 1, ..ZERO },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[CommitAfterOldDisk],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "restart_in_takeover",
+        budget: Budget { batches: 1, suspicions: 2, restarts: 1, ..ZERO },
+        options: ASYNCHRONOUS,
+        expected_events: &[UnsyncedRecordLost, SkipBeatsBatch],
+        ..SLOW
+    },
+    Configuration {
+        name: "restart_then_campaign",
+        budget: Budget { batches: 1, campaigns: 1, restarts: 1, ..ZERO },
+        options: ASYNCHRONOUS,
+        expected_events: &[UnsyncedRecordLost, SkipBeatsBatch],
+        ..SLOW
+    },
+    Configuration {
+        name: "old_leader_disk",
+        budget: Budget { batches: 1, suspicions: 2, campaigns: 1, old_copies: 1, ..ZERO },
+        faulty_disk: Some(NodeId(0)),
+        expected_events: &[CommitAfterOldDisk],
+        ..SLOW
+    },
+    Configuration {
+        name: "old_disk_and_leader_restart",
+        budget: Budget { batches: 1, campaigns: 1, restarts: 1, old_copies: 1, ..ZERO },
+        options: ASYNCHRONOUS,
+        faulty_disk: Some(NodeId(2)),
+        restarting_node: Some(NodeId(0)),
+        expected_events: &[CommitAfterOldDisk, UnsyncedRecordLost],
+        ..SLOW
+    },
+    Configuration {
+        name: "old_disk_in_first_election",
+        start: Start::Empty,
+        budget: Budget { campaigns: 2, restarts: 1, old_copies: 1, ..ZERO },
+        options: ASYNCHRONOUS,
+        faulty_disk: Some(NodeId(2)),
+        restarting_node: Some(NodeId(1)),
+        expected_events: &[CommitAfterOldDisk],
+        ..SLOW
+    },
+];
+
+const MEMBERSHIP: &[Configuration] = &[
+    Configuration {
+        name: "promotion",
+        start: Start::Learner,
+        budget: Budget { suspicions: 1, campaigns: 1, restarts: 1, promotion_steps: 2, ..ZERO },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[PromotionCompleted, PromotionInterrupted],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "wiped_leader",
+        budget: Budget { suspicions: 2, wipes: 1, promotion_steps: 2, ..ZERO },
+        faulty_disk: Some(NodeId(0)),
+        expected_events: &[PromotionCompleted],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "wipe_in_takeover",
+        budget: Budget { batches: 1, suspicions: 2, wipes: 1, promotion_steps: 2, ..ZERO },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[PromotionCompleted, SkipBeatsBatch],
+        ..SLOW
+    },
+    Configuration {
+        name: "promotion_across_terms",
+        start: Start::Learner,
+        budget: Budget { suspicions: 2, campaigns: 2, promotion_steps: 2, ..ZERO },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[PromotionCompleted, PromotionInterrupted],
+        ..SLOW
+    },
+    Configuration {
+        name: "returning_incarnation",
+        budget: Budget {
+            batches: 1,
+            suspicions: 1,
+            wipes: 1,
+            promotion_steps: 2,
+            disk_swaps: 1,
+            ..ZERO
+        },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[RemovedIncarnationReturned],
+        ..SLOW
+    },
+    Configuration {
+        name: "returning_candidate",
+        budget: Budget {
+            suspicions: 1,
+            campaigns: 1,
+            wipes: 1,
+            promotion_steps: 2,
+            disk_swaps: 1,
+            ..ZERO
+        },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[RemovedIncarnationReturned],
+        ..SLOW
+    },
+];
+
+const FIVE_MEMBER: &[Configuration] = &[
+    Configuration {
+        name: "five_takeover",
+        member_count: 5,
+        budget: Budget { suspicions: 3, ..ZERO },
+        keeps_all_marks: false,
+        expected_events: &[LearnerAheadOfLeader],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "five_first_election",
+        member_count: 5,
+        start: Start::Empty,
+        budget: Budget { campaigns: 2, ..ZERO },
+        keeps_all_marks: false,
+        expected_events: &[LearnerAheadOfLeader],
+        ..SLOW
+    },
+    Configuration {
+        name: "five_skip_against_batch",
+        member_count: 5,
+        budget: Budget { batches: 1, suspicions: 3, ..ZERO },
+        rewind_count_max: 0,
+        keeps_all_marks: false,
+        expected_events: &[SkipBeatsBatch, TailAdopted],
+        ..SLOW
+    },
+    Configuration {
+        name: "five_promotion",
+        member_count: 5,
+        start: Start::Learner,
+        budget: Budget { promotion_steps: 2, ..ZERO },
+        faulty_disk: Some(NodeId(4)),
+        keeps_all_marks: false,
+        expected_events: &[PromotionCompleted],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "five_removal_in_takeover",
+        member_count: 5,
+        start: Start::Learner,
+        budget: Budget { suspicions: 3, promotion_steps: 1, ..ZERO },
+        faulty_disk: Some(NodeId(4)),
+        keeps_all_marks: false,
+        expected_events: &[PromotionInterrupted],
+        ..SLOW
+    },
+];
+
+const RANDOM_BUDGET: Budget = Budget {
+    batches: 6,
+    suspicions: 8,
+    campaigns: 6,
+    handovers: 1,
+    probes: 2,
+    restarts: 3,
+    ..ZERO
+};
+const RANDOM_WIPE: Configuration = Configuration {
+    name: "random_wipe",
+    search: Search::Simulation { step_count: 2_000_000 },
+    budget: Budget { wipes: 2, promotion_steps: 6, disk_swaps: 2, ..RANDOM_BUDGET },
+    options: ALL_OPTIONS,
+    faulty_disk: Some(NodeId(2)),
+    has_term_replies: true,
+    keeps_all_marks: false,
+    rewind_count_max: 3,
+    leader_count_max: 8,
+    expected_events: &[SkipBeatsBatch, TailAdopted, PromotionCompleted],
+    ..DEFAULT
+};
+const RANDOM_OLD_DISK: Configuration = Configuration {
+    name: "random_old_disk",
+    budget: Budget { old_copies: 1, ..RANDOM_BUDGET },
+    expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk],
+    ..RANDOM_WIPE
+};
+const FIVE_MEMBER_SEARCH: Search = Search::Simulation { step_count: 500_000 };
+
+const SIMULATION: &[Configuration] = &[
+    RANDOM_WIPE,
+    RANDOM_OLD_DISK,
+    Configuration {
+        name: "five_random_wipe",
+        search: FIVE_MEMBER_SEARCH,
+        member_count: 5,
+        ..RANDOM_WIPE
+    },
+    Configuration {
+        name: "five_random_old_disk",
+        search: FIVE_MEMBER_SEARCH,
+        member_count: 5,
+        ..RANDOM_OLD_DISK
+    },
+];

@@ -1,0 +1,69 @@
+//! The bounds of one search.
+
+use lanecast_protocol::NodeId;
+
+use crate::history::Event;
+use crate::node::NodeOptions;
+
+/// How many more times each action may occur, in the whole lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Budget {
+    /// In addition to the skip with which each leader starts its term.
+    pub batches: u8,
+    pub suspicions: u8,
+    pub campaigns: u8,
+    /// Transfers and resignations.
+    pub handovers: u8,
+    pub probes: u8,
+    pub restarts: u8,
+    pub wipes: u8,
+    pub promotion_steps: u8,
+    pub disk_swaps: u8,
+    pub old_copies: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Start {
+    /// No election has happened.
+    Empty,
+    /// Node 0 leads, and all members have synced its first entry.
+    Leader,
+    /// As `Leader`; then `faulty_disk` was wiped, and has caught up as a learner.
+    Learner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Search {
+    Exhaustive,
+    /// Too large for the default test run.
+    SlowExhaustive,
+    /// Random executions with about `step_count` steps in total.
+    Simulation {
+        step_count: usize,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub struct Configuration {
+    pub name: &'static str,
+    pub search: Search,
+    pub(crate) member_count: u16,
+    pub(crate) start: Start,
+    pub(crate) budget: Budget,
+    pub(crate) options: NodeOptions,
+    /// The node that wipes, disk swaps and old copies affect.
+    pub(crate) faulty_disk: Option<NodeId>,
+    /// The only node that restarts, if not all do.
+    pub(crate) restarting_node: Option<NodeId>,
+    /// Whether `NewerTerm` replies are delivered.
+    pub(crate) has_term_replies: bool,
+    /// Whether pre-votes use the network. Otherwise every pre-vote succeeds at once.
+    pub(crate) has_pre_vote_messages: bool,
+    /// Whether learners may receive any mark ever published, or only each member's latest.
+    pub(crate) keeps_all_marks: bool,
+    /// Per leader and follower.
+    pub(crate) rewind_count_max: u32,
+    /// No message is delivered once more terms than this have been won.
+    pub(crate) leader_count_max: usize,
+    pub(crate) expected_events: &'static [Event],
+}

@@ -1,0 +1,16 @@
+//! A `stateright` model of one lane. It runs the production `Member` and `CommitLearner`, and
+//! supplies their network, disks and timeouts. See `docs/model.md`.
+
+mod catalog;
+mod chooser;
+mod configuration;
+mod hashed;
+mod history;
+mod learner;
+mod model;
+mod node;
+mod state;
+
+pub use catalog::list_configurations;
+pub use configuration::{Configuration, Search};
+pub use model::{Report, check_configuration};

@@ -1,0 +1,298 @@
+//! The actions and properties, and the entry point that checks one configuration.
+
+use lanecast_protocol::{Incarnation, NodeId, Term};
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+use crate::chooser::ProgressChooser;
+use crate::configuration::{Budget, Configuration, Search, Start};
+use crate::hashed::Hashed;
+use crate::history::{Event, EventSet, Violation};
+use crate::node::{Input, compute_transition};
+use crate::state::{DiskState, State};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Step(NodeId, Input),
+    /// The node restarts from its other disk, as the incarnation that is recorded there.
+    SwapDisk(NodeId),
+    /// The node restarts from a copy of its disk that was made in the initial state.
+    RestoreCopy(NodeId),
+    /// The second node tells the first one its term.
+    AnswerCheck(NodeId, NodeId),
+}
+
+/// The outcome of a search.
+#[derive(Debug)]
+pub struct Report {
+    /// Distinct states in an exhaustive search; steps in a simulation.
+    pub state_count: usize,
+    pub depth_max: usize,
+    /// Each violated property with its trace, or else each expected event that did not occur.
+    pub failures: Vec<String>,
+}
+
+pub fn check_configuration(configuration: &Configuration, thread_count: usize) -> Report {
+    let builder = configuration.clone().checker().threads(thread_count);
+    let builder = builder.finish_when(HasDiscoveries::AnyFailures);
+    match configuration.search {
+        Search::Exhaustive | Search::SlowExhaustive => build_report(&builder.spawn_dfs().join()),
+        Search::Simulation { step_count } => {
+            let builder = builder.target_state_count(step_count);
+            build_report(&builder.spawn_simulation(0, ProgressChooser).join())
+        }
+    }
+}
+
+fn build_report(checker: &impl Checker<Configuration>) -> Report {
+    let mut discoveries = checker.discoveries();
+    let (mut violations, mut missing_events) = (Vec::new(), Vec::new());
+    for Property { name, expectation, .. } in checker.model().properties() {
+        match (expectation.discovery_is_failure(), discoveries.remove(name)) {
+            (true, Some(path)) => {
+                let actions = path.into_actions().into_iter().map(|step| format!("\n  {step:?}"));
+                violations.push(format!("violated: {name}{}", actions.collect::<String>()));
+            }
+            (false, None) => missing_events.push(format!("not reached: {name}")),
+            (true, None) | (false, Some(_)) => {}
+        }
+    }
+    Report {
+        state_count: checker.unique_state_count(),
+        depth_max: checker.max_depth(),
+        failures: if violations.is_empty() { missing_events } else { violations },
+    }
+}
+
+impl Model for Configuration {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::new(self);
+        if self.start != Start::Empty {
+            self.apply_input(&mut state, NodeId(0), &Input::Campaign(Term(0)));
+            self.run_until_quiescent(&mut state);
+            state.network.clear();
+            state.marks.clear();
+        }
+        if self.start == Start::Learner {
+            let node = self.faulty_disk.expect("Start::Learner requires faulty_disk");
+            self.apply_input(&mut state, node, &Input::Wipe(Incarnation(u64::MAX)));
+            self.apply_input(&mut state, NodeId(0), &Input::Probe(node));
+            self.run_until_quiescent(&mut state);
+            state.network.clear();
+        }
+        if let Some(node) = self.faulty_disk.filter(|_| self.budget.old_copies > 0) {
+            state.disk = DiskState::HasSpare(Hashed::new(state.get_node(node).copy_disk()));
+        }
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.violation.is_some() {
+            return;
+        }
+        for id in (0..self.member_count).map(NodeId) {
+            let has_faulty_disk = self.faulty_disk == Some(id);
+            if let (true, DiskState::Confirming { peers, .. }) = (has_faulty_disk, &state.disk) {
+                let voters = peers.iter().filter(|&&peer| state.get_node(peer).member.is_voter());
+                actions.extend(voters.map(|&peer| Action::AnswerCheck(id, peer)));
+                continue;
+            }
+            self.list_inputs(state, id, |input| actions.push(Action::Step(id, input)));
+            if has_faulty_disk && matches!(state.disk, DiskState::HasSpare(_)) {
+                actions.extend([Action::SwapDisk(id), Action::RestoreCopy(id)]);
+            }
+        }
+        actions.retain(|action| {
+            state.budget.charge_action(action).is_some()
+                && !matches!(action, Action::Step(id, input) if !self.is_step_useful(state, *id, input))
+        });
+    }
+
+    fn next_state(&self, state: &State, action: Action) -> Option<State> {
+        let budget = state.budget.charge_action(&action)?;
+        let mut next = State { budget, events: EventSet::default(), ..state.clone() };
+        match action {
+            Action::Step(id, input) => self.apply_input(&mut next, id, &input),
+            Action::SwapDisk(id) => {
+                let is_removed = state.history.iter().any(|entry| entry.voter_count.is_some());
+                next.events.insert_if(Event::RemovedIncarnationReturned, is_removed);
+                swap_disk(&mut next, id);
+            }
+            Action::RestoreCopy(id) => {
+                swap_disk(&mut next, id);
+                let peers = (0..self.member_count).map(NodeId).filter(|&peer| peer != id).collect();
+                next.disk = DiskState::Confirming { peers, term: Term(0) };
+            }
+            Action::AnswerCheck(id, peer) => self.answer_check(&mut next, id, peer),
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        macro_rules! forbid {
+            ($($name:ident),*) => {vec![$(Property::always(
+                concat!("no ", stringify!($name)),
+                |_, state: &State| state.violation != Some(Violation::$name),
+            )),*]};
+        }
+        macro_rules! expect {
+            ($($name:ident),*) => {|event: &Event| match event {$(
+                Event::$name => Property::sometimes(
+                    stringify!($name),
+                    |_, state: &State| state.events.contains(Event::$name),
+                ),
+            )*}};
+        }
+        let mut properties =
+            forbid!(Divergence, LostEntry, WrongLearnerOutput, RepeatedTerm, Panic);
+        properties.extend(self.expected_events.iter().map(expect!(
+            SkipBeatsBatch,
+            BatchBeatsSkip,
+            InheritedBatchCommitted,
+            LearnerAheadOfLeader,
+            HeaderGap,
+            TailAdopted,
+            EntryOverwritten,
+            UnsyncedRecordLost,
+            EvictedEntrySent,
+            PromotionCompleted,
+            PromotionInterrupted,
+            RemovedIncarnationReturned,
+            CommitAfterOldDisk
+        )));
+        properties
+    }
+}
+
+impl Configuration {
+    fn list_inputs(&self, state: &State, id: NodeId, mut emit: impl FnMut(Input)) {
+        let node = state.get_node(id);
+        let envelopes = state.network.iter().filter(|envelope| envelope.destination == id);
+        envelopes.for_each(|envelope| emit(Input::Deliver(envelope.clone())));
+        let unsynced_count = node.count_unsynced_records();
+        if unsynced_count > 0 {
+            emit(Input::Sync);
+        }
+        if self.restarting_node.is_none_or(|restarting_node| restarting_node == id) {
+            (0..=unsynced_count).for_each(|record_count| emit(Input::Restart(record_count)));
+        }
+        if self.faulty_disk == Some(id) {
+            emit(Input::Wipe(Incarnation(u64::from(state.budget.wipes))));
+        }
+        if node.member.is_leader() {
+            emit(Input::AppendBatch);
+            emit(Input::Resign);
+            for peer in (0..self.member_count).map(NodeId).filter(|&peer| peer != id) {
+                emit(Input::Transfer(peer));
+                emit(Input::Probe(peer));
+                emit(Input::Promote(peer));
+            }
+        } else if !node.member.is_leaderless() {
+            emit(Input::Suspect);
+        } else if self.has_pre_vote_messages {
+            emit(Input::StartPreVote);
+        } else {
+            let terms = state.nodes.iter().map(|other| other.member.get_term());
+            let terms = terms.filter(|&term| term > node.member.get_term());
+            terms.chain([Term(0)]).for_each(|term| emit(Input::Campaign(term)));
+        }
+    }
+
+    /// Returns whether the step changes anything and stays within the bounds.
+    fn is_step_useful(&self, state: &State, id: NodeId, input: &Input) -> bool {
+        let old_node = state.get_node(id);
+        let Some(transition) = compute_transition(old_node, input) else { return true };
+        let (node, effects) = &*transition;
+        if matches!(input, Input::Promote(_)) {
+            return node.log.last().is_some_and(|entry| entry.voter_count.is_some());
+        }
+        // Only a leader that campaigns at once raises the highest term without using the budget.
+        if matches!(input, Input::Deliver(_)) && state.won_terms.len() > self.leader_count_max {
+            return false;
+        }
+        node != old_node
+            || (effects.messages.iter())
+                .any(|sent| !state.network.contains(sent) && state.is_relevant(sent, self))
+    }
+
+    fn apply_input(&self, state: &mut State, id: NodeId, input: &Input) {
+        if matches!(input, Input::Wipe(_)) && state.budget.disk_swaps > 0 {
+            state.disk = DiskState::HasSpare(Hashed::new(state.get_node(id).copy_disk()));
+        }
+        let Some(transition) = compute_transition(state.get_node(id), input) else {
+            state.violation = Some(Violation::Panic);
+            return;
+        };
+        let (node, effects) = &*transition;
+        state.violation =
+            state.violation.or(state.record_step(node, effects, self.keeps_all_marks).err());
+        let mut network = std::mem::take(&mut state.network);
+        for envelope in &effects.messages {
+            envelope.insert_into(&mut network);
+        }
+        network.retain(|envelope| state.is_relevant(envelope, self));
+        state.network = network;
+    }
+
+    fn answer_check(&self, next: &mut State, id: NodeId, peer: NodeId) {
+        let peer_term = next.get_node(peer).member.get_term();
+        let DiskState::Confirming { peers, term } = &mut next.disk else { return };
+        peers.retain(|&other| other != peer);
+        *term = peer_term.max(*term);
+        if peers.is_empty() {
+            let term = *term;
+            next.disk = DiskState::Confirmed(term);
+            self.apply_input(next, id, &Input::Confirm(term));
+        }
+    }
+
+    /// Completes all writes and delivers all messages, until that changes nothing.
+    fn run_until_quiescent(&self, state: &mut State) {
+        loop {
+            let mut steps = Vec::new();
+            for id in (0..self.member_count).map(NodeId) {
+                self.list_inputs(state, id, |input| steps.push((id, input)));
+            }
+            let Some((id, input)) = steps.into_iter().find(|(id, input)| {
+                matches!(input, Input::Sync | Input::Deliver(_))
+                    && self.is_step_useful(state, *id, input)
+            }) else {
+                return;
+            };
+            self.apply_input(state, id, &input);
+        }
+    }
+}
+
+fn swap_disk(state: &mut State, id: NodeId) {
+    let current = DiskState::HasSpare(Hashed::new(state.get_node(id).copy_disk()));
+    if let DiskState::HasSpare(spare) = std::mem::replace(&mut state.disk, current) {
+        state.set_node(spare);
+    }
+}
+
+impl Budget {
+    /// Returns what remains after `action`, unless the budget does not cover it.
+    fn charge_action(mut self, action: &Action) -> Option<Budget> {
+        let remaining = match action {
+            Action::SwapDisk(_) => &mut self.disk_swaps,
+            Action::RestoreCopy(_) => &mut self.old_copies,
+            Action::AnswerCheck(..) => return Some(self),
+            Action::Step(_, input) => match input {
+                Input::Deliver(_) | Input::Sync | Input::Confirm(_) => return Some(self),
+                Input::AppendBatch => &mut self.batches,
+                Input::Promote(_) => &mut self.promotion_steps,
+                Input::Probe(_) => &mut self.probes,
+                Input::Suspect => &mut self.suspicions,
+                Input::StartPreVote | Input::Campaign(_) => &mut self.campaigns,
+                Input::Transfer(_) | Input::Resign => &mut self.handovers,
+                Input::Restart(_) => &mut self.restarts,
+                Input::Wipe(_) => &mut self.wipes,
+            },
+        };
+        *remaining = remaining.checked_sub(1)?;
+        Some(self)
+    }
+}

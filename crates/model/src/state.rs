@@ -1,0 +1,171 @@
+//! The state of a whole lane, and the checks that run at each step.
+//!
+//! The network is the set of all messages ever sent. Any of them may be delivered at any time, any
+//! number of times, or never, which covers loss, duplication, reordering and partitions.
+
+use lanecast_protocol::{ConsensusMessage, NodeId, Term};
+
+use crate::configuration::{Budget, Configuration};
+use crate::hashed::Hashed;
+use crate::history::{EntrySummary, Event, EventSet, Violation, is_consistent};
+use crate::learner::{PublishedMark, learn_from_marks};
+use crate::node::{Effects, Envelope, Node};
+
+/// What has happened to the disk of `Configuration::faulty_disk`.
+#[derive(Clone, PartialEq, Hash)]
+pub enum DiskState {
+    Intact,
+    /// The node has another disk, as which it can restart.
+    HasSpare(Hashed<Node>),
+    /// The node has restarted from an old copy, and handles nothing until all peers have answered.
+    Confirming {
+        peers: Vec<NodeId>,
+        term: Term,
+    },
+    /// The peers' highest term was this one.
+    Confirmed(Term),
+}
+
+#[derive(Clone, PartialEq, Hash)]
+pub struct State {
+    /// Indexed by node ID.
+    pub nodes: Vec<Hashed<Node>>,
+    pub network: Vec<Hashed<Envelope>>,
+    pub marks: Vec<Hashed<PublishedMark>>,
+    /// The longest log that any member or learner has considered committed.
+    pub history: Hashed<Vec<EntrySummary>>,
+    pub won_terms: Vec<Term>,
+    pub disk: DiskState,
+    pub budget: Budget,
+    pub violation: Option<Violation>,
+    pub events: EventSet,
+}
+
+impl State {
+    pub fn new(configuration: &Configuration) -> State {
+        let members: Vec<NodeId> = (0..configuration.member_count).map(NodeId).collect();
+        let nodes = members.iter().map(|&id| Node::new(id, members.clone(), configuration.options));
+        State {
+            nodes: nodes.map(Hashed::new).collect(),
+            network: Vec::new(),
+            marks: Vec::new(),
+            history: Hashed::new(Vec::new()),
+            won_terms: Vec::new(),
+            disk: DiskState::Intact,
+            budget: configuration.budget,
+            violation: None,
+            events: EventSet::default(),
+        }
+    }
+
+    pub fn get_node(&self, id: NodeId) -> &Hashed<Node> {
+        &self.nodes[usize::from(id.0)]
+    }
+
+    pub fn set_node(&mut self, node: Hashed<Node>) {
+        let index = usize::from(node.member.get_id().node.0);
+        self.nodes[index] = node;
+    }
+
+    /// Stores the result of a step of `node`, except its messages, and checks the safety properties.
+    pub fn record_step(
+        &mut self,
+        node: &Hashed<Node>,
+        effects: &Effects,
+        keeps_all_marks: bool,
+    ) -> Result<(), Violation> {
+        self.set_node(node.clone());
+        self.events.insert_all(effects.events);
+        if effects.is_elected {
+            let term = node.member.get_term();
+            let index = self.won_terms.binary_search(&term).err().ok_or(Violation::RepeatedTerm)?;
+            self.won_terms.insert(index, term);
+            let mut uncommitted =
+                self.nodes.iter().flat_map(|n| n.log.iter().skip(self.history.len()));
+            let is_changing = uncommitted.any(|entry| entry.voter_count.is_some());
+            self.events.insert_if(Event::PromotionInterrupted, is_changing);
+        }
+        self.extend_history(node.get_committed_log())?;
+        if !keeps_all_marks && let Some(new_mark) = effects.marks.last() {
+            self.marks.retain(|mark| mark.source != new_mark.source);
+        }
+        if effects.marks.iter().filter(|mark| mark.insert_into(&mut self.marks)).count() > 0 {
+            let learned = learn_from_marks(&self.marks)?;
+            self.events.insert_if(Event::HeaderGap, learned.has_header_gap);
+            let is_ahead = learned.log.len() > self.history.len();
+            self.events.insert_if(Event::LearnerAheadOfLeader, is_ahead);
+            self.extend_history(&learned.log)?;
+        }
+        self.check_leaders()
+    }
+
+    fn extend_history(&mut self, log: &[EntrySummary]) -> Result<(), Violation> {
+        if !is_consistent(log, &self.history) {
+            return Err(Violation::Divergence);
+        }
+        if log.len() > self.history.len() {
+            let last_term = log[log.len() - 1].point.term;
+            for entry in &log[self.history.len()..] {
+                self.record_commit_events(entry, last_term);
+            }
+            self.history = Hashed::new(log.to_vec());
+        }
+        Ok(())
+    }
+
+    fn record_commit_events(&mut self, entry: &EntrySummary, commit_term: Term) {
+        let is_batch = entry.count > 0;
+        let has_rival = (self.nodes.iter().flat_map(|node| &node.log))
+            .any(|other| other.point.round == entry.point.round && (other.count > 0) != is_batch);
+        let events = &mut self.events;
+        events.insert_if(Event::SkipBeatsBatch, has_rival && !is_batch);
+        events.insert_if(Event::BatchBeatsSkip, has_rival && is_batch);
+        events
+            .insert_if(Event::InheritedBatchCommitted, is_batch && entry.point.term < commit_term);
+        events.insert_if(Event::PromotionCompleted, entry.voter_count == Some(self.nodes.len()));
+        let is_after_copy = matches!(self.disk, DiskState::Confirmed(term) if commit_term > term);
+        events.insert_if(Event::CommitAfterOldDisk, is_after_copy);
+    }
+
+    /// The history always ends with an entry that was committed in its own term.
+    fn check_leaders(&self) -> Result<(), Violation> {
+        let Some(last) = self.history.last() else { return Ok(()) };
+        let is_lost = self.nodes.iter().any(|node| {
+            node.member.is_leader()
+                && node.member.get_term() >= last.point.term
+                && node.log.get(self.history.len() - 1) != Some(last)
+        });
+        if is_lost { Err(Violation::LostEntry) } else { Ok(()) }
+    }
+
+    /// Returns whether `envelope` is within the bounds and may still have an effect.
+    pub fn is_relevant(&self, envelope: &Envelope, configuration: &Configuration) -> bool {
+        let node = self.get_node(envelope.destination);
+        let is_leading = |term| node.member.is_leader() && node.member.get_term() == term;
+        // A term that is on disk decreases only if the disk is replaced.
+        let is_replaceable = configuration.faulty_disk == Some(envelope.destination)
+            && self.budget.wipes + self.budget.disk_swaps + self.budget.old_copies > 0;
+        let term_min = if is_replaceable { Term(0) } else { node.durable.get_term() };
+        match envelope.message {
+            ConsensusMessage::Synced { term, .. } => is_leading(term),
+            ConsensusMessage::Rejected { term, epoch, .. } => {
+                is_leading(term) && epoch < configuration.rewind_count_max
+            }
+            ConsensusMessage::NewerTerm { term, .. } => {
+                configuration.has_term_replies && term > term_min
+            }
+            ConsensusMessage::Vote { term, .. } => {
+                term >= term_min
+                    && (is_replaceable || self.budget.restarts > 0 || !is_leading(term))
+            }
+            ConsensusMessage::Heartbeat { term, .. }
+            | ConsensusMessage::Append { term, .. }
+            | ConsensusMessage::VoteRequest { term, .. } => {
+                configuration.has_term_replies || term >= term_min
+            }
+            ConsensusMessage::PreVote { request_term, .. } => request_term >= term_min,
+            ConsensusMessage::PreVoteRequest { .. } => true,
+            ConsensusMessage::TransferRequest { .. } => false,
+        }
+    }
+}
