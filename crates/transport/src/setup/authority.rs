@@ -3,7 +3,7 @@
 use lanecast_protocol::ClusterId;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose, SanType,
+    KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SanType,
 };
 
 use super::{Identity, Subject, format_server_name};
@@ -25,7 +25,7 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, format!("Lanecast CA {cluster_id}"));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let issuer = CertifiedIssuer::self_signed(params, KeyPair::generate()?)?;
+        let issuer = CertifiedIssuer::self_signed(params, generate_key()?)?;
         Ok(Authority { cluster_id, issuer })
     }
 
@@ -53,8 +53,24 @@ impl Authority {
         }
         let identity = Identity { cluster_id: self.cluster_id, subject };
         params.subject_alt_names.push(SanType::URI(identity.to_string().try_into()?));
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = params.signed_by(&key, &self.issuer)?.pem();
         Ok(KeyMaterial { certificate, private_key: key.serialize_pem() })
+    }
+}
+
+/// rcgen's default curve is P-384, with which a handshake costs several times as much.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_are_on_the_documented_curve() {
+        // An uncompressed P-256 point: one tag byte and two coordinates.
+        assert_eq!(generate_key().unwrap().public_key_raw().len(), 1 + 2 * 32);
     }
 }
