@@ -148,10 +148,11 @@ impl Forwarder {
         Some(request.attempts)
     }
 
-    /// Gives up on the attempts that were forwarded in `lanes`, passing each to `abandon`.
+    /// Gives up on the attempts that were queued or sent in `lanes`, passing each to `abandon`.
     pub fn abandon_lanes(&mut self, lanes: &[LaneId], mut abandon: impl FnMut(Attempt)) {
-        for (lane, attempt) in self.requests.values_mut().flat_map(|request| &mut request.attempts)
-        {
+        let sent = self.requests.values_mut().flat_map(|request| &mut request.attempts);
+        let queued = self.queues.values_mut().flat_map(|queue| &mut queue.attempts);
+        for (lane, attempt) in sent.chain(queued) {
             if let Some(attempt) = attempt.take_if(|_| lanes.contains(lane)) {
                 abandon(attempt);
             }
@@ -179,5 +180,28 @@ impl Forwarder {
         outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
         self.requests
             .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{ClientId, SessionId};
+
+    use super::*;
+
+    /// Such an attempt goes to the old leader, and would otherwise wait for the request timeout.
+    #[test]
+    fn new_leader_abandons_an_attempt_that_is_still_queued() {
+        let (now, lane, leader) = (Timestamp(0), LaneId(0), NodeId(1));
+        let mut forwarder = Forwarder::new(1, 0);
+        forwarder.handle_leaderships(now, leader, &[(lane, Term(0).advance_to_owner(leader))]);
+        let attempt = Attempt { session: SessionId(1), tag: 7 };
+        let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: b"payload" };
+        let outbox = &mut Outbox::default();
+        forwarder.forward_transaction(now, lane, attempt, transaction, outbox).unwrap();
+
+        let mut abandoned_tags = Vec::new();
+        forwarder.abandon_lanes(&[lane], |attempt| abandoned_tags.push(attempt.tag));
+        assert_eq!(abandoned_tags, [attempt.tag]);
     }
 }
