@@ -103,7 +103,8 @@ impl Model for Order {
 /// Returns the number of positions if `calls`, which cover a cluster's whole life, are linearizable.
 pub fn check_calls(calls: &[Call]) -> Result<usize, Rejection> {
     // A refused call has no effect, and is valid in every state.
-    let calls: Vec<Call> = calls.iter().copied().filter(|it| it.answer != Answer::Refused).collect();
+    let calls: Vec<Call> =
+        calls.iter().copied().filter(|it| it.answer != Answer::Refused).collect();
     let (positions, position_count) = assign_positions(&calls);
     let acknowledged_calls = find_acknowledged_calls(&calls);
     let mut windows = vec![Vec::new(); position_count.div_ceil(WINDOW_POSITION_COUNT)];
@@ -158,7 +159,8 @@ fn assign_positions(calls: &[Call]) -> (HashMap<usize, usize>, usize) {
     positions.values().for_each(|&position| is_answered[position.min(end - 1)] = true);
     let mut free_positions = (0..end).filter(|&position| !is_answered[position]);
 
-    let mut unanswered: Vec<_> = calls.iter().filter(|it| !positions.contains_key(&it.id)).collect();
+    let mut unanswered: Vec<_> =
+        calls.iter().filter(|it| !positions.contains_key(&it.id)).collect();
     unanswered.sort_by_key(|call| call.start_us);
     for call in unanswered {
         if !positions.contains_key(&call.id) {

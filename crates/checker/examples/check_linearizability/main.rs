@@ -12,7 +12,8 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 
 fn main() -> Result<ExitCode> {
-    let directory = std::env::args_os().nth(1).context("expected the argument HISTORY_DIRECTORY")?;
+    let directory =
+        std::env::args_os().nth(1).context("expected the argument HISTORY_DIRECTORY")?;
     let calls = linearizability::read_calls(&PathBuf::from(directory).join("attempts.csv"))?;
     match linearizability::check_calls(&calls) {
         Ok(position_count) => {
