@@ -68,7 +68,7 @@ impl TestCluster {
     }
 
     /// Gives the operator and each bank [`ACCOUNTS_PER_CLIENT`] accounts.
-    pub async fn open_accounts(&self) {
+    pub async fn open_accounts(&self) -> Vec<Call> {
         let postings = (0..=self.options.bank_count).map(|owner| {
             let operation = Operation::OpenAccounts {
                 first: AccountId(u64::from(owner) * ACCOUNTS_PER_CLIENT),
@@ -78,9 +78,11 @@ impl TestCluster {
             };
             Posting::new(OPERATOR, &format!("open-{owner}"), &operation)
         });
-        for Call { posting, status, result, .. } in self.submit_postings(postings).await {
-            assert_eq!(result, Some(ResultCode::SUCCESS), "{posting:?} has status={status:?}");
+        let calls = self.submit_postings(postings).await;
+        for Call { posting, status, result, .. } in &calls {
+            assert_eq!(*result, Some(ResultCode::SUCCESS), "{posting:?} has status={status:?}");
         }
+        calls
     }
 
     /// Kills all processes at the same time, the link emulator included, and starts them again.
