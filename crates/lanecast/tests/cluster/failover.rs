@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{Refusal, SubmitStatus};
+use lanecast_protocol::{LaneId, Refusal, Role, SubmitStatus};
 use lanecast_testbed::workload::Topology;
 
 use crate::support::*;
@@ -26,6 +26,26 @@ async fn clients_leave_a_silent_or_dead_gateway_within_the_bound() {
     assert_all_acknowledged(&calls);
     assert_prompt_answers(&calls);
     cluster.verify_order(&calls).await;
+}
+
+/// Submits each of the `postings` of bank 1 to each running gateway, over sessions that never fail
+/// over, and expects a prompt `unavailable`.
+async fn assert_unavailable_at_all_gateways(
+    cluster: &TestCluster,
+    postings: &[Posting],
+) -> Vec<Call> {
+    let (down_nodes, mut calls) = (cluster.list_down_nodes(), Vec::new());
+    for node in &cluster.get_config().nodes {
+        if node.roles.contains(&Role::Gateway) && !down_nodes.contains(&node.id) {
+            let mut session = GatewaySession::open(cluster, 1, &node.name).await;
+            for posting in postings {
+                calls.push(session.submit_attempt(posting.clone()).await);
+            }
+        }
+    }
+    assert_eq!(count_statuses(&calls), [("unavailable", calls.len())].into());
+    assert_prompt_answers(&calls);
+    calls
 }
 
 /// Some of 64 lanes have no majority for 40 s under 48 MB/s of load. They answer `unavailable`
@@ -67,16 +87,20 @@ async fn lane_without_a_majority_refuses_promptly_and_recovers() {
         .iter()
         .filter(|call| call.submitted_at > killed_at + RESUME_BOUND)
         .partition(has_majority);
-    assert_eq!(
-        count_statuses(stopped_calls.clone()),
-        [("unavailable", stopped_calls.len())].into()
-    );
+    // A call that the client moved to its other gateway is `unknown`, although that one refused it.
+    let mut statuses = count_statuses(stopped_calls.clone());
+    statuses.remove("unknown");
+    assert_eq!(Vec::from_iter(statuses.into_keys()), ["unavailable"]);
     assert_prompt_answers(stopped_calls);
     assert!(live_calls.iter().all(|call| !call.status.is_acknowledged()));
     let late_calls =
         live_calls.into_iter().filter(|call| call.submitted_at > killed_at + FILL_DURATION);
     assert!(late_calls.clone().any(|call| call.status == SubmitStatus::Refused(Refusal::Busy)));
     assert_prompt_answers(late_calls.filter(|call| call.status != SubmitStatus::Unknown));
+
+    let mut probes = build_transfers(1, "probe", 100);
+    probes.retain(|posting| routers[0].select_lane(&posting.id) == LaneId(0));
+    calls.extend(assert_unavailable_at_all_gateways(&cluster, &probes).await);
 
     names.iter().for_each(|name| cluster.restart_node(name).unwrap());
     for name in &names {

@@ -47,6 +47,16 @@ impl GatewaySession {
         self.calls
     }
 
+    /// Sends `posting` once, and returns its first status. Requires that no other call is open.
+    pub async fn submit_attempt(&mut self, posting: Posting) -> Call {
+        self.send_batch(&[posting]).await;
+        let is_unanswered = |call: &Call| call.answered_at == call.submitted_at;
+        while self.calls.last().is_some_and(is_unanswered) {
+            self.read_answers().await.expect("the gateway closed the session");
+        }
+        self.calls.last().unwrap().clone()
+    }
+
     /// Returns the calls as they are when the session ends, without sending anything.
     pub async fn wait_until_closed(mut self) -> Vec<Call> {
         while self.read_answers().await.is_some() {}

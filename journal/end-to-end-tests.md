@@ -1,0 +1,73 @@
+# End-to-end tests
+
+The unit tests of each crate passed while nothing checked a whole cluster of real processes against
+what its clients were told. `crates/lanecast/tests/cluster/` does that. All figures here are from a
+busy 32-core AMD EPYC virtual machine, with the test profile (`opt-level = 1`).
+
+## One check for all tests
+
+The tests record every call and end with `verify_order`. It waits until all replicas report one
+position, compares their chain hashes and digests, and reads the whole order as the operator. Then it
+checks each call's status, position and result, the uniqueness of IDs, real-time order, and every
+result and balance against the serial reference. Transfers are close to the overdraft limit, so results
+depend on the order.
+
+The client retries by itself, which can hide a loss: a lost posting is simply ordered again. The test of
+a full crash therefore lets all calls expire before the nodes start again.
+
+## Proving what a leader holds
+
+Nodes have no test hooks, so the stage of the 20,000 transactions is proven from outside.
+
+| Stage | Set-up | Evidence |
+|---|---|---|
+| Received | The leader is stopped | The socket has accepted all frames, and no log file has an ID |
+| In the leader's log only | Both followers are stopped, and later killed | The IDs are in the leader's log file only |
+| On a majority | One follower is stopped, and what the other sends is delayed | The IDs are in two log files, and the leader's committed count has not risen |
+| Committed | Another lane has no majority | The leader's committed count has risen by 20,000 |
+
+"Received" means by the kernel. Stopping a process between its read and its write needs a frozen disk.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| After a bit flip in a running replica's `results`, a tail reported `balance_overflow` for a posting that was refused as `overdraft_limit_exceeded` | The file is derived data and had no checksum, but it is read back for old results | A checksum per block; the node restarts and replays |
+| After a bit flip in `identity.toml`, a lane node exited with `belongs to node_id=0` and stayed down | The file was still valid TOML | A checksum tells damage from a swapped directory. A flip in `format_version` is still refused as another version. |
+| `lanecast node` did not check whose data directory a replica was given, and would overwrite the frontiers in it | Only the lane role opened the identity file | A replica checks and locks its directory too |
+
+## Overload
+
+All nodes were restricted to one CPU, and six banks offered postings of 4 KB without retrying refusals.
+Each row is one run.
+
+| Offered | Gateway admission | Acknowledged | `busy` | `unknown` |
+|---|---|---|---|---|
+| 40,000/s for 16 s | Fixed byte limits | 24,401, and none after 10 s | 84,427 | 523,566 |
+| | Window of recent throughput | 190,526 | 442,728 | 1,711 |
+| 100,000/s for 10 s | Fixed byte limits | 12,262 | 248 | 387,583 |
+| | Window of recent throughput | 114,467 | 869,440 | 15,743 |
+
+The fixed limits (64 MiB per gateway and leader, 43 MiB per lane here) hold several seconds of work for
+so slow a cluster, while attempts are given up after 1 to 2 s. Clients then resend their whole backlog,
+and the resends displace useful work. The window limits a gateway's unanswered bytes to what got a
+position in about the last 400 ms, and to at least 2 MiB.
+
+The window is a prototype and is not in the product, so the collapse is an open defect.
+
+At 100,000/s, about 14 times what the cluster then completed, `busy` took up to 4 s even with the window,
+probably because the gateways could not read 400 MB/s on their share of the CPU. 40,000/s is about
+3.4 times the completed rate.
+
+## Memory
+
+| Situation | Peak resident memory |
+|---|---|
+| A stopped replica and a subscriber that reads 1 B/s, while 480 MB are ordered, with `log_cache_mib = 16` | Lane nodes grow by 14 to 32 MiB, the subscriber's replica by 52 MiB |
+| Lanes without a majority for 40 s under 48 MB/s | At most 358 MiB per node, and less than 1 MiB of growth in the last 15 s |
+
+## A wrong expectation
+
+The test of a lane without a majority first required `unavailable` for every call. One call in 13,808
+was `unknown`, which is the right answer when the client suspects its gateway and resends on the other
+one. The exact expectation now applies to sessions that never fail over, at every gateway.
