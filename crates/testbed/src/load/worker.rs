@@ -27,6 +27,9 @@ use crate::workload::Workload;
 
 /// Holds about 3 s of the busiest bank's postings at the peak rate.
 const PIPELINE_MEMORY_BYTES_MAX: usize = 256 << 20;
+/// The banks of one thread that connect at the same time. With more, handshakes take so long that
+/// clients dial further gateways, and those handshakes last into the first phase.
+const CONNECTING_BANK_COUNT_MAX: usize = 32;
 
 /// What the threads of one load generator share.
 pub struct SharedState {
@@ -181,9 +184,11 @@ impl Worker {
                 receivers: JoinSet::new(),
             });
         }
-        clients.iter_mut().try_for_each(|client| client.open_pipelines(&shared))?;
-        for submitter in clients.iter().flat_map(|client| &client.submitters) {
-            submitter.wait_until_connected().await.context("a bank cannot connect")?;
+        for group in clients.chunks_mut(CONNECTING_BANK_COUNT_MAX) {
+            group.iter_mut().try_for_each(|client| client.open_pipelines(&shared))?;
+            for submitter in group.iter().flat_map(|client| &client.submitters) {
+                submitter.wait_until_connected().await.context("a bank cannot connect")?;
+            }
         }
         shared.connected_thread_count.fetch_add(1, Ordering::Relaxed);
         let (buffer, outcome) = Default::default();
