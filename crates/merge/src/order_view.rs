@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use lanecast_protocol::{
-    Checkpoint, ClusterConfig, Endpoint, LaneId, NodeConfig, NodeMessage, Outbox, Role, Slot,
-    Summary, Timestamp,
+    Checkpoint, ClusterConfig, Endpoint, LaneId, LogIndex, NodeConfig, NodeMessage, Outbox, Role,
+    Slot, Summary, Timestamp,
 };
 
 use crate::Subscription;
@@ -13,6 +13,8 @@ use crate::Subscription;
 pub struct OrderView {
     subscription: Subscription,
     slots: Vec<VecDeque<Slot>>,
+    /// Per lane, a bound on the indexes of the slots at or below the floor, once one is known.
+    discarded_bounds: Vec<Option<LogIndex>>,
     floor: Checkpoint,
     end: Checkpoint,
 }
@@ -23,6 +25,7 @@ impl OrderView {
         OrderView {
             subscription: Subscription::new(aggregators, now),
             slots: vec![VecDeque::new(); config.lanes.len()],
+            discarded_bounds: vec![Some(LogIndex(0)); config.lanes.len()],
             floor: Checkpoint::default(),
             end: Checkpoint::default(),
         }
@@ -57,11 +60,20 @@ impl OrderView {
         for slot in new_slots {
             self.slots[slot.lane.to_index()].push_back(*slot);
         }
+        if summary.after_round > self.end.round {
+            self.discarded_bounds.fill(None);
+        }
+        for (bound, frontier) in self.discarded_bounds.iter_mut().zip(&summary.frontiers) {
+            *bound = bound.or(Some(frontier.index).filter(|index| index.0 > 0));
+        }
         self.end = summary.end;
         if summary.floor > self.floor {
             self.floor = summary.floor;
-            for slots in &mut self.slots {
-                slots.drain(..slots.partition_point(|slot| slot.header.round <= self.floor.round));
+            for (slots, bound) in self.slots.iter_mut().zip(&mut self.discarded_bounds) {
+                while let Some(slot) = slots.pop_front_if(|it| it.header.round <= self.floor.round)
+                {
+                    *bound = bound.map(|index| index.max(slot.header.index));
+                }
             }
         }
         Some(new_slots)
@@ -69,6 +81,11 @@ impl OrderView {
 
     pub fn get_slots(&self, lane: LaneId) -> &VecDeque<Slot> {
         &self.slots[lane.to_index()]
+    }
+
+    /// Returns whether the slot of an entry may have been discarded or passed over.
+    pub fn may_have_discarded(&self, lane: LaneId, index: LogIndex) -> bool {
+        self.discarded_bounds[lane.to_index()].is_none_or(|bound| index <= bound)
     }
 
     pub fn get_floor(&self) -> Checkpoint {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ClientId, LaneId, NodeId, NodeMessage, Refusal, SubmitStatus};
+use lanecast_protocol::{ClientId, LaneId, NodeId, NodeMessage, Refusal, Role, SubmitStatus};
 use lanecast_simulator::{ClientSetup, Cluster, Delivery, NetworkFaults, Topology};
 
 const LANE: LaneId = LaneId(0);
@@ -89,4 +89,24 @@ fn client_replaces_half_open_connection() {
     cluster.pause_node(second_gateway);
     let call = cluster.submit_to_lane(LANE);
     cluster.wait_until_delivered(call, Duration::from_secs(2));
+}
+
+#[test]
+fn gateway_does_not_wait_for_discarded_slot() {
+    let mut cluster = Cluster::start(Topology { gateway_count: 2, ..Topology::default() }, 1);
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Summary(_) if envelope.destination.role == Role::Gateway => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    // Each lane records a checkpoint after a batch, so the floor passes the first batch.
+    let call = cluster.submit_to_lane(LANE);
+    cluster.run_for(Duration::from_millis(100));
+    for lane in cluster.list_lanes() {
+        cluster.submit_to_lane(lane);
+    }
+    cluster.run_for(Duration::from_millis(500));
+    cluster.remove_filter(filter);
+
+    let status = cluster.wait_for_status(call, Duration::from_millis(600));
+    assert!(matches!(status, SubmitStatus::Duplicate(_)), "status={status:?}");
 }

@@ -28,6 +28,8 @@ use sessions::{Attempt, Sessions};
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(6);
 /// An entry that no summary names for this long may have been replaced by a skip.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout of an entry whose slot may be below the floor, where no summary will name it.
+const DISCARDED_ENTRY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The most unanswered attempts of one session. Further ones are refused as `busy`.
 const SESSION_ATTEMPT_COUNT_MAX: usize = 1 << 20;
 /// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
@@ -242,14 +244,14 @@ impl Gateway {
         self.forwarder.abandon_expired(now, |attempt| {
             self.sessions.finish_status(attempt, SubmitStatus::Unknown);
         });
-        let is_expired = |_: &_, waiters: &mut EntryWaiters| {
-            now.duration_since(waiters.created_at) >= ENTRY_TIMEOUT
-        };
-        let expired: Vec<_> = self
-            .entries
-            .iter_mut()
-            .flat_map(|entries| entries.extract_if(.., is_expired))
-            .collect();
+        let mut expired = Vec::new();
+        for (lane, entries) in (0..).map(LaneId).zip(&mut self.entries) {
+            expired.extend(entries.extract_if(.., |&(index, _), waiters| {
+                let is_discarded = self.order.may_have_discarded(lane, index);
+                let timeout = if is_discarded { DISCARDED_ENTRY_TIMEOUT } else { ENTRY_TIMEOUT };
+                now.duration_since(waiters.created_at) >= timeout
+            }));
+        }
         expired.into_iter().for_each(|(_, waiters)| self.answer_waiters(waiters, None));
     }
 
