@@ -82,7 +82,7 @@ impl Totals {
         println!(
             "{virtual_duration:.0?} of virtual time, {event_count} events, {transaction_count} transactions"
         );
-        println!("slowest resumption of delivery: {resumption_time:.0?} (seed {seed})");
+        println!("slowest resumption of delivery: {resumption_time:.2?} (seed {seed})");
     }
 }
 

@@ -31,7 +31,8 @@ pub fn check_liveness(cluster: &mut Cluster, load: Load, random: &mut Random) ->
     resumption_time
 }
 
-/// Stops one node. A posting to each lane must then get its position and be applied everywhere.
+/// Stops one node. The banks' outstanding postings, and a new one to each lane, must then get their
+/// positions and be applied by every running replica.
 fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
     let lanes = &cluster.get_config().lanes;
     let mut nodes: Vec<NodeId> = cluster.list_nodes();
@@ -46,8 +47,15 @@ fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
         &[Cluster::crash_node, Cluster::pause_node, Cluster::cut_power, Cluster::restart_node],
     );
     stop_node(cluster, choose_item(random, &nodes));
-    let lanes = cluster.list_lanes().into_iter();
-    let calls: Vec<_> = lanes.map(|lane| cluster.submit_to_lane(lane)).collect();
+    // Later postings would hide a wait that only the next batch of a lane ends.
+    if random.random() {
+        cluster.stop_load();
+    }
+    let banks: Vec<_> = cluster.list_lanes().into_iter().map(|it| cluster.get_bank(it)).collect();
+    let outstanding =
+        cluster.iter_calls().filter(|it| !it.1.is_finished && banks.contains(&it.1.client));
+    let mut calls: Vec<_> = outstanding.map(|(call, _)| call).collect();
+    calls.extend(cluster.list_lanes().into_iter().map(|lane| cluster.submit_to_lane(lane)));
     cluster.wait_until(RESUMPTION_TIME_MAX, "delivery resumes (P4)", |cluster| {
         calls.iter().all(|&call| cluster.is_delivered(call))
     })
