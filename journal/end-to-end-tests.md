@@ -53,8 +53,6 @@ so slow a cluster, while attempts are given up after 1 to 2 s. Clients then rese
 and the resends displace useful work. The window limits a gateway's unanswered bytes to what got a
 position in about the last 400 ms, and to at least 2 MiB.
 
-The window is a prototype and is not in the product, so the collapse is an open defect.
-
 At 100,000/s, about 14 times what the cluster then completed, `busy` took up to 4 s even with the window,
 probably because the gateways could not read 400 MB/s on their share of the CPU. 40,000/s is about
 3.4 times the completed rate.

@@ -1,9 +1,14 @@
 //! Slow consumers, stalls, overload and reconnection storms.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
-use lanecast_protocol::{Position, Request, Role};
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{Position, Refusal, Request, Role, SubmitStatus};
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde_json::Value;
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -63,6 +68,59 @@ async fn backlog_of_a_stall_drains_under_continued_load() {
     let calls = load.finish_calls().await;
     assert_all_acknowledged(&calls);
     assert_prompt_answers(calls.iter().filter(|call| call.submitted_at > recovered_at));
+    cluster.verify_order(&calls).await;
+}
+
+/// Restricts all threads of all nodes to one of the CPUs that this process may use.
+fn restrict_nodes_to_one_cpu(cluster: &TestCluster) {
+    let (allowed_cpus, mut cpus) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    cpus.set((0..CpuSet::MAX_CPU).rfind(|&cpu| allowed_cpus.is_set(cpu)).unwrap());
+    let process_list = fs::read(cluster.get_process_list_path()).unwrap();
+    for process in serde_json::from_slice::<Vec<Value>>(&process_list).unwrap() {
+        for task in fs::read_dir(format!("/proc/{}/task", process["pid"])).unwrap() {
+            let thread_id = task.unwrap().file_name().to_str().unwrap().parse().unwrap();
+            sched_setaffinity(Pid::from_raw(thread_id), &cpus).unwrap();
+        }
+    }
+}
+
+/// All nodes share one CPU, and the banks offer several times its capacity. Postings are
+/// acknowledged throughout, the excess is refused as `busy`, and a normal load is served promptly
+/// afterwards, without a restart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn overload_is_refused_as_busy_and_ends_without_a_restart() {
+    const INTERVAL_COUNT: usize = 8;
+    let mut cluster = TestCluster::start().await;
+    restrict_nodes_to_one_cpu(&cluster);
+    let client = ClientOptions {
+        deadline: Duration::from_secs(10),
+        memory_bytes_max: 256 << 20,
+        retry_refusals: false,
+        ..ClientOptions::default()
+    };
+    let options = LoadOptions { rate: 40_000, memo_bytes: 4000, client, ..LoadOptions::default() };
+    let load = Load::start(&cluster, "overload", options);
+    let mut acknowledged_counts = vec![0];
+    for _ in 0..INTERVAL_COUNT {
+        sleep(RESUME_BOUND).await;
+        acknowledged_counts.push(load.get_acknowledged_count());
+    }
+    let mut calls = load.finish_calls().await;
+    let counts = count_statuses(&calls);
+    eprintln!("statuses={counts:?} acknowledged_counts={acknowledged_counts:?}");
+    assert!(acknowledged_counts.is_sorted_by(|earlier, later| earlier < later));
+    let is_busy = |call: &&Call| call.status == SubmitStatus::Refused(Refusal::Busy);
+    assert!(calls.iter().filter(is_busy).count() > calls.len() / 2);
+    assert_prompt_answers(calls.iter().filter(is_busy));
+
+    cluster.wait_until_ready().await.unwrap();
+    let load = Load::start(&cluster, "normal", LoadOptions::default());
+    load.wait_for_acknowledgements(6000).await;
+    let normal_calls = load.finish_calls().await;
+    assert_all_acknowledged(&normal_calls);
+    assert_prompt_answers(&normal_calls);
+    calls.extend(normal_calls);
     cluster.verify_order(&calls).await;
 }
 

@@ -65,6 +65,10 @@ impl Forwarder {
         }
     }
 
+    pub fn has_leader(&self, now: Timestamp, lane: LaneId) -> bool {
+        now < self.leaderships[lane.to_index()].lease_end
+    }
+
     pub fn count_leaderless_lanes(&self, now: Timestamp) -> usize {
         self.leaderships.iter().filter(|leadership| now >= leadership.lease_end).count()
     }

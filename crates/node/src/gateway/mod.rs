@@ -5,6 +5,7 @@
 //! payloads and never retries: when in doubt it answers `unknown`, and the client submits again.
 //! It passes on a refusal only for an attempt that no leader has admitted.
 
+mod admission_window;
 mod forwarder;
 mod results;
 mod sessions;
@@ -123,7 +124,9 @@ impl Gateway {
         batch: &Batch,
         outbox: &mut Outbox,
     ) {
-        let Some(session) = self.sessions.find_session(session_id) else { return };
+        let Some((session, window)) = self.sessions.find_session_and_window(session_id) else {
+            return;
+        };
         let (tag_count, count) = (tags.len(), batch.get_count());
         if tag_count != count as usize {
             let message = format!("Submit has {tag_count} tags for {count} transactions");
@@ -142,8 +145,14 @@ impl Gateway {
                     return Err(Refusal::Busy);
                 }
                 let lane = session.router.select_lane(transaction.id);
-                let attempt = Attempt { session: session_id, tag };
-                self.forwarder.forward_transaction(now, lane, attempt, transaction, outbox)
+                if window.is_full() && self.forwarder.has_leader(now, lane) {
+                    return Err(Refusal::Busy);
+                }
+                let record_bytes = transaction.get_record_bytes() as u32;
+                let attempt = Attempt { session: session_id, tag, record_bytes };
+                self.forwarder.forward_transaction(now, lane, attempt, transaction, outbox)?;
+                window.add_attempt(record_bytes);
+                Ok(())
             });
             match result {
                 Ok(()) => session.unanswered_count += 1,

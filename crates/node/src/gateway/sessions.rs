@@ -8,6 +8,8 @@ use lanecast_protocol::{
     Timestamp,
 };
 
+use super::admission_window::AdmissionWindow;
+
 /// Results wait this long for a status to share a frame with.
 const RESULT_DELAY: Duration = Duration::from_millis(4);
 /// A session with outstanding attempts gets an empty frame at the first flush after this silence.
@@ -20,6 +22,7 @@ const ANSWER_COUNT_MAX: usize = 1 << 16;
 pub struct Attempt {
     pub session: SessionId,
     pub tag: AttemptTag,
+    pub record_bytes: u32,
 }
 
 pub struct Session {
@@ -37,6 +40,7 @@ pub struct Session {
 #[derive(Default)]
 pub struct Sessions {
     sessions: BTreeMap<SessionId, Session>,
+    window: AdmissionWindow,
 }
 
 impl Sessions {
@@ -61,12 +65,20 @@ impl Sessions {
         self.sessions.get_mut(&id)
     }
 
+    pub fn find_session_and_window(
+        &mut self,
+        id: SessionId,
+    ) -> Option<(&mut Session, &mut AdmissionWindow)> {
+        Some((self.sessions.get_mut(&id)?, &mut self.window))
+    }
+
     pub fn get_session_count(&self) -> usize {
         self.sessions.len()
     }
 
     /// Queues the last status of `attempt`. If it acknowledges, `finish_result` must follow.
     pub fn finish_status(&mut self, attempt: Attempt, status: SubmitStatus) {
+        self.window.remove_attempt(attempt.record_bytes, status.get_position().is_some());
         if let Some(session) = self.find_session(attempt.session) {
             session.unanswered_count -= 1;
             session.acknowledged_count += usize::from(status.is_acknowledged());
@@ -91,6 +103,7 @@ impl Sessions {
 
     /// Sends the frames that are due. Returns whether any session awaits a later one.
     pub fn flush_answers(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
+        self.window.apply_decay(now);
         let mut is_any_waiting = false;
         for (&id, session) in &mut self.sessions {
             let is_waiting = session.unanswered_count + session.acknowledged_count > 0;
