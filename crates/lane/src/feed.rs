@@ -89,11 +89,15 @@ impl Feed {
         }
     }
 
-    /// Sends each cursor the entries that its credit allows.
-    pub fn poll(&mut self, now: Timestamp, log: &Log, effects: &mut Effects) {
+    /// Sends each cursor the entries that its credit allows. Unless `is_due`, a cursor that lacks only
+    /// uncommitted entries waits, so that those of all lanes share a system call.
+    pub fn poll(&mut self, now: Timestamp, is_due: bool, log: &Log, effects: &mut Effects) {
         let lane = self.lane;
         self.cursors.retain(|_, cursor| now < cursor.lease_end);
         for (&stream, cursor) in &mut self.cursors {
+            if !is_due && !cursor.is_reply_due && cursor.next_index > log.get_commit_index() {
+                continue;
+            }
             while cursor.next_index <= log.get_last().id.index
                 && cursor.sent_bytes < cursor.credit_end_bytes
                 && !cursor.is_waiting_for_disk

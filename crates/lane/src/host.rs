@@ -16,7 +16,7 @@ use crate::admission::compare_payloads;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
 use crate::disk_check::{DiskCheck, DiskOrigin};
-use crate::effects::{Completion, Consumer, Effects, WriteToken};
+use crate::effects::{Completion, Consumer, Effects, WalWrite, WriteToken};
 use crate::feed::Feed;
 use crate::forward_filter::ForwardFilter;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
@@ -44,8 +44,8 @@ pub struct LaneHost {
     last_tick: Timestamp,
     next_tick: Timestamp,
     next_announcement: Timestamp,
-    /// Verdicts wait for the end of the round, so that each gateway gets one write per round.
-    unsent_verdicts: Vec<(Endpoint, NodeMessage)>,
+    /// Whether a sync has completed since the last poll.
+    has_synced: bool,
     id_queue_bytes: usize,
 }
 
@@ -91,6 +91,9 @@ impl LaneHost {
                 random,
                 stamp,
                 record_count: stamp.record_count,
+                wal_write: WalWrite::default(),
+                is_write_urgent: false,
+                deferred_messages: Vec::new(),
                 look_up_count: 0,
             },
             clock_sync: ClockSync::new(clock, &aggregators, now),
@@ -100,7 +103,7 @@ impl LaneHost {
             last_tick: now,
             next_tick: now,
             next_announcement: now,
-            unsent_verdicts: Vec::new(),
+            has_synced: false,
             id_queue_bytes: 0,
             config,
         }
@@ -167,6 +170,9 @@ impl LaneHost {
         let ended_round = self.clock_sync.get_clock().get_ended_round(now);
         let id_command_count = effects.id_commands.len();
         let mut has_leadership_changed = false;
+        self.shared.is_write_urgent = is_tick_due && !self.shared.wal_write.records.is_empty();
+        // No replica can apply an entry before some member has synced it.
+        let is_feed_due = std::mem::take(&mut self.has_synced) || is_tick_due;
         for (lane, feed) in &mut self.lanes {
             has_leadership_changed |= lane.update_leadership(now, ended_round, &self.shared);
             if is_tick_due && self.disk_check.is_none() {
@@ -175,11 +181,16 @@ impl LaneHost {
             if let Some(index) = lane.drain_output(&mut self.shared, effects) {
                 feed.handle_truncation(index);
             }
-            feed.poll(now, lane.get_member().get_log(), effects);
+            feed.poll(now, is_feed_due, lane.get_member().get_log(), effects);
         }
         // The identity follows the records that make it safe to use this directory under it.
         self.shared.record_count += u64::from(new_identity.is_some());
-        effects.wal_write.records.extend(new_identity);
+        self.shared.is_write_urgent |= new_identity.is_some();
+        self.shared.wal_write.records.extend(new_identity);
+        if self.shared.is_write_urgent {
+            effects.wal_write.records.append(&mut self.shared.wal_write.records);
+            effects.wal_write.tokens.append(&mut self.shared.wal_write.tokens);
+        }
         for command in &effects.id_commands[id_command_count..] {
             if let IdCommand::Insert { batch, .. } = command {
                 self.id_queue_bytes += batch.as_bytes().len();
@@ -188,7 +199,7 @@ impl LaneHost {
         if is_tick_due {
             (self.last_tick, self.next_tick) =
                 (now, self.clock_sync.get_clock().get_next_round_end(now));
-            effects.outbox.messages.append(&mut self.unsent_verdicts);
+            effects.outbox.messages.append(&mut self.shared.deferred_messages);
             self.clock_sync.poll(now, &mut effects.outbox);
             self.shared.order.poll(now, &mut effects.outbox);
         }
@@ -337,10 +348,11 @@ impl LaneHost {
         }
         let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
         let message = NodeMessage::Verdicts { request_id: request.request_id, verdicts };
-        self.unsent_verdicts.push((gateway, message));
+        self.shared.deferred_messages.push((gateway, message));
     }
 
     fn handle_synced(&mut self, tokens: &[WriteToken], effects: &mut Effects) {
+        self.has_synced = true;
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
             self.shared.stamp.record_count = token.record_count;

@@ -11,7 +11,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use crate::admission::Admission;
 use crate::consensus::{Member, MemberOutput, NewEntry};
 use crate::disk_check::LaneEvidence;
-use crate::effects::{Consumer, DiskRead, Effects, WriteToken};
+use crate::effects::{Consumer, DiskRead, Effects, WalWrite, WriteToken};
 use crate::id_tracker::IdTracker;
 use crate::limits::LaneLimits;
 use crate::liveness::Liveness;
@@ -32,6 +32,14 @@ pub struct Shared {
     pub stamp: DiskStamp,
     /// The number of records handed to the write-ahead log, synced or not.
     pub record_count: u64,
+    /// The records of the next write.
+    pub wal_write: WalWrite,
+    /// Whether a commit or an election waits for `wal_write`. None waits for a leader's own entries
+    /// until they have reached a follower, so those share the sync of later records.
+    pub is_write_urgent: bool,
+    /// Messages that delay no acknowledgement. They wait for the end of the round, to share a
+    /// system call with the others to the same peer.
+    pub deferred_messages: Vec<(Endpoint, NodeMessage)>,
 }
 
 /// What a member holds while it leads one term.
@@ -212,9 +220,11 @@ impl Lane {
 
         for (node, message) in self.output.messages.drain(..) {
             let destination = Endpoint { node, role: Role::Lane };
-            effects
-                .outbox
-                .send_message(destination, NodeMessage::Consensus { lane, stamp, message });
+            let queue = match message {
+                ConsensusMessage::Synced { .. } => &mut shared.deferred_messages,
+                _ => &mut effects.outbox.messages,
+            };
+            queue.push((destination, NodeMessage::Consensus { lane, stamp, message }));
         }
         if !self.output.records.is_empty() {
             let entry_bytes = self.output.records.iter().map(|record| match record {
@@ -225,8 +235,9 @@ impl Lane {
             self.unsynced_bytes += byte_count;
             shared.record_count += self.output.records.len() as u64;
             let record_count = shared.record_count;
-            effects.wal_write.records.append(&mut self.output.records);
-            effects.wal_write.tokens.push(WriteToken { lane, token, byte_count, record_count });
+            shared.is_write_urgent |= self.member.get_followers().is_empty();
+            shared.wal_write.records.append(&mut self.output.records);
+            shared.wal_write.tokens.push(WriteToken { lane, token, byte_count, record_count });
         }
         self.output.truncated_index.take()
     }

@@ -47,6 +47,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // Keeps freed memory, which the queue limits bound. Faulting it in again under load stalls a
+    // thread for milliseconds per huge page; see `journal/peak-load.md`.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
     lanecast_testbed::cluster::bind_to_parent_process();
     let command = CommandLine::parse().command;
     let default_level = if matches!(command, Command::Node(_)) { "info" } else { "error" };

@@ -65,7 +65,7 @@ impl Default for Settings {
         Settings {
             round_ms: 5,
             failure_timeout_ms: 40,
-            log_cache_mib: 256,
+            log_cache_mib: 64,
             state_machine: "ledger".to_owned(),
         }
     }

@@ -25,4 +25,4 @@ pub use setup::{
     ClientCredentials, ClusterDirectory, InitOptions, NodeCredentials, initialize_cluster,
     load_cluster_config,
 };
-pub use wire::raise_open_file_limit;
+pub use wire::{configure_stream, raise_open_file_limit};

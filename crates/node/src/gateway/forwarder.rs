@@ -199,7 +199,7 @@ mod tests {
         let (now, lane, leader) = (Timestamp(0), LaneId(0), NodeId(1));
         let mut forwarder = Forwarder::new(1, 0);
         forwarder.handle_leaderships(now, leader, &[(lane, Term(0).advance_to_owner(leader))]);
-        let attempt = Attempt { session: SessionId(1), tag: 7 };
+        let attempt = Attempt { session: SessionId(1), tag: 7, record_bytes: 16 };
         let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: b"payload" };
         let outbox = &mut Outbox::default();
         forwarder.forward_transaction(now, lane, attempt, transaction, outbox).unwrap();

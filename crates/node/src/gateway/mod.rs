@@ -145,7 +145,7 @@ impl Gateway {
                     return Err(Refusal::Busy);
                 }
                 let lane = session.router.select_lane(transaction.id);
-                if window.is_full() && self.forwarder.has_leader(now, lane) {
+                if window.check_overload(now) && self.forwarder.has_leader(now, lane) {
                     return Err(Refusal::Busy);
                 }
                 let record_bytes = transaction.get_record_bytes() as u32;

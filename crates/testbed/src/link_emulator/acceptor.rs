@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use lanecast_transport::configure_stream;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -100,7 +101,7 @@ struct Handshake {
 
 impl Handshake {
     async fn open_tunnel(mut self, jitter_seed: u64) -> Result<Tunnel> {
-        self.stream.set_nodelay(true)?;
+        configure_stream(&self.stream)?;
         let request = (timeout(REQUEST_TIMEOUT, self.read_request()).await)
             .unwrap_or_else(|_| Err(anyhow!("no complete request within {REQUEST_TIMEOUT:?}")));
         let Request { address, source, early_bytes } =
@@ -114,7 +115,7 @@ impl Handshake {
             .with_context(|| format!("cannot connect to address={address:?}"));
         self.wait_for_delivery(destination, source).await?;
         let node_stream = self.reject_on_error("502 Bad Gateway", node_stream).await?;
-        node_stream.set_nodelay(true)?;
+        configure_stream(&node_stream)?;
         self.stream.write_all(b"HTTP/1.1 200 Connection established\r\n\r\n").await?;
         let streams = [self.stream.into_std()?, node_stream.into_std()?];
         Ok(Tunnel { hosts: [source, destination], streams, early_bytes, jitter_seed })

@@ -10,7 +10,6 @@ use lanecast_client::Event;
 
 use super::clock::{NEVER, RunTime, convert_from_seconds};
 use super::distribution::Arrivals;
-use super::pacing::{TICK_US, select_flush_interval};
 use super::posting::{PostingGenerator, TransactionBuffer};
 use super::record::{AttemptKind, AttemptRecord, BankLog, record_event};
 use crate::workload::Workload;
@@ -31,8 +30,6 @@ pub struct Bank {
     queues: Vec<VecDeque<u32>>,
     /// The calls that are queued or sent.
     open_call_count: usize,
-    flush_interval: RunTime,
-    next_flush_at: RunTime,
 }
 
 impl Bank {
@@ -59,8 +56,6 @@ impl Bank {
             repeats: BinaryHeap::new(),
             queues: vec![VecDeque::new(); 1 + usize::from(has_second_route)],
             open_call_count: 0,
-            flush_interval: select_flush_interval(share * workload.compute_peak_rate()),
-            next_flush_at: 0,
         }
     }
 
@@ -72,11 +67,9 @@ impl Bank {
         self.queues.len()
     }
 
-    /// Starts the first phase at `load_start`. Banks with different `stagger_index` values make
-    /// their first flush in different ticks.
-    pub fn start_load(&mut self, load_start: RunTime, stagger_index: u32) {
+    /// Starts the first phase at `load_start`.
+    pub fn start_load(&mut self, load_start: RunTime) {
         self.load_start = load_start;
-        self.next_flush_at = load_start + stagger_index * TICK_US % self.flush_interval;
         self.advance_arrivals();
     }
 
@@ -90,13 +83,12 @@ impl Bank {
         self.repeats.peek().map_or(NEVER, |Reverse((due_at, ..))| *due_at)
     }
 
-    /// Returns whether a call is waiting and the flush interval has passed.
+    /// Returns whether a call is waiting.
     #[inline]
     pub fn needs_flush(&self, now: RunTime) -> bool {
-        self.next_flush_at <= now
-            && (self.next_due_at <= now
-                || self.get_next_repeat_time() <= now
-                || self.queues.iter().any(|queue| !queue.is_empty()))
+        self.next_due_at <= now
+            || self.get_next_repeat_time() <= now
+            || self.queues.iter().any(|queue| !queue.is_empty())
     }
 
     /// Returns whether all calls, planned ones included, have ended conclusively.
@@ -106,8 +98,6 @@ impl Bank {
 
     /// Queues the calls that are due, and passes each new posting's lag to `record_lag`.
     pub fn queue_due_calls(&mut self, now: RunTime, mut record_lag: impl FnMut(RunTime)) {
-        // Half a tick early, so that timer jitter does not postpone a flush by a whole tick.
-        self.next_flush_at = now.saturating_add(self.flush_interval - TICK_US / 2);
         while self.next_due_at <= now {
             let (sequence, due_at) = (self.next_sequence, self.next_due_at);
             record_lag(now - due_at);
@@ -212,7 +202,7 @@ mod tests {
     /// Returns a bank with 3 postings, all of them due and queued at 1 s.
     fn start_bank(traffic: &str) -> Bank {
         let mut bank = Bank::new(&parse_test_workload(traffic), 0, 1.0);
-        bank.start_load(0, 0);
+        bank.start_load(0);
         bank.queue_due_calls(SECOND, |_| {});
         bank
     }
@@ -260,7 +250,7 @@ mod tests {
     fn calls_that_a_full_pipeline_refuses_stay_queued() {
         let mut bank = start_bank("");
         assert_eq!(send_calls(&mut bank, 0, SECOND, 1), [0]);
-        assert!(!bank.needs_flush(SECOND + TICK_US) && bank.needs_flush(2 * SECOND));
+        assert!(bank.needs_flush(SECOND));
         assert_eq!(send_calls(&mut bank, 0, 2 * SECOND, 1), [1]);
         let log = bank.finish_log(3 * SECOND);
         assert_eq!(log.records.iter().filter(|record| record.is_sent()).count(), 2);

@@ -1,17 +1,11 @@
-//! How often banks flush, and how they are spread over threads.
-//!
-//! A flush costs system calls on both sides whatever its size, so each bank flushes at most once
-//! per interval. The wait counts in the latency and in the generator's lag. The measurements behind
-//! these constants are in `journal/load-generator.md`.
+//! When the generator hands postings to the clients, and how banks are spread over threads.
+
+use lanecast_client::ClientOptions;
 
 use super::clock::RunTime;
 
 /// The period of a load thread's timer.
 pub const TICK_US: RunTime = 1000;
-/// The rate, in postings per second, from which a bank counts as busy.
-const BUSY_BANK_RATE: f64 = 2000.0;
-const BUSY_FLUSH_INTERVAL_US: RunTime = 2000;
-const QUIET_FLUSH_INTERVAL_US: RunTime = 4000;
 
 /// The estimated CPU time of the generator and the client, which only sizes the thread pool. The
 /// cost of a flush includes reading its answers.
@@ -20,13 +14,8 @@ const FLUSH_COST_US: f64 = 24.0;
 /// The share of one core that a thread is planned to use, so that it keeps its schedule.
 const THREAD_UTILIZATION: f64 = 0.5;
 
-/// Returns the minimum time between two flushes of a bank with this peak rate.
-pub fn select_flush_interval(bank_rate: f64) -> RunTime {
-    if bank_rate >= BUSY_BANK_RATE { BUSY_FLUSH_INTERVAL_US } else { QUIET_FLUSH_INTERVAL_US }
-}
-
 fn estimate_cores(bank_rate: f64) -> f64 {
-    let flush_rate = bank_rate.min(1e6 / f64::from(select_flush_interval(bank_rate)));
+    let flush_rate = bank_rate.min(1.0 / ClientOptions::default().linger.as_secs_f64());
     (bank_rate * POSTING_COST_US + flush_rate * FLUSH_COST_US) / 1e6
 }
 

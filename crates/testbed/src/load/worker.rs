@@ -70,7 +70,6 @@ impl BankClient {
         let bank = self.bank.borrow();
         for route in self.submitters.len()..bank.get_route_count() {
             let options = ClientOptions {
-                linger: Duration::ZERO,
                 memory_bytes_max: PIPELINE_MEMORY_BYTES_MAX,
                 gateway_region: Some(
                     regions[(bank.get_region_index() + route) % regions.len()].clone(),
@@ -196,11 +195,11 @@ impl Worker {
     }
 
     async fn handle_control(&mut self, control: Control) -> Result<()> {
-        for (index, client) in (0..).zip(&mut self.clients) {
+        for client in &mut self.clients {
             let home_index = client.bank.borrow().get_region_index();
             match control {
                 Control::StartLoad(load_start) => {
-                    client.bank.borrow_mut().start_load(load_start, index);
+                    client.bank.borrow_mut().start_load(load_start);
                     self.is_loading = true;
                 }
                 Control::StopClients(Some(region_index))

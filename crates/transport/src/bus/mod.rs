@@ -27,7 +27,7 @@ use crate::hello::Peer;
 use crate::wire::Connection;
 
 /// One `receive` call starts no further read of a traffic class after this many bytes.
-const RECEIVE_BYTES_MAX: usize = 2 << 20;
+const RECEIVE_BYTES_MAX: usize = 8 << 20;
 /// A session is closed when a response finds this many bytes queued.
 const SESSION_QUEUE_BYTES_MAX: usize = 32 << 20;
 

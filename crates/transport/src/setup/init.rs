@@ -24,7 +24,7 @@ use super::directory::{
 use super::{ClusterDirectory, Subject};
 use crate::SetupError;
 
-const AGGREGATOR_COUNT_PER_REGION: usize = 3;
+const AGGREGATOR_COUNT_PER_REGION: usize = 2;
 const REGION_COUNT_MAX: usize = 64;
 /// The limit on lane nodes, and separately on replicas.
 const NODE_COUNT_MAX: usize = 4096;

@@ -20,7 +20,7 @@ use super::tls::{PENDING_INPUT_BYTES_MAX, Progress, TlsSession, compute_cipherte
 use crate::setup::Identity;
 use crate::{ConnectError, ReadError};
 
-const READ_BUFFER_BYTES: usize = 4 * PENDING_INPUT_BYTES_MAX;
+const READ_BUFFER_BYTES: usize = 32 * PENDING_INPUT_BYTES_MAX;
 /// The plaintext of one write system call.
 const WRITE_BYTES_MAX: usize = 1 << 20;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);

@@ -44,9 +44,16 @@ pub(crate) fn bind_listener(address: &str) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-pub(crate) fn configure_stream(stream: &TcpStream) -> io::Result<()> {
+/// Sets the options of every connection.
+pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
-    SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE)
+    let socket = SockRef::from(stream);
+    // Loopback has no congestion, and a system default of BBR would pace each round's burst. Reno
+    // is the one algorithm that Linux allows every process to choose.
+    if stream.peer_addr()?.ip().is_loopback() {
+        socket.set_tcp_congestion(b"reno")?;
+    }
+    socket.set_tcp_keepalive(&KEEPALIVE)
 }
 
 /// Makes the connection fail once the peer has accepted no data for `timeout`. Without it, TCP's

@@ -17,8 +17,8 @@ fn writes_a_loadable_cluster_with_private_keys() {
     let config = initialize_cluster(&directory, &options).unwrap();
     assert_eq!(load_cluster_config(directory.get_config_path()).unwrap(), config);
     let get_roles = |name| config.find_node_by_name(name).unwrap().roles.clone();
-    assert_eq!(get_roles("lane-west-3"), [Role::Lane, Role::Gateway, Role::Aggregator]);
-    assert_eq!(get_roles("lane-west-4"), [Role::Lane, Role::Gateway]);
+    assert_eq!(get_roles("lane-west-2"), [Role::Lane, Role::Gateway, Role::Aggregator]);
+    assert_eq!(get_roles("lane-west-3"), [Role::Lane, Role::Gateway]);
     assert_eq!(get_roles("replica-central-2"), [Role::Replica]);
 
     let load_key = |name| {
