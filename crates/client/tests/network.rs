@@ -251,12 +251,15 @@ async fn a_tail_has_no_gap_or_repeat_across_stopped_silent_and_lagging_replicas(
 
 #[tokio::test]
 async fn the_head_waits_for_a_gateway_to_reach_the_highest_round_of_a_lane_majority() {
-    let cluster = MockCluster::new(0);
+    let cluster = MockCluster::with_lane_nodes(0, 5);
     let _members = [(1, 9), (2, 5)].map(|(rank, round)| {
         cluster.start_node(Role::Lane, rank, move |_, _| build_lane_status(true, round))
     });
     let mut heads = [(0, 0), (5, 20), (8, 30), (9, 40)].into_iter();
-    let _gateway = cluster.start_node(Role::Gateway, 0, move |_, _| {
+    let _lagging_gateways = [(0, 0, 0), (4, 8, 30)].map(|(rank, round, position)| {
+        cluster.start_node(Role::Gateway, rank, move |_, _| build_gateway_status(round, position))
+    });
+    let _gateway = cluster.start_node(Role::Gateway, 3, move |_, _| {
         let (round, position) = heads.next().unwrap();
         build_gateway_status(round, position)
     });

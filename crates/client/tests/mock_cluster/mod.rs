@@ -36,18 +36,23 @@ impl Drop for MockNode {
 impl MockCluster {
     /// Creates one region with three gateways and two replicas, none of them running.
     pub fn new(bank_count: u32) -> MockCluster {
+        MockCluster::with_lane_nodes(bank_count, 3)
+    }
+
+    /// Does what [`MockCluster::new`] does, with `lane_node_count` lane nodes, each also a gateway.
+    pub fn with_lane_nodes(bank_count: u32, lane_node_count: usize) -> MockCluster {
         let reserve_port = |_| {
             let socket = TcpSocket::new_v4().unwrap();
             socket.set_reuseaddr(true).unwrap();
             socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
             socket
         };
-        let sockets: Vec<_> = (0..5).map(reserve_port).collect();
+        let sockets: Vec<_> = (0..lane_node_count + 2).map(reserve_port).collect();
         let options = InitOptions {
             regions: vec!["east".into()],
             rtt_ms: BTreeMap::new(),
             lane_count: 1,
-            lane_node_count: 3,
+            lane_node_count,
             replica_count: 2,
             bank_count,
             addresses: sockets.iter().map(|it| it.local_addr().unwrap().to_string()).collect(),

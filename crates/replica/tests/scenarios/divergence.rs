@@ -93,6 +93,18 @@ fn equal_replicas_never_halt_and_ask_a_bounded_number_of_peers() {
 }
 
 #[test]
+fn reordered_feeds_neither_raise_an_alarm_nor_hide_a_divergence() {
+    let mut replicas = Replicas::new(3);
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.jitter_ms = 20);
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!((replicas.list_halted(), replicas.list_alarmed()), (vec![], vec![]));
+    replicas.clusters[1].counter.faults.lock().unwrap().is_next_result_wrong = true;
+    // Each reordering restarts a feed, so the replicas lag, and reach the next sample late.
+    replicas.run_rounds(30 * SECOND);
+    assert_eq!(replicas.list_halted(), [1]);
+}
+
+#[test]
 fn replica_with_other_results_halts_and_serves_nothing() {
     let mut replicas = Replicas::new(3);
     replicas.run_rounds(SECOND);

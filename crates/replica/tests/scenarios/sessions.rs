@@ -189,8 +189,10 @@ fn tail_survives_loss_and_a_paused_source() {
         let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 10);
         (cluster.loss_ratio, cluster.sources[NEAR].is_paused) = (0.02, true);
         cluster.run_rounds(200);
-        cluster.is_idle = true;
-        cluster.run_rounds(5000 / ROUND_MS);
+        // No later entry reveals a lost message. Without rounds, the tail ends once it is complete.
+        cluster.advance_time(5000);
+        let error = cluster.responses.get_mut(&session).unwrap().pop();
+        assert!(matches!(error, Some(Response::Error { kind: ErrorKind::Unavailable, .. })));
         assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 10);
     }
 }
@@ -202,6 +204,18 @@ fn idle_tail_gets_a_frame_every_second() {
     cluster.is_idle = true;
     for _ in 0..5 {
         cluster.run_rounds(1000 / ROUND_MS);
+        let responses = cluster.take_responses(session);
+        assert!((1..=3).contains(&responses.len()));
+        assert!(responses.iter().all(|frame| matches!(frame, Response::Transactions { .. })));
+    }
+}
+
+#[test]
+fn tail_gets_frames_while_no_round_completes() {
+    let mut cluster = Cluster::new(1, 0);
+    let session = start_tail(&mut cluster, 1, ClientId(1), 0);
+    for _ in 0..2 {
+        cluster.advance_time(950);
         let responses = cluster.take_responses(session);
         assert!((1..=3).contains(&responses.len()));
         assert!(responses.iter().all(|frame| matches!(frame, Response::Transactions { .. })));
