@@ -44,7 +44,7 @@ retry as the original, it found the contradiction only after all subsets of the 
 
 The first guess was the shared disk. A probe beside the run refuted it: its worst `fdatasync` took
 16 ms, and its worst wake-up was 9 ms late. Latency by second showed that the whole tail was in the
-first second, which is a tenth of the healthy time. A profile showed the load threads in P-384
+first second, which is one of only 12 healthy seconds. A profile showed the load threads in P-384
 arithmetic.
 
 | Cause | Fix | p99 in the first second |
