@@ -54,6 +54,8 @@ pub struct Gateway {
     waiter_count: usize,
     next_flush: Timestamp,
     next_expiry: Timestamp,
+    /// When a summary last completed a round.
+    advanced_at: Timestamp,
 }
 
 impl Gateway {
@@ -74,6 +76,7 @@ impl Gateway {
             waiter_count: 0,
             next_flush: now,
             next_expiry: now,
+            advanced_at: now,
             config,
         }
     }
@@ -134,6 +137,8 @@ impl Gateway {
                 .send_response(session_id, Response::Error { kind: ErrorKind::Malformed, message });
             return;
         }
+        // Attempts that time out free the window, so it alone would not end a stall's intake.
+        let is_stalled = now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT;
         for (&tag, transaction) in tags.iter().zip(batch.iter()) {
             let result = Refusal::check_sizes(transaction.id, transaction.payload).and_then(|()| {
                 if transaction.client_id != session.client_id {
@@ -145,7 +150,9 @@ impl Gateway {
                     return Err(Refusal::Busy);
                 }
                 let lane = session.router.select_lane(transaction.id);
-                if window.check_overload(now) && self.forwarder.has_leader(now, lane) {
+                if (is_stalled || window.check_overload(now))
+                    && self.forwarder.has_leader(now, lane)
+                {
                     return Err(Refusal::Busy);
                 }
                 let record_bytes = transaction.get_record_bytes() as u32;
@@ -222,6 +229,7 @@ impl Gateway {
 
     fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         let Some(slots) = self.order.handle_summary(now, source, summary) else { return };
+        self.advanced_at = now;
         for slot in slots {
             let named_entry = (slot.header.index, slot.header.term);
             while let Some(entry) = self.entries[slot.lane.to_index()].first_entry()
