@@ -4,6 +4,7 @@
 //! batch that it contains, and then those batches. Batches are never copied in either direction.
 
 use bytes::Bytes;
+use postcard::DeserializerError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -46,10 +47,23 @@ pub fn encode_to_vec<M: Message>(message: M) -> Vec<u8> {
     bytes
 }
 
+/// Names the cause of `error`. Its `Display` gives only the name of a variant, such as `Pop`.
+fn describe_field_error<P, F>(error: &DeserializerError<P, F>, frame_bytes: usize) -> String {
+    use postcard::DecodeError::{BadBool, BadOption, BadUtf8, BadVarint, Pop};
+    let cause = match error {
+        DeserializerError::Decode(Pop(_)) => "the frame ends before the last field",
+        DeserializerError::Decode(BadVarint) => "an integer overflows its type",
+        DeserializerError::Decode(BadBool | BadOption) => "a boolean or option tag is not 0 or 1",
+        DeserializerError::Decode(BadUtf8) => "a string is not UTF-8",
+        _ => "an enum tag is unknown, or a value is out of range",
+    };
+    format!("{cause} (frame_bytes={frame_bytes})")
+}
+
 /// Decodes exactly one message. Its batches share the allocation of `frame`.
 pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
     let (mut message, rest) = postcard::take_from_bytes::<M>(frame)
-        .map_err(|error| DecodeError::MalformedFields(error.to_string()))?;
+        .map_err(|error| DecodeError::MalformedFields(describe_field_error(&error, frame.len())))?;
     let mut batch_count = 0;
     message.visit_batches(&mut |_| batch_count += 1);
 

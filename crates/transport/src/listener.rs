@@ -151,8 +151,8 @@ impl FailureLog {
             self.omitted_count += 1;
             return;
         }
-        let address = address.map(tracing::field::display);
-        tracing::warn!(address, %error, self.omitted_count, "incoming connection failed");
+        let (address, omitted_count) = (address.map(tracing::field::display), self.omitted_count);
+        tracing::warn!(address, %error, omitted_count, "incoming connection failed");
         *self = FailureLog { next_line: now + FAILURE_LOG_INTERVAL, omitted_count: 0 };
     }
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lanecast_client::{ClientOptions, Reader};
 use lanecast_protocol::{ClusterConfig, validate_name};
 use lanecast_transport::{ClientCredentials, ClusterDirectory, load_cluster_config};
@@ -32,7 +32,14 @@ impl IdentityFlags {
             Some(directory) => directory.clone(),
             None => {
                 validate_name("client", &self.client)?;
-                ClusterDirectory::from_config_path(&self.cluster).get_client_path(&self.client)
+                let directory =
+                    ClusterDirectory::from_config_path(&self.cluster).get_client_path(&self.client);
+                ensure!(
+                    !matches!(directory.try_exists(), Ok(false)),
+                    "client {:?} has no credentials: {directory:?} does not exist",
+                    self.client
+                );
+                directory
             }
         };
         Ok((config, ClientCredentials::load(directory)?))

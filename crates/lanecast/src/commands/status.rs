@@ -64,6 +64,7 @@ enum RoleReport {
     Lane {
         lane_count: usize,
         led_lane_count: usize,
+        voter_lane_count: usize,
     },
     Gateway {
         head_position: Position,
@@ -202,7 +203,8 @@ fn build_role_report(
     match answer {
         Err(error) => RoleReport::Unreachable { error: error.to_string() },
         Ok(RoleStatus::Lane(members)) => {
-            RoleReport::Lane { lane_count: members.len(), led_lane_count }
+            let voter_lane_count = members.iter().filter(|member| member.is_voter).count();
+            RoleReport::Lane { lane_count: members.len(), led_lane_count, voter_lane_count }
         }
         Ok(RoleStatus::Gateway(status)) => RoleReport::Gateway {
             head_position: status.head.position,
@@ -231,8 +233,8 @@ fn build_role_report(
 fn describe_role(report: &RoleReport) -> String {
     match report {
         RoleReport::Unreachable { error } => format!("unreachable: {}", escape_message(error)),
-        RoleReport::Lane { lane_count, led_lane_count } => {
-            format!("leads {led_lane_count} of its {lane_count} lanes")
+        RoleReport::Lane { lane_count, led_lane_count, voter_lane_count } => {
+            format!("leads {led_lane_count} of its {lane_count} lanes, votes in {voter_lane_count}")
         }
         RoleReport::Gateway { head_position, session_count, leaderless_lane_count, .. } => format!(
             "head_position={head_position} sessions={session_count} leaderless_lanes={leaderless_lane_count}"

@@ -97,8 +97,8 @@ async fn an_invalid_frame_gets_its_cause_and_closes_only_its_session() {
     let (other_session, _) = gateway.accept_session().await;
     let cases: [(&[u8], &str); 5] = [
         (&[1, 0, 16, 0], "frame_bytes=1048577 exceeds the limit of 1048576"),
-        (&[0, 0, 0, 0], "malformed message fields"),
-        (&[1, 0, 0, 0, 99], "malformed message fields"),
+        (&[0, 0, 0, 0], "fields: the frame ends before the last field (frame_bytes=0)"),
+        (&[1, 0, 0, 0, 99], "fields: an enum tag is unknown"),
         (&[2, 0, 0, 0, 1, 1], "batch lengths require 0 bytes"),
         (&[7, 0, 0, 0, 0, 0, 1, 0, 0, 0, 5], "transaction record 0 extends past"),
     ];
