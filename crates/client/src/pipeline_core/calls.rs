@@ -50,6 +50,8 @@ struct Call {
     attempt_number: u16,
     refusal_count: u8,
     latest_refusal: Option<Refusal>,
+    /// The gateway that failed the latest attempt of an overdue call. The resend prefers another.
+    avoided_gateway: Option<GatewayIndex>,
     /// Whether an attempt was given up without a refusal.
     is_possibly_recorded: bool,
     is_acknowledged: bool,
@@ -102,6 +104,8 @@ pub(super) struct RetryPolicy {
     /// A factor from 0.5 to 1. It is drawn per frame, so that calls that were refused together are
     /// resent in one frame.
     pub jitter_factor: f32,
+    /// A call is overdue if its deadline is at or before this time.
+    pub overdue_deadline: Timestamp,
 }
 
 #[derive(Debug, Default)]
@@ -172,6 +176,7 @@ impl CallTable {
             attempt_number: 0,
             refusal_count: 0,
             latest_refusal: None,
+            avoided_gateway: None,
             is_possibly_recorded: false,
             is_acknowledged: false,
         });
@@ -211,9 +216,27 @@ impl CallTable {
         });
     }
 
+    /// Starts an attempt on `standby` for every queued call that avoids `active`.
+    pub fn divert_resends(
+        &mut self,
+        active: GatewayIndex,
+        standby: GatewayIndex,
+        send: &mut dyn FnMut(Request),
+    ) {
+        let avoids_active = |&sequence: &u64| {
+            self.find_call(sequence).is_some_and(|(segment_index, call_index)| {
+                self.segments[segment_index].calls[call_index].avoided_gateway == Some(active)
+            })
+        };
+        let (diverted, others) = self.resend_queue.iter().copied().partition(avoids_active);
+        self.resend_queue = others;
+        self.send_resends(diverted, standby, send);
+    }
+
     /// Starts an attempt on `gateway` for every queued call, resends first.
     pub fn send_queued(&mut self, gateway: GatewayIndex, send: &mut dyn FnMut(Request)) {
-        self.send_resends(gateway, send);
+        let sequences = mem::take(&mut self.resend_queue);
+        self.send_resends(sequences, gateway, send);
         let is_unsent = |segment: &&Segment| segment.first_sequence >= self.unsent_sequence;
         let first_index =
             self.segments.len() - self.segments.iter().rev().take_while(is_unsent).count();
@@ -230,9 +253,14 @@ impl CallTable {
         }
     }
 
-    fn send_resends(&mut self, gateway: GatewayIndex, send: &mut dyn FnMut(Request)) {
+    fn send_resends(
+        &mut self,
+        sequences: Vec<u64>,
+        gateway: GatewayIndex,
+        send: &mut dyn FnMut(Request),
+    ) {
         let (mut tags, mut records) = (Vec::new(), BatchBuilder::default());
-        for sequence in mem::take(&mut self.resend_queue) {
+        for sequence in sequences {
             let Some((segment_index, call_index)) = self.find_call(sequence) else { continue };
             let Segment { batch, calls, .. } = &mut self.segments[segment_index];
             let call = &mut calls[call_index];
@@ -275,9 +303,18 @@ impl CallTable {
     pub fn handle_status(&mut self, attempt: AttemptTag, status: SubmitStatus, retry: RetryPolicy) {
         let (sequence, attempt_number) = split_attempt_tag(attempt);
         let Some((segment_index, call_index)) = self.find_call(sequence) else { return };
-        let call = &mut self.segments[segment_index].calls[call_index];
+        let Segment { deadline, calls, .. } = &mut self.segments[segment_index];
+        let call = &mut calls[call_index];
         let is_in_flight =
             matches!(call.phase, Phase::InFlight(_)) && call.attempt_number == attempt_number;
+        if is_in_flight && let Phase::InFlight(gateway) = call.phase {
+            let may_be_cut_off = matches!(
+                status,
+                SubmitStatus::Unknown | SubmitStatus::Refused(Refusal::Unavailable)
+            );
+            let is_overdue = deadline.is_some_and(|it| it <= retry.overdue_deadline);
+            call.avoided_gateway = (may_be_cut_off && is_overdue).then_some(gateway);
+        }
         let event = Event::Status { tag: call.tag, status };
         match status {
             SubmitStatus::Ordered(_) | SubmitStatus::Duplicate(_) if !call.is_acknowledged => {

@@ -142,6 +142,12 @@ impl GatewayPool {
         keys.min().map(|(_, _, index)| index)
     }
 
+    /// Returns the best-ranked gateway other than `active` that can take attempts.
+    pub fn select_standby(&self, active: GatewayIndex) -> Option<GatewayIndex> {
+        let mut others = self.iter_gateways().filter(|&(index, _)| index != active);
+        others.find(|(_, it)| it.is_responsive() && !it.is_write_blocked).map(|(index, _)| index)
+    }
+
     /// Returns whether the cluster, not just one misconfigured node, rejects this client: most
     /// gateways do, or one does and no other has ever been reachable.
     pub fn is_rejected(&self) -> bool {

@@ -29,6 +29,9 @@ use crate::ClientOptions;
 /// The timeout doubles with each replacement, to limit resends while the whole cluster is stalled.
 const PROGRESS_TIMEOUT_INITIAL: Duration = Duration::from_secs(2);
 const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+/// A call of this age that gets `unknown` or `unavailable` is resent through the other gateway: the
+/// first may be unable to reach the lane's leader. An ordinary takeover ends sooner.
+const OVERDUE_AGE: Duration = Duration::from_millis(250);
 
 /// What became of a call. `tag` is the value that the caller gave to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -202,7 +205,13 @@ impl PipelineCore {
             (self.stall_start, self.progress_timeout) = (None, PROGRESS_TIMEOUT_INITIAL);
         }
         let jitter_factor = self.random.random_range(0.5..=1.0);
-        let retry = RetryPolicy { now, retry_refusals: self.options.retry_refusals, jitter_factor };
+        let overdue_deadline = now + self.options.get_deadline().saturating_sub(OVERDUE_AGE);
+        let retry = RetryPolicy {
+            now,
+            retry_refusals: self.options.retry_refusals,
+            jitter_factor,
+            overdue_deadline,
+        };
         for (attempt, status) in statuses {
             self.calls.handle_status(attempt, status, retry);
         }
@@ -252,6 +261,10 @@ impl PipelineCore {
                 if self.pool.is_suspected(index) {
                     self.calls.requeue_attempts(index);
                 }
+            }
+            if let Some(standby) = self.pool.select_standby(gateway) {
+                let mut send = |request| actions.push(Action::Send { gateway: standby, request });
+                self.calls.divert_resends(gateway, standby, &mut send);
             }
             if !self.pool.is_write_blocked(gateway) {
                 let mut send = |request| actions.push(Action::Send { gateway, request });

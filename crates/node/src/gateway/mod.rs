@@ -31,6 +31,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(6);
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of an entry whose slot may be below the floor, where no summary will name it.
 const DISCARDED_ENTRY_TIMEOUT: Duration = Duration::from_millis(100);
+/// The timeout of an entry in a lane without a leader, which another gateway may be able to reach.
+const LEADERLESS_ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
 /// The most unanswered attempts of one session. Further ones are refused as `busy`.
 const SESSION_ATTEMPT_COUNT_MAX: usize = 1 << 20;
 /// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
@@ -264,8 +266,13 @@ impl Gateway {
         let mut expired = Vec::new();
         for (lane, entries) in (0..).map(LaneId).zip(&mut self.entries) {
             expired.extend(entries.extract_if(.., |&(index, _), waiters| {
-                let is_discarded = self.order.may_have_discarded(lane, index);
-                let timeout = if is_discarded { DISCARDED_ENTRY_TIMEOUT } else { ENTRY_TIMEOUT };
+                let timeout = if self.order.may_have_discarded(lane, index) {
+                    DISCARDED_ENTRY_TIMEOUT
+                } else if self.forwarder.has_leader(now, lane) {
+                    ENTRY_TIMEOUT
+                } else {
+                    LEADERLESS_ENTRY_TIMEOUT
+                };
                 now.duration_since(waiters.created_at) >= timeout
             }));
         }

@@ -201,3 +201,16 @@ fn a_rejection_is_final_only_if_no_other_gateway_can_accept() {
         assert_eq!(harness.core.is_rejected(), expected);
     }
 }
+
+#[test]
+fn an_overdue_call_alternates_between_the_gateways_and_new_calls_stay() {
+    let mut harness = Harness::connect_default();
+    harness.submit_call(0);
+    harness.deliver_status(0, UNKNOWN);
+    harness.advance_time_with_frames(300);
+    harness.deliver_status(1, UNKNOWN);
+    harness.deliver_status(2, UNKNOWN);
+    harness.submit_call(1);
+    let expected = [(0, FIRST), (0, FIRST), (300, SECOND), (300, FIRST), (300, FIRST)];
+    assert_eq!(harness.get_routes(), expected);
+}
