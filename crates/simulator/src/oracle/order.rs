@@ -44,8 +44,9 @@ impl Oracle {
         let after_round = std::mem::replace(&mut self.order.complete_round, end_round);
         let mut entries = Vec::new();
         for lane in &self.lanes {
-            let new_entries = lane.committed.iter().rev().take_while(|it| it.round > after_round);
-            entries.extend(new_entries.filter(|it| it.round <= end_round && !it.batch.is_empty()));
+            let [start, end] = [after_round, end_round]
+                .map(|round| lane.committed.partition_point(|it| it.round <= round));
+            entries.extend(lane.committed[start..end].iter().filter(|it| !it.batch.is_empty()));
         }
         let lane_count = self.lanes.len() as u64;
         entries.sort_by_key(|entry| {
