@@ -45,6 +45,7 @@ false "not recorded". The flag can only err towards `unknown`.
 - Frames alone do not prove that a gateway is useful: one that is cut off from the cluster keeps
   sending them. Hence the 2 s progress timeout. Its weakness is that a nearer gateway is used again
   as soon as it reconnects, so a region whose only gateway is cut off stalls for 2 s repeatedly.
+  Overdue calls now use the standby; see [failure scenarios](failure-scenarios.md).
 
 The random scenario test found one bug: backoff entries of finished calls outlived an idle period,
 and the next call then produced a timeout in the past.

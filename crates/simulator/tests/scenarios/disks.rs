@@ -1,0 +1,128 @@
+//! Power loss, and disks that are lost, old, failing or full.
+
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{NodeId, Refusal, Role, SubmitStatus};
+use lanecast_simulator::{Cluster, Load, NodeState, RareState, RestoreMode, Topology};
+
+use crate::support::*;
+
+/// Segments are small, so that creates and renames are lost as well as sectors.
+#[test]
+fn power_loss_of_all_nodes_under_load_loses_nothing_acknowledged() {
+    let disk_latency = Duration::from_millis(5);
+    let topology = Topology { wal_segment_bytes: 64 << 10, disk_latency, ..Topology::default() };
+    let mut cluster = Cluster::start(topology, 1);
+    for _ in 0..12 {
+        cluster.start_load(Load { rate: 500.0, memo_bytes_max: 2000, ..Load::default() });
+        cluster.run_for(Duration::from_millis(300));
+        assert!(cluster.get_unfinished_call_count() > 0);
+        cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+        assert_recovery(&mut cluster);
+    }
+    assert!(cluster.list_wal_files(NodeId(1)).len() > 12);
+    let coverage = cluster.get_coverage();
+    assert!(coverage.get_count(RareState::TornWrite) > 0);
+    assert!(coverage.get_count(RareState::UnsyncedWriteSurvived) > 0);
+    assert_eq!(coverage.get_count(RareState::DirectoryReplaced), 0);
+    assert_eq!(coverage.get_count(RareState::OldDiskDetected), 0);
+}
+
+/// Commits a posting on the leader and one follower, gives that follower an empty disk or its older
+/// one, and isolates the leader. The other two members must elect nobody.
+fn lose_one_copy_and_isolate_the_other(mode: Option<RestoreMode>, has_witness: bool) {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [leader, lagging, holder] = get_members(&cluster);
+    cluster.isolate_host(lagging);
+    cluster.run_for(Duration::from_millis(200));
+    let snapshot = cluster.take_disk_snapshot(holder);
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_for_result(call, TIMEOUT);
+
+    match mode {
+        Some(mode) => cluster.restore_disk(holder, &snapshot, mode),
+        None => cluster.wipe_disk(holder),
+    }
+    cluster.reconnect_host(lagging);
+    cluster.isolate_host(leader);
+    if !has_witness {
+        let witnesses =
+            [Role::Aggregator, Role::Replica].map(|it| cluster.list_nodes_with_role(it));
+        witnesses.concat().into_iter().for_each(|node| cluster.crash_node(node));
+    }
+    cluster.start_node(holder);
+    assert_no_election(&mut cluster, &[lagging, holder]);
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn wiped_member_elects_nobody_without_the_other_holder() {
+    lose_one_copy_and_isolate_the_other(None, false);
+}
+
+#[test]
+fn copy_of_an_old_disk_elects_nobody_without_the_other_holder() {
+    lose_one_copy_and_isolate_the_other(Some(RestoreMode::Copy), false);
+}
+
+#[test]
+fn disk_rolled_back_in_place_elects_nobody_while_a_witness_is_reachable() {
+    lose_one_copy_and_isolate_the_other(Some(RestoreMode::InPlace), true);
+}
+
+#[test]
+fn failed_sync_stops_the_node_and_the_others_deliver() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let leader = cluster.get_leader(LANE);
+    cluster.fail_next_sync(leader);
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(2));
+    assert_eq!(cluster.get_node_state(leader), NodeState::Stopped);
+    assert!(cluster.get_last_error(leader).is_some());
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn write_that_recovery_replayed_survives_a_power_loss() {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(Topology::default(), seed);
+        let [_, _, follower] = get_members(&cluster);
+        cluster.start_load(Load::default());
+        cluster.crash_node_during_sync(follower);
+        cluster.start_node(follower);
+        assert_eq!(cluster.get_coverage().get_count(RareState::UnsyncedWriteSurvived), 1);
+        let get_log_ends = |cluster: &Cluster| -> Vec<_> {
+            let lanes = cluster.list_lanes().into_iter();
+            lanes
+                .map(|it| cluster.find_member(follower, it).unwrap().get_log().get_last())
+                .collect()
+        };
+        let replayed_ends = get_log_ends(&cluster);
+        cluster.cut_power(follower);
+        cluster.start_node(follower);
+        assert_eq!(get_log_ends(&cluster), replayed_ends, "seed={seed}");
+        assert_recovery(&mut cluster);
+    }
+}
+
+#[test]
+fn one_full_disk_is_tolerated_and_two_are_refused_until_space_is_freed() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let [leader, successor, follower] = get_members(&cluster);
+    let options = ClientOptions { retry_refusals: false, ..ClientOptions::default() };
+    let client = add_client_at(&mut cluster, follower, options);
+    cluster.fill_disk(leader);
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
+    assert_ne!(cluster.get_leader(LANE), leader);
+
+    cluster.fill_disk(successor);
+    cluster.run_for(DELIVERY_TIME_MAX);
+    for _ in 0..20 {
+        let call = cluster.submit_transfer(client, LANE);
+        let status = cluster.wait_for_status(call, Duration::from_millis(100));
+        assert_eq!(status, SubmitStatus::Refused(Refusal::DiskFull));
+        cluster.run_for(Duration::from_millis(250));
+    }
+    assert_recovery(&mut cluster);
+    assert_eq!(cluster.get_coverage().get_count(RareState::ProcessFailed), 0);
+}

@@ -1,0 +1,15 @@
+//! Scripted failure scenarios in virtual time.
+//!
+//! The simulator checks the safety promises at every step. Each test adds the outcome that its
+//! scenario requires, and asserts that the intended situation arose.
+
+mod clocks;
+mod disks;
+mod links;
+mod membership;
+mod outages;
+mod replicas;
+mod retries;
+mod slow_leader;
+mod support;
+mod takeover;

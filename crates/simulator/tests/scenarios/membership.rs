@@ -1,0 +1,93 @@
+//! Members that are replaced by new incarnations while other faults occur.
+
+use std::time::Duration;
+
+use lanecast_protocol::{MemberId, NodeId};
+use lanecast_simulator::{Cluster, LinkState, Load, RareState, RestoreMode, Topology};
+
+use crate::support::*;
+
+/// Returns the voters at the last, the synced and the committed index of each member's log.
+fn list_memberships(cluster: &Cluster) -> Vec<Vec<MemberId>> {
+    let members = cluster.list_members(LANE).into_iter();
+    let logs = members.filter_map(|node| Some(cluster.find_member(node, LANE)?.get_log()));
+    logs.flat_map(|log| {
+        [log.get_last().id.index, log.get_synced_index(), log.get_commit_index()]
+            .map(|index| log.get_membership_at(index).1.to_vec())
+    })
+    .collect()
+}
+
+/// Wipes `wiped_count` followers at once. In one run per step, cuts the leader's power after that
+/// step: a member appends, syncs or commits a change.
+fn interrupt_each_step(member_count: usize, wiped_count: usize) {
+    let (mut step_count, mut interruption_count) = (0, 0);
+    loop {
+        let topology = Topology {
+            member_count,
+            lane_node_count: member_count,
+            ..build_single_lane_topology()
+        };
+        let mut cluster = Cluster::start(topology, 1);
+        let members = cluster.list_members(LANE);
+        let wiped: &[NodeId] = &members[member_count - wiped_count..];
+        cluster.start_load(Load::default());
+        for &node in wiped {
+            cluster.wipe_disk(node);
+            cluster.start_node(node);
+        }
+        for _ in 0..step_count {
+            let memberships = list_memberships(&cluster);
+            if !cluster.run_until(Duration::from_secs(1), |it| list_memberships(it) != memberships)
+            {
+                assert!(wiped.iter().all(|&node| cluster.is_full_voter(node)), "{cluster}");
+                assert!(interruption_count > 0, "step_count={step_count}");
+                return;
+            }
+        }
+        cluster.cut_power(members[0]);
+        cluster.run_for(Duration::from_millis(500));
+        assert_recovery(&mut cluster);
+        let coverage = cluster.get_coverage();
+        assert!(coverage.get_count(RareState::MembershipChange) >= wiped_count as u64);
+        interruption_count += coverage.get_count(RareState::InterruptedMembershipChange);
+        step_count += 1;
+    }
+}
+
+#[test]
+fn replacement_completes_after_the_leader_dies_at_any_step() {
+    interrupt_each_step(3, 1);
+}
+
+#[test]
+fn two_racing_replacements_complete_after_the_leader_dies_at_any_step() {
+    interrupt_each_step(5, 2);
+}
+
+#[test]
+fn removed_incarnation_neither_deposes_nor_elects_a_leader() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [leader, successor, follower] = get_members(&cluster);
+    let get_id = |cluster: &Cluster| cluster.find_member(successor, LANE).unwrap().get_id();
+    cluster.crash_node(successor);
+    let snapshot = cluster.take_disk_snapshot(successor);
+    cluster.start_node(successor);
+    let removed_id = get_id(&cluster);
+    cluster.wipe_disk(successor);
+    assert_recovery(&mut cluster);
+    let term = get_term(&cluster, leader);
+
+    // Without entries from the leader, the old incarnation does not learn of its removal.
+    cluster.set_link(leader, successor, LinkState::Down);
+    cluster.restore_disk(successor, &snapshot, RestoreMode::InPlace);
+    cluster.start_node(successor);
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
+    assert_eq!(get_id(&cluster), removed_id);
+    assert!(cluster.find_member(successor, LANE).unwrap().is_voter());
+    assert_eq!(get_term(&cluster, leader), term);
+
+    cluster.crash_node(leader);
+    assert_no_election(&mut cluster, &[successor, follower]);
+    assert_recovery(&mut cluster);
+}

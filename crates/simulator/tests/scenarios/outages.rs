@@ -1,0 +1,121 @@
+//! Failures that last for minutes.
+
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ClientId, LaneId, NodeId, Refusal, Role, SubmitStatus};
+use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Topology};
+
+use crate::support::*;
+
+const MINUTE: Duration = Duration::from_secs(60);
+/// The most batches that one lane admits without a position.
+const PENDING_BATCH_COUNT_MAX: usize = 1024;
+
+/// Cuts the power of a node in the client's or the nearest region for two minutes. After the first
+/// seconds, delivery may take at most `detour` and two rounds longer than before.
+fn cut_power_for_minutes(select_node: fn(&Cluster) -> NodeId, detour: Duration) {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let healthy_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(2));
+    cluster.cut_power(select_node(&cluster));
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
+    let settled_time = assert_continuous_delivery(&mut cluster, 2 * MINUTE);
+    assert!(
+        settled_time <= healthy_time + detour + 2 * cluster.get_config().get_round_duration(),
+        "healthy_time={healthy_time:?} settled_time={settled_time:?}"
+    );
+    assert_recovery(&mut cluster);
+}
+
+/// The round trip to the remaining follower is 80 ms instead of 30 ms.
+#[test]
+fn latency_settles_while_the_near_follower_is_down() {
+    cut_power_for_minutes(|cluster| get_members(cluster)[2], Duration::from_millis(50));
+}
+
+/// A posting travels to the next region and back, which takes 30 ms.
+#[test]
+fn latency_settles_while_the_home_gateway_is_down() {
+    cut_power_for_minutes(
+        |it| it.list_nodes_with_role(Role::Gateway)[0],
+        Duration::from_millis(30),
+    );
+}
+
+/// Summaries come from the next region, 15 ms away.
+#[test]
+fn latency_settles_while_the_home_aggregator_is_down() {
+    let detour = Duration::from_millis(15);
+    cut_power_for_minutes(|cluster| cluster.list_nodes_with_role(Role::Aggregator)[0], detour);
+}
+
+/// Returns how many committed batches of `lane` have no position.
+fn count_pending_batches(cluster: &Cluster, lane: LaneId) -> usize {
+    let entries = cluster.get_committed_entries(lane).iter();
+    entries.filter(|it| it.round > cluster.get_complete_round() && !it.batch.is_empty()).count()
+}
+
+/// Takes the majority of [`LANE`] away for `duration`, while every lane gets a posting every 10 ms
+/// for 12 s, and every second after that. `clients` has one client per region.
+fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], duration: Duration) {
+    let [_, successor, follower] = get_members(cluster);
+    let lanes = cluster.list_lanes();
+    let (lost_lanes, live_lanes): (Vec<_>, Vec<_>) = lanes.iter().partition(|&&lane| {
+        [successor, follower].iter().all(|node| cluster.list_members(lane).contains(node))
+    });
+    assert!(!live_lanes.is_empty());
+    cluster.cut_power(successor);
+    cluster.cut_power(follower);
+    cluster.run_for(DELIVERY_TIME_MAX);
+    let (order_length, start_time) = (cluster.get_order().len(), cluster.get_time());
+    let mut calls = Vec::new();
+    while cluster.get_time() < start_time + duration {
+        let is_filled = cluster.get_time() >= start_time + Duration::from_secs(12);
+        for &lane in &lanes {
+            let call = cluster.submit_transfer(clients[lane.to_index() % 3], lane);
+            if lost_lanes.contains(&lane) {
+                calls.push((call, Refusal::Unavailable));
+            } else if is_filled {
+                calls.push((call, Refusal::Busy));
+            }
+        }
+        cluster.run_for(Duration::from_millis(if is_filled { 1000 } else { 10 }));
+    }
+
+    assert_eq!(cluster.get_order().len(), order_length);
+    for (call, refusal) in calls {
+        let call = cluster.get_call(call);
+        assert_eq!(call.status, Some(SubmitStatus::Refused(refusal)), "{call:?}");
+        let latency = call.status_time.unwrap() - call.start_time;
+        assert!(latency <= Duration::from_millis(100), "{call:?}");
+    }
+    for lane in live_lanes {
+        assert_eq!(count_pending_batches(cluster, lane), PENDING_BATCH_COUNT_MAX, "lane={lane}");
+    }
+    assert_recovery(cluster);
+}
+
+/// The second outage admits as much as the first, so the first has released all of its quota.
+fn lose_majority_twice(lane_count: usize) {
+    let topology =
+        Topology { lane_count, lane_node_count: 6, replica_count: 1, ..Topology::default() };
+    let mut cluster = Cluster::start(Topology { gateway_count: 3, ..topology }, 1);
+    let deadline = Duration::from_secs(1);
+    let options = ClientOptions { deadline, retry_refusals: false, ..ClientOptions::default() };
+    let clients = [1, 2, 3].map(ClientId).map(|client_id| {
+        cluster.add_client(ClientSetup { client_id, gateway: None, options: options.clone() })
+    });
+    run_without_majority(&mut cluster, clients, 2 * MINUTE);
+    run_without_majority(&mut cluster, clients, Duration::from_secs(14));
+}
+
+#[test]
+fn minutes_without_a_majority_give_prompt_refusals_and_bounded_buffers() {
+    lose_majority_twice(4);
+}
+
+#[test]
+#[ignore = "slow"]
+fn minutes_without_a_majority_give_bounded_buffers_in_64_lanes() {
+    lose_majority_twice(64);
+}

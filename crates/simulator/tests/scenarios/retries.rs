@@ -1,0 +1,79 @@
+//! Retries that meet a change of leader or an outage.
+
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{NodeMessage, Relation, Role, SubmitStatus, Verdict};
+use lanecast_simulator::{Cluster, RareState, Topology};
+
+use crate::support::*;
+
+#[test]
+fn retry_in_the_first_millisecond_of_a_term_gets_its_original_position() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let [leader, successor, follower] = get_members(&cluster);
+    let client = add_client_at(&mut cluster, successor, ClientOptions::default());
+    let final_call = cluster.submit_to_lane(LANE);
+    cluster.run_for(Duration::from_secs(1));
+    let (pending_call, entry) = replicate_batch(&mut cluster, &[leader, follower]);
+    cluster.crash_node(leader);
+    cluster.wait_until(TIMEOUT, "the takeover", |it| it.find_leader(LANE) == Some(successor));
+
+    let requests = record_messages(&mut cluster, move |envelope| match envelope.message {
+        NodeMessage::Forward { request_id, .. } if envelope.source.node == successor => {
+            Some(request_id)
+        }
+        _ => None,
+    });
+    let replies = record_messages(&mut cluster, |envelope| match &envelope.message {
+        NodeMessage::Verdicts { request_id, verdicts } => Some((*request_id, verdicts.clone())),
+        _ => None,
+    });
+    let calls = [final_call, pending_call];
+    let retries = calls.map(|call| cluster.resubmit_call(call, client));
+    cluster.wait_until(Duration::from_micros(800), "the gateway forwards the retries", |_| {
+        !requests.borrow().is_empty()
+    });
+
+    for (call, retry) in calls.into_iter().zip(retries) {
+        let status = cluster.wait_for_status(retry, DELIVERY_TIME_MAX);
+        assert_eq!(Some(status), cluster.find_position(call).map(SubmitStatus::Duplicate));
+    }
+    let (relation, position) = (Relation::Duplicate, cluster.find_position(final_call).unwrap());
+    let expected = vec![
+        Verdict::Final { relation, position },
+        Verdict::Pending { relation, term: entry.term, index: entry.index, offset: 0 },
+    ];
+    assert!(replies.borrow().contains(&(requests.borrow()[0], expected)), "{replies:?}");
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn timed_out_attempt_with_a_refused_retry_is_unknown() {
+    for retry_refusals in [false, true] {
+        let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+        let [_, successor, follower] = get_members(&cluster);
+        let options = ClientOptions {
+            deadline: Duration::from_secs(4),
+            retry_refusals,
+            ..Default::default()
+        };
+        let gateway = cluster.list_nodes_with_role(Role::Gateway)[0];
+        let client = add_client_at(&mut cluster, gateway, options);
+        let count_statuses = |cluster: &Cluster| {
+            [RareState::UnknownStatus, RareState::UnavailableStatus]
+                .map(|state| cluster.get_coverage().get_count(state))
+        };
+        let [unknown_count, refusal_count] = count_statuses(&cluster);
+        cluster.pause_node(successor);
+        cluster.pause_node(follower);
+        let call = cluster.submit_transfer(client, LANE);
+
+        assert_eq!(cluster.wait_for_status(call, TIMEOUT), SubmitStatus::Unknown);
+        let counts = count_statuses(&cluster);
+        assert!(counts[0] > unknown_count && counts[1] > refusal_count, "counts={counts:?}");
+        // The first attempt commits after all, so a refusal would have been false.
+        assert_recovery(&mut cluster);
+        assert!(cluster.find_position(call).is_some());
+    }
+}

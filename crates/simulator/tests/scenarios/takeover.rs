@@ -1,0 +1,155 @@
+//! A leader fails with entries in flight.
+
+use std::cell::Cell;
+use std::mem::discriminant;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ConsensusMessage, NodeMessage, SubmitStatus};
+use lanecast_simulator::{Cluster, Delivery, LinkState, Load, RareState, Topology};
+
+use crate::support::*;
+
+#[test]
+fn isolated_leader_acknowledges_none_of_its_overwritten_entries() {
+    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    let [leader, successor, _] = get_members(&cluster);
+    let options = ClientOptions { deadline: Duration::from_secs(1), ..ClientOptions::default() };
+    let isolated_client = add_client_at(&mut cluster, leader, options);
+    let other_client = add_client_at(&mut cluster, successor, ClientOptions::default());
+    cluster.set_partition(&[leader.into(), isolated_client.into()], LinkState::Down);
+    let mut calls = Vec::new();
+    for _ in 0..100 {
+        calls.push(cluster.submit_transfer(isolated_client, LANE));
+        cluster.submit_transfer(other_client, LANE);
+        cluster.run_for(Duration::from_millis(5));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    let entries = calls.iter().map(|&call| find_entry(&cluster, leader, call).unwrap().clone());
+    let entries: Vec<_> = entries.collect();
+    assert_recovery(&mut cluster);
+
+    let replacements = entries.iter().map(|entry| get_committed_entry(&cluster, entry));
+    assert!(replacements.clone().all(|replacement| replacement.term > entries[0].term));
+    assert!(replacements.filter(|replacement| replacement.batch.get_count() == 1).count() > 10);
+    for call in calls {
+        assert_eq!(cluster.get_call(call).status, Some(SubmitStatus::Unknown));
+        assert_eq!(cluster.find_position(call), None);
+    }
+}
+
+#[test]
+fn synced_entry_survives_a_follower_restart_and_three_failovers() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    let [leader, _, follower] = get_members(&cluster);
+    let (call, entry) = replicate_batch(&mut cluster, &[leader, follower]);
+    assert!(find_entry(&cluster, follower, call).is_some(), "the follower knows of the commit");
+    cluster.restart_node(follower);
+    let mut term = entry.term;
+    for _ in 0..4 {
+        cluster.restart_node(cluster.get_leader(LANE));
+        cluster.wait_until(TIMEOUT, "a member is elected", |it| it.find_leader(LANE).is_some());
+        let new_term = get_term(&cluster, cluster.get_leader(LANE));
+        assert!(new_term > term);
+        assert!(has_synced(&cluster, follower, &entry));
+        term = new_term;
+    }
+    assert_recovery(&mut cluster);
+    assert_eq!(get_committed_entry(&cluster, &entry), &entry);
+    assert!(cluster.is_delivered(call));
+}
+
+/// The batch is synced on each subset of the members in turn.
+#[test]
+fn frozen_leaders_batch_commits_if_a_follower_has_it_and_is_skipped_otherwise() {
+    for subset in 0..8 {
+        let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+        let members = get_members(&cluster);
+        let holders: Vec<_> = (0..3).filter(|i| subset >> i & 1 == 1).map(|i| members[i]).collect();
+        let (call, entry) = replicate_batch(&mut cluster, &holders);
+        cluster.pause_node(members[0]);
+        cluster.wait_until_delivered(call, DELIVERY_TIME_MAX);
+        assert_recovery(&mut cluster);
+
+        let committed = get_committed_entry(&cluster, &entry);
+        if holders.iter().any(|&node| node != members[0]) {
+            assert_eq!(committed, &entry, "holders={holders:?}");
+        } else {
+            assert!(committed.batch.is_empty(), "holders={holders:?}");
+            assert!(committed.term > entry.term, "holders={holders:?}");
+        }
+    }
+}
+
+/// From the first vote on, drops the first message of the `kind_index`th combination of source,
+/// destination and message type. Returns whether it has been dropped.
+fn drop_takeover_message(cluster: &mut Cluster, kind_index: usize) -> Rc<Cell<bool>> {
+    let (is_dropped, mut kinds) = (Rc::new(Cell::new(false)), Vec::new());
+    let writer = is_dropped.clone();
+    cluster.add_filter(move |envelope| {
+        let consensus_message = match &envelope.message {
+            NodeMessage::Consensus { message, .. } => Some(message),
+            _ => None,
+        };
+        let message_type = (discriminant(&envelope.message), consensus_message.map(discriminant));
+        let kind = (envelope.source, envelope.destination, message_type);
+        let is_vote = matches!(consensus_message, Some(ConsensusMessage::Vote { .. }));
+        if (is_vote || !kinds.is_empty()) && !kinds.contains(&kind) {
+            kinds.push(kind);
+            if kinds.len() == kind_index + 1 {
+                writer.set(true);
+                return Delivery::Drop;
+            }
+        }
+        Delivery::Deliver
+    });
+    is_dropped
+}
+
+#[test]
+fn takeover_completes_when_any_one_message_is_lost() {
+    for holder_count in [1, 2] {
+        let mut drop_count = 0;
+        loop {
+            let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+            let [leader, _, follower] = get_members(&cluster);
+            let (call, entry) = replicate_batch(&mut cluster, &[leader, follower][..holder_count]);
+            let is_dropped = drop_takeover_message(&mut cluster, drop_count);
+            cluster.pause_node(leader);
+            let delivery_time = measure_delivery(&mut cluster);
+            cluster.wait_until_delivered(call, DELIVERY_TIME_MAX - delivery_time);
+            assert_ne!(cluster.get_leader(LANE), leader);
+            let has_survived = get_committed_entry(&cluster, &entry) == &entry;
+            assert_eq!(has_survived, holder_count == 2, "drop_count={drop_count}");
+            if !is_dropped.get() {
+                break;
+            }
+            assert_recovery(&mut cluster);
+            drop_count += 1;
+        }
+        assert!(drop_count >= 20, "drop_count={drop_count}");
+    }
+}
+
+#[test]
+fn pause_of_any_length_around_the_failure_timeout_keeps_one_history() {
+    let (mut takeover_count, mut skip_count) = (0, 0);
+    let pauses = (20..=160).step_by(2).map(Duration::from_millis);
+    for pause in pauses.clone() {
+        let mut cluster = Cluster::start(Topology::default(), 1);
+        cluster.start_load(Load { rate: 1000.0, ..Load::default() });
+        cluster.run_for(Duration::from_millis(50));
+        let leader = cluster.get_leader(LANE);
+        let term = get_term(&cluster, leader);
+        cluster.pause_node(leader);
+        cluster.run_for(pause);
+        cluster.resume_node(leader);
+        assert!(pause + measure_delivery(&mut cluster) <= DELIVERY_TIME_MAX, "pause={pause:?}");
+        assert_recovery(&mut cluster);
+        takeover_count += usize::from(get_term(&cluster, leader) > term);
+        skip_count += cluster.get_coverage().get_count(RareState::SkipReplacedBatch);
+    }
+    assert!((1..pauses.count()).contains(&takeover_count), "takeover_count={takeover_count}");
+    assert!(skip_count > 0);
+}

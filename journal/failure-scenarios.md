@@ -1,0 +1,42 @@
+# Scripted failure scenarios
+
+Random runs reach a given failure only by chance, and do not assert its particular outcome. Each known
+way in which replicated logs fail is therefore also a script in `crates/simulator/tests/scenarios/`,
+which asserts that the situation arose. `docs/guarantees.md` maps scenarios to tests. The 35 default
+tests take 3 to 6 s on 6 threads of a busy machine. None found a violation of safety.
+
+## Bug: a gateway that is cut off keeps its clients
+
+**Symptom.** With all roles in one process and that node cut off from the other lane nodes, its bank
+got no answer for 2 s, although the other two nodes had taken over after 90 ms.
+
+**Cause.** The gateway still sent frames, and held the attempt for 2 s. The client's only remedy was
+its 2 s progress timeout. By the code, it also returns to a nearer gateway as soon as that reconnects,
+and a position from any lane resets the timeout, so one unreachable leader would never trigger it.
+
+| Option | Judgement |
+|---|---|
+| A shorter progress timeout | Not built: it resends everything in each stall, and misses the single unreachable leader |
+| Rank a gateway last after a refusal | Not built: one refusal in a takeover would send a region's traffic elsewhere for seconds |
+| Resend a call older than 250 ms through the other gateway after `unknown` or `unavailable` | Chosen: it is per call, and ordinary takeovers end sooner. Alone, it did not fix the symptom. |
+| The gateway answers `unknown` after 500 ms if the lane has no leader | Chosen too; together they fix it |
+
+**What remains.** While the partition lasts, each posting of that region first spends 250 ms on its own
+gateway, or 1 s if the gateway hears the leader but cannot reach it. In one such state (the old leader
+can send to one follower and hear only the other), the posting that met the change took over 2 s: the
+new leader was elected after 1.03 s, and the next attempt was lost in the one-way link. The first draft
+of the test demanded 2 s there, which P4 promises only for a crash or pause. With all roles in one
+process, the test now allows that first posting 3 s, and every later one 2 s. With separate gateways it
+allows 2 s throughout. A shorter request timeout would close the gap; it was not tried, because it is
+close to the queueing delay that overload control permits.
+
+## Bug in the simulator: quadratic time in a stall
+
+Each commit scanned all entries after the last complete round. Two minutes without a majority in 64
+lanes had not finished after 10 minutes. The oracle now uses binary search.
+
+## Mistakes in the tests
+
+- The admission limit of a stalled lane is 1,024 batches, not transactions; 1,030 were admitted.
+- The background load reuses recent IDs with other payloads, and can win against a probe. That probe
+  gets `conflict` and no result, which looked like a stall after the loss of a region.
