@@ -38,5 +38,7 @@ lanes had not finished after 10 minutes. The oracle now uses binary search.
 ## Mistakes in the tests
 
 - The admission limit of a stalled lane is 1,024 batches, not transactions; 1,030 were admitted.
+  Gateways now refuse after 2 s of a stall, so the test expects about 200 batches and does not reach
+  that limit.
 - The background load reuses recent IDs with other payloads, and can win against a probe. That probe
   gets `conflict` and no result, which looked like a stall after the loss of a region.

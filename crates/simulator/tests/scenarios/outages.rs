@@ -1,5 +1,6 @@
 //! Failures that last for minutes.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
@@ -9,8 +10,8 @@ use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Topology};
 use crate::support::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
-/// The most batches that one lane admits without a position.
-const PENDING_BATCH_COUNT_MAX: usize = 1024;
+/// Gateways admit for the first 2 s of a stall, which is about 200 batches at one per 10 ms.
+const BATCH_COUNT_RANGE: Range<usize> = 180..240;
 
 /// Cuts the power of a node in the client's or the nearest region for two minutes. After the first
 /// seconds, delivery may take at most `detour` and two rounds longer than before.
@@ -56,7 +57,7 @@ fn count_pending_batches(cluster: &Cluster, lane: LaneId) -> usize {
 }
 
 /// Takes the majority of [`LANE`] away for `duration`, while every lane gets a posting every 10 ms
-/// for 12 s, and every second after that. `clients` has one client per region.
+/// for 3 s, and every 200 ms after that. `clients` has one client per region.
 fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], duration: Duration) {
     let [_, successor, follower] = get_members(cluster);
     let lanes = cluster.list_lanes();
@@ -66,33 +67,39 @@ fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], durat
     assert!(!live_lanes.is_empty());
     cluster.cut_power(successor);
     cluster.cut_power(follower);
-    cluster.run_for(DELIVERY_TIME_MAX);
-    let (order_length, start_time) = (cluster.get_order().len(), cluster.get_time());
+    let start_time = cluster.get_time();
+    let submit_to_lanes = |cluster: &mut Cluster| -> Vec<_> {
+        lanes
+            .iter()
+            .map(|&it| (cluster.submit_transfer(clients[it.to_index() % 3], it), it))
+            .collect()
+    };
+    let count_batches = |cluster: &Cluster| -> Vec<_> {
+        live_lanes.iter().map(|&lane| count_pending_batches(cluster, lane)).collect()
+    };
+    while cluster.get_time() < start_time + Duration::from_secs(3) {
+        submit_to_lanes(cluster);
+        cluster.run_for(Duration::from_millis(10));
+    }
+    let (order_length, batch_counts) = (cluster.get_order().len(), count_batches(cluster));
     let mut calls = Vec::new();
     while cluster.get_time() < start_time + duration {
-        let is_filled = cluster.get_time() >= start_time + Duration::from_secs(12);
-        for &lane in &lanes {
-            let call = cluster.submit_transfer(clients[lane.to_index() % 3], lane);
-            if lost_lanes.contains(&lane) {
-                calls.push((call, Refusal::Unavailable));
-            } else if is_filled {
-                calls.push((call, Refusal::Busy));
-            }
-        }
-        cluster.run_for(Duration::from_millis(if is_filled { 1000 } else { 10 }));
+        calls.extend(submit_to_lanes(cluster));
+        cluster.run_for(Duration::from_millis(200));
     }
 
     assert_eq!(cluster.get_order().len(), order_length);
-    for (call, refusal) in calls {
+    for (call, lane) in calls {
+        let refusal = if lost_lanes.contains(&lane) { Refusal::Unavailable } else { Refusal::Busy };
         let call = cluster.get_call(call);
         assert_eq!(call.status, Some(SubmitStatus::Refused(refusal)), "{call:?}");
         let latency = call.status_time.unwrap() - call.start_time;
         assert!(latency <= Duration::from_millis(100), "{call:?}");
     }
-    for lane in live_lanes {
-        assert_eq!(count_pending_batches(cluster, lane), PENDING_BATCH_COUNT_MAX, "lane={lane}");
-    }
+    assert_eq!(count_batches(cluster), batch_counts);
+    assert!(batch_counts.iter().all(|it| BATCH_COUNT_RANGE.contains(it)), "{batch_counts:?}");
     assert_recovery(cluster);
+    assert!(count_batches(cluster).iter().all(|&count| count == 0));
 }
 
 /// The second outage admits as much as the first, so the first has released all of its quota.
@@ -106,7 +113,7 @@ fn lose_majority_twice(lane_count: usize) {
         cluster.add_client(ClientSetup { client_id, gateway: None, options: options.clone() })
     });
     run_without_majority(&mut cluster, clients, 2 * MINUTE);
-    run_without_majority(&mut cluster, clients, Duration::from_secs(14));
+    run_without_majority(&mut cluster, clients, Duration::from_secs(5));
 }
 
 #[test]

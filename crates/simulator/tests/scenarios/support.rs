@@ -66,7 +66,7 @@ pub fn record_messages<T: 'static>(
 }
 
 /// Returns the entry that holds `call` in the cached log of `node`.
-pub fn find_entry<'a>(cluster: &'a Cluster, node: NodeId, call: CallId) -> Option<&'a Entry> {
+pub fn find_entry(cluster: &Cluster, node: NodeId, call: CallId) -> Option<&Entry> {
     let (log, id) = (cluster.find_member(node, LANE)?.get_log(), &cluster.get_call(call).id);
     let mut entries = log.iter_after(log.get_commit_index());
     entries.find(|entry| entry.batch.iter().any(|transaction| transaction.id == id))
