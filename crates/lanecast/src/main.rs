@@ -1,14 +1,12 @@
 //! The `lanecast` command.
 
 mod commands;
+mod memory;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The exit code of a command that could not run. Code 1 reports a negative outcome.
 const EXIT_CODE_CANNOT_RUN: u8 = 2;
@@ -47,9 +45,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    // Keeps freed memory, which the queue limits bound. Faulting it in again under load stalls a
-    // thread for milliseconds per huge page; see `journal/peak-load.md`.
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    memory::retain_freed_memory();
     lanecast_testbed::cluster::bind_to_parent_process();
     let command = CommandLine::parse().command;
     let default_level = if matches!(command, Command::Node(_)) { "info" } else { "error" };

@@ -15,6 +15,8 @@ use lanecast_testbed::report::Report;
 use lanecast_testbed::workload::Workload;
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
 
+use crate::memory::prefault_memory;
+
 /// As in a shell, the exit code after a signal is this plus the signal's number.
 const SIGNAL_EXIT_CODE_BASE: u8 = 128;
 
@@ -114,6 +116,8 @@ pub fn run_and_summarize(
     options: &BenchOptions,
     save_report: impl FnOnce(&Report) -> Result<()>,
 ) -> Result<ExitCode> {
+    // The clients hold about 0.4 s of postings, with their call state.
+    prefault_memory(((options.workload.compute_peak_rate() * 400.0) as usize).min(1 << 30));
     run_to_exit_code(run_bench(options), |report| print_summary(&report, save_report(&report)))
 }
 

@@ -10,6 +10,12 @@ use lanecast_ledger::{Ledger, get_result_name};
 use lanecast_node::{NodeOptions, run_node};
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
 
+use crate::memory::prefault_memory;
+
+/// The lane count stands in for the load that a cluster is sized for. The maximum is about what a
+/// node's caches and buffers take at 1 million transactions per second.
+const PREFAULT_BYTES_PER_LANE: usize = 3 << 20;
+const PREFAULT_BYTES_MAX: usize = 192 << 20;
 /// Limits the rate of restarts while their cause lasts.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 
@@ -42,6 +48,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let config = load_cluster_config(&arguments.cluster)?;
     let directory = ClusterDirectory::from_config_path(&arguments.cluster);
     let name = arguments.name;
+    prefault_memory((config.lanes.len() * PREFAULT_BYTES_PER_LANE).min(PREFAULT_BYTES_MAX));
     let options = NodeOptions {
         credentials_directory: (arguments.credentials)
             .unwrap_or_else(|| directory.get_node_credentials_path(&name)),

@@ -86,12 +86,12 @@ fn restrict_nodes_to_one_cpu(cluster: &TestCluster) {
 
 /// All nodes share one CPU, and the banks offer several times its capacity. Postings are
 /// acknowledged throughout, the excess is refused as `busy`, and a normal load is served promptly
-/// afterwards, without a restart.
+/// afterwards, without a restart. No other cluster runs, since it would take a share of that CPU.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
 async fn overload_is_refused_as_busy_and_ends_without_a_restart() {
     const INTERVAL_COUNT: usize = 8;
-    let mut cluster = TestCluster::start().await;
+    let mut cluster = TestCluster::start_alone().await;
     restrict_nodes_to_one_cpu(&cluster);
     let client = ClientOptions {
         deadline: Duration::from_secs(10),

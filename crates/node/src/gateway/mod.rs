@@ -25,8 +25,9 @@ use forwarder::Forwarder;
 use results::ResultTracker;
 use sessions::{Attempt, Sessions};
 
-/// Answers are flushed with each summary, and after this long without one.
-const FLUSH_TIMEOUT: Duration = Duration::from_millis(6);
+/// Answers are flushed with each summary. Without one they are flushed a quarter of a round late,
+/// and after this long at most.
+const FLUSH_TIMEOUT_MAX: Duration = Duration::from_millis(10);
 /// An entry that no summary names for this long may have been replaced by a skip.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of an entry whose slot may be below the floor, where no summary will name it.
@@ -54,6 +55,7 @@ pub struct Gateway {
     /// Per lane, the entries that leaders have named and summaries have not.
     entries: Vec<BTreeMap<(LogIndex, Term), EntryWaiters>>,
     waiter_count: usize,
+    flush_timeout: Duration,
     next_flush: Timestamp,
     next_expiry: Timestamp,
     /// When a summary last completed a round.
@@ -76,6 +78,7 @@ impl Gateway {
             results: ResultTracker::new(config.rank_endpoints_for_node(Role::Replica, node), now),
             entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
             waiter_count: 0,
+            flush_timeout: (config.get_round_duration() * 5 / 4).min(FLUSH_TIMEOUT_MAX),
             next_flush: now,
             next_expiry: now,
             advanced_at: now,
@@ -118,7 +121,8 @@ impl Gateway {
         self.order.poll(now, outbox);
         self.results.poll(now, outbox);
         let is_any_waiting = self.sessions.flush_answers(now, outbox);
-        self.next_flush = now + if is_any_waiting { FLUSH_TIMEOUT } else { SUBSCRIPTION_RENEWAL };
+        self.next_flush =
+            now + if is_any_waiting { self.flush_timeout } else { SUBSCRIPTION_RENEWAL };
     }
 
     fn handle_submit(
@@ -168,7 +172,7 @@ impl Gateway {
                 Err(refusal) => session.statuses.push((tag, SubmitStatus::Refused(refusal))),
             }
         }
-        self.next_flush = self.next_flush.min(now + FLUSH_TIMEOUT);
+        self.next_flush = self.next_flush.min(now + self.flush_timeout);
     }
 
     fn handle_message(&mut self, now: Timestamp, source: Endpoint, message: NodeMessage) {

@@ -24,10 +24,11 @@ const CORES_PER_CLUSTER: usize = 8;
 const LOG_TAIL_LINE_COUNT: usize = 30;
 
 /// Limits the clusters that run at the same time, so that they do not starve each other.
-static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((core_count / CORES_PER_CLUSTER).max(1))
-});
+static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(count_permits()));
+
+fn count_permits() -> usize {
+    (thread::available_parallelism().map_or(1, usize::from) / CORES_PER_CLUSTER).max(1)
+}
 
 /// A ready cluster. If its test fails, the end of each process's log is printed.
 pub struct TestCluster {
@@ -44,22 +45,39 @@ impl TestCluster {
         TestCluster::start_with_topology(Topology::build_small()).await
     }
 
+    /// Does what [`TestCluster::start`] does, and keeps all other clusters from running meanwhile.
+    pub async fn start_alone() -> TestCluster {
+        let permit = CLUSTER_PERMITS.acquire_many(count_permits() as u32).await.unwrap();
+        let configure =
+            |options: &mut ClusterOptions| options.topology = Some(Topology::build_small());
+        TestCluster::start_with_permit(configure, permit).wait_and_open_accounts().await
+    }
+
     pub async fn start_with_topology(topology: Topology) -> TestCluster {
         TestCluster::start_with_options(|options| options.topology = Some(topology)).await
     }
 
     pub async fn start_with_options(configure: impl FnOnce(&mut ClusterOptions)) -> TestCluster {
-        let mut cluster = TestCluster::start_without_accounts(configure).await;
-        cluster.wait_until_ready().await.unwrap();
-        cluster.open_accounts().await;
-        cluster
+        TestCluster::start_without_accounts(configure).await.wait_and_open_accounts().await
+    }
+
+    async fn wait_and_open_accounts(mut self) -> TestCluster {
+        self.wait_until_ready().await.unwrap();
+        self.open_accounts().await;
+        self
     }
 
     /// Starts the processes, and does not wait for them.
     pub async fn start_without_accounts(
         configure: impl FnOnce(&mut ClusterOptions),
     ) -> TestCluster {
-        let permit = CLUSTER_PERMITS.acquire().await.unwrap();
+        TestCluster::start_with_permit(configure, CLUSTER_PERMITS.acquire().await.unwrap())
+    }
+
+    fn start_with_permit(
+        configure: impl FnOnce(&mut ClusterOptions),
+        permit: SemaphorePermit<'static>,
+    ) -> TestCluster {
         let directory = tempfile::tempdir().unwrap();
         let mut options = ClusterOptions::new(BINARY, directory.path());
         configure(&mut options);
