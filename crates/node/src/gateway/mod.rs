@@ -58,7 +58,8 @@ pub struct Gateway {
     flush_timeout: Duration,
     next_flush: Timestamp,
     next_expiry: Timestamp,
-    /// When a summary last completed a round.
+    /// When a summary last arrived, and when one last completed a round.
+    summarized_at: Timestamp,
     advanced_at: Timestamp,
 }
 
@@ -81,6 +82,7 @@ impl Gateway {
             flush_timeout: (config.get_round_duration() * 5 / 4).min(FLUSH_TIMEOUT_MAX),
             next_flush: now,
             next_expiry: now,
+            summarized_at: now,
             advanced_at: now,
             config,
         }
@@ -145,6 +147,8 @@ impl Gateway {
         }
         // Attempts that time out free the window, so it alone would not end a stall's intake.
         let is_stalled = now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT;
+        // A gateway that hears no aggregator is cut off, and its clients should use another one.
+        let is_cut_off = now.duration_since(self.summarized_at) >= ENTRY_TIMEOUT;
         for (&tag, transaction) in tags.iter().zip(batch.iter()) {
             let result = Refusal::check_sizes(transaction.id, transaction.payload).and_then(|()| {
                 if transaction.client_id != session.client_id {
@@ -159,7 +163,7 @@ impl Gateway {
                 if (is_stalled || window.check_overload(now))
                     && self.forwarder.has_leader(now, lane)
                 {
-                    return Err(Refusal::Busy);
+                    return Err(if is_cut_off { Refusal::Unavailable } else { Refusal::Busy });
                 }
                 let record_bytes = transaction.get_record_bytes() as u32;
                 let attempt = Attempt { session: session_id, tag, record_bytes };
@@ -234,6 +238,7 @@ impl Gateway {
     }
 
     fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
+        self.summarized_at = now;
         let Some(slots) = self.order.handle_summary(now, source, summary) else { return };
         self.advanced_at = now;
         for slot in slots {
