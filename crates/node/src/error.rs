@@ -57,13 +57,10 @@ impl NodeError {
 
     /// Returns whether the data directory is empty, or lacks data that it had synced.
     pub(crate) fn is_data_loss(&self) -> bool {
-        matches!(
-            self,
-            NodeError::Wal(WalError::Missing { .. } | WalError::Damaged { .. })
-                | NodeError::DataDirectory(
-                    DataDirectoryError::Uninitialized { .. }
-                        | DataDirectoryError::MalformedIdentity { .. }
-                )
-        )
+        match self {
+            NodeError::Wal(WalError::Missing { .. } | WalError::Damaged { .. }) => true,
+            NodeError::DataDirectory(error) => error.is_data_loss(),
+            _ => false,
+        }
     }
 }

@@ -1,14 +1,14 @@
 //! Starts the threads of a node's roles, and stops the node when any of them fails.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use lanecast_protocol::{ClusterConfig, IdHasher, ResultCode, Role, StateMachine};
-use lanecast_replica::{ReplicaOptions, run_replica};
+use lanecast_replica::{ReplicaOptions, open_replica_directory, run_replica};
+use lanecast_storage::WalOptions;
 use lanecast_storage::disk::SystemDisk;
-use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
 use lanecast_transport::{NodeCredentials, NodeNetwork};
 
 use crate::event_loop::{run_aggregator, run_gateway, run_lanes};
@@ -83,9 +83,8 @@ pub fn run_node<S: StateMachine>(
             Some((recover_lanes(&config, node.id, &storage_options, open_id_store)?, hasher));
     }
     let is_replica_only = node.roles.contains(&Role::Replica) && lane_state.is_none();
-    let identity = NodeIdentity::new(&config, node.id);
     let _locked_directory = (is_replica_only)
-        .then(|| open_replica_directory(&options.data_directory, identity))
+        .then(|| open_replica_directory(&config, &node, &options.data_directory))
         .transpose()?;
     let listen_address = options.listen_address.as_deref();
     let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address)?;
@@ -122,17 +121,4 @@ pub fn run_node<S: StateMachine>(
     tracing::info!(name = node.name, address = node.address, roles = ?node.roles, "node started");
     drop(threads);
     first_failure.recv().map_or(Ok(()), Err)
-}
-
-/// Locks the directory of a replica without lanes, and refuses that of another node, whose committed
-/// frontiers it would overwrite. An empty or damaged directory is initialized again.
-fn open_replica_directory(path: &Path, identity: NodeIdentity) -> Result<DataDirectory, NodeError> {
-    match DataDirectory::open(path, identity).map_err(NodeError::from) {
-        Err(error) if error.is_data_loss() => {
-            tracing::warn!(%error, "initializing the replica's data directory");
-            DataDirectory::replace_on_disk(Arc::new(SystemDisk), path, identity, rand::random())?;
-            Ok(DataDirectory::open(path, identity)?)
-        }
-        result => result,
-    }
 }

@@ -1,7 +1,6 @@
 //! Runs a [`Replica`] on the network and the file system.
 
 use std::fs::{self, File, TryLockError};
-use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -9,6 +8,8 @@ use lanecast_protocol::{
     Channel, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, ResultCode, Role, SessionId,
     StateMachine,
 };
+use lanecast_storage::disk::SystemDisk;
+use lanecast_storage::{DataDirectory, DataDirectoryError, NodeIdentity};
 use lanecast_transport::{
     Bus, BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, load_cluster_config, read_clock,
 };
@@ -55,15 +56,37 @@ pub fn run_state_machine(
 ) -> Result<(), ReplicaError> {
     let directory = ClusterDirectory::new(cluster_directory);
     let config = load_cluster_config(directory.get_config_path())?;
-    let node = require_replica(config.find_node_by_name(name), || format!("name={name:?}"))?.id;
+    let node = require_replica(config.find_node_by_name(name), || format!("name={name:?}"))?;
     let credentials = NodeCredentials::load(directory.get_node_credentials_path(name))?;
-    let mut network = NodeNetwork::bind(config.clone(), node, &credentials, None)?;
     let options = ReplicaOptions::new(directory.get_node_data_path(name));
-    run_replica(config, node, network.take_bus_handle(Role::Replica), state_machine, options)
+    let _locked_directory = open_replica_directory(&config, node, &options.data_directory)?;
+    let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, None)?;
+    let bus = network.take_bus_handle(Role::Replica);
+    run_replica(config.clone(), node.id, bus, state_machine, options)
+}
+
+/// Locks the data directory of the replica `node`, and refuses that of another node, whose committed
+/// frontiers it would overwrite. An empty or damaged directory is initialized again, unless `node`
+/// has the role `lane`: only lane recovery may replace a write-ahead log.
+pub fn open_replica_directory(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+    path: &Path,
+) -> Result<DataDirectory, DataDirectoryError> {
+    let identity = NodeIdentity::new(config, node.id);
+    match DataDirectory::open(path, identity) {
+        Err(error) if error.is_data_loss() && !node.roles.contains(&Role::Lane) => {
+            tracing::warn!(%error, "initializing the replica's data directory");
+            DataDirectory::replace_on_disk(Arc::new(SystemDisk), path, identity, rand::random())?;
+            DataDirectory::open(path, identity)
+        }
+        result => result,
+    }
 }
 
 /// Runs the replica role of `node` on the calling thread, from the initial `state_machine`.
-/// Blocks, and returns only on an error.
+/// Blocks, and returns only on an error. The caller holds the lock on `options.data_directory`; see
+/// [`open_replica_directory`].
 pub fn run_replica<S: StateMachine>(
     config: Arc<ClusterConfig>,
     node: NodeId,
@@ -75,8 +98,7 @@ pub fn run_replica<S: StateMachine>(
     let directory = options.data_directory.join("replica");
     let (result_path, result_file) = create_result_file(&directory)?;
     let audit_log = AuditLog::create(&node.name, &options)?;
-    // The standard library seeds each `RandomState` from the operating system.
-    let first_stream_id = u64::from(RandomState::new().hash_one(()) as u32) << 16;
+    let first_stream_id = u64::from(rand::random::<u32>()) << 16;
     let storage = Box::new(result_file);
     let mut replica =
         Replica::new(read_clock(), config.clone(), node, first_stream_id, state_machine, storage);

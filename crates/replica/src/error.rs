@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use lanecast_storage::DataDirectoryError;
 use lanecast_transport::SetupError;
 
 /// The reason why a replica stopped.
@@ -20,6 +21,8 @@ pub enum ReplicaError {
     Thread(#[source] io::Error),
     #[error(transparent)]
     Setup(#[from] SetupError),
+    #[error(transparent)]
+    DataDirectory(#[from] DataDirectoryError),
 }
 
 impl ReplicaError {

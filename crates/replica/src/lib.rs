@@ -20,7 +20,7 @@ mod tail;
 mod tail_set;
 
 pub use applied_state::AppliedBatch;
-pub use driver::{ReplicaOptions, run_replica, run_state_machine};
+pub use driver::{ReplicaOptions, open_replica_directory, run_replica, run_state_machine};
 pub use error::ReplicaError;
 pub use lanecast_protocol::{
     Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,

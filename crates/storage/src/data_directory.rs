@@ -41,10 +41,7 @@ impl NodeIdentity {
 /// The reason why a data directory cannot be initialized or opened.
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirectoryError {
-    #[error(
-        "data directory {path} is not initialized: it has no {IDENTITY_FILE_NAME}; \
-         `lanecast init` creates one data directory per node"
-    )]
+    #[error("data directory {path} is not initialized: it has no {IDENTITY_FILE_NAME}")]
     Uninitialized { path: PathBuf },
     #[error("cannot initialize data directory {path}: it already contains {name:?}")]
     NotEmpty { path: PathBuf, name: String },
@@ -67,6 +64,13 @@ pub enum DataDirectoryError {
     Io { path: PathBuf, error: io::Error },
     #[error(transparent)]
     Wal(#[from] WalError),
+}
+
+impl DataDirectoryError {
+    /// Returns whether the identity file is missing or damaged.
+    pub fn is_data_loss(&self) -> bool {
+        matches!(self, Self::Uninitialized { .. } | Self::MalformedIdentity { .. })
+    }
 }
 
 /// The field that every version of the identity file has.
