@@ -8,18 +8,18 @@
 //! Integers are little-endian, and the checksum is the XXH3-64 of all bytes before it. The file is
 //! replaced atomically. It is one witness among several, so no failure here stops the replica.
 
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::PathBuf;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
 use lanecast_protocol::{ClusterId, LogEnd, LogIndex, Term, Timestamp};
+use lanecast_storage::disk::{SystemDisk, write_file_atomically};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FILE_NAME: &str = "frontiers";
-const TEMPORARY_FILE_NAME: &str = "frontiers.new";
 const MAGIC: [u8; 8] = *b"LCFRONTS";
 const FORMAT_VERSION: u32 = 1;
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
@@ -73,12 +73,7 @@ impl FrontierFile {
         let fields = frontiers.iter().flat_map(|frontier| [frontier.term.0, frontier.index.0]);
         bytes.extend(fields.flat_map(u64::to_le_bytes));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        let temporary_path = self.directory.join(TEMPORARY_FILE_NAME);
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&bytes)?;
-        file.sync_data()?;
-        fs::rename(temporary_path, self.directory.join(FILE_NAME))?;
-        File::open(&self.directory)?.sync_all()
+        write_file_atomically(&SystemDisk, &self.directory.join(FILE_NAME), &bytes)
     }
 }
 
@@ -122,6 +117,8 @@ impl FrontierWriter {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     const FRONTIERS: [LogEnd; 1] = [LogEnd { term: Term(2), index: LogIndex(0x0304) }];

@@ -72,7 +72,7 @@ pub trait DiskFile: Send + Sync {
 }
 
 /// Creates or replaces `path`. After a crash it has either its old state or all of `bytes`.
-pub(crate) fn write_file_atomically(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<()> {
+pub fn write_file_atomically(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::Result<()> {
     let temporary_path = path.with_extension("tmp");
     let file = disk.open_file(&temporary_path, OpenMode::Create)?;
     file.write_at(bytes, 0)?;

@@ -5,6 +5,8 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use crate::disk::{Disk, SystemDisk};
+
 /// Every operation that changes what survives a crash.
 pub(super) trait FileOperations: Send + Sync {
     /// Writes `bytes` and starts their writeback, so that a later sync causes no burst.
@@ -30,11 +32,11 @@ impl FileOperations for SystemFileOperations {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
-        File::open(path)?.sync_all()
+        SystemDisk.sync_directory(path)
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        fs::rename(source, destination)
+        SystemDisk.rename_file(source, destination)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -54,15 +56,4 @@ fn start_writeback(file: &File, offset: u64, byte_count: usize) -> io::Result<()
         libc::sync_file_range(file.as_raw_fd(), offset, byte_count, libc::SYNC_FILE_RANGE_WRITE)
     };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-/// Starts reading a range into the page cache. A failure only makes the later read slower.
-pub(super) fn prefetch_range(file: &File, offset: u64, byte_count: u64) {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(
-        file,
-        offset,
-        std::num::NonZeroU64::new(byte_count),
-        rustix::fs::Advice::WillNeed,
-    );
 }

@@ -16,8 +16,9 @@ use lanecast_protocol::ClusterId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::error::{IdIndexError, Result, WithPath};
-use super::file_operations::{FileOperations, prefetch_range};
+use super::file_operations::FileOperations;
 use super::manifest::FORMAT_VERSION;
+use crate::disk::DiskFile;
 
 pub(super) const PAGE_BYTES: usize = 4096;
 pub(super) const PAYLOAD_BYTES_MAX: usize = PAGE_BYTES - 32;
@@ -69,7 +70,7 @@ impl PageFile {
     }
 
     pub fn prefetch_page(&self, index: u64) {
-        prefetch_range(&self.file, compute_offset(index), PAGE_BYTES as u64);
+        DiskFile::prefetch_range(&self.file, compute_offset(index), PAGE_BYTES as u64);
     }
 
     pub fn sync_contents(&self) -> Result<()> {
