@@ -15,7 +15,7 @@ use lanecast_protocol::{
 use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalError};
 use rand::Rng;
 
-const NODE_COUNT: u16 = 9;
+const WRITER_COUNT: u16 = 9;
 const LANE_COUNT: usize = 21;
 const ROUND_DURATION: Duration = Duration::from_millis(5);
 
@@ -25,7 +25,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: wal_benchmark DIRECTORY TRANSACTIONS_PER_ENTRY ROUND_COUNT".into());
     };
     let root = tempfile::tempdir_in(parent)?;
-    let directories = (0..NODE_COUNT).map(|node| create_directory(root.path(), NodeId(node)));
+    let directories = (0..WRITER_COUNT).map(|node| create_directory(root.path(), NodeId(node)));
     let directories = directories.collect::<Result<Vec<_>, _>>()?;
     let batch = generate_batch(transaction_count.parse()?);
     measure_writes(&directories, &batch, round_count.parse()?)?;

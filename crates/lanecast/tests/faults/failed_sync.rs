@@ -71,31 +71,31 @@ async fn one_failed_sync_stops_the_node() {
     scenario.assert_continuous_delivery(&findings, start..end);
 }
 
-/// The third member is down, so every commit depends on the victim's disk.
+/// The third member is down, so every commit depends on the disk of `faulty_node`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "needs root and strace"]
 async fn write_that_was_replayed_after_a_crash_survives_a_power_loss() {
-    let (holder, victim, absentee) = (EAST, CENTRAL, WEST);
+    let (holder, faulty_node, stopped_node) = (EAST, CENTRAL, WEST);
     let mut scenario = Scenario::start_on_volumes(DISK_IMAGE).await;
     let load = scenario.start_load().await;
-    scenario.kill_node(absentee).unwrap();
+    scenario.kill_node(stopped_node).unwrap();
     load.wait_for_acknowledgements(PROGRESS_COUNT).await;
     // With `error`, strace skips the call, so the process dies between the write and its sync.
-    let exit = inject_sync_fault(&mut scenario, victim, "error=EIO:signal=KILL").await;
+    let exit = inject_sync_fault(&mut scenario, faulty_node, "error=EIO:signal=KILL").await;
     assert_eq!(exit.status.signal(), Some(Signal::KILL.as_raw()), "{exit}");
 
-    // Without a peer the victim writes nothing, so only its recovery can have synced that write.
+    // Without a peer `faulty_node` writes nothing, so only its recovery can have synced that write.
     scenario.pause_node(holder).unwrap();
-    let replayed_ends = restart_and_fetch_log_ends(&mut scenario, victim).await;
-    scenario.cut_power(&[victim]).unwrap();
-    assert_eq!(restart_and_fetch_log_ends(&mut scenario, victim).await, replayed_ends);
+    let replayed_ends = restart_and_fetch_log_ends(&mut scenario, faulty_node).await;
+    scenario.cut_power(&[faulty_node]).unwrap();
+    assert_eq!(restart_and_fetch_log_ends(&mut scenario, faulty_node).await, replayed_ends);
 
-    // The victim confirms that write and later ones, loses power, and is then their only holder.
+    // `faulty_node` confirms that write and later ones, loses power, and is then their only holder.
     scenario.resume_node(holder).unwrap();
     load.wait_for_acknowledgements(3 * PROGRESS_COUNT).await;
-    scenario.cut_power(&[victim, holder]).unwrap();
-    scenario.restart_node(victim).unwrap();
-    scenario.restart_node(absentee).unwrap();
+    scenario.cut_power(&[faulty_node, holder]).unwrap();
+    scenario.restart_node(faulty_node).unwrap();
+    scenario.restart_node(stopped_node).unwrap();
     scenario.finish_load(load).await;
     scenario.restart_node(holder).unwrap();
     scenario.verify_history().await;

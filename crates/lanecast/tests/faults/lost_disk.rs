@@ -13,25 +13,25 @@ const OBSERVATION_DURATION: Duration = Duration::from_secs(5);
 const OBSERVATION_INTERVAL: Duration = Duration::from_millis(20);
 
 async fn lose_one_copy_and_isolate_the_other(lose_disk: impl FnOnce(&mut LocalCluster, &str)) {
-    let (holder, victim, absentee) = (EAST, CENTRAL, WEST);
+    let (holder, faulty_node, stopped_node) = (EAST, CENTRAL, WEST);
     let mut scenario = Scenario::start(|options| options.proxy_scope = ProxyScope::All).await;
     let load = scenario.start_load().await;
-    scenario.back_up_node(victim).unwrap();
-    scenario.kill_node(absentee).unwrap();
+    scenario.back_up_node(faulty_node).unwrap();
+    scenario.kill_node(stopped_node).unwrap();
     load.wait_for_acknowledgements(3 * PROGRESS_COUNT).await;
 
     scenario.set_isolation(holder, true);
-    lose_disk(&mut scenario, victim);
+    lose_disk(&mut scenario, faulty_node);
     let isolated_at = Instant::now();
-    scenario.restart_node(victim).unwrap();
-    scenario.restart_node(absentee).unwrap();
-    for name in [victim, absentee] {
+    scenario.restart_node(faulty_node).unwrap();
+    scenario.restart_node(stopped_node).unwrap();
+    for name in [faulty_node, stopped_node] {
         let is_running = async || !scenario.fetch_members(name).await.is_empty();
         wait_until(&format!("{name} answers"), is_running).await;
     }
     let observation_end = Instant::now() + OBSERVATION_DURATION;
     while Instant::now() < observation_end {
-        for name in [victim, absentee] {
+        for name in [faulty_node, stopped_node] {
             let members = scenario.fetch_members(name).await;
             let leader = members.iter().find(|member| member.is_admitting);
             assert_eq!(leader, None, "{name} leads without the committed entries");

@@ -55,11 +55,6 @@ impl Cluster {
         self.find_lane_role(node)?.host.iter_members().find(|member| member.get_lane() == lane)
     }
 
-    /// Returns what the member of `lane` on `node` reports, if that has a process.
-    pub fn find_member_status(&self, node: NodeId, lane: LaneId) -> Option<MemberStatus> {
-        self.find_lane_role(node)?.host.iter_statuses().find(|status| status.lane == lane)
-    }
-
     /// Returns the running member that leads `lane` in the highest term.
     pub fn find_leader(&self, lane: LaneId) -> Option<NodeId> {
         let members = self.iter_running_members(lane).filter(|member| member.is_leader());

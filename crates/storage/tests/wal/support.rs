@@ -1,4 +1,4 @@
-//! A reference model of the log, a record generator, and helpers for opening logs.
+//! A reference model of the log, a record generator, and functions that open logs.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

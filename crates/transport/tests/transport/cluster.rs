@@ -1,4 +1,4 @@
-//! A cluster of two lane nodes and a replica, and helpers that drive its buses.
+//! A cluster of two lane nodes and a replica, and functions that drive its buses.
 
 use std::net::SocketAddr;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! Helpers of the ID index tests. Memtables are tiny, so a few hundred records reach several levels.
+//! Fixtures of the ID index tests. Memtables are tiny, so a few hundred records reach several levels.
 
 mod corruption;
 mod crash;
