@@ -24,8 +24,11 @@ generator that falls behind silently makes the system look faster than it is.
 
 ## Flush interval
 
-A bank flushes at most once per interval; a posting of an idle bank leaves on the next 1 ms tick. The generator's lag
-runs from the due time and includes that wait.
+This per-bank interval was later replaced by the client's `linger`; see [peak load](peak-load.md). The generator now
+hands over due postings on every 1 ms tick.
+
+A bank flushed at most once per interval; a posting of an idle bank left on the next tick. The generator's lag ran
+from the due time and included that wait.
 
 Measured with 400,000 postings per second for 4 s, 900 banks, 9 lane nodes and 6 replicas, on a 32-core virtual
 machine that was busy with builds. The generator used 7 threads at 1 / 1 ms, 6 at 2 / 2 ms and 5 at 2 / 4 ms. The
