@@ -130,7 +130,7 @@ impl Tail {
         self.next_position
     }
 
-    /// Waits for the next batch. An idle order yields an empty one every second. After an error
+    /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
     /// the stream can be read again, and continues where it was. Cancel-safe.
     pub async fn receive(&mut self) -> Result<TailBatch, ClientError> {
         let from = self.next_position;

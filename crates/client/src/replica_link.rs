@@ -13,8 +13,12 @@ use crate::connection::Connection;
 use crate::error::{describe_error, describe_failure};
 use crate::ranking::compute_dial_stagger;
 
-/// A replica that sends nothing for this long is replaced. A tail gets a frame every second.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(2500);
+/// A replica that sends nothing for this long is replaced. It exceeds the 2 s for which a replica
+/// holds a query that waits for a position.
+const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(2500);
+/// The initial silence timeout of a tail, which gets a frame every 200 ms. It doubles with each
+/// consecutive expiry, so that a large frame on a slow link still arrives.
+const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// The delay after all dials have failed, and after a replica has failed a request.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -81,6 +85,10 @@ impl ReplicaLink {
         parse_response: impl Fn(Response) -> Result<T, String>,
     ) -> Result<T, ClientError> {
         let deadline = self.deadline;
+        let mut silence_timeout = match request {
+            Request::Tail { .. } => TAIL_SILENCE_TIMEOUT,
+            _ => SILENCE_TIMEOUT_MAX,
+        };
         let attempts = async {
             loop {
                 let (endpoint, connection) = match &mut self.connection {
@@ -95,7 +103,7 @@ impl ReplicaLink {
                     }
                 };
                 let endpoint = *endpoint;
-                let cause = match timeout(SILENCE_TIMEOUT, connection.flush_and_read()).await {
+                let cause = match timeout(silence_timeout, connection.flush_and_read()).await {
                     Ok(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
                     Ok(Ok(Response::Error { kind, message })) => {
                         self.connection = None;
@@ -105,7 +113,11 @@ impl ReplicaLink {
                         Ok(answer) => return Ok(answer),
                         Err(cause) => cause,
                     },
-                    Err(_) => format!("no answer within {SILENCE_TIMEOUT:?}"),
+                    Err(_) => {
+                        let cause = format!("no answer within {silence_timeout:?}");
+                        silence_timeout = SILENCE_TIMEOUT_MAX.min(2 * silence_timeout);
+                        cause
+                    }
                 };
                 self.connection = None;
                 self.latest_failure = describe_failure(&self.config, endpoint, &cause);

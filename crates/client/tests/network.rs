@@ -218,6 +218,18 @@ async fn the_answer_to_a_cancelled_query_is_not_given_to_the_next_one() {
     assert_eq!(reader.query(Position(0), b"second").await.unwrap().response, b"second");
 }
 
+#[tokio::test]
+async fn a_query_may_wait_longer_than_the_silence_timeout_of_a_tail() {
+    let cluster = MockCluster::new(0);
+    let mut request_count = 0;
+    let _replica = cluster.start_node(Role::Replica, 0, move |_, _| {
+        request_count += 1;
+        std::thread::sleep(Duration::from_millis(1200));
+        vec![Response::Query { position: Position(1), response: vec![request_count] }]
+    });
+    assert_eq!(open_reader(&cluster).query(Position(1), b"").await.unwrap().response, [1]);
+}
+
 /// Returns a replica that streams the even positions below `end`, and then is silent.
 fn stream_even_positions(end: u64) -> impl FnMut(ClientId, Request) -> Vec<Response> {
     move |client_id, request| {

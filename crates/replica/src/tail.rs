@@ -21,8 +21,8 @@ use crate::stream::{OrderedBatch, OrderedStream};
 
 /// A tail sends nothing while this much waits in its connection.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
-/// The longest interval between frames.
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// The longest interval between frames. A client replaces a replica after four silent intervals.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The shortest interval before a frame that only advances `end`.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 /// A tail that passes no round for this long ends, so that its client tries another replica.

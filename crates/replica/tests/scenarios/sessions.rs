@@ -198,14 +198,14 @@ fn tail_survives_loss_and_a_paused_source() {
 }
 
 #[test]
-fn idle_tail_gets_a_frame_every_second() {
+fn idle_tail_gets_a_frame_every_200_ms() {
     let mut cluster = Cluster::new(1, 0);
     let session = start_tail(&mut cluster, 1, ClientId(1), 0);
     cluster.is_idle = true;
     for _ in 0..5 {
         cluster.run_rounds(1000 / ROUND_MS);
         let responses = cluster.take_responses(session);
-        assert!((1..=3).contains(&responses.len()));
+        assert!((4..=6).contains(&responses.len()));
         assert!(responses.iter().all(|frame| matches!(frame, Response::Transactions { .. })));
     }
 }
@@ -217,7 +217,7 @@ fn tail_gets_frames_while_no_round_completes() {
     for _ in 0..2 {
         cluster.advance_time(950);
         let responses = cluster.take_responses(session);
-        assert!((1..=3).contains(&responses.len()));
+        assert!((4..=6).contains(&responses.len()));
         assert!(responses.iter().all(|frame| matches!(frame, Response::Transactions { .. })));
     }
 }
