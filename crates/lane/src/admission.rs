@@ -151,3 +151,76 @@ impl Admission {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::ClientId;
+
+    use super::*;
+
+    const BUSY: Verdict = Verdict::Refused(Refusal::Busy);
+    const PAYLOAD: [u8; 1000] = [0; 1000];
+
+    fn build_transaction(id: &[u8; 8]) -> Transaction<'_> {
+        Transaction { client_id: ClientId(1), id, payload: &PAYLOAD }
+    }
+
+    fn get_record_bytes() -> usize {
+        build_transaction(&[0; 8]).get_record_bytes()
+    }
+
+    fn admit_id(admission: &mut Admission, id: u64) -> Verdict {
+        let id = id.to_le_bytes();
+        let transaction = build_transaction(&id);
+        let hashes = IdHasher::new(&[0; 16]).hash_transaction(transaction);
+        admission.admit_transaction(0, transaction, hashes)
+    }
+
+    /// Admits IDs from `first_id` until one is `busy`, sealing a batch after each, and returns how
+    /// many were admitted.
+    fn fill_with_batches(admission: &mut Admission, first_id: u64) -> usize {
+        let ids = (first_id..).take(2 * PENDING_BATCH_COUNT_MAX);
+        ids.take_while(|&id| {
+            let verdict = admit_id(admission, id);
+            admission.seal_batch(admission.open_index);
+            verdict != BUSY
+        })
+        .count()
+    }
+
+    /// Expects `capacity` batches to fit, a retry to get its verdict at the limit, and each release
+    /// to return exactly its quota.
+    fn assert_capacity(pending_bytes_max: usize, capacity: usize) {
+        let mut admission = Admission::new(Term(1), LogIndex(1), 0, pending_bytes_max);
+        assert_eq!(fill_with_batches(&mut admission, 0), capacity);
+        let verdict = admit_id(&mut admission, 0);
+        assert!(matches!(verdict, Verdict::Pending { relation: Relation::Duplicate, .. }));
+
+        admission.release_batches(LogIndex(1));
+        assert_eq!(fill_with_batches(&mut admission, 10_000), 1);
+        admission.release_batches(admission.open_index);
+        assert_eq!((admission.pending.len(), admission.pending_bytes), (0, 0));
+        assert_eq!(fill_with_batches(&mut admission, 20_000), capacity);
+    }
+
+    #[test]
+    fn batch_count_limit_refuses_new_ids_until_batches_are_released() {
+        assert_capacity(usize::MAX, PENDING_BATCH_COUNT_MAX);
+    }
+
+    #[test]
+    fn byte_limit_refuses_new_ids_until_batches_are_released() {
+        assert_capacity(10 * get_record_bytes(), 10);
+        assert_capacity(10 * get_record_bytes() - 1, 9);
+    }
+
+    #[test]
+    fn full_open_batch_refuses_new_ids_until_it_is_sealed() {
+        let mut admission = Admission::new(Term(1), LogIndex(1), 0, usize::MAX);
+        let capacity = (BATCH_BYTES_MAX / get_record_bytes()) as u64;
+        assert_eq!((0..=capacity).find(|&id| admit_id(&mut admission, id) == BUSY), Some(capacity));
+        admission.seal_batch(LogIndex(1));
+        let verdict = admit_id(&mut admission, capacity);
+        assert!(matches!(verdict, Verdict::Pending { relation: Relation::Original, .. }));
+    }
+}
