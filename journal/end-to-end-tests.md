@@ -38,8 +38,9 @@ Nodes have no test hooks, so the stage of the 20,000 transactions is proven from
 
 ## Overload
 
-All nodes were restricted to one CPU, and six banks offered postings of 4 KB without retrying refusals.
-Each row is one run.
+Gateways limit admission by a window of recent throughput. It was chosen by these runs, with all
+processes on one CPU, and six banks that offered postings of 4 KB without retrying refusals. Each row is
+one run.
 
 | Offered | Gateway admission | Acknowledged | `busy` | `unknown` |
 |---|---|---|---|---|
@@ -48,14 +49,18 @@ Each row is one run.
 | 100,000/s for 10 s | Fixed byte limits | 12,262 | 248 | 387,583 |
 | | Window of recent throughput | 114,467 | 869,440 | 15,743 |
 
-The fixed limits (64 MiB per gateway and leader, 43 MiB per lane here) hold several seconds of work for
+The fixed limits (64 MiB per gateway and leader, 43 MiB per lane here) alone hold several seconds of work for
 so slow a cluster, while attempts are given up after 1 to 2 s. Clients then resend their whole backlog,
 and the resends displace useful work. The window limits a gateway's unanswered bytes to what got a
-position in about the last 400 ms, and to at least 2 MiB.
+position in about the last 400 ms, and to at least 2 MiB. A full window refuses nothing for a grace
+period of 200 ms, so that a step in the load or a takeover passes.
 
-At 100,000/s, about 14 times what the cluster then completed, `busy` took up to 4 s even with the window,
+At 100,000/s, 8.7 times what the cluster then completed, `busy` took up to 4 s even with the window,
 probably because the gateways could not read 400 MB/s on their share of the CPU. 40,000/s is about
 3.4 times the completed rate.
+
+The overload test failed twice when its CPU was shared with another cluster: `busy` came after 2.9 s.
+That is the same limit, reached with less CPU. The test now runs while no other cluster does.
 
 ## Memory
 
@@ -68,4 +73,11 @@ probably because the gateways could not read 400 MB/s on their share of the CPU.
 
 The test of a lane without a majority first required `unavailable` for every call. One call in 13,808
 was `unknown`, which is the right answer when the client suspects its gateway and resends on the other
-one. The exact expectation now applies to sessions that never fail over, at every gateway.
+one. The exact expectation now applies to sessions that never fail over, at every gateway. Of the
+other calls to the stopped lanes, at most 1% may be `unknown`.
+
+## A tail on a paused replica
+
+A tail stalled for 2.7 s, because it shared the 2.5 s silence timeout of queries, which a replica may hold
+for 2 s. Tails now get a frame every 200 ms instead of 500 ms, and time out after 800 ms. The stall was
+0.98 s in one run. The timeout doubles with consecutive expiries, since it covers a whole frame.

@@ -2,7 +2,7 @@
 
 Random runs reach a given failure only by chance, and do not assert its particular outcome. Each known
 way in which replicated logs fail is therefore also a script in `crates/simulator/tests/scenarios/`,
-which asserts that the situation arose. `docs/guarantees.md` maps scenarios to tests. The 35 default
+which asserts that the situation arose. `docs/guarantees.md` maps scenarios to tests. The 36 default
 tests take 3 to 6 s on 6 threads of a busy machine. None found a violation of safety.
 
 ## Bug: a gateway that is cut off keeps its clients
@@ -39,6 +39,15 @@ lanes had not finished after 10 minutes. The oracle now uses binary search.
 
 - The admission limit of a stalled lane is 1,024 batches, not transactions; 1,030 were admitted.
   Gateways now refuse after 2 s of a stall, so the test expects about 200 batches and does not reach
-  that limit.
+  that limit. Unit tests of `Admission` reach the batch and byte limits, and check their release.
 - The background load reuses recent IDs with other payloads, and can win against a probe. That probe
-  gets `conflict` and no result, which looked like a stall after the loss of a region.
+  gets `conflict` and no result, which looked like a stall after the loss of a region. The test
+  first accepted `conflict`, which left that probe's result unchecked. Its load now has no conflicts,
+  and every probe needs a result.
+
+## A second data fault during a catch-up
+
+A follower restored from a copy becomes a full voter within 240 ms. At each 20 ms of that time, each member
+in turn gets an empty disk or its own older copy. In all 72 runs, an acknowledged posting kept its
+position or the lane stopped. It stopped in the 32 runs in which another member was hit in the first 120
+to 160 ms, also when the leader's disk was intact. A second fault of the same member never stopped it.

@@ -1,9 +1,9 @@
-//! A gateway that stops answering, and a lane that loses its majority.
+//! A gateway or replica that stops answering, and a lane that loses its majority.
 
 use std::time::{Duration, Instant};
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{LaneId, Refusal, Role, SubmitStatus};
+use lanecast_protocol::{LaneId, Position, Refusal, Role, SubmitStatus};
 use lanecast_testbed::workload::Topology;
 
 use crate::support::*;
@@ -25,6 +25,28 @@ async fn clients_leave_a_silent_or_dead_gateway_within_the_bound() {
     calls.extend(cluster.submit_postings(build_transfers(1, "dead", 100)).await);
     assert_all_acknowledged(&calls);
     assert_prompt_answers(&calls);
+    cluster.verify_order(&calls).await;
+}
+
+/// The replica of a tail is paused with its sockets open. The tail yields the next posting within 2 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tail_leaves_a_paused_replica_within_the_bound() {
+    // The only replica of the home region of bank 1.
+    const REPLICA: &str = "replica-east-1";
+    let mut cluster = TestCluster::start().await;
+    let mut tail = cluster.open_reader(1).tail(Position(0));
+    tail.receive().await.unwrap();
+    cluster.pause_node(REPLICA).unwrap();
+    let paused_at = Instant::now();
+    let receive_posting = async {
+        while !tail.receive().await.unwrap().iter().any(|(_, it, _)| it.id == b"paused-0") {}
+        paused_at.elapsed()
+    };
+    let postings = build_transfers(1, "paused", 1);
+    let (delay, calls) = tokio::join!(receive_posting, cluster.submit_postings(postings));
+    eprintln!("delay={delay:?}");
+    assert!(delay <= RESUME_BOUND, "delay={delay:?}");
+    cluster.resume_node(REPLICA).unwrap();
     cluster.verify_order(&calls).await;
 }
 
@@ -89,7 +111,9 @@ async fn lane_without_a_majority_refuses_promptly_and_recovers() {
         .partition(has_majority);
     // A call that the client moved to its other gateway is `unknown`, although that one refused it.
     let mut statuses = count_statuses(stopped_calls.clone());
-    statuses.remove("unknown");
+    eprintln!("statuses of the stopped lanes: {statuses:?}");
+    let unknown_count = statuses.remove("unknown").unwrap_or(0);
+    assert!(unknown_count <= stopped_calls.len() / 100, "unknown_count={unknown_count}");
     assert_eq!(Vec::from_iter(statuses.into_keys()), ["unavailable"]);
     assert_prompt_answers(stopped_calls);
     assert!(live_calls.iter().all(|call| !call.status.is_acknowledged()));

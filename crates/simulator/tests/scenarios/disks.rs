@@ -71,6 +71,62 @@ fn disk_rolled_back_in_place_elects_nobody_while_a_witness_is_reachable() {
     lose_one_copy_and_isolate_the_other(Some(RestoreMode::InPlace), true);
 }
 
+/// Commits a posting on the leader and one follower, and restores that follower from an older copy.
+/// `delay` after its start, the member at `victim_index` gets an empty disk or its own older copy.
+/// The lane may stop, but the posting never moves. Returns `false`, without the second fault, if the
+/// follower has caught up by then.
+fn lose_data_during_catch_up(victim_index: usize, is_wiped: bool, delay: Duration) -> bool {
+    println!("victim_index={victim_index} is_wiped={is_wiped} delay={delay:?}");
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let members @ [_, lagging, holder] = get_members(&cluster);
+    cluster.isolate_host(lagging);
+    cluster.run_for(Duration::from_millis(200));
+    let snapshots = members.map(|node| cluster.take_disk_snapshot(node));
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_for_result(call, TIMEOUT);
+    let position = cluster.find_position(call);
+
+    cluster.restore_disk(holder, &snapshots[2], RestoreMode::Copy);
+    cluster.reconnect_host(lagging);
+    cluster.start_node(holder);
+    if cluster.run_until(delay, |cluster| cluster.is_full_voter(holder)) {
+        return false;
+    }
+    if is_wiped {
+        cluster.wipe_disk(members[victim_index]);
+    } else {
+        cluster.restore_disk(members[victim_index], &snapshots[victim_index], RestoreMode::Copy);
+    }
+    cluster.heal_all();
+
+    // A lane that had lost the posting would order the new one first.
+    cluster.submit_to_lane(LANE);
+    cluster.run_for(Duration::from_secs(3));
+    let retry = cluster.resubmit_call(call, cluster.get_bank(LANE));
+    cluster.run_for(Duration::from_secs(2));
+    let status = cluster.get_call(retry).status.filter(|status| status.get_position().is_some());
+    println!("status={status:?}");
+    assert!(status.is_none() || status == position.map(SubmitStatus::Duplicate), "{status:?}");
+    true
+}
+
+/// Two faults exceed what three members tolerate, so only safety is required. The simulator checks
+/// it after every event.
+#[test]
+fn second_data_fault_during_the_catch_up_of_a_copy_moves_nothing_acknowledged() {
+    const DELAY_STEP: Duration = Duration::from_millis(20);
+    for victim_index in 0..3 {
+        for is_wiped in [true, false] {
+            let run_count = (0..100)
+                .take_while(|&it| {
+                    lose_data_during_catch_up(victim_index, is_wiped, it * DELAY_STEP)
+                })
+                .count();
+            assert!((3..100).contains(&run_count), "run_count={run_count}");
+        }
+    }
+}
+
 #[test]
 fn failed_sync_stops_the_node_and_the_others_deliver() {
     let mut cluster = Cluster::start(Topology::default(), 1);

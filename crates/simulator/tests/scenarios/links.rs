@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ClientId, SubmitStatus};
+use lanecast_protocol::ClientId;
 use lanecast_simulator::{ClientSetup, Cluster, Host, LinkState, Load, Topology};
 
 use crate::support::*;
@@ -71,7 +71,8 @@ fn lose_each_region(lose_region: fn(&mut Cluster, &str)) {
                     options: options.clone(),
                 })
             });
-            cluster.start_load(Load::default());
+            // A conflicting call of the load could take the ID of a probe, which then has no result.
+            cluster.start_load(Load { conflict_ratio: 0.0, ..Load::default() });
             cluster.run_for(Duration::from_millis(500));
             let lanes = cluster.list_lanes();
             let leader = cluster.get_leader(lanes[region_index]);
@@ -81,11 +82,7 @@ fn lose_each_region(lose_region: fn(&mut Cluster, &str)) {
             while cluster.get_time() < end_time {
                 let calls = [0, 1, 2].map(|it| cluster.submit_transfer(clients[it], lanes[it]));
                 cluster.wait_until(DELIVERY_TIME_MAX, "each lane answers", |cluster| {
-                    calls.iter().map(|&call| cluster.get_call(call)).all(|call| {
-                        // The load may reuse the ID with another payload, and win.
-                        call.result.is_some()
-                            || matches!(call.status, Some(SubmitStatus::Conflict(_)))
-                    })
+                    calls.iter().all(|&call| cluster.get_call(call).result.is_some())
                 });
             }
             assert_ne!(cluster.get_leader(lanes[region_index]), leader);

@@ -102,7 +102,8 @@ fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], durat
     assert!(count_batches(cluster).iter().all(|&count| count == 0));
 }
 
-/// The second outage admits as much as the first, so the first has released all of its quota.
+/// The second outage admits as much as the first. Both end at the gateways' stall limit, below the
+/// limits of `Admission`, whose unit tests check that its quota is released.
 fn lose_majority_twice(lane_count: usize) {
     let topology =
         Topology { lane_count, lane_node_count: 6, replica_count: 1, ..Topology::default() };
