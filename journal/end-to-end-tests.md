@@ -62,6 +62,20 @@ probably because the gateways could not read 400 MB/s on their share of the CPU.
 The overload test failed twice when its CPU was shared with another cluster: `busy` came after 2.9 s.
 That is the same limit, reached with less CPU. The test now runs while no other cluster does.
 
+The test requires only some progress in every interval. A stricter one was tried and does not pass. It
+measures the capacity with a closed-loop load, offers 3.1 times that for 30 s, and requires half of the
+capacity in every 5 s, which allows a refusal a fifth of the CPU of an ordered posting. With six replicas:
+
+| Set-up | Capacity | Share of the capacity per 5 s | `unknown` |
+|---|---|---|---|
+| All processes on one CPU | 16,398/s | 0.52, 0.51, 0.48, 0.64, 0.72, 0.77 | 1.9% |
+| The link emulator on other CPUs, for 10 s | 18,867/s | 0.63, 0.50 | 0.1% |
+| The same, while another cluster used the disk | 8,798/s | 1.54, 1.02 | 1.8% |
+
+An earlier run of the first set-up failed too, and its figures were not kept. Throughput does not collapse,
+but it falls to about half; the cause has not been found. The last row shows that the calibration is not
+reliable on a busy machine.
+
 ## Memory
 
 | Situation | Peak resident memory |
