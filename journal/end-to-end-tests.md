@@ -70,11 +70,12 @@ capacity in every 5 s, which allows a refusal a fifth of the CPU of an ordered p
 |---|---|---|---|
 | All processes on one CPU | 16,398/s | 0.52, 0.51, 0.48, 0.64, 0.72, 0.77 | 1.9% |
 | The link emulator on other CPUs, for 10 s | 18,867/s | 0.63, 0.50 | 0.1% |
-| The same, while another cluster used the disk | 8,798/s | 1.54, 1.02 | 1.8% |
+| The same | 8,798/s | 1.54, 1.02 | 1.8% |
+| The same | 6,558/s | 0.88, 0.51 | 3.8% |
 
 An earlier run of the first set-up failed too, and its figures were not kept. Throughput does not collapse,
-but it falls to about half; the cause has not been found. The last row shows that the calibration is not
-reliable on a busy machine.
+but it falls to about half; the cause has not been found. On a busy machine, the capacity of one set-up
+varied by a factor of 2.9. In the last run the CPU was never idle, and spent 46 to 71% of its time in the kernel.
 
 ## Memory
 
