@@ -43,9 +43,12 @@ impl Reader {
     ) -> Result<Reader, ClientError> {
         options.validate(&config)?;
         let identity = credentials.get_identity();
-        let rotation = identity.client_id.0 as usize;
-        let replicas =
-            rank_by_distance(&config, Role::Replica, options.get_region(identity), rotation);
+        let replicas = rank_by_distance(
+            &config,
+            Role::Replica,
+            options.get_region(identity),
+            identity.client_id,
+        );
         if replicas.is_empty() {
             return Err(ClientError::Setup("no node has the role replica".to_owned()));
         }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, Request, Role, Timestamp};
+use lanecast_protocol::{ClientId, ClusterConfig, Endpoint, Request, Role, Timestamp};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -83,10 +83,10 @@ impl GatewayPool {
     pub fn new(
         config: &ClusterConfig,
         region: &str,
-        rotation: usize,
+        client_id: ClientId,
         random: Xoshiro256PlusPlus,
     ) -> GatewayPool {
-        let ranking = rank_by_distance(config, Role::Gateway, region, rotation);
+        let ranking = rank_by_distance(config, Role::Gateway, region, client_id);
         let gateways = (ranking.into_iter())
             .map(|(endpoint, round_trip)| Gateway {
                 endpoint,

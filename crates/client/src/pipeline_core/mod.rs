@@ -104,7 +104,7 @@ impl PipelineCore {
     ) -> PipelineCore {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let pool_random = Xoshiro256PlusPlus::seed_from_u64(random.random());
-        let rotation = identity.client_id.0 as usize;
+        let rotation = identity.client_id;
         let pool = GatewayPool::new(config, options.get_region(identity), rotation, pool_random);
         PipelineCore {
             client_id: identity.client_id,
