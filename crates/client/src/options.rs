@@ -33,7 +33,7 @@ impl Default for ClientOptions {
         ClientOptions {
             deadline: Duration::from_secs(30),
             memory_bytes_max: 32 << 20,
-            linger: Duration::from_millis(4),
+            linger: Duration::from_millis(9),
             retry_refusals: true,
             gateway_region: None,
             state_machine: None,

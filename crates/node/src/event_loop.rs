@@ -1,6 +1,7 @@
 //! The loop of each role: wait for inputs or a deadline, run the logic, send what it returned.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanecast_lane::{Effects, LaneHost, LaneRecovery};
 use lanecast_merge::Aggregator;
@@ -13,6 +14,9 @@ use crate::{Gateway, NodeError};
 
 /// The nearest replicas to which a lane node stays connected, in case it becomes their source.
 const WARM_REPLICA_COUNT_MAX: usize = 12;
+/// The shortest interval between two passes of a gateway over its sockets. The thread sleeps, so that
+/// a frame from one of its hundreds of clients does not cost a wake-up; see `journal/peak-load.md`.
+const GATEWAY_PASS_INTERVAL: Duration = Duration::from_millis(1);
 
 fn run_on_this_thread(role: impl Future<Output = Result<(), NodeError>>) -> Result<(), NodeError> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(role)
@@ -84,6 +88,7 @@ pub fn run_gateway(
             inputs.drain(..).for_each(|input| gateway.handle_input(now, input, &mut outbox));
             gateway.poll(now, &mut outbox);
             bus.send(&mut outbox);
+            std::thread::sleep((now + GATEWAY_PASS_INTERVAL).duration_since(read_clock()));
         }
     })
 }

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use lanecast_client::{ClientOptions, EventReceiver, Submitter, open_pipeline};
@@ -16,7 +16,7 @@ use rustix::time::{
 };
 use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
-use tokio::task::JoinSet;
+use tokio::task::{JoinSet, yield_now};
 
 use super::LoadOutcome;
 use super::bank::Bank;
@@ -139,6 +139,16 @@ impl Ticker {
     }
 }
 
+/// Lets the pipelines send, blocks the thread until just before the next tick, and lets them read.
+/// Answers then cost no wake-up each. The time for which they wait counts in their latency.
+async fn sleep_until_next_tick(tick_start: Instant) {
+    yield_now().await;
+    yield_now().await;
+    let duration = Duration::from_micros((TICK_US - TICK_US / 20).into());
+    std::thread::sleep(duration.saturating_sub(tick_start.elapsed()));
+    yield_now().await;
+}
+
 struct Worker {
     shared: Arc<SharedState>,
     clients: Vec<BankClient>,
@@ -165,7 +175,9 @@ pub fn run_worker(
                 Err(mpsc::TryRecvError::Empty) => {}
                 Err(mpsc::TryRecvError::Disconnected) => return worker.finish_load().await,
             }
+            let tick_start = Instant::now();
             worker.flush_banks()?;
+            sleep_until_next_tick(tick_start).await;
         }
     })
 }
