@@ -10,6 +10,9 @@ use lanecast_protocol::{SUBSCRIPTION_RENEWAL, Timestamp};
 
 /// The response timeout of a source that has never answered, and the limit of its adaptation.
 const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
+/// The time constant with which a slow response is forgotten. A decay per request would be fastest
+/// under load, when a needless switch of source costs the most.
+const DELAY_DECAY_TIME: Duration = Duration::from_secs(8);
 /// Failover avoids a source for this long after a failure, unless it answers.
 const SUSPICION_DURATION: Duration = Duration::from_secs(2);
 
@@ -64,6 +67,9 @@ impl Source {
     }
 
     pub fn record_message(&mut self, time: DetectorTime) {
+        let elapsed = time.duration_since(self.last_message_at.unwrap_or(time));
+        let decay = elapsed.div_duration_f64(DELAY_DECAY_TIME).min(1.0);
+        self.peak_delay = self.peak_delay.mul_f64(1.0 - decay);
         if let Some(sent_at) = self.unanswered_since.take()
             && self.last_message_at.is_some()
         {
@@ -85,7 +91,6 @@ impl Source {
     /// Records a request, which has cursors if `is_subscribed`.
     pub fn record_request(&mut self, now: Timestamp, time: DetectorTime, is_subscribed: bool) {
         self.is_request_due = false;
-        self.peak_delay -= self.peak_delay / 64;
         self.renew_at = is_subscribed.then(|| now + SUBSCRIPTION_RENEWAL);
         self.unanswered_since = is_subscribed.then(|| self.unanswered_since.unwrap_or(time));
     }

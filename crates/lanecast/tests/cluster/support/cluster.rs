@@ -45,11 +45,10 @@ impl TestCluster {
         TestCluster::start_with_topology(Topology::build_small()).await
     }
 
-    /// Does what [`TestCluster::start`] does, and keeps all other clusters from running meanwhile.
-    pub async fn start_alone() -> TestCluster {
+    /// Starts `topology`, and keeps all other clusters of this process from running meanwhile.
+    pub async fn start_alone(topology: Topology) -> TestCluster {
         let permit = CLUSTER_PERMITS.acquire_many(count_permits() as u32).await.unwrap();
-        let configure =
-            |options: &mut ClusterOptions| options.topology = Some(Topology::build_small());
+        let configure = |options: &mut ClusterOptions| options.topology = Some(topology);
         TestCluster::start_with_permit(configure, permit).wait_and_open_accounts().await
     }
 
