@@ -10,7 +10,8 @@ also compiling (load average 19 to 34):
 |---|---|---|---|---|
 | 832,731 per second | 720 ms | 12.6 s | 13.6 | 0 |
 
-The generator missed its schedule, so those latencies are not valid measurements. BASELINE_QUIET
+The generator missed its schedule, so those latencies are not valid measurements. Six later runs on a machine
+that did nothing else gave 791,561 to 960,189 per second and a p99 of 4.7 to 11.2 s, with 21.5 to 24.6 cores.
 
 At 20,000 tx/s the same commit had a p99 of 65 ms, so the protocol was not the problem.
 
@@ -52,7 +53,33 @@ per sync; two aggregators per region instead of three; and the client's `linger`
 generator's own flush interval. Lane nodes used 10.6 to 11.0 cores afterwards and 9.3 to 11.3 before, so
 no gain in CPU is claimed. The generator's p99 lag went from 3.9–4.8 ms to 1.9–2.5 ms.
 
-## What limits it now
+## Two more causes
+
+With all of the above, 8 s runs had a p99 near 110 ms, but full runs had 178 to 183 ms. Timers inside the
+nodes showed that rounds completed 54 ms after they closed (p99 57), and syncs took 1.2 ms (p99 2.5). One
+flush of a gateway's answers took 5 to 9 ms, and some gateways had no clients at all.
+
+**All banks of a region used one gateway.** Clients rotated the gateway list by their ID, and the IDs of
+one region are congruent modulo 3. Several rounds of experiments went into CPU and scheduler guesses before this
+was measured directly. Spreading them gave a p99 of 138 and 130 ms, but the generator's lag rose to 11 ms.
+
+**A wake-up per client frame.** Load and gateway threads now waited 7 cores' worth for a CPU, with 7 to 8
+idle. Sleeping between passes, instead of waiting in `epoll`, removed that. One 8 s run each:
+
+| Change, cumulative | Worst-region p99, ms | Cores |
+|---|---|---|
+| Gateways make one pass per millisecond | 80 | 22.5 |
+| Load threads do the same | 74 | 22.4 |
+| `linger` of 9 ms instead of 4 (chosen, for the CPU headroom) | 77 | 18.4 |
+| Also rounds of 10 ms | 81 | 16.8 |
+| Instead of the sleeps: rounds of 10 ms and a `linger` of 9 ms | 79 | 18.7 |
+
+On another machine, the disk's write rate sometimes halves after about 15 s of this load, for the baseline
+too, and p99 then reaches seconds. That was not investigated further.
+
+## CPU, and what else was tried
+
+These figures are from before the two changes above.
 
 Latency follows the time that threads wait for a CPU. With 0.1 cores of waiting per thread type, p99
 was about 100 ms; with 1 to 3 cores, when the host or a build took CPU, 140 to 230 ms. An acknowledgement
@@ -65,7 +92,7 @@ it is per message, not per transaction. `sendto` on the 900 client connections a
 
 | Tried | Cores | Worst-region p99, ms | Verdict |
 |---|---|---|---|
-| 5 ms rounds, 4 ms linger | 19.0, 19.6, 19.3 | 112, 119, 109 | The default |
+| 5 ms rounds, 4 ms linger | 19.0, 19.6, 19.3 | 112, 119, 109 | The default at the time |
 | 8 ms rounds, 7 ms linger, alternating with the above | 15.6, 16.3, 17.6 | 189, 107, 112 | Less CPU, no clear gain in p99, slower when idle |
 | 10 ms rounds, 9 ms linger | 15.3, 18.1 | 96, 108 | The same trade; `round_ms` and `linger` are settings |
 | Waiting 0.5 ms before each sync | 21.6 against 22.0 | 132 against 142 and 133 | Within the noise |

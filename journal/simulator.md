@@ -48,3 +48,9 @@ would still pass. A connection ends with its process, and the simulator assumes 
 - Two runs never converged because a node restored from a copy counted as recovered once it was a
   voter. Until it has caught up it may lack what it confirmed, so a second data fault in that lane was
   outside the fault model, and the lane was right to wait.
+
+## A consumer that followed the cache's eviction for ever
+
+Seed 2286 missed the 2 s bound: a restarted replica replayed one lane at exactly the live rate. A disk
+read ended at the last evicted entry, and by the time it completed, three more had been evicted, so the
+cursor never reached the cache. A read now extends through the committed and synced entries.

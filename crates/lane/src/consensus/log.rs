@@ -17,7 +17,7 @@ const CACHED_ENTRY_COUNT_MAX: usize = 4096;
 pub enum LogRead {
     /// Consecutive entries; none if the index is past the end.
     Cached(Vec<Entry>),
-    /// The entries through `last_index` must be read from the write-ahead log.
+    /// The first entry is evicted. The write-ahead log has committed entries through `last_index`.
     OnDisk { last_index: LogIndex },
 }
 
@@ -108,7 +108,9 @@ impl Log {
     /// Reads from `first_index` until the entries reach `bytes_max`.
     pub fn read_entries(&self, first_index: LogIndex, bytes_max: usize) -> LogRead {
         if first_index <= self.base.id.index {
-            return LogRead::OnDisk { last_index: self.base.id.index };
+            // A read that ended at `base` would find that eviction had moved on meanwhile, and the
+            // consumer would follow it on disk for ever.
+            return LogRead::OnDisk { last_index: self.commit_index.min(self.synced_index) };
         }
         let mut byte_count = 0;
         let entries = self.iter_after(LogIndex(first_index.0 - 1)).take_while(|entry| {
@@ -211,6 +213,34 @@ impl Log {
             if entry.voters.is_some() {
                 self.memberships.pop_front();
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{Batch, LaneId, Term};
+
+    use super::*;
+
+    #[test]
+    fn disk_read_extends_into_the_cache_but_not_past_committed_and_synced_entries() {
+        let mut log = Log::new(Box::default());
+        for round in (1..=10).map(Round) {
+            let previous = log.get_last().id;
+            log.put_entry(Entry::new(LaneId(0), Term(1), previous, round, None, Batch::default()));
+        }
+        log.set_synced_index(LogIndex(8));
+        log.advance_commit(LogIndex(2));
+        while log.take_next_committed().is_some() {}
+        log.evict_entries(0);
+        for (commit_index, expected) in [(6, 6), (10, 8)] {
+            log.advance_commit(LogIndex(commit_index));
+            let read = log.read_entries(LogIndex(1), usize::MAX);
+            assert!(
+                matches!(read, LogRead::OnDisk { last_index } if last_index.0 == expected),
+                "{read:?}"
+            );
         }
     }
 }
