@@ -2,7 +2,9 @@
 //!
 //! `cargo run --release -p lanecast-storage --example id_index_benchmark -- --help`
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +12,7 @@ use clap::Parser;
 use hdrhistogram::Histogram;
 use lanecast_protocol::{ClusterId, IdKey, IdRecord, LaneId, LogIndex, PayloadHash, Position};
 use lanecast_storage::{IdIndex, IdIndexOptions};
+use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -19,6 +22,7 @@ const BATCH_RECORD_COUNT: u64 = 48;
 /// A node leads a third of its lanes, and looks up only their IDs.
 const LOOK_UP_KEY_COUNT: u64 = BATCH_RECORD_COUNT / 3;
 const RECORD_BYTES: f64 = 32.0;
+const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
 
 /// The allocator of the `lanecast` binary. It uses huge pages, which matters for filter probes.
@@ -27,11 +31,19 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 struct Arguments {
-    /// The parent of the temporary index directory.
-    #[arg(long, default_value = ".")]
-    directory: PathBuf,
+    /// An index directory that is kept, and to which each run adds. By default a temporary one is
+    /// created in the working directory.
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// The records that this run inserts.
     #[arg(long, default_value_t = 20_000_000)]
     record_count: u64,
+    /// Only inserts, to fill an index for later runs.
+    #[arg(long)]
+    skip_look_ups: bool,
+    /// Drops the index's files from the page cache four times a second.
+    #[arg(long)]
+    evict_page_cache: bool,
     /// Inserts per second; unlimited by default.
     #[arg(long)]
     rate: Option<f64>,
@@ -63,11 +75,15 @@ fn generate_record(number: u64) -> (IdKey, IdRecord) {
 }
 
 impl Benchmark {
-    /// Looks up some keys of a new batch, and perhaps an earlier key, then inserts the batch.
-    fn run_batch(&mut self, batch_number: u64, includes_retry: bool) -> Result<()> {
-        let (lane, first_number) = (compute_lane(batch_number), batch_number * BATCH_RECORD_COUNT);
+    fn generate_batch(&mut self, batch_number: u64) {
+        let first_number = batch_number * BATCH_RECORD_COUNT;
         self.records.clear();
         self.records.extend((0..BATCH_RECORD_COUNT).map(|i| generate_record(first_number + i)));
+    }
+
+    /// Looks up some keys of the batch, and perhaps an earlier key, and checks the answers.
+    fn look_up_batch(&mut self, batch_number: u64, includes_retry: bool) -> Result<()> {
+        let (lane, first_number) = (compute_lane(batch_number), batch_number * BATCH_RECORD_COUNT);
         self.keys.clear();
         self.keys.extend(self.records[..LOOK_UP_KEY_COUNT as usize].iter().map(|r| (lane, r.0)));
         let mut expected = [None; LOOK_UP_KEY_COUNT as usize];
@@ -79,14 +95,52 @@ impl Benchmark {
         }
 
         self.answers.clear();
-        let look_up_start = Instant::now();
+        let start = Instant::now();
         self.index.look_up(&self.keys, &mut self.answers)?;
-        let insert_start = Instant::now();
-        self.index.insert_batch(lane, LogIndex(batch_number + 1), &self.records)?;
-        self.insert_latency_ns.record(insert_start.elapsed().as_nanos() as u64)?;
-        self.look_up_latency_ns.record((insert_start - look_up_start).as_nanos() as u64)?;
+        self.look_up_latency_ns.record(start.elapsed().as_nanos() as u64)?;
         ensure!(self.answers == expected, "wrong answer in batch {batch_number}");
         Ok(())
+    }
+
+    fn insert_batch(&mut self, batch_number: u64) -> Result<()> {
+        let (lane, start) = (compute_lane(batch_number), Instant::now());
+        self.index.insert_batch(lane, LogIndex(batch_number + 1), &self.records)?;
+        Ok(self.insert_latency_ns.record(start.elapsed().as_nanos() as u64)?)
+    }
+
+    /// Inserts `record_count` records after those that the index holds.
+    fn run_batches(&mut self, arguments: &Arguments) -> Result<()> {
+        let lanes = (0..LANE_COUNT).map(compute_lane);
+        let first_number = lanes.map(|lane| self.index.get_indexed_through(lane).0).max();
+        let start = Instant::now();
+        for offset in 0..arguments.record_count.div_ceil(BATCH_RECORD_COUNT) {
+            if let Some(rate) = arguments.rate.filter(|_| offset % LANE_COUNT == 0) {
+                let due = Duration::from_secs_f64((offset * BATCH_RECORD_COUNT) as f64 / rate);
+                std::thread::sleep(due.saturating_sub(start.elapsed()));
+            }
+            let batch_number = first_number.unwrap_or(0) + offset;
+            self.generate_batch(batch_number);
+            if !arguments.skip_look_ups {
+                self.look_up_batch(batch_number, offset % arguments.retry_interval == 0)?;
+            }
+            self.insert_batch(batch_number)?;
+        }
+        Ok(())
+    }
+}
+
+/// Evicts the files in `directory` periodically, until the sender of `stop` is dropped.
+fn evict_files_until(directory: &Path, stop: mpsc::Receiver<()>) -> Result<()> {
+    loop {
+        for entry in std::fs::read_dir(directory)? {
+            // A merge may have deleted the file.
+            if let Ok(file) = File::open(entry?.path()) {
+                fadvise(file, 0, None, Advice::DontNeed)?;
+            }
+        }
+        if stop.recv_timeout(EVICTION_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout) {
+            return Ok(());
+        }
     }
 }
 
@@ -111,46 +165,52 @@ fn print_latency(name: &str, latency_ns: &Histogram<u64>, key_count: u64) {
     );
 }
 
+fn measure_run(benchmark: &mut Benchmark, arguments: &Arguments) -> Result<()> {
+    let clocks = [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime];
+    let (start, start_seconds) = (Instant::now(), clocks.map(read_cpu_seconds));
+    benchmark.run_batches(arguments)?;
+    let record_count = arguments.record_count as f64;
+    let [total_ns, owner_ns] = [0, 1].map(|index| {
+        (read_cpu_seconds(clocks[index]) - start_seconds[index]) * 1e9 / record_count
+    });
+    println!("{:.0} inserts/s", record_count / start.elapsed().as_secs_f64());
+    println!("CPU per insert: {total_ns:.0} ns, of which {owner_ns:.0} in the calling thread");
+    print_latency("insert_batch", &benchmark.insert_latency_ns, BATCH_RECORD_COUNT);
+    print_latency("look_up", &benchmark.look_up_latency_ns, LOOK_UP_KEY_COUNT);
+    benchmark.index.flush_batches()?;
+    let written_bytes = read_process_counter("io", "write_bytes:")?;
+    println!("write amplification: {:.2}", written_bytes / (record_count * RECORD_BYTES));
+    println!("peak resident memory: {:.0} MiB", read_process_counter("status", "VmHWM:")? / 1024.0);
+    println!("{:?}", benchmark.index.get_statistics());
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let directory = tempfile::tempdir_in(&arguments.directory)?;
+    let temporary_directory = tempfile::tempdir_in(".")?;
+    let directory = arguments.directory.as_deref().unwrap_or(temporary_directory.path());
     let options = IdIndexOptions {
         filter_bytes_max: arguments.filter_bytes_max,
         merge_fan_in: arguments.merge_fan_in,
         ..IdIndexOptions::default()
     };
+    let open_start = Instant::now();
     let mut benchmark = Benchmark {
-        index: IdIndex::open(directory.path(), CLUSTER_ID, options.clone())?,
+        index: IdIndex::open(directory, CLUSTER_ID, options)?,
         insert_latency_ns: Histogram::new(3)?,
         look_up_latency_ns: Histogram::new(3)?,
         records: Vec::new(),
         keys: Vec::new(),
         answers: Vec::new(),
     };
+    println!("opened in {:.1?}: {:?}", open_start.elapsed(), benchmark.index.get_statistics());
 
-    let start = Instant::now();
-    for batch_number in 0..arguments.record_count / BATCH_RECORD_COUNT {
-        if let Some(rate) = arguments.rate.filter(|_| batch_number % LANE_COUNT == 0) {
-            let due = Duration::from_secs_f64((batch_number * BATCH_RECORD_COUNT) as f64 / rate);
-            std::thread::sleep(due.saturating_sub(start.elapsed()));
-        }
-        benchmark.run_batch(batch_number, batch_number % arguments.retry_interval == 0)?;
-    }
-    let record_count = arguments.record_count as f64;
-    let total_ns = read_cpu_seconds(ClockId::ProcessCPUTime) * 1e9 / record_count;
-    let owner_ns = read_cpu_seconds(ClockId::ThreadCPUTime) * 1e9 / record_count;
-    println!("{:.0} inserts/s", record_count / start.elapsed().as_secs_f64());
-    println!("CPU per insert: {total_ns:.0} ns, of which {:.0} in the worker", total_ns - owner_ns);
-    print_latency("insert_batch", &benchmark.insert_latency_ns, BATCH_RECORD_COUNT);
-    print_latency("look_up", &benchmark.look_up_latency_ns, LOOK_UP_KEY_COUNT);
-    let written_bytes = read_process_counter("io", "write_bytes:")?;
-    println!("write amplification: {:.2}", written_bytes / (record_count * RECORD_BYTES));
-    println!("peak resident memory: {:.0} MiB", read_process_counter("status", "VmHWM:")? / 1024.0);
-    println!("{:?}", benchmark.index.get_statistics());
-
-    drop(benchmark);
-    let open_start = Instant::now();
-    let _index = IdIndex::open(directory.path(), CLUSTER_ID, options)?;
-    println!("reopened in {:.0?}", open_start.elapsed());
-    Ok(())
+    std::thread::scope(|scope| {
+        let (stop_sender, stop) = mpsc::channel();
+        let evictor =
+            arguments.evict_page_cache.then(|| scope.spawn(|| evict_files_until(directory, stop)));
+        measure_run(&mut benchmark, &arguments)?;
+        drop(stop_sender);
+        evictor.map_or(Ok(()), |thread| thread.join().expect("the eviction thread panicked"))
+    })
 }
