@@ -170,9 +170,8 @@ fn measure_run(benchmark: &mut Benchmark, arguments: &Arguments) -> Result<()> {
     let (start, start_seconds) = (Instant::now(), clocks.map(read_cpu_seconds));
     benchmark.run_batches(arguments)?;
     let record_count = arguments.record_count as f64;
-    let [total_ns, owner_ns] = [0, 1].map(|index| {
-        (read_cpu_seconds(clocks[index]) - start_seconds[index]) * 1e9 / record_count
-    });
+    let [total_ns, owner_ns] = [0, 1]
+        .map(|index| (read_cpu_seconds(clocks[index]) - start_seconds[index]) * 1e9 / record_count);
     println!("{:.0} inserts/s", record_count / start.elapsed().as_secs_f64());
     println!("CPU per insert: {total_ns:.0} ns, of which {owner_ns:.0} in the calling thread");
     print_latency("insert_batch", &benchmark.insert_latency_ns, BATCH_RECORD_COUNT);

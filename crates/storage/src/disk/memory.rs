@@ -31,12 +31,12 @@ struct DiskState {
     failure: Option<(usize, ErrorKind)>,
 }
 
-/// A create, or with `source` a rename.
+/// A create, or with `source` a rename, or without `inode` a removal.
 #[derive(Clone, Debug)]
 struct Link {
     source: Option<PathBuf>,
     path: PathBuf,
-    inode: usize,
+    inode: Option<usize>,
 }
 
 impl Link {
@@ -44,7 +44,10 @@ impl Link {
         if let Some(source) = &self.source {
             names.remove(source);
         }
-        names.insert(self.path.clone(), self.inode);
+        match self.inode {
+            Some(inode) => names.insert(self.path.clone(), inode),
+            None => names.remove(&self.path),
+        };
     }
 }
 
@@ -148,7 +151,7 @@ impl DiskState {
         }
         let inode = self.inodes.len();
         self.inodes.push(Inode::default());
-        self.add_link(Link { source: None, path: path.into(), inode });
+        self.add_link(Link { source: None, path: path.into(), inode: Some(inode) });
         Ok(inode)
     }
 }
@@ -165,7 +168,7 @@ impl MemoryDisk {
         self.lock_state().failure = None;
     }
 
-    /// Keeps a random subset of the unsynced sectors, length changes, creates and renames. Call it
+    /// Keeps a random subset of the unsynced sectors, length changes and directory changes. Call it
     /// after dropping every user of the disk.
     pub fn lose_power(&self, rng: &mut impl Rng) {
         let state = &mut *self.lock_state();
@@ -265,7 +268,19 @@ impl Disk for MemoryDisk {
         }
         let inode = state.find_inode(source)?;
         state.begin_modification()?;
-        state.add_link(Link { source: Some(source.into()), path: destination.into(), inode });
+        state.add_link(Link {
+            source: Some(source.into()),
+            path: destination.into(),
+            inode: Some(inode),
+        });
+        Ok(())
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.lock_state();
+        state.find_inode(path)?;
+        state.begin_modification()?;
+        state.add_link(Link { source: None, path: path.into(), inode: None });
         Ok(())
     }
 

@@ -1,8 +1,8 @@
-//! File access for the data directory and the write-ahead log.
+//! File access for the data directory, the write-ahead log and the ID index.
 //!
-//! After a power loss, any subset of the unsynced sector writes, length changes, creates and
-//! renames may remain. A sector is written atomically, writing it leaves other sectors intact, and
-//! a sector that was never written reads as zeros.
+//! After a power loss, any subset of the unsynced sector writes, length changes, creates, renames
+//! and removals may remain. A sector is written atomically, writing it leaves other sectors intact,
+//! and a sector that was never written reads as zeros.
 
 mod aligned_buffer;
 mod memory;
@@ -25,7 +25,7 @@ pub const BUFFER_ALIGNMENT_BYTES: usize = 4096;
 /// How a file is going to be used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OpenMode {
-    /// Creates the file or empties an existing one, for writes of any size.
+    /// Creates the file or empties an existing one, for reads and writes of any size.
     Create,
     /// Aligned writes to an existing file, which bypass the page cache where possible.
     Append,
@@ -44,7 +44,7 @@ pub trait Disk: Debug + Send + Sync {
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the names in the directory, in any order.
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
-    /// Makes the creates and renames in the directory durable.
+    /// Makes the creates, renames and removals in the directory durable.
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     /// Fails with [`io::ErrorKind::WouldBlock`] if the directory is already locked.
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock>;
@@ -52,6 +52,8 @@ pub trait Disk: Debug + Send + Sync {
     /// Atomically replaces `destination`, which is in the same directory as `source`. `source` may
     /// be a directory if `destination` does not exist.
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Removes the name `path`. The file stays readable where it is open.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Returns a value that is constant for the file at `path`, and differs for any copy of it.
     fn get_fingerprint(&self, path: &Path) -> io::Result<u64>;
     /// Returns the bytes that can still be written to the file system of `path`.
@@ -67,6 +69,11 @@ pub trait DiskFile: Send + Sync {
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Starts writing a range to the device, so that a later sync causes no burst. Unlike direct
+    /// I/O, this leaves the range cached.
+    fn start_writeback(&self, _offset: u64, _length: u64) -> io::Result<()> {
+        Ok(())
+    }
     /// Starts loading a range that is about to be read. It is only a hint.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
 }

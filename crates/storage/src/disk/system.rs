@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::num::NonZeroU64;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
@@ -40,7 +41,9 @@ impl Disk for SystemDisk {
 
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let file = match mode {
-            OpenMode::Create => File::create(path)?,
+            OpenMode::Create => {
+                File::options().read(true).write(true).create(true).truncate(true).open(path)?
+            }
             OpenMode::Append => File::options().write(true).open(path)?,
             OpenMode::Recover | OpenMode::Read => File::open(path)?,
         };
@@ -61,6 +64,10 @@ impl Disk for SystemDisk {
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         fs::rename(source, destination)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
     }
 
     /// A copy that overwrites the file in place keeps its inode, but cannot keep its change time.
@@ -107,6 +114,16 @@ impl DiskFile for File {
 
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
+    }
+
+    #[expect(unsafe_code, reason = "rustix has no wrapper for sync_file_range")]
+    fn start_writeback(&self, offset: u64, length: u64) -> io::Result<()> {
+        let (offset, length) = (offset as i64, length as i64);
+        // SAFETY: the call takes no pointers, and `self` keeps the descriptor open.
+        let status = unsafe {
+            libc::sync_file_range(self.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE)
+        };
+        if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     fn prefetch_range(&self, offset: u64, length: u64) {

@@ -4,7 +4,6 @@
 //! that are durable. A run file that it does not name is garbage.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,12 +11,13 @@ use std::sync::Arc;
 use lanecast_protocol::ClusterId;
 
 use super::error::{IdIndexError, Result, WithPath};
-use super::file_operations::FileOperations;
 use super::manifest::Manifest;
 use super::page::PageFile;
+use crate::disk::{Disk, OpenMode, read_file, write_file_atomically};
 
 const MANIFEST_NAME: &str = "manifest";
-const TEMPORARY_MANIFEST_NAME: &str = "manifest.tmp";
+/// A run takes about 30 bytes there.
+const MANIFEST_BYTES_MAX: usize = 256 << 20;
 const CORRUPTION_MARKER_NAME: &str = "corrupt";
 const RUN_FILE_SUFFIX: &str = ".runs";
 
@@ -25,7 +25,7 @@ const RUN_FILE_SUFFIX: &str = ".runs";
 pub(super) struct Directory {
     path: PathBuf,
     cluster_id: ClusterId,
-    operations: Arc<dyn FileOperations>,
+    disk: Arc<dyn Disk>,
 }
 
 impl Directory {
@@ -33,18 +33,18 @@ impl Directory {
     pub fn open(
         path: &Path,
         cluster_id: ClusterId,
-        operations: Arc<dyn FileOperations>,
+        disk: Arc<dyn Disk>,
     ) -> Result<(Directory, Manifest)> {
-        fs::create_dir_all(path).with_path(path)?;
-        let directory = Directory { path: path.to_owned(), cluster_id, operations };
-        if let Some(report) = read_optional_file(&path.join(CORRUPTION_MARKER_NAME))? {
+        disk.create_directory(path).with_path(path)?;
+        let directory = Directory { path: path.to_owned(), cluster_id, disk };
+        if let Some(report) = directory.read_optional_file(&path.join(CORRUPTION_MARKER_NAME))? {
             let reason = format!("detected earlier: {}", String::from_utf8_lossy(&report));
             return Err(IdIndexError::from_corruption(path, reason));
         }
 
         let manifest_path = path.join(MANIFEST_NAME);
         let file_numbers = directory.list_run_files()?;
-        let manifest = match read_optional_file(&manifest_path)? {
+        let manifest = match directory.read_optional_file(&manifest_path)? {
             Some(bytes) => Manifest::decode(&bytes, cluster_id, &manifest_path)?,
             None if file_numbers.is_empty() => {
                 directory.write_manifest(&Manifest::default())?;
@@ -67,40 +67,33 @@ impl Directory {
 
     /// Durably replaces the manifest. Requires that the contents of its run files are synced.
     pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
-        let path = self.path.join(TEMPORARY_MANIFEST_NAME);
-        let file = File::create(&path).with_path(&path)?;
-        self.operations.write_at(&file, &manifest.encode(self.cluster_id), 0).with_path(&path)?;
-        self.operations.sync_file(&file).with_path(&path)?;
-        // The entries of new run files must be durable before the rename can be.
+        // The entries of new run files must be durable before the manifest can be.
         self.sync_entries()?;
-        self.operations.rename_file(&path, &self.path.join(MANIFEST_NAME)).with_path(&path)?;
-        self.sync_entries()
+        self.write_file(MANIFEST_NAME, &manifest.encode(self.cluster_id))
     }
 
     /// Makes the next open fail, because opening does not read the pages that hold records.
     pub fn mark_corrupt(&self, report: &str) -> Result<()> {
-        let path = self.path.join(CORRUPTION_MARKER_NAME);
-        fs::write(&path, report).with_path(&path)
+        self.write_file(CORRUPTION_MARKER_NAME, report.as_bytes())
     }
 
     pub fn create_run_file(&self, number: u64) -> Result<Arc<PageFile>> {
-        self.open_page_file(number, File::options().read(true).write(true).create_new(true))
+        self.open_page_file(number, OpenMode::Create)
     }
 
     pub fn open_run_file(&self, number: u64) -> Result<Arc<PageFile>> {
-        self.open_page_file(number, File::options().read(true))
+        self.open_page_file(number, OpenMode::Read)
     }
 
     pub fn remove_run_file(&self, number: u64) -> Result<()> {
         let path = self.get_run_file_path(number);
-        self.operations.remove_file(&path).with_path(&path)
+        self.disk.remove_file(&path).with_path(&path)
     }
 
-    fn open_page_file(&self, number: u64, options: &fs::OpenOptions) -> Result<Arc<PageFile>> {
+    fn open_page_file(&self, number: u64, mode: OpenMode) -> Result<Arc<PageFile>> {
         let path = self.get_run_file_path(number);
-        let file = options.open(&path).with_path(&path)?;
-        let (cluster_id, operations) = (self.cluster_id, self.operations.clone());
-        Ok(Arc::new(PageFile { number, path, file, cluster_id, operations }))
+        let file = self.disk.open_file(&path, mode).with_path(&path)?;
+        Ok(Arc::new(PageFile { number, path, file, cluster_id: self.cluster_id }))
     }
 
     fn get_run_file_path(&self, number: u64) -> PathBuf {
@@ -108,23 +101,26 @@ impl Directory {
     }
 
     fn list_run_files(&self) -> Result<BTreeSet<u64>> {
-        let mut numbers = BTreeSet::new();
-        for entry in fs::read_dir(&self.path).with_path(&self.path)? {
-            let name = entry.with_path(&self.path)?.file_name();
-            let stem = name.to_str().and_then(|name| name.strip_suffix(RUN_FILE_SUFFIX));
-            numbers.extend(stem.and_then(|stem| stem.parse::<u64>().ok()));
-        }
-        Ok(numbers)
+        let names = self.disk.list_directory(&self.path).with_path(&self.path)?;
+        Ok(names
+            .iter()
+            .filter_map(|name| name.strip_suffix(RUN_FILE_SUFFIX)?.parse().ok())
+            .collect())
     }
 
     fn sync_entries(&self) -> Result<()> {
-        self.operations.sync_directory(&self.path).with_path(&self.path)
+        self.disk.sync_directory(&self.path).with_path(&self.path)
     }
-}
 
-fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_path(path),
+    fn write_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let path = self.path.join(name);
+        write_file_atomically(&*self.disk, &path, bytes).with_path(&path)
+    }
+
+    fn read_optional_file(&self, path: &Path) -> Result<Option<Vec<u8>>> {
+        match read_file(&*self.disk, path, MANIFEST_BYTES_MAX) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            result => result.map(Some).with_path(path),
+        }
     }
 }

@@ -15,7 +15,6 @@
 mod catalog;
 mod directory;
 mod error;
-mod file_operations;
 mod filter;
 mod job;
 mod look_up;
@@ -42,12 +41,12 @@ use self::catalog::Catalog;
 use self::directory::Directory;
 pub use self::error::IdIndexError;
 use self::error::{Result, WithPath};
-use self::file_operations::{FileOperations, SystemFileOperations};
 use self::look_up::Searcher;
 pub use self::options::IdIndexOptions;
 pub use self::scan::IdScan;
 use self::state::{Shared, State};
 use self::worker::Worker;
+use crate::disk::{Disk, SystemDisk};
 
 /// The counters and sizes of an [`IdIndex`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -78,22 +77,17 @@ impl IdIndex {
         cluster_id: ClusterId,
         options: IdIndexOptions,
     ) -> Result<IdIndex> {
-        IdIndex::open_with_operations(
-            directory,
-            cluster_id,
-            options,
-            Arc::new(SystemFileOperations),
-        )
+        IdIndex::open_on_disk(directory, cluster_id, options, Arc::new(SystemDisk))
     }
 
-    fn open_with_operations(
+    fn open_on_disk(
         path: &Path,
         cluster_id: ClusterId,
         options: IdIndexOptions,
-        operations: Arc<dyn FileOperations>,
+        disk: Arc<dyn Disk>,
     ) -> Result<IdIndex> {
         options.assert_valid();
-        let (directory, manifest) = Directory::open(path, cluster_id, operations)?;
+        let (directory, manifest) = Directory::open(path, cluster_id, disk)?;
         let mut catalog = Catalog::open(&directory, manifest)?;
         catalog.load_filters(options.filter_bytes_max, |_| true)?;
         let memtable_capacity = options.memtable_record_count;

@@ -5,10 +5,8 @@
 //! the page, seeded with the run's digest plus the page's index in the file, so an intact page at
 //! another offset or from another run fails it too. No payload is returned unverified.
 
-use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -16,7 +14,6 @@ use lanecast_protocol::ClusterId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::error::{IdIndexError, Result, WithPath};
-use super::file_operations::FileOperations;
 use super::manifest::FORMAT_VERSION;
 use crate::disk::DiskFile;
 
@@ -34,15 +31,14 @@ pub(super) type Page = [u8; PAGE_BYTES];
 pub(super) struct PageFile {
     pub number: u64,
     pub path: PathBuf,
-    pub file: File,
+    pub file: Box<dyn DiskFile>,
     pub cluster_id: ClusterId,
-    pub operations: Arc<dyn FileOperations>,
 }
 
 impl PageFile {
     /// Fills `pages` from `first_index` on, and verifies them.
     pub fn read_pages(&self, first_index: u64, digest: u64, pages: &mut [Page]) -> Result<()> {
-        match self.file.read_exact_at(pages.as_flattened_mut(), compute_offset(first_index)) {
+        match self.file.read_at(pages.as_flattened_mut(), compute_offset(first_index)) {
             Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
                 let end_index = first_index + pages.len() as u64;
                 let reason = format!("file has fewer than {end_index} pages");
@@ -66,15 +62,15 @@ impl PageFile {
     }
 
     pub fn read_page_count(&self) -> Result<u64> {
-        Ok(self.file.metadata().with_path(&self.path)?.len() / PAGE_BYTES as u64)
+        Ok(self.file.get_length().with_path(&self.path)? / PAGE_BYTES as u64)
     }
 
-    pub fn prefetch_page(&self, index: u64) {
-        DiskFile::prefetch_range(&self.file, compute_offset(index), PAGE_BYTES as u64);
+    pub fn prefetch_pages(&self, first_index: u64, page_count: u64) {
+        self.file.prefetch_range(compute_offset(first_index), compute_offset(page_count));
     }
 
     pub fn sync_contents(&self) -> Result<()> {
-        self.operations.sync_file(&self.file).with_path(&self.path)
+        self.file.sync().with_path(&self.path)
     }
 }
 
@@ -127,6 +123,9 @@ impl PageReader {
             self.file.read_pages(start, self.digest, &mut buffer)?;
             self.buffer = buffer;
             self.unread_indexes.start += page_count;
+            if start + page_count < end {
+                self.file.prefetch_pages(start + page_count, READ_PAGE_COUNT);
+            }
         }
         self.consumed_count += 1;
         Ok(Some(get_payload(&self.buffer[self.consumed_count - 1])))
@@ -191,10 +190,9 @@ impl PageWriter {
 
     fn write_buffer(&mut self) -> Result<()> {
         let offset = compute_offset(self.page_index) - self.buffer.len() as u64;
-        self.file
-            .operations
-            .write_at(&self.file.file, &self.buffer, offset)
-            .with_path(&self.file.path)?;
+        let PageFile { file, path, .. } = &*self.file;
+        file.write_at(&self.buffer, offset).with_path(path)?;
+        file.start_writeback(offset, self.buffer.len() as u64).with_path(path)?;
         self.buffer.clear();
         Ok(())
     }

@@ -81,7 +81,7 @@ impl Run {
     }
 
     pub fn prefetch_record(&self, key: IdKey) {
-        self.file.prefetch_page(self.descriptor.compute_home_page_index(key));
+        self.file.prefetch_pages(self.descriptor.compute_home_page_index(key), 1);
     }
 
     /// Searches the run's pages for `key`, without consulting the filter.

@@ -1,6 +1,6 @@
 //! Crashes and I/O errors at every file operation of flushes and merges.
 
-use super::simulated_operations::CrashRecorder;
+use super::recording_disk::CrashRecorder;
 use super::*;
 
 fn assert_recovery(model: &Model, directory: &Path, durable_batch_count: usize) {
@@ -16,29 +16,24 @@ fn assert_recovery(model: &Model, directory: &Path, durable_batch_count: usize) 
 #[test]
 fn crash_at_any_operation_leaves_a_prefix_of_each_lane() {
     let directory = tempdir().unwrap();
-    let operations = Arc::new(SimulatedOperations::default());
-    operations.state.lock().unwrap().recorder = Some(CrashRecorder::new(directory.path()));
-    let mut index = IdIndex::open_with_operations(
-        directory.path(),
-        CLUSTER_ID,
-        build_options(),
-        operations.clone(),
-    )
-    .unwrap();
+    let disk = Arc::new(RecordingDisk::default());
+    disk.state.lock().unwrap().recorder = Some(CrashRecorder::new(directory.path()));
+    let mut index =
+        IdIndex::open_on_disk(directory.path(), CLUSTER_ID, build_options(), disk.clone()).unwrap();
     let mut model = Model::default();
     for _ in 0..12 {
         model.append_batch(LaneId(0), 15);
         model.append_batch(LaneId(1), 5);
         model.replay_into(&mut index).unwrap();
         complete_merges(&mut index);
-        let mut state = operations.state.lock().unwrap();
+        let mut state = disk.state.lock().unwrap();
         state.recorder.as_mut().unwrap().durable_batch_count = model.get_batch_count();
     }
     let catalog = index.shared.lock_state().catalog.clone();
     assert!(catalog.iterate_runs().any(|(_, run)| run.descriptor.record_count >= 9 * 15));
     assert_no_garbage(index, directory.path());
 
-    let mut recorder = operations.state.lock().unwrap().recorder.take().unwrap();
+    let mut recorder = disk.state.lock().unwrap().recorder.take().unwrap();
     recorder.record_crashes();
     assert!(recorder.images.len() > 100, "only {} images", recorder.images.len());
     for (image, &durable_batch_count) in &recorder.images {
@@ -53,19 +48,14 @@ fn failure_of_any_operation_is_reported_and_recoverable() {
     // The 24 flushes alone need more operations than this.
     for success_count in 0..80 {
         let directory = tempdir().unwrap();
-        let operations = Arc::new(SimulatedOperations::default());
-        operations.state.lock().unwrap().success_count = Some(success_count);
-        let result = IdIndex::open_with_operations(
-            directory.path(),
-            CLUSTER_ID,
-            build_options(),
-            operations,
-        )
-        .and_then(|mut index| {
-            let result = model.replay_into(&mut index).and_then(|()| index.flush_batches());
-            assert!(index.look_up(&[], &mut Vec::new()).is_err(), "the failure is not sticky");
-            result
-        });
+        let disk = Arc::new(RecordingDisk::default());
+        disk.state.lock().unwrap().success_count = Some(success_count);
+        let result = IdIndex::open_on_disk(directory.path(), CLUSTER_ID, build_options(), disk)
+            .and_then(|mut index| {
+                let result = model.replay_into(&mut index).and_then(|()| index.flush_batches());
+                assert!(index.look_up(&[], &mut Vec::new()).is_err(), "the failure is not sticky");
+                result
+            });
         assert!(matches!(result, Err(IdIndexError::Io { .. })), "{success_count}: {result:?}");
         assert_recovery(&model, directory.path(), 0);
     }

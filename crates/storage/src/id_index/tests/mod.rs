@@ -5,7 +5,7 @@ mod crash;
 mod format;
 mod model;
 mod operation;
-mod simulated_operations;
+mod recording_disk;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -18,7 +18,7 @@ use tempfile::tempdir;
 use xxhash_rust::xxh3::xxh3_128;
 
 use self::model::Model;
-use self::simulated_operations::{DirectoryImage, SimulatedOperations, read_image, write_image};
+use self::recording_disk::{DirectoryImage, RecordingDisk, read_image, write_image};
 use super::error::Result;
 use super::record::KeyedRecord;
 use super::{IdIndex, IdIndexError, IdIndexOptions};
@@ -37,12 +37,7 @@ fn build_options() -> IdIndexOptions {
 
 /// Opens an index that skips its syncs, which keeps the tests fast.
 fn open_index(directory: &Path, options: IdIndexOptions) -> Result<IdIndex> {
-    IdIndex::open_with_operations(
-        directory,
-        CLUSTER_ID,
-        options,
-        Arc::<SimulatedOperations>::default(),
-    )
+    IdIndex::open_on_disk(directory, CLUSTER_ID, options, Arc::<RecordingDisk>::default())
 }
 
 fn generate_record(number: u64) -> KeyedRecord {

@@ -47,16 +47,11 @@ fn false_positives_rise_gradually_as_the_filter_is_folded() {
 #[test]
 fn blocked_disk_stops_inserts_after_three_memtables() {
     let directory = tempdir().unwrap();
-    let operations = Arc::new(SimulatedOperations::default());
-    let mut index = IdIndex::open_with_operations(
-        directory.path(),
-        CLUSTER_ID,
-        build_options(),
-        operations.clone(),
-    )
-    .unwrap();
+    let disk = Arc::new(RecordingDisk::default());
+    let mut index =
+        IdIndex::open_on_disk(directory.path(), CLUSTER_ID, build_options(), disk.clone()).unwrap();
     let mut model = Model::default();
-    let blocking_guard = operations.state.lock().unwrap();
+    let blocking_guard = disk.state.lock().unwrap();
     (0..3).for_each(|_| model.append_batch(LaneId(0), 64));
     model.replay_into(&mut index).unwrap();
     model.assert_complete(&mut index);

@@ -1,13 +1,13 @@
-//! File operations that fail or block on request, and record what a crash would leave behind.
+//! A disk that fails or blocks on request, and records what a crash would leave behind.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
-use crate::id_index::file_operations::FileOperations;
+use crate::disk::{DirectoryLock, Disk, DiskFile, OpenMode, SystemDisk};
 
 /// The contents of each file of a directory, by name.
 pub(super) type DirectoryImage = BTreeMap<String, Vec<u8>>;
@@ -30,20 +30,20 @@ pub(super) fn write_image(image: &DirectoryImage) -> tempfile::TempDir {
     directory
 }
 
-/// Changes real files, but only simulates syncs. Holding `state` blocks every operation.
-#[derive(Default)]
-pub(super) struct SimulatedOperations {
-    pub state: Mutex<SimulationState>,
+/// Changes real files, but only simulates syncs. Holding `state` blocks every modification.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RecordingDisk {
+    pub state: Arc<Mutex<SimulationState>>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct SimulationState {
     /// The number of operations that succeed before one fails.
     pub success_count: Option<usize>,
     pub recorder: Option<CrashRecorder>,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(super) struct CrashRecorder {
     directory: PathBuf,
     /// Every file seen, by inode number. Keeping it open prevents reuse of the number.
@@ -87,15 +87,15 @@ impl CrashRecorder {
         self.images.insert(read_image(&self.directory), self.durable_batch_count);
     }
 
-    fn sync_file(&mut self, file: &File) {
-        let metadata = file.metadata().unwrap();
-        let mut contents = vec![0; metadata.len() as usize];
-        self.files[&metadata.ino()].read_exact_at(&mut contents, 0).unwrap();
-        self.durable_contents.insert(metadata.ino(), contents);
+    fn sync_file(&mut self, inode: u64) {
+        let file = &self.files[&inode];
+        let mut contents = vec![0; file.metadata().unwrap().len() as usize];
+        file.read_exact_at(&mut contents, 0).unwrap();
+        self.durable_contents.insert(inode, contents);
     }
 }
 
-impl SimulatedOperations {
+impl RecordingDisk {
     fn begin_operation(&self, record_effect: impl FnOnce(&mut CrashRecorder)) -> io::Result<()> {
         let mut state = self.state.lock().unwrap();
         if let Some(success_count) = state.success_count {
@@ -110,27 +110,73 @@ impl SimulatedOperations {
     }
 }
 
-impl FileOperations for SimulatedOperations {
-    fn write_at(&self, file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.begin_operation(|_| ())?;
-        file.write_all_at(bytes, offset)
+impl Disk for RecordingDisk {
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        fs::create_dir_all(path)
     }
 
-    fn sync_file(&self, file: &File) -> io::Result<()> {
-        self.begin_operation(|recorder| recorder.sync_file(file))
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        SystemDisk.list_directory(path)
     }
 
     fn sync_directory(&self, _: &Path) -> io::Result<()> {
         self.begin_operation(|recorder| recorder.durable_names = recorder.names.clone())
     }
 
+    fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
+        SystemDisk.lock_directory(path)
+    }
+
+    fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
+        let file = SystemDisk.open_file(path, mode)?;
+        Ok(Box::new(RecordingFile { disk: self.clone(), file, inode: fs::metadata(path)?.ino() }))
+    }
+
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
         self.begin_operation(|_| ())?;
-        fs::rename(source, destination)
+        SystemDisk.rename_file(source, destination)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         self.begin_operation(|_| ())?;
-        fs::remove_file(path)
+        SystemDisk.remove_file(path)
+    }
+
+    fn get_fingerprint(&self, path: &Path) -> io::Result<u64> {
+        SystemDisk.get_fingerprint(path)
+    }
+
+    fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
+        SystemDisk.get_free_bytes(path)
+    }
+}
+
+struct RecordingFile {
+    disk: RecordingDisk,
+    file: Box<dyn DiskFile>,
+    inode: u64,
+}
+
+impl DiskFile for RecordingFile {
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.disk.begin_operation(|_| ())?;
+        self.file.set_length(length)
+    }
+
+    fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.file.read_at(buffer, offset)
+    }
+
+    fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.disk.begin_operation(|_| ())?;
+        self.file.write_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.disk.begin_operation(|recorder| recorder.sync_file(self.inode))
     }
 }
