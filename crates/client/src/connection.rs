@@ -67,7 +67,10 @@ pub async fn fetch_status(
         match connection.flush_and_read().await.map_err(ClientError::Unreachable)? {
             Response::Status(status) => Ok(status),
             Response::Error { kind, message } => Err(ClientError::Request { kind, message }),
-            Response::Answers { .. } | Response::Query { .. } | Response::Transactions { .. } => {
+            Response::Answers { .. }
+            | Response::Query { .. }
+            | Response::Transactions { .. }
+            | Response::Cutoff(_) => {
                 Err(ClientError::Unreachable("the answer is not a status frame".to_owned()))
             }
         }

@@ -17,8 +17,8 @@ pub struct ClientOptions {
     /// The limit on the memory of unfinished calls and unread events. A call is always accepted
     /// into an empty pipeline.
     pub memory_bytes_max: usize,
-    /// The minimum spacing between flushes. An isolated submission leaves at once. With zero,
-    /// submissions leave whenever the driver task runs.
+    /// The longest that a call waits for the cutoff of the cluster's round, to share a frame. A call
+    /// into an empty pipeline leaves at once. With zero, calls leave whenever the driver task runs.
     pub linger: Duration,
     /// Whether `busy` and `unavailable` are retried with backoff until the deadline.
     pub retry_refusals: bool,
@@ -33,7 +33,7 @@ impl Default for ClientOptions {
         ClientOptions {
             deadline: Duration::from_secs(30),
             memory_bytes_max: 32 << 20,
-            linger: Duration::from_millis(9),
+            linger: Duration::from_millis(10),
             retry_refusals: true,
             gateway_region: None,
             state_machine: None,

@@ -118,7 +118,7 @@ impl Harness {
             }
         };
         let verdicts = choices.iter().chain(&[0]).cycle().take(count).map(build_verdict).collect();
-        self.send_message(NodeMessage::Verdicts { request_id, verdicts });
+        self.send_message(NodeMessage::Verdicts { request_id, verdicts, slack_us: Some(0) });
     }
 
     fn send_message(&mut self, message: NodeMessage) {

@@ -135,11 +135,16 @@ impl LaneHost {
         }
     }
 
-    pub fn handle_completion(&mut self, completion: Completion, effects: &mut Effects) {
+    pub fn handle_completion(
+        &mut self,
+        now: Timestamp,
+        completion: Completion,
+        effects: &mut Effects,
+    ) {
         match completion {
             Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
             Completion::DiskSpace { is_full } => self.is_disk_full = is_full,
-            Completion::LookedUp(reply) => self.admit_transactions(reply),
+            Completion::LookedUp(reply) => self.admit_transactions(now, reply),
             Completion::Inserted { lane, index, byte_count } => {
                 self.id_queue_bytes -= byte_count;
                 if let Some(admission) =
@@ -320,7 +325,8 @@ impl LaneHost {
         // Half of the queue is reserved for inserts, which followers need in order to make progress.
         if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
             let verdicts = vec![Verdict::Refused(Refusal::Busy); lanes.len()];
-            effects.outbox.send_message(gateway, NodeMessage::Verdicts { request_id, verdicts });
+            let message = NodeMessage::Verdicts { request_id, verdicts, slack_us: None };
+            effects.outbox.send_message(gateway, message);
             return;
         }
         self.id_queue_bytes += batch.as_bytes().len();
@@ -330,7 +336,11 @@ impl LaneHost {
         effects.id_commands.push(IdCommand::LookUp(request));
     }
 
-    fn admit_transactions(&mut self, LookUpReply { request, hashes, records }: LookUpReply) {
+    fn admit_transactions(
+        &mut self,
+        now: Timestamp,
+        LookUpReply { request, hashes, records }: LookUpReply,
+    ) {
         self.id_queue_bytes -= request.batch.as_bytes().len();
         let mut verdicts = Vec::with_capacity(records.len());
         for (index, transaction) in request.batch.iter().enumerate() {
@@ -347,7 +357,8 @@ impl LaneHost {
             });
         }
         let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
-        let message = NodeMessage::Verdicts { request_id: request.request_id, verdicts };
+        let slack_us = Some(self.next_tick.duration_since(now).as_micros() as u32);
+        let message = NodeMessage::Verdicts { request_id: request.request_id, verdicts, slack_us };
         self.shared.deferred_messages.push((gateway, message));
     }
 

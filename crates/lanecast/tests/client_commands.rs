@@ -64,6 +64,7 @@ impl SerialOrder {
                     Response::Error { kind: ErrorKind::Invalid, message: error.to_string() }
                 }
             },
+            Request::CutoffProbe { sent_at } => Response::Cutoff(sent_at),
             Request::SelectStateMachine { .. } => panic!("unexpected request {request:?}"),
             Request::Tail { from } => {
                 let iter_suffix = || self.iter_transactions().skip(from.0 as usize);

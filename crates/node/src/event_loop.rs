@@ -58,7 +58,7 @@ pub fn run_lanes(
             let now = read_clock();
             inputs.drain(..).for_each(|input| host.handle_input(now, input, &mut effects));
             for completion in completions.drain(..).flatten() {
-                host.handle_completion(completion, &mut effects);
+                host.handle_completion(now, completion, &mut effects);
             }
             host.poll(now, &mut effects);
             workers.submit_work(&mut effects);

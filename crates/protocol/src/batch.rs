@@ -6,10 +6,15 @@
 use std::fmt;
 
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 
 use crate::{ClientId, DecodeError};
 
 const RECORD_HEADER_BYTES: usize = 7;
+/// Iteration prefetches this many bytes per record, at this distance; see `journal/cpu-cost.md`.
+const PREFETCH_BYTES: usize = 320;
+const PREFETCH_DISTANCE_BYTES: usize = 2048;
+const CACHE_LINE_BYTES: usize = 64;
 
 /// One transaction, borrowed from a batch or from the caller.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +77,10 @@ impl Batch {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || {
             let transaction;
+            // Each record's address depends on the previous header, so cache misses would be serial.
+            for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
+                prefetch_index(rest, PREFETCH_DISTANCE_BYTES + offset);
+            }
             (transaction, rest) = split_record(rest)?;
             Some(transaction)
         })

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
-use crate::{Batch, Message, Position, ResultCode, RoleStatus};
+use crate::{Batch, Message, Position, ResultCode, RoleStatus, Timestamp};
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
 pub type AttemptTag = u64;
@@ -27,6 +27,9 @@ pub enum Request {
     /// To a replica, without a response: this session's later queries and tails are for the state
     /// machine `name`, not the cluster's `settings.state_machine`.
     SelectStateMachine { name: String },
+    /// To a gateway, behind a `Submit`: `sent_at` is any time on the client's clock. A
+    /// [`Response::Cutoff`] may accompany the next answers.
+    CutoffProbe { sent_at: Timestamp },
 }
 
 /// A frame from a node to a client.
@@ -57,6 +60,8 @@ pub enum Response {
         kind: ErrorKind,
         message: String,
     },
+    /// The latest `sent_at` with which the last probe would have joined the same round.
+    Cutoff(Timestamp),
 }
 
 /// The class of a failed request.

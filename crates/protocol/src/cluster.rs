@@ -63,7 +63,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
-            round_ms: 5,
+            round_ms: 8,
             failure_timeout_ms: 40,
             log_cache_mib: 64,
             state_machine: "ledger".to_owned(),

@@ -55,8 +55,9 @@ pub enum NodeMessage {
         #[serde(skip)]
         batch: Batch,
     },
-    /// Lane to gateway: one verdict per transaction of the request.
-    Verdicts { request_id: u64, verdicts: Vec<Verdict> },
+    /// Lane to gateway: one verdict per transaction of the request. `slack_us` is the time that
+    /// remained of the round when they were decided.
+    Verdicts { request_id: u64, verdicts: Vec<Verdict>, slack_us: Option<u32> },
 
     /// Replica to lane: the complete set of cursors of `stream_id` on the receiver. A lane that is
     /// left out is unsubscribed. Each cursor is answered at once, with no entries if need be.

@@ -39,7 +39,7 @@ fn invalid_cluster_file_names_the_cause() {
     let text = create_config(3).to_toml();
     for (original, replacement, expected) in [
         ("format_version = 1", "format_version = 9", "format_version=9"),
-        ("round_ms = 5", "round_ms = 0", "round_ms=0"),
+        ("round_ms = 8", "round_ms = 0", "round_ms=0"),
         ("round_ms", "round_millis", "round_millis"),
         ("east-central", "east-north", "east-north"),
         ("\"node-1\"", "\"node-0\"", "two nodes have name"),

@@ -344,7 +344,7 @@ impl<S: StateMachine> Replica<S> {
         let client = self.sessions.get_mut(&session).expect("a request follows SessionOpened");
         let client_id = client.client_id;
         match request {
-            Request::Submit { .. } => {
+            Request::Submit { .. } | Request::CutoffProbe { .. } => {
                 let message = "the role replica does not accept Submit; use a gateway".to_owned();
                 outbox
                     .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });

@@ -188,6 +188,11 @@ impl CallTable {
         !self.open_calls.is_empty()
     }
 
+    /// Returns whether a call of an earlier flush is unfinished.
+    pub fn has_flushed_calls(&self) -> bool {
+        self.segments.front().is_some_and(|segment| segment.deadline.is_some())
+    }
+
     /// Makes the open calls ready to send, and gives them `deadline`.
     pub fn seal_calls(&mut self, deadline: Timestamp) {
         self.seal_segment();

@@ -7,6 +7,7 @@
 
 mod calls;
 mod failure_detector;
+mod flush_timer;
 mod gateways;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::calls::{CallTable, RetryPolicy};
+use self::flush_timer::FlushTimer;
 use self::gateways::GatewayPool;
 use crate::ClientOptions;
 
@@ -83,8 +85,7 @@ pub struct PipelineCore {
     options: ClientOptions,
     calls: CallTable,
     pool: GatewayPool,
-    /// The earliest time of the next flush of new calls.
-    flush_time: Timestamp,
+    flush_timer: FlushTimer,
     /// Until this time, failed gateways are redialed even without calls.
     connect_deadline: Timestamp,
     /// Since when calls have waited on a connected gateway without a position or result.
@@ -108,10 +109,10 @@ impl PipelineCore {
         let pool = GatewayPool::new(config, options.get_region(identity), rotation, pool_random);
         PipelineCore {
             client_id: identity.client_id,
+            flush_timer: FlushTimer::new(options.get_linger(), config.get_round_duration()),
             options,
             calls: CallTable::new(pool.get_count()),
             pool,
-            flush_time: Timestamp(0),
             connect_deadline: Timestamp(0),
             stall_start: None,
             progress_timeout: PROGRESS_TIMEOUT_INITIAL,
@@ -195,6 +196,7 @@ impl PipelineCore {
     pub fn handle_response(&mut self, now: Timestamp, gateway: GatewayIndex, response: Response) {
         let (statuses, results) = match response {
             Response::Answers { statuses, results } => (statuses, results),
+            Response::Cutoff(cutoff) => return self.flush_timer.record_cutoff(cutoff),
             Response::Status(_) => return self.pool.handle_frame(now, gateway),
             Response::Error { .. } | Response::Query { .. } | Response::Transactions { .. } => {
                 return self.close_connection(now, gateway);
@@ -223,7 +225,7 @@ impl PipelineCore {
     /// Returns when to call `handle_timeout`. Valid after `poll_actions`.
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
         let timeouts = [
-            self.is_flush_pending().then_some(self.flush_time),
+            self.flush_timer.get_flush_time().filter(|_| self.is_flush_pending()),
             self.stall_start.map(|start| start + self.progress_timeout),
             self.calls.get_next_timeout(),
             self.pool.get_next_timeout(),
@@ -249,10 +251,12 @@ impl PipelineCore {
     /// Appends what the driver must do now.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
-        if self.is_flush_pending() && self.flush_time <= now {
+        if self.is_flush_pending()
+            && self.flush_timer.poll_flush(now, self.calls.has_flushed_calls())
+        {
             self.calls.seal_calls(now + self.options.get_deadline());
-            self.flush_time = now + self.options.get_linger();
         }
+        let probe = self.flush_timer.take_probe();
         let active = self.pool.select_active(now);
         if let Some(gateway) = active {
             self.connect_deadline = Timestamp(0);
@@ -269,6 +273,7 @@ impl PipelineCore {
             if !self.pool.is_write_blocked(gateway) {
                 let mut send = |request| actions.push(Action::Send { gateway, request });
                 self.calls.send_queued(gateway, &mut send);
+                probe.into_iter().for_each(send);
             }
         }
         let has_calls = self.has_unfinished_calls();

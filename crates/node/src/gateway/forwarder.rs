@@ -10,8 +10,6 @@ use lanecast_protocol::{
 
 use super::sessions::Attempt;
 
-/// The shortest interval between two flushes. It trades latency for fewer system calls.
-const FLUSH_INTERVAL: Duration = Duration::from_millis(1);
 /// A request is sent as soon as it reaches this size.
 const REQUEST_BYTES_MAX: usize = 256 << 10;
 /// The most unanswered bytes per leader. Past it, its lanes are `busy`.
@@ -51,7 +49,6 @@ pub struct Forwarder {
     queues: BTreeMap<NodeId, LeaderQueue>,
     requests: BTreeMap<u64, SentRequest>,
     next_request_id: u64,
-    next_flush: Timestamp,
 }
 
 impl Forwarder {
@@ -61,7 +58,6 @@ impl Forwarder {
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_request_id: first_request_id,
-            next_flush: Timestamp::default(),
         }
     }
 
@@ -129,20 +125,15 @@ impl Forwarder {
         Ok(())
     }
 
-    /// Returns when queued transactions are to be sent, if there are any.
-    pub fn get_flush_time(&self) -> Option<Timestamp> {
-        self.queues.values().any(|queue| !queue.batch.is_empty()).then_some(self.next_flush)
-    }
-
     pub fn flush_requests(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        if now < self.next_flush {
-            return;
-        }
         while let Some((&leader, _)) = self.queues.iter().find(|(_, queue)| !queue.batch.is_empty())
         {
             self.send_request(now, leader, outbox);
-            self.next_flush = now + FLUSH_INTERVAL;
         }
+    }
+
+    pub fn get_send_time(&self, request_id: u64) -> Option<Timestamp> {
+        self.requests.get(&request_id).map(|request| request.sent_at)
     }
 
     /// Removes the request and returns the lane and attempt of each of its transactions.

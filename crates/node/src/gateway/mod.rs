@@ -18,7 +18,8 @@ use lanecast_merge::OrderView;
 use lanecast_protocol::{
     AttemptTag, Batch, ClusterConfig, Endpoint, ErrorKind, GatewayStatus, Input, LaneId, LogIndex,
     NodeConfig, NodeMessage, Outbox, Position, Refusal, Relation, Request, Response, Role,
-    RoleStatus, SUBSCRIPTION_RENEWAL, SessionId, SubmitStatus, Summary, Term, Timestamp, Verdict,
+    RoleStatus, RoundCutoff, SUBSCRIPTION_RENEWAL, SessionId, SubmitStatus, Summary, Term,
+    Timestamp, Verdict,
 };
 
 use forwarder::Forwarder;
@@ -50,6 +51,9 @@ pub struct Gateway {
     config: Arc<ClusterConfig>,
     sessions: Sessions,
     forwarder: Forwarder,
+    /// When transactions must be forwarded to join the current round of a leader in this region.
+    cutoff: RoundCutoff,
+    region: String,
     order: OrderView,
     results: ResultTracker,
     /// Per lane, the entries that leaders have named and summaries have not.
@@ -75,6 +79,8 @@ impl Gateway {
         Gateway {
             sessions: Sessions::default(),
             forwarder: Forwarder::new(config.lanes.len(), first_request_id),
+            cutoff: RoundCutoff::new(config.get_round_duration()),
+            region: node.region.clone(),
             order: OrderView::new(&config, node, now),
             results: ResultTracker::new(config.rank_endpoints_for_node(Role::Replica, node), now),
             entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
@@ -90,7 +96,7 @@ impl Gateway {
 
     /// Returns when [`Gateway::poll`] must next be called, if nothing arrives before.
     pub fn get_next_poll(&self) -> Timestamp {
-        self.forwarder.get_flush_time().map_or(self.next_flush, |time| time.min(self.next_flush))
+        self.next_flush
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input, outbox: &mut Outbox) {
@@ -102,6 +108,12 @@ impl Gateway {
             }
             Input::Request { session, request: Request::Submit { tags, batch } } => {
                 self.handle_submit(now, session, &tags, &batch, outbox);
+            }
+            Input::Request { session, request: Request::CutoffProbe { sent_at } } => {
+                if let Some(session) = self.sessions.find_session(session) {
+                    let slack_us = self.cutoff.get_slack(now).map(|slack| slack.as_micros() as u64);
+                    session.cutoff = slack_us.map(|us| Timestamp(sent_at.0.wrapping_add(us)));
+                }
             }
             Input::Request { session, request } => {
                 outbox.answer_status_request(session, &request, || self.get_status(now));
@@ -181,7 +193,16 @@ impl Gateway {
 
     fn handle_message(&mut self, now: Timestamp, source: Endpoint, message: NodeMessage) {
         match message {
-            NodeMessage::Verdicts { request_id, verdicts } => {
+            NodeMessage::Verdicts { request_id, verdicts, slack_us } => {
+                if let Some((sent_at, slack_us)) =
+                    self.forwarder.get_send_time(request_id).zip(slack_us)
+                    && self
+                        .config
+                        .find_node(source.node)
+                        .is_some_and(|node| node.region == self.region)
+                {
+                    self.cutoff.record_sample(sent_at + Duration::from_micros(slack_us.into()));
+                }
                 let attempts = self.forwarder.take_request(request_id).into_iter().flatten();
                 for ((lane, attempt), verdict) in attempts.zip(verdicts) {
                     if let Some(attempt) = attempt {

@@ -13,7 +13,7 @@ use super::admission_window::AdmissionWindow;
 /// Results wait this long for a status to share a frame with.
 const RESULT_DELAY: Duration = Duration::from_millis(4);
 /// A session with outstanding attempts gets an empty frame at the first flush after this silence.
-const KEEPALIVE_DELAY: Duration = Duration::from_millis(7);
+const KEEPALIVE_DELAY: Duration = Duration::from_millis(5);
 /// The most statuses, and the most results, in one frame.
 const ANSWER_COUNT_MAX: usize = 1 << 16;
 
@@ -34,6 +34,8 @@ pub struct Session {
     acknowledged_count: usize,
     pub statuses: Vec<(AttemptTag, SubmitStatus)>,
     results: Vec<(AttemptTag, ResultCode)>,
+    /// The reply to the last probe, which waits for the next frame.
+    pub cutoff: Option<Timestamp>,
     sent_at: Timestamp,
 }
 
@@ -52,6 +54,7 @@ impl Sessions {
             acknowledged_count: 0,
             statuses: Vec::new(),
             results: Vec::new(),
+            cutoff: None,
             sent_at: Timestamp::default(),
         };
         self.sessions.insert(id, session);
@@ -111,6 +114,9 @@ impl Sessions {
             let mut is_due = !session.statuses.is_empty()
                 || (!session.results.is_empty() && (silence >= RESULT_DELAY || !is_waiting))
                 || (is_waiting && silence >= KEEPALIVE_DELAY);
+            if let Some(cutoff) = session.cutoff.take_if(|_| is_due) {
+                outbox.send_response(id, Response::Cutoff(cutoff));
+            }
             while is_due {
                 let statuses = take_answers(&mut session.statuses);
                 // A result never overtakes its status.

@@ -80,7 +80,7 @@ impl LaneRole {
     fn run_step(&mut self, now: Timestamp, inputs: &mut Vec<Input>, effects: &mut Effects) {
         inputs.drain(..).for_each(|input| self.host.handle_input(now, input, effects));
         for completion in self.workers.completions.drain(..) {
-            self.host.handle_completion(completion, effects);
+            self.host.handle_completion(now, completion, effects);
         }
         self.host.poll(now, effects);
     }

@@ -26,7 +26,7 @@ fn retry_in_the_first_millisecond_of_a_term_gets_its_original_position() {
         _ => None,
     });
     let replies = record_messages(&mut cluster, |envelope| match &envelope.message {
-        NodeMessage::Verdicts { request_id, verdicts } => Some((*request_id, verdicts.clone())),
+        NodeMessage::Verdicts { request_id, verdicts, .. } => Some((*request_id, verdicts.clone())),
         _ => None,
     });
     let calls = [final_call, pending_call];

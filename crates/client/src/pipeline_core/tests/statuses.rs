@@ -187,15 +187,31 @@ fn a_lost_result_is_fetched_by_a_resend_without_a_second_status() {
 }
 
 #[test]
-fn linger_spaces_flushes_but_does_not_delay_an_isolated_call() {
+fn calls_share_a_frame_for_the_linger_time_unless_the_pipeline_is_empty() {
     let options = ClientOptions { linger: Duration::from_millis(5), ..build_options() };
     let mut harness = Harness::connect(EAST_GATEWAYS, options);
-    for (tag, delay_ms) in [(0, 1), (1, 1), (2, 18), (3, 0)] {
+    for (tag, delay_ms) in [(0, 1), (1, 1), (2, 18)] {
         harness.submit_call(tag);
         harness.advance_time(delay_ms);
     }
-    assert_eq!(harness.get_routes(), [0, 5, 5, 20].map(|time_ms| (time_ms, FIRST)));
+    (0..3).for_each(|index| harness.deliver_status(index, SubmitStatus::Conflict(Position(0))));
+    harness.submit_call(3);
+    assert_eq!(harness.get_routes(), [0, 6, 6, 20].map(|time_ms| (time_ms, FIRST)));
     assert_eq!(harness.frame_sizes.len(), 3);
+}
+
+#[test]
+fn calls_leave_at_the_cutoff_of_each_round() {
+    let mut harness = Harness::connect(EAST_GATEWAYS, ClientOptions::default());
+    let round_ms = Settings::default().round_ms;
+    harness.core.handle_response(harness.now, FIRST, Response::Cutoff(Timestamp(3000)));
+    for (tag, delay_ms) in [(0, 1), (1, 1), (2, 2), (3, 1), (4, round_ms)] {
+        harness.submit_call(tag);
+        harness.advance_time(delay_ms);
+    }
+    let expected_ms = [0, 3, 3, 3 + round_ms, 3 + round_ms];
+    assert_eq!(harness.get_routes(), expected_ms.map(|time_ms| (time_ms, FIRST)));
+    assert_eq!((harness.frame_sizes.len(), harness.probes.len()), (3, 2));
 }
 
 #[test]

@@ -1,0 +1,51 @@
+//! Decides when new calls leave the client.
+//!
+//! A call into an empty pipeline leaves at once. Later ones share a frame that leaves at the cutoff
+//! of the cluster's round, which the gateway reports in reply to a probe.
+
+use std::time::Duration;
+
+use lanecast_protocol::{Request, RoundCutoff, Timestamp};
+
+#[derive(Debug)]
+pub(super) struct FlushTimer {
+    linger: Duration,
+    cutoff: RoundCutoff,
+    /// Set while calls wait for a flush.
+    flush_time: Option<Timestamp>,
+    /// The planned time of the last flush, until a probe has stated it.
+    probe_time: Option<Timestamp>,
+}
+
+impl FlushTimer {
+    pub fn new(linger: Duration, round_duration: Duration) -> FlushTimer {
+        let cutoff = RoundCutoff::new(round_duration);
+        FlushTimer { linger, cutoff, flush_time: None, probe_time: None }
+    }
+
+    pub fn get_flush_time(&self) -> Option<Timestamp> {
+        self.flush_time
+    }
+
+    /// Returns whether the calls that are waiting must be flushed now.
+    pub fn poll_flush(&mut self, now: Timestamp, has_earlier_calls: bool) -> bool {
+        if !has_earlier_calls || self.linger.is_zero() {
+            self.flush_time = None;
+            return true;
+        }
+        let delay = self.cutoff.get_slack(now).unwrap_or(self.linger).min(self.linger);
+        self.flush_time.get_or_insert(now + delay);
+        self.probe_time = self.flush_time.take_if(|flush_time| *flush_time <= now);
+        self.probe_time.is_some()
+    }
+
+    /// Returns the probe that follows a planned flush. It states the planned time, so that the
+    /// cutoff also allows for a timer that fires late.
+    pub fn take_probe(&mut self) -> Option<Request> {
+        self.probe_time.take().map(|sent_at| Request::CutoffProbe { sent_at })
+    }
+
+    pub fn record_cutoff(&mut self, cutoff: Timestamp) {
+        self.cutoff.record_sample(cutoff);
+    }
+}
