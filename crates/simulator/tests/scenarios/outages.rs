@@ -10,8 +10,8 @@ use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Topology};
 use crate::support::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
-/// Gateways admit for the first 2 s of a stall, which is about 200 batches at one per 10 ms.
-const BATCH_COUNT_RANGE: Range<usize> = 180..240;
+/// Gateways admit for the first 2 s of a stall, which is about 200 transactions at one per 10 ms.
+const PENDING_COUNT_RANGE: Range<usize> = 180..240;
 
 /// Cuts the power of a node in the client's or the nearest region for two minutes. After the first
 /// seconds, delivery may take at most `detour` and two rounds longer than before.
@@ -51,9 +51,10 @@ fn latency_settles_while_the_home_aggregator_is_down() {
 }
 
 /// Returns how many committed batches of `lane` have no position.
-fn count_pending_batches(cluster: &Cluster, lane: LaneId) -> usize {
+fn count_pending_transactions(cluster: &Cluster, lane: LaneId) -> usize {
     let entries = cluster.get_committed_entries(lane).iter();
-    entries.filter(|it| it.round > cluster.get_complete_round() && !it.batch.is_empty()).count()
+    let pending = entries.filter(|it| it.round > cluster.get_complete_round());
+    pending.map(|entry| entry.batch.get_count() as usize).sum()
 }
 
 /// Takes the majority of [`LANE`] away for `duration`, while every lane gets a posting every 10 ms
@@ -74,14 +75,15 @@ fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], durat
             .map(|&it| (cluster.submit_transfer(clients[it.to_index() % 3], it), it))
             .collect()
     };
-    let count_batches = |cluster: &Cluster| -> Vec<_> {
-        live_lanes.iter().map(|&lane| count_pending_batches(cluster, lane)).collect()
+    let count_transactions = |cluster: &Cluster| -> Vec<_> {
+        live_lanes.iter().map(|&lane| count_pending_transactions(cluster, lane)).collect()
     };
     while cluster.get_time() < start_time + Duration::from_secs(3) {
         submit_to_lanes(cluster);
         cluster.run_for(Duration::from_millis(10));
     }
-    let (order_length, batch_counts) = (cluster.get_order().len(), count_batches(cluster));
+    let (order_length, transaction_counts) =
+        (cluster.get_order().len(), count_transactions(cluster));
     let mut calls = Vec::new();
     while cluster.get_time() < start_time + duration {
         calls.extend(submit_to_lanes(cluster));
@@ -96,10 +98,13 @@ fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], durat
         let latency = call.status_time.unwrap() - call.start_time;
         assert!(latency <= Duration::from_millis(100), "{call:?}");
     }
-    assert_eq!(count_batches(cluster), batch_counts);
-    assert!(batch_counts.iter().all(|it| BATCH_COUNT_RANGE.contains(it)), "{batch_counts:?}");
+    assert_eq!(count_transactions(cluster), transaction_counts);
+    assert!(
+        transaction_counts.iter().all(|it| PENDING_COUNT_RANGE.contains(it)),
+        "{transaction_counts:?}"
+    );
     assert_recovery(cluster);
-    assert!(count_batches(cluster).iter().all(|&count| count == 0));
+    assert!(count_transactions(cluster).iter().all(|&count| count == 0));
 }
 
 /// The second outage admits as much as the first. Both end at the gateways' stall limit, below the
