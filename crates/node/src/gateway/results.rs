@@ -3,8 +3,7 @@
 //! Recent results come from a subscription to replicas. Older ones, which retries need, are looked
 //! up. Nothing here ever delays an acknowledgement.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use lanecast_merge::Subscription;
@@ -26,8 +25,9 @@ pub struct ResultTracker {
     /// The results of these positions are known: success, except for `refusals`.
     window: Range<Position>,
     refusals: VecDeque<(Position, ResultCode)>,
-    /// The attempts at or past the end of the window.
-    waiters: BinaryHeap<Reverse<(Position, Attempt)>>,
+    /// The attempts that were at or past the end of the window, in the order of their statuses.
+    /// That is nearly the order of their positions; one that is out of order waits a little longer.
+    waiters: VecDeque<(Position, Attempt)>,
     /// The attempts before the start of the window.
     look_ups: BTreeMap<Position, Vec<Attempt>>,
     look_up_count: usize,
@@ -40,7 +40,7 @@ impl ResultTracker {
             subscription: Subscription::new(ranked_replicas, now),
             window: Position(0)..Position(0),
             refusals: VecDeque::new(),
-            waiters: BinaryHeap::new(),
+            waiters: VecDeque::new(),
             look_ups: BTreeMap::new(),
             look_up_count: 0,
             unsent_look_ups: Vec::new(),
@@ -59,7 +59,7 @@ impl ResultTracker {
             let result = refusal.map_or(ResultCode::SUCCESS, |index| self.refusals[index].1);
             sessions.finish_result(attempt, Some(result));
         } else if position >= self.window.end && self.waiters.len() < WAITER_COUNT_MAX {
-            self.waiters.push(Reverse((position, attempt)));
+            self.waiters.push_back((position, attempt));
         } else if position < self.window.start && self.look_up_count < LOOK_UP_COUNT_MAX {
             self.look_ups.entry(position).or_default().push(attempt);
             self.look_up_count += 1;
@@ -87,10 +87,7 @@ impl ResultTracker {
         }
         self.refusals.extend(refusals.iter().filter(|refusal| refusal.0 >= self.window.end));
         self.window.end = range.end;
-        while let Some(&Reverse((position, attempt))) = self.waiters.peek()
-            && position < self.window.end
-        {
-            self.waiters.pop();
+        while let Some((position, attempt)) = self.waiters.pop_front_if(|it| it.0 < range.end) {
             self.request_result(position, attempt, sessions);
         }
         if let Some(excess_count) = self.refusals.len().checked_sub(REFUSAL_COUNT_MAX) {
