@@ -50,7 +50,7 @@ fn latency_settles_while_the_home_aggregator_is_down() {
     cut_power_for_minutes(|cluster| cluster.list_nodes_with_role(Role::Aggregator)[0], detour);
 }
 
-/// Returns how many committed batches of `lane` have no position.
+/// Returns how many committed transactions of `lane` have no position.
 fn count_pending_transactions(cluster: &Cluster, lane: LaneId) -> usize {
     let entries = cluster.get_committed_entries(lane).iter();
     let pending = entries.filter(|it| it.round > cluster.get_complete_round());
