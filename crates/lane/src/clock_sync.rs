@@ -1,56 +1,85 @@
-//! Keeps a lane node's round clock in step with the others', through the aggregators.
+//! Keeps a lane node's round clock in step with the others', through the aggregators, and learns
+//! the delays between regions from the same exchange.
 
 use std::time::Duration;
 
 use lanecast_merge::RoundClock;
-use lanecast_protocol::{Endpoint, NodeMessage, Outbox, Timestamp};
+use lanecast_protocol::{
+    ClockReply, ClusterConfig, Endpoint, NodeConfig, NodeMessage, Outbox, Role, Round, Timestamp,
+};
+
+use crate::region_delays::RegionDelays;
 
 /// One aggregator is asked per interval, in turn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 
+struct Peer {
+    aggregator: Endpoint,
+    region: usize,
+    shortest_round_trip_us: Option<u64>,
+}
+
 pub struct ClockSync {
     clock: RoundClock,
-    /// Each aggregator, and the shortest round trip to it in microseconds.
-    aggregators: Vec<(Endpoint, Option<u64>)>,
+    delays: RegionDelays,
+    peers: Vec<Peer>,
     request_count: usize,
     next_request: Timestamp,
 }
 
 impl ClockSync {
-    pub fn new(clock: RoundClock, aggregators: &[Endpoint], now: Timestamp) -> ClockSync {
-        let aggregators = aggregators.iter().map(|&endpoint| (endpoint, None)).collect();
-        ClockSync { clock, aggregators, request_count: 0, next_request: now }
+    /// Starts the clock at the end of `round`.
+    pub fn new(config: &ClusterConfig, node: &NodeConfig, round: Round, now: Timestamp) -> Self {
+        let aggregators = config.rank_endpoints_for_node(Role::Aggregator, node).into_iter();
+        let peers = aggregators.map(|aggregator| Peer {
+            aggregator,
+            region: config.get_region_index(aggregator.node),
+            shortest_round_trip_us: None,
+        });
+        ClockSync {
+            clock: RoundClock::new(config.get_round_duration(), round, now),
+            delays: RegionDelays::new(config, node),
+            peers: peers.collect(),
+            request_count: 0,
+            next_request: now,
+        }
     }
 
-    pub fn get_clock(&self) -> &RoundClock {
-        &self.clock
+    pub fn get_delays(&self) -> &RegionDelays {
+        &self.delays
+    }
+
+    /// Returns the last round that has ended in this region.
+    pub fn get_ended_round(&self, now: Timestamp) -> Round {
+        self.clock.get_ended_round(now + self.delays.get_round_offset())
+    }
+
+    /// Returns when the current round ends in this region.
+    pub fn get_next_round_end(&self, now: Timestamp) -> Timestamp {
+        now + self.clock.get_time_to_round_end(now + self.delays.get_round_offset())
     }
 
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if now < self.next_request {
             return;
         }
-        let (aggregator, round_trip_us) =
-            self.aggregators[self.request_count % self.aggregators.len()];
+        let peer = &self.peers[self.request_count % self.peers.len()];
         self.request_count += 1;
         self.next_request = now + REQUEST_INTERVAL;
-        let (clock_us, round_trip_us) = (self.clock.read_us(now), round_trip_us.unwrap_or(0));
+        let (clock_us, round_trip_us) = (self.clock.read_us(now), peer.shortest_round_trip_us);
         let request = NodeMessage::ClockRequest { clock_us, sent_at: now, round_trip_us };
-        outbox.send_message(aggregator, request);
+        outbox.send_message(peer.aggregator, request);
     }
 
-    pub fn handle_reply(
-        &mut self,
-        now: Timestamp,
-        source: Endpoint,
-        clock_us: u64,
-        sent_at: Timestamp,
-    ) {
-        if let Some((_, shortest_us)) = self.aggregators.iter_mut().find(|item| item.0 == source) {
-            // The first sample includes the connection's set-up, so it corrects nothing by itself.
-            let sample_us = now.duration_since(sent_at).as_micros() as u64;
-            self.clock.follow_peer(now, clock_us, shortest_us.unwrap_or(0).min(sample_us));
-            *shortest_us = Some(shortest_us.unwrap_or(sample_us).min(sample_us));
-        }
+    pub fn handle_reply(&mut self, now: Timestamp, source: Endpoint, reply: &ClockReply) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.aggregator == source) else {
+            return;
+        };
+        // The first sample includes the connection's set-up, so it corrects nothing by itself.
+        let sample_us = now.duration_since(reply.sent_at).as_micros() as u64;
+        let shortest_us = peer.shortest_round_trip_us.map(|shortest_us| shortest_us.min(sample_us));
+        self.clock.follow_peer(now, reply.clock_us, shortest_us.unwrap_or(0));
+        peer.shortest_round_trip_us = shortest_us.or(Some(sample_us));
+        self.delays.record_round_trips(source.node, peer.region, &reply.round_trips_us);
     }
 }

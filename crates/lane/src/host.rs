@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_merge::{OrderView, RoundClock, Witness};
+use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
     Batch, ClusterConfig, Endpoint, Evidence, IdHasher, Incarnation, Input, LaneId, MemberId,
     MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL,
@@ -25,7 +25,6 @@ use crate::limits::ID_QUEUE_BYTES_MAX;
 use crate::recovery::LaneRecovery;
 
 pub struct LaneHost {
-    config: Arc<ClusterConfig>,
     /// Present until the node may vote.
     disk_check: Option<DiskCheck>,
     directory_fingerprint: u64,
@@ -36,7 +35,6 @@ pub struct LaneHost {
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
     shared: Shared,
-    clock_sync: ClockSync,
     aggregators: Vec<Endpoint>,
     gateways: Vec<Endpoint>,
     /// A tick that is later than this shows that the process was paused.
@@ -73,8 +71,7 @@ impl LaneHost {
             .collect();
         // After a restart of the whole cluster, only the logs know how far the clock had run.
         let rounds = lanes.iter().map(|(lane, _)| lane.get_member().get_log().get_last().round);
-        let clock =
-            RoundClock::new(config.get_round_duration(), rounds.max().unwrap_or_default(), now);
+        let clock_sync = ClockSync::new(&config, node, rounds.max().unwrap_or_default(), now);
         let aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
         LaneHost {
             disk_check: Some(disk_check),
@@ -85,6 +82,8 @@ impl LaneHost {
             lanes,
             lane_indexes,
             shared: Shared {
+                config: config.clone(),
+                clock_sync,
                 limits: recovery.limits,
                 hasher,
                 order: OrderView::new(&config, node, now),
@@ -96,7 +95,6 @@ impl LaneHost {
                 deferred_messages: Vec::new(),
                 look_up_count: 0,
             },
-            clock_sync: ClockSync::new(clock, &aggregators, now),
             aggregators,
             gateways: config.rank_endpoints_for_node(Role::Gateway, node),
             pause_threshold: config.get_failure_timeout() / 2,
@@ -105,7 +103,6 @@ impl LaneHost {
             next_announcement: now,
             has_synced: false,
             id_queue_bytes: 0,
-            config,
         }
     }
 
@@ -172,7 +169,7 @@ impl LaneHost {
         let new_identity = self.poll_disk_check(now, effects);
         let is_tick_due = now >= self.next_tick;
         let was_paused = now.duration_since(self.last_tick) > self.pause_threshold;
-        let ended_round = self.clock_sync.get_clock().get_ended_round(now);
+        let ended_round = self.shared.clock_sync.get_ended_round(now);
         let id_command_count = effects.id_commands.len();
         let mut has_leadership_changed = false;
         self.shared.is_write_urgent = is_tick_due && !self.shared.wal_write.records.is_empty();
@@ -180,6 +177,7 @@ impl LaneHost {
         let is_feed_due = std::mem::take(&mut self.has_synced) || is_tick_due;
         for (lane, feed) in &mut self.lanes {
             has_leadership_changed |= lane.update_leadership(now, ended_round, &self.shared);
+            lane.update_lookahead(now, was_paused, &self.shared);
             if is_tick_due && self.disk_check.is_none() {
                 lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
             }
@@ -203,9 +201,9 @@ impl LaneHost {
         }
         if is_tick_due {
             (self.last_tick, self.next_tick) =
-                (now, self.clock_sync.get_clock().get_next_round_end(now));
+                (now, self.shared.clock_sync.get_next_round_end(now));
             effects.outbox.messages.append(&mut self.shared.deferred_messages);
-            self.clock_sync.poll(now, &mut effects.outbox);
+            self.shared.clock_sync.poll(now, &mut effects.outbox);
             self.shared.order.poll(now, &mut effects.outbox);
         }
         if has_leadership_changed || (is_tick_due && now >= self.next_announcement) {
@@ -226,7 +224,7 @@ impl LaneHost {
         tracing::info!(?origin, %incarnation, "disk check finished");
         for (lane, _) in &mut self.lanes {
             let evidence = disk_check.get_lane_evidence(lane.get_member().get_lane());
-            lane.start_voting(&self.config, now, incarnation, evidence);
+            lane.start_voting(&self.shared.config, now, incarnation, evidence);
         }
         self.disk_check = None;
         let directory_fingerprint = self.directory_fingerprint;
@@ -259,10 +257,9 @@ impl LaneHost {
             NodeMessage::Consensus { lane, stamp, message } if self.disk_check.is_none() => {
                 self.witness.record_stamp(source.node, stamp);
                 let sender = MemberId { node: source.node, incarnation: stamp.incarnation };
-                let (limits, is_full) =
-                    (self.shared.limits, self.id_queue_bytes > ID_QUEUE_BYTES_MAX);
-                if let Some((lane, _)) = self.find_lane(lane) {
-                    lane.handle_message(now, sender, message, &limits, is_full);
+                let is_full = self.id_queue_bytes > ID_QUEUE_BYTES_MAX;
+                if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {
+                    self.lanes[index].0.handle_message(now, sender, message, &self.shared, is_full);
                 }
             }
             NodeMessage::EvidenceRequest { nonce, incarnation } => {
@@ -280,8 +277,8 @@ impl LaneHost {
             NodeMessage::Summary(summary) => {
                 self.shared.order.handle_summary(now, source, &summary);
             }
-            NodeMessage::ClockReply { clock_us, sent_at } => {
-                self.clock_sync.handle_reply(now, source, clock_us, sent_at);
+            NodeMessage::ClockReply(reply) => {
+                self.shared.clock_sync.handle_reply(now, source, &reply);
             }
             NodeMessage::MarkRequest { lane, after_round } if self.disk_check.is_none() => {
                 let stamp = self.shared.stamp;

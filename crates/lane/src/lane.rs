@@ -1,5 +1,8 @@
 //! One lane on one node: joins its consensus member to timers, admission and the ID index.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
     Checkpoint, ClusterConfig, ConsensusMessage, DiskStamp, Endpoint, Entry, IdHasher, Incarnation,
@@ -9,19 +12,26 @@ use lanecast_protocol::{
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::admission::Admission;
+use crate::clock_sync::ClockSync;
 use crate::consensus::{Member, MemberOutput, NewEntry};
 use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, DiskRead, Effects, WalWrite, WriteToken};
 use crate::id_tracker::IdTracker;
 use crate::limits::LaneLimits;
 use crate::liveness::Liveness;
+use crate::lookahead::Lookahead;
+use crate::sync_times::SyncTimes;
 
 /// A leader with no positions to state still records a checkpoint after this many rounds. That
 /// bounds what aggregators and members retain, and what a cold start recomputes.
 const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
+/// The lag beyond this leader's own that the preferred leader may have when it gets the lane back.
+const RETURN_LAG_TOLERANCE: Duration = Duration::from_millis(30);
 
 /// What all lanes of a node share.
 pub struct Shared {
+    pub config: Arc<ClusterConfig>,
+    pub clock_sync: ClockSync,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
     pub order: OrderView,
@@ -47,6 +57,8 @@ struct Leadership {
     admission: Admission,
     /// The last checkpoint in the log.
     checkpoint: Checkpoint,
+    sync_times: SyncTimes,
+    lookahead: Lookahead,
 }
 
 pub struct Lane {
@@ -97,11 +109,11 @@ impl Lane {
         now: Timestamp,
         source: MemberId,
         message: ConsensusMessage,
-        limits: &LaneLimits,
+        shared: &Shared,
         is_id_queue_full: bool,
     ) {
         if matches!(message, ConsensusMessage::Append { .. })
-            && (is_id_queue_full || self.unsynced_bytes > limits.unsynced_bytes)
+            && (is_id_queue_full || self.unsynced_bytes > shared.limits.unsynced_bytes)
         {
             return;
         }
@@ -109,12 +121,35 @@ impl Lane {
             ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } => {
                 self.liveness.record_leader_contact(now, term);
             }
-            ConsensusMessage::TransferRequest { term } if term == self.member.get_term() => {
+            ConsensusMessage::TransferRequest { term }
+                if term == self.member.get_term() && self.is_follower_fast(source.node, shared) =>
+            {
                 self.liveness.record_transfer_request(now);
             }
             _ => {}
         }
         self.member.handle_message(source, message, &mut self.output);
+    }
+
+    /// Returns whether this member leads, and `follower` lags no more than the lane does.
+    fn is_follower_fast(&self, follower: NodeId, shared: &Shared) -> bool {
+        self.leadership.as_ref().is_some_and(|Leadership { sync_times, lookahead, .. }| {
+            let excess = sync_times.find_excess(follower, shared.clock_sync.get_delays());
+            excess.is_some_and(|excess| excess <= lookahead.get_duration() + RETURN_LAG_TOLERANCE)
+        })
+    }
+
+    /// Measures the commits since the last call. Requires that `update_leadership` has just run.
+    pub fn update_lookahead(&mut self, now: Timestamp, was_paused: bool, shared: &Shared) {
+        let Some(Leadership { sync_times, lookahead, .. }) = &mut self.leadership else { return };
+        if was_paused {
+            sync_times.restart_measurements(now);
+        }
+        let (delays, reply_delay) =
+            (shared.clock_sync.get_delays(), shared.config.get_round_duration());
+        if let Some(lag) = sync_times.measure_lag(now, &self.member, delays, reply_delay) {
+            lookahead.record_lag(now, lag);
+        }
     }
 
     /// Applies what the disk check found, and starts the timers.
@@ -172,10 +207,15 @@ impl Lane {
                 admission.inherit_batch(entry, &shared.hasher);
             }
         }
-        self.leadership = Some(Leadership { admission, checkpoint: log.find_last_checkpoint() });
+        self.leadership = Some(Leadership {
+            admission,
+            checkpoint: log.find_last_checkpoint(),
+            sync_times: SyncTimes::new(&shared.config, &self.member),
+            lookahead: Lookahead::default(),
+        });
         self.liveness.handle_elected(now, &self.member);
         // The first entry of the term commits the inherited ones and skips the missed rounds.
-        self.close_round(ended_round.max(last.round), &shared.order);
+        self.close_round(now, ended_round.max(last.round), &shared.order);
         self.member.send_heartbeats(&mut self.output);
         true
     }
@@ -191,9 +231,12 @@ impl Lane {
         if was_paused {
             self.liveness.restart_timeouts(now);
         }
-        if self.member.is_leader() {
-            if ended_round > self.member.get_log().get_last().round {
-                self.close_round(ended_round, &shared.order);
+        if let Some(Leadership { lookahead, .. }) = &self.leadership {
+            let round_us = shared.config.get_round_duration().as_micros();
+            let round_count = lookahead.get_duration().as_micros().div_ceil(round_us) as u64;
+            let round = Round(ended_round.0 + round_count);
+            if round > self.member.get_log().get_last().round {
+                self.close_round(now, round, &shared.order);
             }
             self.member.send_heartbeats(&mut self.output);
         }
@@ -259,7 +302,7 @@ impl Lane {
     }
 
     /// Appends the open batch, or a skip if it is empty, as the entry that closes `round`.
-    fn close_round(&mut self, round: Round, order: &OrderView) {
+    fn close_round(&mut self, now: Timestamp, round: Round, order: &OrderView) {
         let leadership = self.leadership.as_mut().expect("only a leader closes rounds");
         let progress = build_progress(&self.member, leadership.checkpoint, order);
         if let Some(progress) = &progress {
@@ -267,6 +310,7 @@ impl Lane {
         }
         let batch =
             leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
+        leadership.sync_times.record_append(now);
         let promotable = self.liveness.find_promotable(&self.member);
         self.member.append_entry(NewEntry { round, progress, batch, promotable }, &mut self.output);
     }

@@ -16,7 +16,10 @@ mod id_tracker;
 mod lane;
 mod limits;
 mod liveness;
+mod lookahead;
 mod recovery;
+mod region_delays;
+mod sync_times;
 
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
 pub use host::LaneHost;

@@ -9,10 +9,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AggregatorStatus, BatchHeader, Checkpoint, ClusterConfig, Endpoint, Evidence, Input, LaneId,
-    MarkReport, MemberId, NodeMessage, Outbox, Role, RoleStatus, Round, Slot, Summary, Timestamp,
+    AggregatorStatus, BatchHeader, Checkpoint, ClockReply, ClusterConfig, Endpoint, Evidence,
+    Input, LaneId, MarkReport, MemberId, NodeMessage, Outbox, Role, RoleStatus, Round, Slot,
+    Summary, Timestamp,
 };
 
+use crate::round_trip_table::RoundTripTable;
 use crate::{CommitLearner, HeaderGap, Merger, RoundClock, Subscribers, Witness};
 
 /// The shortest interval between two requests for one lane's missing headers.
@@ -35,6 +37,7 @@ pub struct Aggregator {
     subscribers: Subscribers,
     /// Relays logical time between the lane nodes.
     clock: RoundClock,
+    round_trips: RoundTripTable,
     witness: Witness,
 }
 
@@ -53,6 +56,7 @@ impl Aggregator {
             floor: Checkpoint::default(),
             subscribers: Subscribers::default(),
             clock: RoundClock::new(config.get_round_duration(), Round::default(), now),
+            round_trips: RoundTripTable::new(config),
             witness: Witness::default(),
         }
     }
@@ -113,9 +117,12 @@ impl Aggregator {
                 outbox.send_message(source, NodeMessage::Summary(self.build_summary(after_round)));
             }
             NodeMessage::ClockRequest { clock_us, sent_at, round_trip_us } => {
-                self.clock.follow_peer(now, clock_us, round_trip_us);
-                let clock_us = self.clock.read_us(now);
-                outbox.send_message(source, NodeMessage::ClockReply { clock_us, sent_at });
+                self.clock.follow_peer(now, clock_us, round_trip_us.unwrap_or(0));
+                self.round_trips.record_round_trip(source.node, round_trip_us);
+                let (clock_us, round_trips_us) =
+                    (self.clock.read_us(now), self.round_trips.list_medians());
+                let reply = ClockReply { clock_us, sent_at, round_trips_us };
+                outbox.send_message(source, NodeMessage::ClockReply(reply));
             }
             _ => {}
         }

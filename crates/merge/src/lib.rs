@@ -5,6 +5,7 @@ mod commit_learner;
 mod merger;
 mod order_view;
 mod round_clock;
+mod round_trip_table;
 mod subscription;
 mod witness;
 

@@ -36,9 +36,9 @@ impl RoundClock {
         Round(self.read_us(now) / self.round_us)
     }
 
-    /// Returns when the current round ends.
-    pub fn get_next_round_end(&self, now: Timestamp) -> Timestamp {
-        now + Duration::from_micros(self.round_us - self.read_us(now) % self.round_us)
+    /// Returns the time until the current round ends.
+    pub fn get_time_to_round_end(&self, now: Timestamp) -> Duration {
+        Duration::from_micros(self.round_us - self.read_us(now) % self.round_us)
     }
 
     /// Jumps to a peer's time if that is ahead. `round_trip_us` is the shortest one ever measured.

@@ -166,6 +166,12 @@ impl ClusterConfig {
         Duration::from_secs_f64(rtt_ms.unwrap_or(&1.0) / 1000.0)
     }
 
+    /// Returns the index in `regions` of the region of `node`. Requires a node of the cluster.
+    pub fn get_region_index(&self, node: NodeId) -> usize {
+        let region = &self.find_node(node).expect("the node is in the cluster file").region;
+        self.regions.iter().position(|name| name == region).expect("the region is listed")
+    }
+
     /// Returns all endpoints of `role`, nearest to `region` first. Those at equal distance are
     /// rotated by `rotation`, so that callers with different values prefer different nodes.
     pub fn rank_endpoints(&self, role: Role, region: &str, rotation: usize) -> Vec<Endpoint> {

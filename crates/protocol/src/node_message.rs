@@ -32,9 +32,9 @@ pub enum NodeMessage {
     Consensus { lane: LaneId, stamp: DiskStamp, message: ConsensusMessage },
 
     /// Lane to aggregator: the sender's round clock, and its shortest round trip to the receiver.
-    ClockRequest { clock_us: u64, sent_at: Timestamp, round_trip_us: u64 },
-    /// Aggregator to lane: `sent_at` echoes the request.
-    ClockReply { clock_us: u64, sent_at: Timestamp },
+    ClockRequest { clock_us: u64, sent_at: Timestamp, round_trip_us: Option<u64> },
+    /// Aggregator to lane.
+    ClockReply(ClockReply),
     /// Lane to aggregator, after each sync.
     Marks { stamp: DiskStamp, reports: Vec<MarkReport> },
     /// Aggregator to lane: repeat the mark with all batch headers after `after_round`.
@@ -85,6 +85,16 @@ pub enum NodeMessage {
     /// The reply. `latest_position` is that of the sender's latest sample. It is `None` if the
     /// sender has none, runs another state machine or has stopped serving.
     SampleReply { sample: Option<StateSample>, latest_position: Option<Position> },
+}
+
+/// An aggregator's round clock, and its distance from the lane nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReply {
+    pub clock_us: u64,
+    /// Echoes the request.
+    pub sent_at: Timestamp,
+    /// For each region of the cluster file, the typical round trip that its lane nodes report.
+    pub round_trips_us: Vec<Option<u64>>,
 }
 
 /// A replica's hashes after it has applied the positions below `position`.

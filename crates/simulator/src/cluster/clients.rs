@@ -41,6 +41,7 @@ pub struct Call {
     pub status: Option<SubmitStatus>,
     pub status_time: Option<Duration>,
     pub result: Option<ResultCode>,
+    pub result_time: Option<Duration>,
     /// Whether the client library will report nothing more about this call.
     pub is_finished: bool,
     key: PostingKey,
@@ -101,6 +102,7 @@ impl Cluster {
             start_time,
             status: None,
             status_time: None,
+            result_time: None,
             result: None,
             is_finished: false,
             key: self.oracle.observe_call(transaction),
@@ -215,6 +217,7 @@ impl Cluster {
             ClientEvent::Result { result, .. } => {
                 result.into_iter().for_each(|result| self.oracle.check_result(call.key, result));
                 (call.result, call.is_finished) = (result, true);
+                call.result_time = result.map(|_| time);
             }
         }
         self.unfinished_call_count -= usize::from(call.is_finished);

@@ -5,6 +5,7 @@
 
 mod clocks;
 mod disks;
+mod latency;
 mod links;
 mod membership;
 mod outages;

@@ -1,0 +1,186 @@
+//! Latency in virtual time on the nodes and regions of `workloads/peak.toml`: the round offset,
+//! lookahead and the idle tick. `--nocapture` prints the figures.
+
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ClientId, LaneId, NodeId};
+use lanecast_simulator::{
+    Call, CallId, ClientHandle, ClientSetup, Cluster, Host, NetworkFaults, Topology,
+};
+
+use crate::support::*;
+
+/// The mean interval between two postings of a busy cluster.
+const BUSY_INTERVAL: Duration = Duration::from_micros(510);
+const SETTLING_TIME: Duration = Duration::from_millis(1500);
+const MEASURED_TIME: Duration = Duration::from_millis(1000);
+
+/// Milliseconds, for the banks of east, central and west.
+#[derive(Clone, Copy, Debug)]
+struct Latencies {
+    ack_p50: [f64; 3],
+    ack_p99: [f64; 3],
+    result_p99: [f64; 3],
+}
+
+struct Bench {
+    cluster: Cluster,
+    /// One per region, without linger.
+    banks: Vec<ClientHandle>,
+    interval: Duration,
+}
+
+impl Bench {
+    /// Gateways are separate processes, so that a fault of a lane node affects only its lanes.
+    fn start(interval: Duration) -> Bench {
+        let topology = Topology { lane_count: 18, lane_node_count: 9, ..Topology::default() };
+        let mut cluster = Cluster::start(separate_roles(topology), 1);
+        let jitter_max = Duration::from_millis(1);
+        cluster.set_network_faults(NetworkFaults { jitter_max, ..NetworkFaults::default() });
+        let banks = (1..=3).map(ClientId).map(|client_id| {
+            let options = ClientOptions { linger: Duration::ZERO, ..ClientOptions::default() };
+            cluster.add_client(ClientSetup { client_id, options, ..ClientSetup::default() })
+        });
+        let mut bench = Bench { banks: banks.collect(), cluster, interval };
+        bench.run_load(SETTLING_TIME, &bench.cluster.list_lanes(), |_| {});
+        bench
+    }
+
+    /// Submits to `lanes` in turn, and calls `after_call` with each call and its region.
+    fn run_load(
+        &mut self,
+        duration: Duration,
+        lanes: &[LaneId],
+        mut after_call: impl FnMut((usize, CallId)),
+    ) {
+        for &lane in lanes.iter().cycle().take(duration.div_duration_f64(self.interval) as usize) {
+            let region = lane.to_index() % 3;
+            after_call((region, self.cluster.submit_transfer(self.banks[region], lane)));
+            self.cluster.run_for(self.interval);
+        }
+    }
+
+    /// Measures the postings of `duration` to `lanes`, which include one of each region.
+    fn measure_latencies(&mut self, duration: Duration, lanes: &[LaneId]) -> Latencies {
+        let mut calls = Vec::new();
+        self.run_load(duration, lanes, |call| calls.push(call));
+        self.run_load(Duration::from_millis(400), lanes, |_| {});
+        let compute_quantiles = |quantile: f64, get_time: fn(&Call) -> Option<Duration>| {
+            [0, 1, 2].map(|region| {
+                let calls = calls.iter().filter(|call| call.0 == region);
+                let calls = calls.map(|call| self.cluster.get_call(call.1));
+                let mut times: Vec<_> = calls
+                    .map(|call| get_time(call).expect("the call is answered") - call.start_time)
+                    .collect();
+                times.sort();
+                times[(times.len() as f64 * quantile) as usize].as_micros() as f64 / 1000.0
+            })
+        };
+        let latencies = Latencies {
+            ack_p50: compute_quantiles(0.5, |call| call.status_time),
+            ack_p99: compute_quantiles(0.99, |call| call.status_time),
+            result_p99: compute_quantiles(0.99, |call| call.result_time),
+        };
+        println!("{latencies:?}");
+        latencies
+    }
+
+    /// Expects the lanes without `node` to settle within `excess_ms` of their healthy p99 after
+    /// `inject_fault`.
+    fn assert_isolation(
+        &mut self,
+        node: NodeId,
+        excess_ms: f64,
+        inject_fault: impl FnOnce(&mut Self),
+    ) {
+        let mut lanes = self.cluster.list_lanes();
+        lanes.retain(|&lane| !self.cluster.list_members(lane).contains(&node));
+        let healthy = self.measure_latencies(MEASURED_TIME, &lanes);
+        inject_fault(self);
+        self.run_load(SETTLING_TIME, &lanes, |_| {});
+        let degraded = self.measure_latencies(MEASURED_TIME, &lanes);
+        assert_at_most(degraded.ack_p99, healthy.ack_p99.map(|p99| p99 + excess_ms));
+    }
+
+    fn delay_sends(&mut self, node: NodeId, delay: Duration) {
+        for host in self.cluster.list_hosts().into_iter().filter(|&it| it != Host::Node(node)) {
+            self.cluster.set_link_delay(node, host, delay);
+        }
+    }
+}
+
+#[track_caller]
+fn assert_at_most(values_ms: [f64; 3], limits_ms: [f64; 3]) {
+    let is_met = values_ms.iter().zip(limits_ms).all(|(&value, limit)| value <= limit);
+    assert!(is_met, "values_ms={values_ms:?} exceed limits_ms={limits_ms:?}");
+}
+
+#[test]
+fn healthy_latency_is_near_one_round_trip_to_the_nearest_region() {
+    let mut bench = Bench::start(BUSY_INTERVAL);
+    let round_ms = bench.cluster.get_config().settings.round_ms as f64;
+    let latencies = bench.measure_latencies(MEASURED_TIME, &bench.cluster.list_lanes());
+    assert_at_most(latencies.ack_p50, [32.0, 30.0, 50.0].map(|ms| ms + round_ms / 2.0 + 6.0));
+    assert_at_most(latencies.ack_p99, [32.0, 30.0, 50.0].map(|ms| ms + round_ms + 7.0));
+    assert_at_most(latencies.result_p99, [50.0 + 2.0 * round_ms + 7.0; 3]);
+}
+
+#[test]
+fn dead_node_delays_only_its_lanes() {
+    for node in [1, 2, 3].map(NodeId) {
+        Bench::start(BUSY_INTERVAL)
+            .assert_isolation(node, 5.0, |bench| bench.cluster.crash_node(node));
+    }
+}
+
+#[test]
+fn leader_that_slows_gradually_delays_only_its_lanes_and_recovers() {
+    for lane in [0, 2].map(LaneId) {
+        let mut bench = Bench::start(BUSY_INTERVAL);
+        let (leader, lanes) = (bench.cluster.get_leader(lane), bench.cluster.list_lanes());
+        let healthy = bench.measure_latencies(MEASURED_TIME, &lanes);
+        bench.assert_isolation(leader, 5.0, |bench| {
+            for delay_ms in (5..=200).step_by(5) {
+                bench.delay_sends(leader, Duration::from_millis(delay_ms));
+                bench.run_load(Duration::from_millis(10), &lanes, |_| {});
+            }
+        });
+        assert_eq!(bench.cluster.get_leader(lane), leader);
+        bench.delay_sends(leader, Duration::ZERO);
+        bench.run_load(SETTLING_TIME, &lanes, |_| {});
+        let recovered = bench.measure_latencies(MEASURED_TIME, &lanes);
+        assert_at_most(recovered.ack_p99, healthy.ack_p99.map(|p99| p99 + 1.0));
+    }
+}
+
+#[test]
+fn leader_that_slows_suddenly_gets_its_lane_back_only_when_it_is_fast() {
+    let mut bench = Bench::start(BUSY_INTERVAL);
+    let leader = bench.cluster.get_leader(LANE);
+    bench.assert_isolation(leader, 5.0, |it| it.delay_sends(leader, Duration::from_millis(200)));
+    assert_no_election(&mut bench.cluster, &[leader]);
+    bench.delay_sends(leader, Duration::ZERO);
+    bench
+        .cluster
+        .wait_until(TIMEOUT, "the lane returns", |it| it.find_leader(LANE) == Some(leader));
+}
+
+#[test]
+fn slow_disk_delays_only_its_lanes() {
+    let node = NodeId(2);
+    Bench::start(BUSY_INTERVAL).assert_isolation(node, 5.0, |bench| {
+        bench.cluster.set_disk_latency(node, Duration::from_millis(100));
+    });
+}
+
+#[test]
+fn stopped_or_drifting_clock_delays_no_other_lane() {
+    for (rate, excess_ms) in [(0.0, 1.0), (0.9, 8.0), (0.999, 1.0), (1.001, 1.0), (1.1, 8.0)] {
+        println!("rate={rate}");
+        let node = NodeId(2);
+        Bench::start(BUSY_INTERVAL).assert_isolation(node, excess_ms, |bench| {
+            bench.cluster.set_clock_rate(node, rate);
+        });
+    }
+}
