@@ -6,7 +6,7 @@
 //! - If a witness saw the node claim more records than the disk has, the disk is old. The node
 //!   becomes a new incarnation.
 //! - If the data directory is a copy, or has never been used, the witnesses' silence proves nothing.
-//!   The node waits for all of its lane peers and moves past their terms.
+//!   The node waits for all of its lane peers and moves past their terms; see [`CopyCheck`].
 //! - Otherwise it proceeds once all witnesses have answered, or after a timeout. A disk that was
 //!   rolled back in place while no witness is reachable cannot be told from an intact one.
 //!
@@ -16,9 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, DiskStamp, Endpoint, Evidence, LaneId, LogEnd, NodeConfig, NodeId, NodeMessage,
-    Outbox, Role, Term, Timestamp,
+    ClusterConfig, DiskStamp, Endpoint, Evidence, LaneId, LogEnd, NodeConfig, NodeMessage, Outbox,
+    Role, Term, Timestamp,
 };
+
+use crate::consensus::CopyCheck;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// A witness that has not answered for this long is unreachable.
@@ -39,7 +41,7 @@ pub enum DiskOrigin {
 }
 
 /// What the witnesses know about one lane.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct LaneEvidence {
     pub frontier: LogEnd,
     /// The highest term among the peers, if the directory is unconfirmed.
@@ -51,9 +53,9 @@ pub struct DiskCheck {
     stamp: DiskStamp,
     nonce: u64,
     silent_witnesses: BTreeSet<Endpoint>,
-    /// The lane peers that have yet to state their term as voters.
-    unconfirmed: BTreeSet<(NodeId, LaneId)>,
-    lanes: BTreeMap<LaneId, LaneEvidence>,
+    /// One per lane of this node if the directory is unconfirmed, and none otherwise.
+    copy_checks: BTreeMap<LaneId, CopyCheck>,
+    frontiers: BTreeMap<LaneId, LogEnd>,
     next_request: Timestamp,
     next_warning: Timestamp,
     witness_deadline: Timestamp,
@@ -69,13 +71,12 @@ impl DiskCheck {
         nonce: u64,
         now: Timestamp,
     ) -> DiskCheck {
-        let mut peers: BTreeSet<(NodeId, LaneId)> = (config.iter_lanes())
-            .filter(|(_, lane)| lane.members.contains(&node.id))
-            .flat_map(|(id, lane)| lane.members.iter().map(move |&member| (member, id)))
-            .collect();
-        peers.retain(|&(member, _)| member != node.id);
+        let iter_lanes = || config.iter_lanes().filter(|(_, lane)| lane.members.contains(&node.id));
+        let peers = iter_lanes().flat_map(|(_, lane)| &lane.members).filter(|&&it| it != node.id);
+        let copy_checks = (iter_lanes().filter(|_| origin == DiskOrigin::Unconfirmed))
+            .map(|(id, lane)| (id, CopyCheck::new(node.id, &lane.members)));
         let replicas = config.rank_endpoints_for_node(Role::Replica, node);
-        let silent_witnesses = (peers.iter().map(|&(node, _)| Endpoint { node, role: Role::Lane }))
+        let silent_witnesses = (peers.map(|&node| Endpoint { node, role: Role::Lane }))
             .chain(config.rank_endpoints_for_node(Role::Aggregator, node))
             .chain(replicas.into_iter().take(REPLICA_WITNESS_COUNT_MAX))
             .collect();
@@ -84,8 +85,8 @@ impl DiskCheck {
             stamp,
             nonce,
             silent_witnesses,
-            unconfirmed: if origin == DiskOrigin::Unconfirmed { peers } else { BTreeSet::new() },
-            lanes: BTreeMap::new(),
+            copy_checks: copy_checks.collect(),
+            frontiers: BTreeMap::new(),
             next_request: now,
             next_warning: now + WARNING_INTERVAL,
             witness_deadline: now + WITNESS_TIMEOUT,
@@ -103,16 +104,18 @@ impl DiskCheck {
             self.witness_deadline = self.witness_deadline + delay;
         }
         self.next_request = now + REQUEST_INTERVAL;
-        let peers = self.unconfirmed.iter().map(|&(node, _)| Endpoint { node, role: Role::Lane });
+        let peers = self.copy_checks.values().flat_map(CopyCheck::iter_awaited_peers);
+        let peers = peers.map(|node| Endpoint { node, role: Role::Lane });
         let witnesses: BTreeSet<Endpoint> =
             peers.chain(self.silent_witnesses.iter().copied()).collect();
         for witness in witnesses {
             let (nonce, incarnation) = (self.nonce, self.stamp.incarnation);
             outbox.send_message(witness, NodeMessage::EvidenceRequest { nonce, incarnation });
         }
-        if now >= self.next_warning && !self.unconfirmed.is_empty() {
+        if now >= self.next_warning && self.is_waiting_for_peers() {
             self.next_warning = now + WARNING_INTERVAL;
-            let node_ids: BTreeSet<u16> = self.unconfirmed.iter().map(|peer| peer.0.0).collect();
+            let peers = self.copy_checks.values().flat_map(CopyCheck::iter_blocking_peers);
+            let node_ids: BTreeSet<u16> = peers.map(|peer| peer.0).collect();
             tracing::warn!(
                 ?node_ids,
                 "the data directory is new or a copy; waiting for all lane peers"
@@ -131,13 +134,12 @@ impl DiskCheck {
             self.origin = DiskOrigin::Lost;
         }
         for (lane, frontier) in evidence.frontiers {
-            let known = self.lanes.entry(lane).or_default();
-            known.frontier = known.frontier.max(frontier);
+            let known = self.frontiers.entry(lane).or_default();
+            *known = frontier.max(*known);
         }
-        for (lane, term) in evidence.voter_terms {
-            if self.unconfirmed.remove(&(source.node, lane)) {
-                let known = &mut self.lanes.entry(lane).or_default().peer_term;
-                *known = term.max(*known);
+        for (lane, term, standing) in evidence.member_terms {
+            if let Some(copy_check) = self.copy_checks.get_mut(&lane) {
+                copy_check.record_answer(source.node, term, standing);
             }
         }
     }
@@ -145,7 +147,7 @@ impl DiskCheck {
     /// Returns the conclusion, once there is one. Requires a call of `poll` at `now`.
     pub fn get_conclusion(&self, now: Timestamp) -> Option<DiskOrigin> {
         let has_heard_witnesses = self.silent_witnesses.is_empty() || now >= self.witness_deadline;
-        let is_confirmed = has_heard_witnesses && self.unconfirmed.is_empty();
+        let is_confirmed = has_heard_witnesses && !self.is_waiting_for_peers();
         (self.origin == DiskOrigin::Lost || is_confirmed).then_some(self.origin)
     }
 
@@ -154,6 +156,15 @@ impl DiskCheck {
     }
 
     pub fn get_lane_evidence(&self, lane: LaneId) -> LaneEvidence {
-        self.lanes.get(&lane).copied().unwrap_or_default()
+        // A new incarnation has promised nothing, so it has no term to move past.
+        let copy_check = self.copy_checks.get(&lane).filter(|_| !self.is_disk_lost());
+        LaneEvidence {
+            frontier: self.frontiers.get(&lane).copied().unwrap_or_default(),
+            peer_term: copy_check.and_then(CopyCheck::get_peer_term).unwrap_or_default(),
+        }
+    }
+
+    fn is_waiting_for_peers(&self) -> bool {
+        self.copy_checks.values().any(|copy_check| copy_check.get_peer_term().is_none())
     }
 }

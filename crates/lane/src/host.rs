@@ -7,7 +7,7 @@ use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
     Batch, ClusterConfig, Endpoint, Evidence, IdHasher, Incarnation, Input, LaneId, MemberId,
     MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL,
-    Timestamp, Verdict, WalRecord,
+    Standing, Timestamp, Verdict, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -233,12 +233,17 @@ impl LaneHost {
     }
 
     fn build_evidence(&self, subject: MemberId) -> Evidence {
-        let is_lost = self.disk_check.as_ref().is_some_and(DiskCheck::is_disk_lost);
-        let voters = self.iter_members().filter(|member| member.is_voter() && !is_lost);
+        let standing = self.disk_check.as_ref().map_or(Standing::CheckedVoter, |check| {
+            if check.is_disk_lost() { Standing::NonVoter } else { Standing::UncheckedVoter }
+        });
+        let member_terms = self.iter_members().map(|member| {
+            let standing = if member.is_voter() { standing } else { Standing::NonVoter };
+            (member.get_lane(), member.get_term(), standing)
+        });
         Evidence {
             record_count: self.witness.get_record_count(subject.node, subject.incarnation),
             frontiers: Vec::new(),
-            voter_terms: voters.map(|member| (member.get_lane(), member.get_term())).collect(),
+            member_terms: member_terms.collect(),
         }
     }
 

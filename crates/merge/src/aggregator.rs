@@ -108,7 +108,7 @@ impl Aggregator {
                 let evidence = Evidence {
                     record_count: self.witness.get_record_count(source.node, incarnation),
                     frontiers: (0..).map(LaneId).zip(frontiers).collect(),
-                    voter_terms: Vec::new(),
+                    member_terms: Vec::new(),
                 };
                 outbox.send_message(source, NodeMessage::Evidence { nonce, evidence });
             }

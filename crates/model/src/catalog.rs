@@ -18,6 +18,7 @@ const DEFAULT: Configuration = Configuration {
         splits_appends: false,
     },
     faulty_disk: None,
+    second_faulty_disk: None,
     restarting_node: None,
     has_term_replies: false,
     has_pre_vote_messages: false,
@@ -330,6 +331,9 @@ const SIMULATION: &[Configuration] = &[
         name: "five_random_old_disk",
         search: FIVE_MEMBER_SEARCH,
         member_count: 5,
+        budget: Budget { wipes: 1, promotion_steps: 2, ..RANDOM_OLD_DISK.budget },
+        second_faulty_disk: Some(NodeId(0)),
+        expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk, NonVoterExcused],
         ..RANDOM_OLD_DISK
     },
 ];

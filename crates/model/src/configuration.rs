@@ -53,6 +53,8 @@ pub struct Configuration {
     pub(crate) options: NodeOptions,
     /// The node that wipes, disk swaps and old copies affect.
     pub(crate) faulty_disk: Option<NodeId>,
+    /// The node that wipes affect instead of `faulty_disk`. Requires a budget without disk swaps.
+    pub(crate) second_faulty_disk: Option<NodeId>,
     /// The only node that restarts, if not all do.
     pub(crate) restarting_node: Option<NodeId>,
     /// Whether `NewerTerm` replies are delivered.

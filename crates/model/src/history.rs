@@ -64,6 +64,8 @@ pub enum Event {
     RemovedIncarnationReturned,
     /// An entry of a new term commits after an old copy of a disk has been confirmed.
     CommitAfterOldDisk,
+    /// The check of an old copy ended while a peer was not a voter.
+    NonVoterExcused,
 }
 
 /// The events of the transition that led to a state.

@@ -1,6 +1,7 @@
 //! The actions and properties, and the entry point that checks one configuration.
 
-use lanecast_protocol::{Incarnation, NodeId, Term};
+use lanecast_lane::consensus::CopyCheck;
+use lanecast_protocol::{Incarnation, NodeId, Standing, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::chooser::ProgressChooser;
@@ -94,9 +95,10 @@ impl Model for Configuration {
         }
         for id in (0..self.member_count).map(NodeId) {
             let has_faulty_disk = self.faulty_disk == Some(id);
-            if let (true, DiskState::Confirming { peers, .. }) = (has_faulty_disk, &state.disk) {
-                let voters = peers.iter().filter(|&&peer| state.get_node(peer).member.is_voter());
-                actions.extend(voters.map(|&peer| Action::AnswerCheck(id, peer)));
+            if let (true, DiskState::Confirming(check)) = (has_faulty_disk, &state.disk) {
+                let peers = check.iter_awaited_peers();
+                let peers = peers.filter(|&peer| add_answer(state, check, peer) != *check);
+                actions.extend(peers.map(|peer| Action::AnswerCheck(id, peer)));
                 continue;
             }
             self.list_inputs(state, id, |input| actions.push(Action::Step(id, input)));
@@ -122,8 +124,8 @@ impl Model for Configuration {
             }
             Action::RestoreCopy(id) => {
                 swap_disk(&mut next, id);
-                let peers = (0..self.member_count).map(NodeId).filter(|&peer| peer != id).collect();
-                next.disk = DiskState::Confirming { peers, term: Term(0) };
+                let members = state.get_node(id).member.get_members();
+                next.disk = DiskState::Confirming(CopyCheck::new(id, members));
             }
             Action::AnswerCheck(id, peer) => self.answer_check(&mut next, id, peer),
         }
@@ -160,7 +162,8 @@ impl Model for Configuration {
             PromotionCompleted,
             PromotionInterrupted,
             RemovedIncarnationReturned,
-            CommitAfterOldDisk
+            CommitAfterOldDisk,
+            NonVoterExcused
         )));
         properties
     }
@@ -178,7 +181,7 @@ impl Configuration {
         if self.restarting_node.is_none_or(|restarting_node| restarting_node == id) {
             (0..=unsynced_count).for_each(|record_count| emit(Input::Restart(record_count)));
         }
-        if self.faulty_disk == Some(id) {
+        if self.second_faulty_disk.or(self.faulty_disk) == Some(id) {
             emit(Input::Wipe(Incarnation(u64::from(state.budget.wipes))));
         }
         if node.member.is_leader() {
@@ -237,14 +240,15 @@ impl Configuration {
     }
 
     fn answer_check(&self, next: &mut State, id: NodeId, peer: NodeId) {
-        let peer_term = next.get_node(peer).member.get_term();
-        let DiskState::Confirming { peers, term } = &mut next.disk else { return };
-        peers.retain(|&other| other != peer);
-        *term = peer_term.max(*term);
-        if peers.is_empty() {
-            let term = *term;
+        let DiskState::Confirming(check) = &next.disk else { return };
+        let check = add_answer(next, check, peer);
+        if let Some(term) = check.get_peer_term() {
+            let has_non_voter = next.nodes.iter().any(|node| !node.member.is_voter());
+            next.events.insert_if(Event::NonVoterExcused, has_non_voter);
             next.disk = DiskState::Confirmed(term);
             self.apply_input(next, id, &Input::Confirm(term));
+        } else {
+            next.disk = DiskState::Confirming(check);
         }
     }
 
@@ -264,6 +268,14 @@ impl Configuration {
             self.apply_input(state, id, &input);
         }
     }
+}
+
+/// Returns `check` after `peer` has answered it in `state`.
+fn add_answer(state: &State, check: &CopyCheck, peer: NodeId) -> CopyCheck {
+    let (member, mut check) = (&state.get_node(peer).member, check.clone());
+    let standing = if member.is_voter() { Standing::CheckedVoter } else { Standing::NonVoter };
+    check.record_answer(peer, member.get_term(), standing);
+    check
 }
 
 fn swap_disk(state: &mut State, id: NodeId) {

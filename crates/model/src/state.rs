@@ -3,6 +3,7 @@
 //! The network is the set of all messages ever sent. Any of them may be delivered at any time, any
 //! number of times, or never, which covers loss, duplication, reordering and partitions.
 
+use lanecast_lane::consensus::CopyCheck;
 use lanecast_protocol::{ConsensusMessage, NodeId, Term};
 
 use crate::configuration::{Budget, Configuration};
@@ -17,11 +18,8 @@ pub enum DiskState {
     Intact,
     /// The node has another disk, as which it can restart.
     HasSpare(Hashed<Node>),
-    /// The node has restarted from an old copy, and handles nothing until all peers have answered.
-    Confirming {
-        peers: Vec<NodeId>,
-        term: Term,
-    },
+    /// The node has restarted from an old copy, and handles nothing until this check ends.
+    Confirming(CopyCheck),
     /// The peers' highest term was this one.
     Confirmed(Term),
 }
@@ -143,7 +141,8 @@ impl State {
         let node = self.get_node(envelope.destination);
         let is_leading = |term| node.member.is_leader() && node.member.get_term() == term;
         // A term that is on disk decreases only if the disk is replaced.
-        let is_replaceable = configuration.faulty_disk == Some(envelope.destination)
+        let is_replaceable = [configuration.faulty_disk, configuration.second_faulty_disk]
+            .contains(&Some(envelope.destination))
             && self.budget.wipes + self.budget.disk_swaps + self.budget.old_copies > 0;
         let term_min = if is_replaceable { Term(0) } else { node.durable.get_term() };
         match envelope.message {

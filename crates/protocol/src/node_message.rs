@@ -121,8 +121,19 @@ pub struct Evidence {
     pub record_count: u64,
     /// An entry that each lane is known to have committed.
     pub frontiers: Vec<(LaneId, LogEnd)>,
-    /// From a lane node: its term in each lane in which it is a voter.
-    pub voter_terms: Vec<(LaneId, Term)>,
+    /// From a lane node: its term in each lane of which it is a member.
+    pub member_terms: Vec<(LaneId, Term, Standing)>,
+}
+
+/// How far a member's term can be relied on, in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Standing {
+    /// The member is not a voter according to its own log, or has found its disk to be old.
+    NonVoter,
+    /// The member is a voter according to its own log, which may be an old copy.
+    UncheckedVoter,
+    /// The member is a voter according to its own log, and has finished its disk check.
+    CheckedVoter,
 }
 
 /// An entry without its content.

@@ -15,6 +15,7 @@
 //! - A member whose disk may be an old copy moves past every term that it may have voted in. For a
 //!   log that ends in a term that it may have forgotten, its vote counts only if all voters vote.
 
+mod copy_check;
 mod election;
 mod log;
 mod membership;
@@ -25,6 +26,7 @@ use lanecast_protocol::{
     Round, Term, WalRecord,
 };
 
+pub use copy_check::CopyCheck;
 use election::Vote;
 pub use log::{Log, LogRead};
 pub use replication::{FollowerProgress, NewEntry};

@@ -127,6 +127,31 @@ fn second_data_fault_during_the_catch_up_of_a_copy_moves_nothing_acknowledged() 
     }
 }
 
+/// Neither copy can answer the other's disk check as a voter.
+#[test]
+fn two_of_five_members_rejoin_from_copies_in_which_they_are_learners() {
+    let topology = Topology { member_count: 5, lane_node_count: 5, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(topology, 1);
+    let nodes = cluster.list_members(LANE).split_off(3);
+    let mut snapshots = Vec::new();
+    for &node in &nodes {
+        cluster.wipe_disk(node);
+        cluster.start_node(node);
+        cluster.wait_until(TIMEOUT, "the disk is checked", |it| it.is_disk_checked(node));
+        assert!(!cluster.find_member(node, LANE).unwrap().is_voter());
+        snapshots.push(cluster.take_disk_snapshot(node));
+        cluster.wait_until_converged(TIMEOUT);
+    }
+    for (&node, snapshot) in nodes.iter().zip(&snapshots) {
+        cluster.restore_disk(node, snapshot, RestoreMode::Copy);
+    }
+    // The witnesses forget the record counts that would show the copies to be old.
+    cluster.list_nodes().into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(1));
+    assert_recovery(&mut cluster);
+    assert_eq!(cluster.get_coverage().get_count(RareState::OldDiskDetected), 0);
+}
+
 #[test]
 fn failed_sync_stops_the_node_and_the_others_deliver() {
     let mut cluster = Cluster::start(Topology::default(), 1);
