@@ -102,7 +102,8 @@ pub fn run_replica<S: StateMachine>(
     let storage = Box::new(result_file);
     let mut replica =
         Replica::new(read_clock(), config.clone(), node, first_stream_id, state_machine, storage);
-    let frontier_file = FrontierFile::new(directory, config.cluster_id, config.lanes.len());
+    let frontier_file =
+        FrontierFile::new(Arc::new(SystemDisk), directory, config.cluster_id, config.lanes.len());
     replica.restore_frontiers(frontier_file.load_frontiers());
     let frontier_writer = FrontierWriter::spawn(frontier_file).map_err(ReplicaError::Thread)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();

@@ -8,15 +8,15 @@
 //! Integers are little-endian, and the checksum is the XXH3-64 of all bytes before it. The file is
 //! replaced atomically. It is one witness among several, so no failure here stops the replica.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread;
 use std::time::Duration;
 
 use lanecast_protocol::{ClusterId, LogEnd, LogIndex, Term, Timestamp};
-use lanecast_storage::disk::{SystemDisk, write_file_atomically};
+use lanecast_storage::disk::{Disk, read_file, write_file_atomically};
 use xxhash_rust::xxh3::xxh3_64;
 
 const FILE_NAME: &str = "frontiers";
@@ -25,15 +25,21 @@ const FORMAT_VERSION: u32 = 1;
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct FrontierFile {
+    disk: Arc<dyn Disk>,
     directory: PathBuf,
     header: Vec<u8>,
     lane_count: usize,
 }
 
 impl FrontierFile {
-    pub fn new(directory: PathBuf, cluster_id: ClusterId, lane_count: usize) -> FrontierFile {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        directory: PathBuf,
+        cluster_id: ClusterId,
+        lane_count: usize,
+    ) -> FrontierFile {
         let header = [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &cluster_id.0].concat();
-        FrontierFile { directory, header, lane_count }
+        FrontierFile { disk, directory, header, lane_count }
     }
 
     /// Returns the stored frontiers, or those of empty logs if the file is missing or unusable.
@@ -49,9 +55,7 @@ impl FrontierFile {
 
     fn read_frontiers(&self) -> io::Result<Vec<LogEnd>> {
         let expected_bytes = self.header.len() + 16 * self.lane_count + 8;
-        let mut bytes = Vec::new();
-        let file = File::open(self.directory.join(FILE_NAME))?;
-        file.take(expected_bytes as u64 + 1).read_to_end(&mut bytes)?;
+        let bytes = read_file(&*self.disk, &self.directory.join(FILE_NAME), expected_bytes)?;
         let (content, _) = (bytes.split_last_chunk())
             .filter(|_| bytes.len() == expected_bytes)
             .filter(|&(content, checksum)| xxh3_64(content).to_le_bytes() == *checksum)
@@ -73,7 +77,7 @@ impl FrontierFile {
         let fields = frontiers.iter().flat_map(|frontier| [frontier.term.0, frontier.index.0]);
         bytes.extend(fields.flat_map(u64::to_le_bytes));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        write_file_atomically(&SystemDisk, &self.directory.join(FILE_NAME), &bytes)
+        write_file_atomically(&*self.disk, &self.directory.join(FILE_NAME), &bytes)
     }
 }
 
@@ -119,6 +123,10 @@ impl FrontierWriter {
 mod tests {
     use std::fs;
 
+    use lanecast_storage::disk::{MemoryDisk, SystemDisk};
+    use rand::SeedableRng;
+    use rand::rngs::StdRng;
+
     use super::*;
 
     const FRONTIERS: [LogEnd; 1] = [LogEnd { term: Term(2), index: LogIndex(0x0304) }];
@@ -126,7 +134,8 @@ mod tests {
     #[test]
     fn frontiers_are_read_back_from_the_pinned_format() {
         let directory = tempfile::tempdir().unwrap();
-        let file = FrontierFile::new(directory.path().into(), ClusterId([7; 16]), 1);
+        let file =
+            FrontierFile::new(Arc::new(SystemDisk), directory.path().into(), ClusterId([7; 16]), 1);
         assert_eq!(file.load_frontiers(), [LogEnd::default()]);
         file.write_frontiers(&FRONTIERS).unwrap();
         assert_eq!(file.load_frontiers(), FRONTIERS);
@@ -137,10 +146,41 @@ mod tests {
     }
 
     #[test]
+    fn crash_at_any_operation_leaves_the_old_or_the_new_frontiers() {
+        let new_frontiers = [LogEnd { term: Term(3), index: LogIndex(0x0400) }];
+        let is_write_completed = |operation_count, seed| {
+            let (disk, directory) = (MemoryDisk::default(), PathBuf::from("/replica"));
+            disk.create_directory(&directory).unwrap();
+            let file = FrontierFile::new(Arc::new(disk.clone()), directory, ClusterId([7; 16]), 1);
+            file.write_frontiers(&FRONTIERS).unwrap();
+            disk.inject_failure(operation_count, io::ErrorKind::Other);
+            let is_completed = file.write_frontiers(&new_frontiers).is_ok();
+            disk.clear_failure();
+            disk.lose_power(&mut StdRng::seed_from_u64(seed));
+            let actual = file.read_frontiers().unwrap();
+            assert!(
+                actual == new_frontiers || (actual == FRONTIERS && !is_completed),
+                "{actual:?}"
+            );
+            file.write_frontiers(&new_frontiers).unwrap();
+            assert_eq!(file.load_frontiers(), new_frontiers);
+            is_completed
+        };
+        let count_completions = |count| (0..32).filter(|&it| is_write_completed(count, it)).count();
+        let operation_count = (0..100).find(|&count| count_completions(count) == 32);
+        assert!(operation_count > Some(3), "operation_count={operation_count:?}");
+    }
+
+    #[test]
     fn damaged_and_foreign_files_are_ignored() {
         let directory = tempfile::tempdir().unwrap();
         let open_file = |cluster_byte, lane_count| {
-            FrontierFile::new(directory.path().into(), ClusterId([cluster_byte; 16]), lane_count)
+            FrontierFile::new(
+                Arc::new(SystemDisk),
+                directory.path().into(),
+                ClusterId([cluster_byte; 16]),
+                lane_count,
+            )
         };
         open_file(7, 1).write_frontiers(&FRONTIERS).unwrap();
         assert_eq!(open_file(8, 1).load_frontiers(), [LogEnd::default()]);

@@ -10,6 +10,7 @@ use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use crate::result_file::ResultFile;
 use crate::source::ScriptedSource;
 
 pub const NEAR: usize = 0;
@@ -117,6 +118,7 @@ pub struct Cluster {
     /// The replica's initial state.
     pub counter: Counter,
     pub replica: Replica<Counter>,
+    pub result_file: ResultFile,
     pub host: Host,
     pub sources: Vec<ScriptedSource>,
     /// The committed log of each lane.
@@ -170,9 +172,10 @@ fn create_replica(
     config: &Arc<ClusterConfig>,
     index: usize,
     counter: &Counter,
+    result_file: &ResultFile,
     now_ms: u64,
 ) -> Replica<Counter> {
-    let (now, storage) = (Timestamp(now_ms * 1000), Box::new(Vec::new()));
+    let (now, storage) = (Timestamp(now_ms * 1000), Box::new(result_file.clone()));
     let node = &config.nodes[usize::from(FIRST_REPLICA_ID) + index];
     Replica::new(now, config.clone(), node, now_ms << 16, counter.clone(), storage)
 }
@@ -191,8 +194,10 @@ impl Cluster {
         counter: Counter,
     ) -> Cluster {
         let config = build_config(lane_count, replica_count);
+        let result_file = ResultFile::default();
         Cluster {
-            replica: create_replica(&config, replica_index, &counter, 0),
+            replica: create_replica(&config, replica_index, &counter, &result_file, 0),
+            result_file,
             replica_index,
             counter,
             config,
@@ -217,7 +222,8 @@ impl Cluster {
     }
 
     pub fn restart_replica(&mut self) {
-        self.replica = create_replica(&self.config, self.replica_index, &self.counter, self.now_ms);
+        let Cluster { config, replica_index, counter, result_file, now_ms, .. } = self;
+        self.replica = create_replica(config, *replica_index, counter, result_file, *now_ms);
         self.host.applied_count = 0;
         self.sources.iter_mut().for_each(ScriptedSource::clear_cursors);
     }
@@ -263,6 +269,16 @@ impl Cluster {
         self.logs[lane.to_index()].push(entry);
         for source in &mut self.sources {
             source.replicate_log(lane, &self.logs[lane.to_index()]);
+        }
+    }
+
+    /// Writes `entry_count` entries of a deposed leader after lane 0's committed log on the near source.
+    pub fn write_stale_tail(&mut self, entry_count: usize) {
+        let mut previous = self.logs[0].last().cloned();
+        for _ in 0..entry_count {
+            let entry = self.build_entry(LaneId(0), 1, previous.as_ref(), 3);
+            self.sources[NEAR].write_entry(entry.clone());
+            previous = Some(entry);
         }
     }
 
@@ -332,10 +348,12 @@ impl Cluster {
         // The pass comes first, so that a resumed replica sees its timers before its sockets.
         if !self.is_replica_paused {
             let mut outbox = Outbox::default();
-            self.replica
-                .run_pass(Timestamp(self.now_ms * 1000), &mut self.host, &mut outbox)
-                .unwrap();
-            self.route_outbox(outbox);
+            let now = Timestamp(self.now_ms * 1000);
+            match self.replica.run_pass(now, &mut self.host, &mut outbox) {
+                Ok(_) => self.route_outbox(outbox),
+                Err(error) if error.kind() == ResultFile::CRASH => self.restart_replica(),
+                Err(error) => panic!("{error}"),
+            }
         }
         for index in 0..self.sources.len() {
             if !self.sources[index].is_paused {

@@ -4,21 +4,11 @@ use lanecast_protocol::*;
 
 use crate::cluster::{Cluster, NEAR};
 
-/// Writes `entry_count` entries of a deposed leader after lane 0's committed log on the near source.
-fn write_stale_tail(cluster: &mut Cluster, entry_count: usize) {
-    let mut previous = cluster.logs[0].last().cloned();
-    for _ in 0..entry_count {
-        let entry = cluster.build_entry(LaneId(0), 1, previous.as_ref(), 3);
-        cluster.sources[NEAR].write_entry(entry.clone());
-        previous = Some(entry);
-    }
-}
-
 #[test]
 fn uncommitted_tail_is_not_applied_and_is_replaced_in_the_same_epoch() {
     let mut cluster = Cluster::new(1, 0);
     cluster.run_rounds(10);
-    write_stale_tail(&mut cluster, 5);
+    cluster.write_stale_tail(5);
     cluster.advance_time(3000);
     assert_eq!(cluster.get_applied(), cluster.get_head());
 
@@ -32,7 +22,7 @@ fn diverged_tail_that_holds_all_credit_is_discarded() {
     let mut cluster = Cluster::new(128, 0);
     cluster.run_rounds(4);
     cluster.payload_bytes = 32_000;
-    write_stale_tail(&mut cluster, 40);
+    cluster.write_stale_tail(40);
     cluster.payload_bytes = 8;
     cluster.advance_time(50);
 

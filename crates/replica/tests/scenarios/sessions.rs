@@ -132,6 +132,55 @@ fn submission_is_refused() {
 }
 
 #[test]
+fn live_tail_never_sees_entries_that_are_overwritten() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.run_rounds(10);
+    let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
+    cluster.write_stale_tail(5);
+    cluster.advance_time(1000);
+    assert_eq!(cluster.sources[NEAR].uncommitted_stream_ids.len(), 1);
+    cluster.run_rounds(10);
+    cluster.advance_time(100);
+    assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 0);
+}
+
+/// The near source keeps its stale entries at indexes that the others have long since committed.
+#[test]
+fn history_tail_never_sees_entries_that_are_overwritten() {
+    let mut cluster = Cluster::new(1, 0);
+    cluster.run_rounds(10);
+    cluster.sources[NEAR].lag_entry_count = usize::MAX;
+    cluster.write_stale_tail(5);
+    cluster.run_rounds(HISTORY_ROUND_COUNT);
+    let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
+    cluster.run_rounds(400);
+    cluster.advance_time(100);
+    assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 0);
+    let stream_count = cluster.sources[NEAR].uncommitted_stream_ids.len();
+    assert_eq!(stream_count, 2, "the live and the history stream must get the stale entries");
+}
+
+#[test]
+fn crash_at_any_write_of_the_result_log_changes_no_state_position_or_result() {
+    let run_cluster = |crash| {
+        let mut cluster = Cluster::new(5, 0);
+        cluster.result_file.lock_state().crash = crash;
+        cluster.run_rounds(700);
+        cluster.wait_until_applied(1000);
+        assert_eq!(cluster.result_file.lock_state().crash, None, "the crash did not happen");
+        let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
+        cluster.advance_time(200);
+        assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 0);
+        (cluster.replica.build_status(), cluster.result_file.lock_state().write_count)
+    };
+    let (expected, write_count) = run_cluster(None);
+    assert!(write_count >= 4, "write_count={write_count}");
+    for crash in (0..write_count).flat_map(|index| [0, 1, 2].map(|halves| (index, halves))) {
+        assert_eq!(run_cluster(Some(crash)).0, expected, "crash={crash:?}");
+    }
+}
+
+#[test]
 fn tails_cross_from_history_to_live_without_a_gap() {
     let mut cluster = Cluster::new(3, 0);
     cluster.payload_bytes = 6000;

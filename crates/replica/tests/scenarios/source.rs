@@ -1,6 +1,6 @@
 //! A lane node that serves feeds from logs that the scenario sets.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanecast_protocol::{Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex};
 
@@ -23,6 +23,8 @@ pub struct ScriptedSource {
     /// The number of cursors that were started or restarted.
     pub epoch_count: usize,
     pub sent_bytes: usize,
+    /// The streams that were sent an entry beyond this source's committed log.
+    pub uncommitted_stream_ids: BTreeSet<u64>,
 }
 
 impl ScriptedSource {
@@ -36,6 +38,7 @@ impl ScriptedSource {
             entry_rate: 16,
             epoch_count: 0,
             sent_bytes: 0,
+            uncommitted_stream_ids: BTreeSet::new(),
         }
     }
 
@@ -102,6 +105,9 @@ impl ScriptedSource {
                 state.received_bytes += entry.estimate_bytes() as u64;
                 state.next_index = LogIndex::next(entry.index);
                 self.sent_bytes += entry.estimate_bytes();
+                if entry.index.0 as usize > self.commit_counts[lane.to_index()] {
+                    self.uncommitted_stream_ids.insert(stream_id);
+                }
                 entries.push(entry.clone());
             }
             if std::mem::take(is_reply_due) || !entries.is_empty() {

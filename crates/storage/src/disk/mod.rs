@@ -89,7 +89,7 @@ pub fn write_file_atomically(disk: &dyn Disk, path: &Path, bytes: &[u8]) -> io::
 }
 
 /// Reads a whole file of at most `bytes_max` bytes.
-pub(crate) fn read_file(disk: &dyn Disk, path: &Path, bytes_max: usize) -> io::Result<Vec<u8>> {
+pub fn read_file(disk: &dyn Disk, path: &Path, bytes_max: usize) -> io::Result<Vec<u8>> {
     let file = disk.open_file(path, OpenMode::Read)?;
     let length = file.get_length()?;
     if length > bytes_max as u64 {

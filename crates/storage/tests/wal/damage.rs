@@ -4,9 +4,9 @@ use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
 
-use lanecast_protocol::{LaneId, LogIndex};
+use lanecast_protocol::{LaneId, LogIndex, Term, WalRecord};
 use lanecast_storage::disk::{MemoryDisk, SECTOR_BYTES};
-use lanecast_storage::{DataDirectory, WalError};
+use lanecast_storage::{DataDirectory, Wal, WalError};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -172,6 +172,46 @@ fn segment_of_another_directory_or_sequence_is_refused() {
         fs::copy(source, get_segment_path(&directory, 0)).unwrap();
         let result = OpenLog::open(&directory, SMALL_SEGMENTS).map(drop);
         assert!(matches!(result, Err(WalError::ForeignSegment { field, .. }) if field == expected));
+    }
+}
+
+/// Nothing reuses segments, but a file system may expose a deleted file's sectors after a crash.
+#[test]
+fn old_groups_after_the_end_of_a_segment_are_never_replayed() {
+    let write_log = |directory: &DataDirectory, group_count| {
+        let mut log = OpenLog::open(directory, SMALL_SEGMENTS).unwrap();
+        for _ in 0..group_count {
+            // Such a record is valid at any offset, and its group fills one sector.
+            log.commit_records(&[WalRecord::Term { lane: LaneId(0), term: Term(7) }]).unwrap();
+        }
+    };
+    let root = tempfile::tempdir().unwrap();
+    let [directory, other] = ["a", "b"].map(|name| create_real_directory(&root.path().join(name)));
+    write_log(&directory, 30);
+    write_log(&other, 40);
+    let read_segment = |directory, index| fs::read(get_segment_path(directory, index)).unwrap();
+    let (path, segment) = (get_segment_path(&directory, 1), read_segment(&directory, 1));
+    let end_offset = segment.len();
+    for (name, old_groups) in [
+        ("sequence", read_segment(&directory, 0).split_off(end_offset)),
+        ("directory_id", read_segment(&other, 1).split_off(end_offset)),
+        ("offset", segment[SECTOR_BYTES..].to_vec()),
+    ] {
+        assert!(old_groups.len() > SECTOR_BYTES, "{name}");
+        fs::write(&path, [&segment[..], &old_groups].concat()).unwrap();
+        let mut record_count = 0;
+        let result = Wal::open_with_options(&directory, SMALL_SEGMENTS, &mut |_| record_count += 1);
+        let result = result.map(drop);
+        let is_reported =
+            matches!(result, Err(WalError::Damaged { offset, .. }) if offset == end_offset as u64);
+        assert!(is_reported, "groups of another {name}: {result:?}");
+        assert_eq!(record_count, 30, "groups of another {name}");
+
+        // After a lost first sector they count as the rest of a torn group.
+        let torn_group = [&[0; SECTOR_BYTES], &old_groups[SECTOR_BYTES..]].concat();
+        fs::write(&path, [&segment[..], &torn_group].concat()).unwrap();
+        assert_eq!(OpenLog::open(&directory, SMALL_SEGMENTS).unwrap().replayed.len(), 30, "{name}");
+        assert_eq!(read_segment(&directory, 1), segment, "{name}");
     }
 }
 

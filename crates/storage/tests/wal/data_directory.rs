@@ -1,9 +1,15 @@
 //! A data directory serves only its own node, and only one process.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
 
 use lanecast_protocol::{ClusterId, NodeId};
+use lanecast_storage::disk::MemoryDisk;
 use lanecast_storage::{DataDirectory, DataDirectoryError as Error, NodeIdentity, WalError};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::support::*;
 
@@ -58,6 +64,34 @@ fn damaged_identity_is_not_taken_for_that_of_another_node() {
     let text = fs::read_to_string(&path).unwrap();
     fs::write(path, text.replace("node_id = 3", "node_id = 2")).unwrap();
     assert!(matches!(DataDirectory::open(&root, IDENTITY), Err(Error::MalformedIdentity { .. })));
+}
+
+/// Replicas and lane nodes replace a directory whose identity is lost, again after each crash.
+#[test]
+fn crash_at_any_operation_of_a_replacement_needs_no_operator() {
+    let path = Path::new(DATA_PATH);
+    let replace_directory = |disk: &MemoryDisk, directory_id| {
+        DataDirectory::replace_on_disk(Arc::new(disk.clone()), path, IDENTITY, directory_id)
+    };
+    let is_replacement_completed = |operation_count, seed| {
+        let (disk, _) = create_memory_directory();
+        disk.modify_file(&path.join("identity.toml"), Vec::clear).unwrap();
+        disk.inject_failure(operation_count, ErrorKind::Other);
+        let is_completed = replace_directory(&disk, 1).is_ok();
+        disk.clear_failure();
+        disk.lose_power(&mut StdRng::seed_from_u64(seed));
+        let open_directory = || DataDirectory::open_on_disk(Arc::new(disk.clone()), path, IDENTITY);
+        if let Err(error) = open_directory() {
+            assert!(error.is_data_loss() && !is_completed, "{error}");
+            replace_directory(&disk, 2).unwrap();
+        }
+        assert_eq!(OpenLog::open(&open_directory().unwrap(), SMALL_SEGMENTS).unwrap().replayed, []);
+        is_completed
+    };
+    let count_completions =
+        |count| (0..8).filter(|&it| is_replacement_completed(count, it)).count();
+    let operation_count = (0..100).find(|&count| count_completions(count) == 8);
+    assert!(operation_count > Some(10), "operation_count={operation_count:?}");
 }
 
 #[test]
