@@ -33,6 +33,31 @@ A directory that has never been used is treated the same way, because copying th
 to a machine a second time is the likeliest operator mistake. The cost is that all members must be
 present at the very first start.
 
+At first every peer had to answer *as a voter*, since a wiped peer's term bounds nothing. One simulator seed
+in 160,000 showed the cost: two of five members were restored from copies made while they were learners,
+and each waited for the other to become a voter.
+
+| Option | Result |
+|---|---|
+| Accept any answer | With three members, a copy, a wiped peer and a peer that missed the first election would start a second history. Rejected by reasoning. |
+| Give a copy that is not a voter a new incarnation | Incarnations are per node, so a learner in one lane would lose its votes in all others. Rejected by reasoning. |
+| Excuse a non-voter once a majority of the members have answered as checked voters, after term 0 | Chosen. Every won election involved one of that majority. The rule is unchanged for three members. |
+
+The rule is `CopyCheck`, which the model now runs instead of its own version. The exhaustive configurations
+with an old copy kept their state counts, and `five_random_old_disk` gained a wipe of a second node.
+
+## A round that no clock has reached
+
+Five more of those 160,000 seeds had healthy leaders that appended nothing. A node's round clock had jumped
+forward, it had closed a round far ahead, and it had crashed before any aggregator learned its time. Its
+successor inherited the round and waited for its own clock to get there, which stopped the lane's admission
+and its promotions. Only a restart took the clock from the log. One jump came without any clock fault: replies
+to an earlier process's clock requests were taken for round trips of 52 s.
+
+Such replies are now ignored, and a new leader moves its clock to the round that it inherits. The second change
+alone cured all five seeds. Letting every follower follow its log was
+rejected: leaders close rounds ahead of their clocks, so nodes would push each other forward without end.
+
 ## Damage
 
 Repairing single records from peers would keep the rest of the log, but needs a second replication

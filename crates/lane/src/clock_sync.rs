@@ -25,6 +25,7 @@ pub struct ClockSync {
     peers: Vec<Peer>,
     request_count: usize,
     next_request: Timestamp,
+    started_at: Timestamp,
 }
 
 impl ClockSync {
@@ -42,6 +43,7 @@ impl ClockSync {
             peers: peers.collect(),
             request_count: 0,
             next_request: now,
+            started_at: now,
         }
     }
 
@@ -57,6 +59,14 @@ impl ClockSync {
     /// Returns when the current round ends in this region.
     pub fn get_next_round_end(&self, now: Timestamp) -> Timestamp {
         now + self.clock.get_time_to_round_end(now + self.delays.get_round_offset())
+    }
+
+    /// Ends `round` now, unless it has ended. A new leader calls this with its log's last round: the
+    /// clock that closed that round may be gone, and the lane appends nothing until another is there.
+    pub fn advance_to_round(&mut self, now: Timestamp, round: Round) {
+        if round > self.get_ended_round(now) {
+            self.clock.advance_to_round(now, round);
+        }
     }
 
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
@@ -75,6 +85,10 @@ impl ClockSync {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.aggregator == source) else {
             return;
         };
+        // A reply to an earlier process measures no round trip, and may be from before a reboot.
+        if !(self.started_at..=now).contains(&reply.sent_at) {
+            return;
+        }
         // The first sample includes the connection's set-up, so it corrects nothing by itself.
         let sample_us = now.duration_since(reply.sent_at).as_micros() as u64;
         let shortest_us = peer.shortest_round_trip_us.map(|shortest_us| shortest_us.min(sample_us));

@@ -176,7 +176,12 @@ impl LaneHost {
         // No replica can apply an entry before some member has synced it.
         let is_feed_due = std::mem::take(&mut self.has_synced) || is_tick_due;
         for (lane, feed) in &mut self.lanes {
-            has_leadership_changed |= lane.update_leadership(now, ended_round, &self.shared);
+            let has_changed = lane.update_leadership(now, ended_round, &self.shared);
+            if has_changed && lane.get_member().is_leader() {
+                let inherited_round = lane.get_member().get_log().get_last().round;
+                self.shared.clock_sync.advance_to_round(now, inherited_round);
+            }
+            has_leadership_changed |= has_changed;
             lane.update_lookahead(now, was_paused, &self.shared);
             if is_tick_due && self.disk_check.is_none() {
                 lane.handle_tick(now, ended_round, was_paused, &mut self.shared);

@@ -41,6 +41,11 @@ impl RoundClock {
         Duration::from_micros(self.round_us - self.read_us(now) % self.round_us)
     }
 
+    /// Jumps to the end of `round` if that is ahead.
+    pub fn advance_to_round(&mut self, now: Timestamp, round: Round) {
+        self.follow_peer(now, round.0 * self.round_us, 0);
+    }
+
     /// Jumps to a peer's time if that is ahead. `round_trip_us` is the shortest one ever measured.
     pub fn follow_peer(&mut self, now: Timestamp, peer_clock_us: u64, round_trip_us: u64) {
         let peer_now_us = peer_clock_us + (round_trip_us / 2).saturating_sub(DELAY_MARGIN_US);

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::NodeId;
-use lanecast_simulator::{Cluster, Load, Topology};
+use lanecast_protocol::{NodeId, NodeMessage, Role};
+use lanecast_simulator::{Cluster, Delivery, Load, Topology};
 
 use crate::support::*;
 
 const DURATION: Duration = Duration::from_secs(4);
+/// Two runs differ by up to two rounds through the phases of their timers.
+const PHASE_TOLERANCE: Duration = Duration::from_millis(10);
 
 /// Applies `fault` to a node that leads one lane and follows two, and is a gateway and an
 /// aggregator. Returns the longest delivery times before and after it.
@@ -32,6 +34,39 @@ fn drift_of_a_tenth_adds_at_most_a_few_rounds() {
     }
 }
 
+/// A node without a running clock has no timers, so the others must do its work as if it were paused.
+#[test]
+fn stopped_clock_costs_one_takeover_and_no_more_than_a_paused_node() {
+    let measure_delivery_times = |fault: fn(&mut Cluster, NodeId), member_index: usize| {
+        let mut cluster = Cluster::start(Topology::default(), 1);
+        cluster.start_load(Load::default());
+        let node = get_members(&cluster)[member_index];
+        fault(&mut cluster, node);
+        let times = [(); 2].map(|()| assert_continuous_delivery(&mut cluster, DURATION));
+        assert_recovery(&mut cluster);
+        times
+    };
+    for index in 0..3 {
+        let [takeover_time, settled_time] =
+            measure_delivery_times(|cluster, node| cluster.set_clock_rate(node, 0.0), index);
+        let paused_times = measure_delivery_times(Cluster::pause_node, index);
+        println!("index={index} times={takeover_time:?},{settled_time:?} paused={paused_times:?}");
+        assert!(takeover_time <= paused_times[0] + PHASE_TOLERANCE);
+        assert!(settled_time <= paused_times[1] + PHASE_TOLERANCE);
+    }
+}
+
+#[test]
+fn clock_step_of_up_to_a_day_delays_only_until_the_other_clocks_follow() {
+    for step in [1, 3600, 86_400].map(Duration::from_secs) {
+        let (healthy_time, delivery_time) =
+            apply_clock_fault(|cluster, node| cluster.step_clock(node, step));
+        // Each node asks one of the three aggregators every 20 ms; the longest round trip is 80 ms.
+        let delivery_time_max = healthy_time + Duration::from_millis(3 * 20 + 80);
+        assert!(delivery_time <= delivery_time_max, "step={step:?} time={delivery_time:?}");
+    }
+}
+
 #[test]
 fn stopped_slow_or_fast_clock_keeps_the_bound() {
     for rate in [0.0, 0.01, 0.1, 0.5, 2.0, 10.0] {
@@ -40,10 +75,38 @@ fn stopped_slow_or_fast_clock_keeps_the_bound() {
     }
 }
 
+/// The step survives only in the round of a committed entry.
 #[test]
-fn clock_step_of_up_to_a_day_keeps_the_bound() {
-    for step in [1, 3600, 86_400].map(Duration::from_secs) {
-        println!("step={step:?}");
-        apply_clock_fault(|cluster, node| cluster.step_clock(node, step));
-    }
+fn successor_continues_from_a_round_that_no_running_clock_has_reached() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let leader = cluster.get_leader(LANE);
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::ClockRequest { .. } | NodeMessage::ClockReply(_)
+            if envelope.source.node == leader =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.step_clock(leader, Duration::from_secs(3600));
+    cluster.run_for(Duration::from_millis(200));
+    let closed_round = cluster.get_committed_entries(LANE).last().unwrap().round;
+    assert!(closed_round.0 > cluster.get_complete_round().0 + 100_000);
+    cluster.crash_node(leader);
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(1));
+}
+
+#[test]
+fn replies_to_an_earlier_process_do_not_move_the_clock() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    let (node, aggregator) = (NodeId(1), cluster.list_nodes_with_role(Role::Aggregator)[0]);
+    cluster.pause_node(aggregator);
+    cluster.run_for(Duration::from_millis(200));
+    cluster.crash_node(node);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.start_node(node);
+    assert_recovery(&mut cluster);
+    let round_count = cluster.get_complete_round().0 as u32;
+    let clock_time = cluster.get_config().get_round_duration() * round_count;
+    assert!(clock_time < cluster.get_time() + Duration::from_millis(100), "{clock_time:?}");
 }
