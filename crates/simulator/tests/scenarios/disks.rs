@@ -8,20 +8,21 @@ use lanecast_simulator::{Cluster, Load, NodeState, RareState, RestoreMode, Topol
 
 use crate::support::*;
 
-/// Segments are small, so that creates and renames are lost as well as sectors.
+/// Segments are small, so that creates and renames are lost as well as sectors. About one cut of a
+/// node in nine tears a write, so the test has 90 of them.
 #[test]
 fn power_loss_of_all_nodes_under_load_loses_nothing_acknowledged() {
     let disk_latency = Duration::from_millis(5);
     let topology = Topology { wal_segment_bytes: 64 << 10, disk_latency, ..Topology::default() };
     let mut cluster = Cluster::start(topology, 1);
-    for _ in 0..12 {
+    for _ in 0..30 {
         cluster.start_load(Load { rate: 500.0, memo_bytes_max: 2000, ..Load::default() });
         cluster.run_for(Duration::from_millis(300));
         assert!(cluster.get_unfinished_call_count() > 0);
         cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
         assert_recovery(&mut cluster);
     }
-    assert!(cluster.list_wal_files(NodeId(1)).len() > 12);
+    assert!(cluster.list_wal_files(NodeId(1)).len() > 30);
     let coverage = cluster.get_coverage();
     assert!(coverage.get_count(RareState::TornWrite) > 0);
     assert!(coverage.get_count(RareState::UnsyncedWriteSurvived) > 0);
