@@ -39,6 +39,8 @@ enum Command {
     Status(commands::status::Arguments),
     /// Run a workload on a local cluster, check the guarantees and write a report.
     Bench(commands::bench::Arguments),
+    /// Plot several benchmark reports together, as SVG.
+    Plot(commands::plot::Arguments),
     /// Run the proxy that adds regional delays to a local cluster.
     #[command(hide = true)]
     LinkEmulator(commands::link_emulator::Arguments),
@@ -66,6 +68,7 @@ fn main() -> ExitCode {
         Command::Balance(arguments) => commands::balance::run_command(arguments),
         Command::Status(arguments) => commands::status::run_command(arguments),
         Command::Bench(arguments) => commands::bench::run_command(arguments),
+        Command::Plot(arguments) => commands::plot::run_command(arguments),
         Command::LinkEmulator(arguments) => commands::link_emulator::run_command(arguments),
     };
     result.unwrap_or_else(|error| {

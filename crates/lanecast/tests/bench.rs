@@ -110,6 +110,22 @@ fn wait_until_process_count(directory: &Path, expected: usize) {
     }
 }
 
+/// Checks the output of `bench --plot`, and that `lanecast plot` accepts the report.
+fn assert_plots(directory: &Path) {
+    let read_plot = |name| fs::read_to_string(directory.join("plots").join(name)).unwrap();
+    let svg = read_plot("run.svg");
+    assert!(svg.contains("workload.toml") && svg.contains("isolate region:west"), "{svg}");
+    let run_plot = |report| {
+        let arguments = ["plot", "event", report, "--output", "plots/event.svg"];
+        Command::new(BINARY).current_dir(directory).args(arguments).output().unwrap()
+    };
+    assert_exit_code(&run_plot("A & B=report.json"), 0);
+    assert!(read_plot("event.svg").contains("A &amp; B"));
+    let output = run_plot("workload.toml");
+    assert_exit_code(&output, 2);
+    assert!(output.stderr.starts_with(b"error: workload.toml is not a report"));
+}
+
 #[test]
 fn bench_runs_every_action_and_writes_a_complete_history() {
     let (directory, mut command) = prepare_bench(
@@ -125,7 +141,9 @@ fn bench_runs_every_action_and_writes_a_complete_history() {
             { at_s = 7, action = "kill", target = "all", duration_ms = 100 },
         ]"#,
     );
-    assert_exit_code(&command.args(["--history", "history"]).output().unwrap(), 0);
+    command.args(["--history", "history", "--plot", "plots/run.svg"]);
+    assert_exit_code(&command.output().unwrap(), 0);
+    assert_plots(directory.path());
     assert_eq!(count_processes(directory.path()), 0);
     assert!(!directory.path().join("data").exists());
 

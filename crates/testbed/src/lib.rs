@@ -7,6 +7,7 @@ pub mod histogram;
 pub mod interrupt;
 pub mod link_emulator;
 pub mod load;
+pub mod plot;
 pub mod progress;
 pub mod report;
 pub mod workload;

@@ -11,6 +11,7 @@ use lanecast_testbed::bench::distributed::{
 };
 use lanecast_testbed::bench::{BenchOptions, run_bench};
 use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
+use lanecast_testbed::plot::{PlotReport, render_timeline};
 use lanecast_testbed::report::Report;
 use lanecast_testbed::workload::Workload;
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
@@ -28,6 +29,9 @@ pub struct Arguments {
     /// Write the full report to this JSON file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Plot the latency and throughput over time, with the events, to this SVG file.
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
     /// Keep the cluster's data in a new subdirectory of DIR, which is removed afterwards
     /// [default: the system's temporary directory].
     #[arg(long)]
@@ -51,7 +55,7 @@ struct DistributedFlags {
     /// Drive the running, unused cluster of this cluster file, and write a partial report. The
     /// credentials of the operator and the banks are in clients/ beside it.
     #[arg(long, value_name = "FILE", requires_all = ["start_at", "report"])]
-    #[arg(conflicts_with_all = ["dir", "history", "keep_logs"])]
+    #[arg(conflicts_with_all = ["dir", "history", "keep_logs", "plot"])]
     cluster: Option<PathBuf>,
     /// Drive the I-th of N shares of the banks. If N is a multiple of the number of regions, part 1
     /// has banks of the first region, part 2 of the second, and so on in rotation.
@@ -75,12 +79,22 @@ struct DistributedFlags {
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { workload, report: report_path, rate_scale, distributed, .. } = arguments;
+    let title = workload.as_deref().and_then(Path::file_name).unwrap_or("Merged report".as_ref());
+    let title = title.to_string_lossy().into_owned();
     let workload =
         workload.map(|path| Workload::load(&path)?.scale_rates(rate_scale)).transpose()?;
     let report_path = report_path.as_deref();
-    report_path.map(prepare_report_path).transpose()?;
-    let save_report =
-        |report: &Report| write_report(report_path, serde_json::to_string_pretty(report)?);
+    let plot_path = arguments.plot.as_deref();
+    report_path.map(|path| prepare_output_path("--report", path)).transpose()?;
+    plot_path.map(|path| prepare_output_path("--plot", path)).transpose()?;
+    let save_report = |report: &Report| {
+        let json = serde_json::to_string_pretty(report)?;
+        write_output(report_path, &json)?;
+        if plot_path.is_none() {
+            return Ok(());
+        }
+        write_output(plot_path, &render_timeline(&title, PlotReport::from_json("", &json)?)?)
+    };
     let Some(workload) = workload else {
         let parts = distributed.merge.iter().map(|path| PartReport::load(path));
         let clock_skew = Duration::from_millis(distributed.clock_skew_ms.into());
@@ -97,7 +111,7 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
             timeout: Duration::from_secs(distributed.timeout),
         };
         return run_to_exit_code(run_part(&options), |part| {
-            let saved = write_report(report_path, serde_json::to_string(&part)?);
+            let saved = write_output(report_path, &serde_json::to_string(&part)?);
             print_summary(&part.build_report(), saved)
         });
     }
@@ -141,15 +155,14 @@ fn print_summary(report: &Report, saved: Result<()>) -> Result<ExitCode> {
     Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn write_report(path: Option<&Path>, json: String) -> Result<()> {
+pub fn write_output(path: Option<&Path>, text: &str) -> Result<()> {
     let Some(path) = path else { return Ok(()) };
-    fs::write(path, json + "\n")
-        .with_context(|| format!("cannot write the report {}", path.display()))
+    fs::write(path, format!("{text}\n")).with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Creates the report's directory, so that a bad path fails before the run instead of after it.
-fn prepare_report_path(path: &Path) -> Result<()> {
-    ensure!(!path.is_dir(), "--report {} is a directory", path.display());
+/// Creates the directory of `path`, so that a bad path fails before the run instead of after it.
+pub fn prepare_output_path(flag: &str, path: &Path) -> Result<()> {
+    ensure!(!path.is_dir(), "{flag} {} is a directory", path.display());
     fs::create_dir_all(path.parent().unwrap_or(path))
         .with_context(|| format!("cannot create the directory of {}", path.display()))
 }

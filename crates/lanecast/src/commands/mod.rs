@@ -9,6 +9,7 @@ pub mod link_emulator;
 pub mod local;
 pub mod node;
 mod output;
+pub mod plot;
 mod posting_input;
 pub mod status;
 pub mod submit;

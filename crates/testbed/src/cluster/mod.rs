@@ -30,8 +30,8 @@ use directory::OpenDirectory;
 pub use disk_faults::RestoreMode;
 use emulator::EmulatorProcess;
 pub use emulator::LINK_EMULATOR_NAME;
-use process::ManagedProcess;
-pub use process::{ResourceUsage, UnexpectedExit, bind_to_parent_process};
+pub use ports::PortReservation;
+pub use process::{ManagedProcess, ResourceUsage, UnexpectedExit, bind_to_parent_process};
 pub use status::{ClusterStatus, StatusReader};
 pub use volume::{Volume, VolumeKind};
 

@@ -20,7 +20,7 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Owns blocks of ports until it is dropped.
-pub(super) struct PortReservation {
+pub struct PortReservation {
     block_listeners: Vec<TcpListener>,
 }
 

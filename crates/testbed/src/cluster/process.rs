@@ -104,7 +104,7 @@ pub struct UnexpectedExit {
 }
 
 /// A command that can be started and killed repeatedly, with its stderr appended to one log file.
-pub(super) struct ManagedProcess {
+pub struct ManagedProcess {
     name: String,
     command_line: Vec<String>,
     environment: Vec<(String, String)>,

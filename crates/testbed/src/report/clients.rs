@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::answer_gap::{AnswerGap, AnswerTimes};
-use super::latency::{BankLatencies, LatencyWindows, RegionLatencies};
+use super::latency::{BankLatencies, LatencyWindows, PostingLog, RegionLatencies};
+use super::time_series::TimeSeries;
 use super::window::Window;
 use super::{GENERATOR_LAG_MS_MAX, Percentiles, Report};
 use crate::histogram::LatencyHistogram;
 use crate::load::LoadOutcome;
-use crate::load::clock::{RunTime, convert_to_seconds};
+use crate::load::clock::{RunTime, SECOND, convert_to_seconds};
 
 /// The measurements of a set of banks. Its size does not depend on the number of postings.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,33 +35,35 @@ impl ClientMeasurements {
         drained_at: RunTime,
     ) -> ClientMeasurements {
         let windows = LatencyWindows { region_count: regions.len(), phases, events: Vec::new() };
-        let mut measurements = Self::measure_load(load, regions, &windows, drained_at);
+        let mut measurements =
+            Self::measure_load(&load.banks, &load.generator_lag, regions, &windows, drained_at);
         measurements.latencies.seconds.iter_mut().for_each(LatencyHistogram::reduce_precision);
         measurements
     }
 
     pub(super) fn measure_load(
-        load: &LoadOutcome,
+        banks: &[impl PostingLog],
+        generator_lag: &LatencyHistogram,
         regions: &[String],
         windows: &LatencyWindows,
         drained_at: RunTime,
     ) -> ClientMeasurements {
         let measure_gaps = |region_index| {
             let mut times = [(); 2].map(|()| AnswerTimes::new(&(windows.phases.start..drained_at)));
-            let banks = load.banks.iter().filter(|bank| bank.region_index == region_index);
+            let banks = banks.iter().filter(|bank| bank.get_region_index() == region_index);
             for outcome in banks.flat_map(|bank| bank.iter_outcomes()) {
                 times[0].record_answer(outcome.due_at, outcome.acknowledged_at);
                 times[1].record_answer(outcome.due_at, outcome.result_at);
             }
             times.map(|times| times.find_longest_gap())
         };
-        let lag_ms = load.generator_lag.compute_quantile_ms(0.99);
+        let lag_ms = generator_lag.compute_quantile_ms(0.99);
         ClientMeasurements {
             regions: regions.to_vec(),
             duration_s: convert_to_seconds(windows.phases.end - windows.phases.start),
-            latencies: BankLatencies::measure_banks(&load.banks, windows),
+            latencies: BankLatencies::measure_banks(banks, windows),
             gaps: (0..regions.len()).map(measure_gaps).collect(),
-            generator_lag: load.generator_lag.clone(),
+            generator_lag: generator_lag.clone(),
             schedule_kept: lag_ms.is_none_or(|lag_ms| lag_ms <= GENERATOR_LAG_MS_MAX),
         }
     }
@@ -105,6 +108,7 @@ impl ClientMeasurements {
             result_gap: self.tabulate_regions(self.gaps.iter().map(|gaps| gaps[1])),
             ack_latency_ms_by_second: latencies.seconds.iter().map(Percentiles::from).collect(),
             acknowledged_count_by_second: latencies.acknowledged_counts.clone(),
+            timeline: TimeSeries::new(SECOND, &latencies.seconds, &latencies.acknowledged_counts),
             ..Report::default()
         }
     }

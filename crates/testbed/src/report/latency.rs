@@ -11,6 +11,23 @@ use crate::histogram::LatencyHistogram;
 use crate::load::clock::{NEVER, SECOND};
 use crate::load::{BankLog, PostingOutcome};
 
+/// The postings of one client, whatever system answered them.
+pub trait PostingLog: Sync {
+    fn get_region_index(&self) -> usize;
+
+    fn iter_outcomes(&self) -> impl Iterator<Item = PostingOutcome>;
+}
+
+impl PostingLog for BankLog {
+    fn get_region_index(&self) -> usize {
+        self.region_index
+    }
+
+    fn iter_outcomes(&self) -> impl Iterator<Item = PostingOutcome> {
+        BankLog::iter_outcomes(self)
+    }
+}
+
 /// The windows over which latencies are collected.
 pub struct LatencyWindows {
     pub region_count: usize,
@@ -75,14 +92,14 @@ impl BankLatencies {
         }
     }
 
-    pub fn measure_banks(banks: &[BankLog], windows: &LatencyWindows) -> BankLatencies {
+    pub fn measure_banks(banks: &[impl PostingLog], windows: &LatencyWindows) -> BankLatencies {
         // `par_bridge` keeps one accumulator per thread, however many banks there are.
         (banks.iter().par_bridge())
             .fold(
                 || BankLatencies::new(windows),
                 |mut latencies, bank| {
                     for outcome in bank.iter_outcomes() {
-                        latencies.record_posting(bank.region_index, outcome, windows);
+                        latencies.record_posting(bank.get_region_index(), outcome, windows);
                     }
                     latencies
                 },

@@ -3,11 +3,13 @@
 mod answer_gap;
 mod clients;
 mod delivery;
+mod external;
 mod latency;
 mod resources;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod time_series;
 mod window;
 
 use std::collections::BTreeMap;
@@ -23,8 +25,11 @@ use crate::workload::Action;
 pub use answer_gap::AnswerGap;
 pub use clients::ClientMeasurements;
 use delivery::{Delivery, EventDelivery, OrderTimes};
+pub use external::ExternalRun;
+pub use latency::PostingLog;
 use latency::{EventWindows, LatencyWindows, RegionLatencies};
 pub use resources::{CpuCores, ResourceSample};
+pub use time_series::TimeSeries;
 pub use window::{AffectedBanks, EventRecord, Window};
 
 /// The largest p99 lag of a load generator that has kept its schedule.
@@ -75,6 +80,7 @@ pub struct Report {
     pub parts: Vec<PartSummary>,
     pub ack_latency_ms_by_second: Vec<Percentiles>,
     pub acknowledged_count_by_second: Vec<u64>,
+    pub timeline: TimeSeries,
     /// Present only if `schedule_kept` is false.
     pub diagnostic_latencies: Option<DiagnosticLatencies>,
 }
@@ -87,6 +93,7 @@ pub struct DiagnosticLatencies {
     pub events: Vec<EventReport>,
     pub replica_lag_ms: Percentiles,
     pub ack_latency_ms_by_second: Vec<Percentiles>,
+    pub timeline: TimeSeries,
 }
 
 impl Report {
@@ -101,7 +108,10 @@ impl Report {
             events: self.events.clone(),
             replica_lag_ms: std::mem::take(&mut self.replica_lag_ms),
             ack_latency_ms_by_second: self.ack_latency_ms_by_second.clone(),
+            timeline: self.timeline.clone(),
         });
+        self.timeline.ack_p50_ms.fill(None);
+        self.timeline.ack_p99_ms.fill(None);
         (self.ack_latency_ms.values_mut().chain(self.result_latency_ms.values_mut()))
             .chain(&mut self.ack_latency_ms_by_second)
             .for_each(|percentiles| *percentiles = Percentiles::default());
@@ -123,7 +133,7 @@ pub struct PartSummary {
     pub peak_rss_mib: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Percentiles {
     pub p50: Option<f64>,
     pub p99: Option<f64>,
@@ -176,8 +186,13 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         phases: run.phases.clone(),
         events: event_windows.collect(),
     };
-    let clients =
-        ClientMeasurements::measure_load(&run.load, &run.regions, &windows, run.drained_at);
+    let clients = ClientMeasurements::measure_load(
+        banks,
+        &run.load.generator_lag,
+        &run.regions,
+        &windows,
+        run.drained_at,
+    );
     let latencies = &clients.latencies;
     let acknowledged_in_phases = latencies.acknowledged_in_phases_count as f64;
     let divide_by_postings = |bytes: u64| Some(bytes as f64 / acknowledged_in_phases.max(1.0));
@@ -187,7 +202,9 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         violations: run.violations.iter().cloned().chain(checker_violations).collect(),
         delivery_gap_ms: Some(convert_to_milliseconds(delivery.gap)),
         events: (delivery.events.iter().enumerate())
-            .map(|(index, &delivery)| build_event_report(run, index, delivery, &latencies.regions))
+            .map(|(index, &delivery)| {
+                build_event_report(&run.events, &run.phases, index, delivery, &latencies.regions)
+            })
             .collect(),
         replica_lag_ms: Percentiles::from(&delivery.lag),
         cpu_cores: Some(last_sample.compute_cpu_cores(first_sample, &run.nodes)),
@@ -200,18 +217,20 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         ),
         leader_change_count: run.leader_change_count,
         applied_count: findings.applied_count,
+        timeline: TimeSeries::measure_banks(banks, &run.phases),
         ..clients.build_report()
     };
     report.withhold_invalid_latencies()
 }
 
 fn build_event_report(
-    run: &RunRecord,
+    events: &[EventRecord],
+    phases: &Window,
     event_index: usize,
     delivery: EventDelivery,
     regions: &[RegionLatencies],
 ) -> EventReport {
-    let event = &run.events[event_index];
+    let event = &events[event_index];
     let (mut onsets, mut recoveries, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
     for (region_index, region) in regions.iter().enumerate() {
         if event.banks.contains_region(region_index) {
@@ -224,7 +243,7 @@ fn build_event_report(
     EventReport {
         action: event.action,
         node: event.subject.clone(),
-        at_s: convert_to_seconds(event.period.start.saturating_sub(run.phases.start)),
+        at_s: convert_to_seconds(event.period.start.saturating_sub(phases.start)),
         ack_p99_ms: find_worst_quantile(&onsets, 0.99),
         ack_max_ms: find_worst_quantile(&onsets, 1.0),
         recovery_ack_p99_ms: find_worst_quantile(&recoveries, 0.99),

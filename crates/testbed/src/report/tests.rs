@@ -240,3 +240,28 @@ fn resources_are_the_difference_between_the_samples() {
     );
     assert_eq!(report.peak_rss_mib.unwrap()["replica"], 2);
 }
+
+#[test]
+fn timeline_bins_latency_by_due_time_and_throughput_by_arrival() {
+    let timeline = TestRun::new(|_, due_ms| complete_around_stall(due_ms)).build_report().timeline;
+    assert_eq!((timeline.bin_ms, timeline.ack_p99_ms.len()), (20.0, 1000));
+    assert_figure(timeline.ack_p99_ms[299], 40.0);
+    assert_figure(timeline.ack_p99_ms[300], 340.0);
+    assert_figure(timeline.ack_p50_ms[300], 330.0);
+    assert_eq!(timeline.acknowledged_counts[301..=302], [2, 0]);
+    assert_eq!(timeline.acknowledged_counts[316..=318], [0, 32, 2]);
+}
+
+#[test]
+fn external_run_has_the_same_client_figures() {
+    let mut test = TestRun::new(|_, due_ms| complete_around_stall(due_ms));
+    test.add_event("leader", AffectedBanks::None, 6000..6300);
+    let expected = test.build_report();
+    let RunRecord { regions, phases, drained_at, load, events, .. } = test.run;
+    let LoadOutcome { banks: logs, generator_lag } = load;
+    let report =
+        ExternalRun { regions, phases, drained_at, logs, generator_lag, events }.build_report();
+    assert_eq!(report.ack_latency_ms, expected.ack_latency_ms);
+    assert_eq!(report.events[0].ack_p99_ms, expected.events[0].ack_p99_ms);
+    assert_figure(Some(report.events[0].delivery_gap_ms), 320.0);
+}
