@@ -32,6 +32,11 @@ pub enum Event {
         connection: usize,
     },
     ClientTimer(ClientHandle),
+    /// That process of `node` has served one connection for a turn.
+    InputTurnEnd {
+        node: NodeId,
+        start_count: u32,
+    },
     Load,
 }
 

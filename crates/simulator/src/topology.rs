@@ -35,6 +35,8 @@ pub struct Topology {
     pub disk_latency: Duration,
     /// After a step, a role is busy for up to this long, and its inputs accumulate.
     pub step_duration_max: Duration,
+    /// The input bytes per second that the roles of one lane node process together, if limited.
+    pub lane_node_bytes_per_s: Option<u64>,
 }
 
 impl Default for Topology {
@@ -53,6 +55,7 @@ impl Default for Topology {
             wal_segment_bytes: WalOptions::default().segment_bytes,
             disk_latency: Duration::from_millis(1),
             step_duration_max: Duration::ZERO,
+            lane_node_bytes_per_s: None,
         }
     }
 }

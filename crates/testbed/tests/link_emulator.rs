@@ -159,6 +159,24 @@ fn reset_connection(stream: TcpStream) {
 }
 
 #[test]
+fn throttle_limits_the_sum_of_all_connections_to_a_node() {
+    const BYTES_PER_S: u64 = 2_000_000;
+    let mut network = Network::start(Duration::ZERO);
+    let links = [OTHER_EAST_NODE, WEST_NODE].map(|source| network.connect_hosts(source, EAST_NODE));
+    let command = Command::Throttle { node: EAST_NODE.0.to_owned(), bytes_per_s: BYTES_PER_S };
+    assert_eq!(network.emulator.execute_command(command), Reply::Done);
+    let (bytes, start) = (&generate_bytes(BYTES_PER_S as usize / 2), Instant::now());
+    thread::scope(|scope| {
+        for (mut source, destination) in links.iter().map(|(source, it)| (source, it)) {
+            scope.spawn(move || source.write_all(bytes).unwrap());
+            scope.spawn(move || assert_received(destination, bytes));
+        }
+    });
+    // The last read of each connection is not waited for.
+    assert!(start.elapsed() >= Duration::from_millis(900), "elapsed={:?}", start.elapsed());
+}
+
+#[test]
 fn delays_the_handshake_and_each_direction() {
     let network = Network::start(Duration::ZERO);
     let start = Instant::now();

@@ -3,6 +3,7 @@
 mod clients;
 mod connections;
 mod disk_faults;
+mod input_queue;
 mod inspection;
 mod load;
 mod network_faults;
@@ -159,6 +160,7 @@ impl Cluster {
             Event::Frames { connection, direction } => self.deliver_frames(connection, direction),
             Event::DialTimeout { connection } => self.handle_dial_timeout(connection),
             Event::ClientTimer(client) => self.handle_client_timer(client),
+            Event::InputTurnEnd { node, start_count } => self.finish_input_turn(node, start_count),
             Event::Load => self.handle_load_timer(),
         }
     }

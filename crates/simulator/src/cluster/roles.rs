@@ -13,6 +13,7 @@ use lanecast_protocol::{
 };
 use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
 
+use super::input_queue::InputQueue;
 use super::{Cluster, NodeState, to_index};
 use crate::disk::DiskWorkers;
 use crate::network::draw_us;
@@ -45,6 +46,7 @@ pub(super) struct Process {
     pub replica: Option<Replica<Ledger>>,
     /// The number of transactions that the replica has applied.
     pub applied_position: Position,
+    pub input_queue: InputQueue,
     next_frontier_write: Timestamp,
     /// The end of the aggregator's last summary.
     summarized_round: Round,
@@ -142,6 +144,15 @@ impl Cluster {
     }
 
     pub(super) fn deliver_input(&mut self, endpoint: Endpoint, input: Input) {
+        if self.get_input_rate(endpoint.node).is_none() {
+            self.post_input(endpoint, input);
+        } else if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process {
+            process.input_queue.push_input(endpoint.role, input);
+            self.start_input_turn(endpoint.node);
+        }
+    }
+
+    pub(super) fn post_input(&mut self, endpoint: Endpoint, input: Input) {
         if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process {
             process.mailboxes[endpoint.role as usize].inputs.push(input);
             self.wake_role(endpoint);
@@ -166,6 +177,7 @@ impl Cluster {
             self.scheduler.arm_timer(timer, now, Event::RoleTimer(Endpoint { node, role }));
         }
         self.scheduler.schedule_event(now, Event::DiskWork(node));
+        self.start_input_turn(node);
     }
 
     pub(super) fn run_disk_workers(&mut self, node: NodeId) {

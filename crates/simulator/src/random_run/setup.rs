@@ -33,6 +33,7 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         },
         wal_segment_bytes: choose_item(random, &[16 << 10, 64 << 10, defaults.wal_segment_bytes]),
         disk_latency: draw_duration(random, 1, 16),
+        lane_node_bytes_per_s: None,
         step_duration_max: Duration::from_micros(choose_item(random, &[0, 500, 3000])),
     }
 }

@@ -187,6 +187,8 @@ enum OutputState {
 struct Direction {
     link: Link,
     queue: DelayQueue,
+    /// The rate limit allows no read before this time.
+    read_time: Option<Instant>,
     /// The due time of the end of the stream, once the sender has closed it.
     close_time: Option<Instant>,
     /// The due time of the reset, once the sender has failed and its bytes are read.
@@ -199,6 +201,7 @@ impl Direction {
         Direction {
             link: Link { conditions, jitter_generator: SmallRng::seed_from_u64(jitter_seed) },
             queue: DelayQueue::default(),
+            read_time: None,
             close_time: None,
             reset_time: None,
             output: OutputState::Open,
@@ -207,6 +210,7 @@ impl Direction {
 
     fn can_receive(&self, sender: &Socket) -> bool {
         match (self.close_time, self.reset_time) {
+            (None, None) if self.read_time.is_some() => false,
             (None, None) => (sender.is_readable || sender.has_failed) && !self.queue.is_full(),
             (Some(_), None) => sender.has_failed,
             (_, Some(_)) => false,
@@ -219,7 +223,8 @@ impl Direction {
     }
 
     fn get_next_due_time(&self, now: Instant) -> Option<Instant> {
-        let due_times = [self.queue.get_next_due_time(), self.close_time, self.reset_time];
+        let due_times =
+            [self.queue.get_next_due_time(), self.read_time, self.close_time, self.reset_time];
         due_times.into_iter().flatten().filter(|&due_time| due_time > now).min()
     }
 
@@ -231,6 +236,8 @@ impl Direction {
             match self.queue.read_from(&sender.stream, pool, || self.link.compute_due_time()) {
                 Ok(transfer) if transfer.byte_count > 0 => {
                     sender.is_readable = !transfer.is_partial || sender.is_closing;
+                    let limiter = self.link.conditions.limiter.as_ref();
+                    self.read_time = limiter.and_then(|it| it.record_read(transfer.byte_count));
                 }
                 Ok(_) if !sender.has_failed => self.close_time = Some(self.link.compute_due_time()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !sender.has_failed => {
@@ -246,6 +253,7 @@ impl Direction {
 
     fn deliver_bytes(&mut self, receiver: &mut Socket, now: Instant, context: &mut RelayContext) {
         self.queue.advance_time(now);
+        self.read_time.take_if(|time| *time <= now);
         if receiver.has_failed {
             // A sender that blocked in a write would not read the bytes that precede the reset.
             self.queue.write_to(io::sink(), &mut context.pool).expect("a sink accepts all bytes");

@@ -14,6 +14,12 @@ pub enum Command {
         node: String,
         delay_ms: u64,
     },
+    /// Limits all that `node` receives to `bytes_per_s`. It replaces the previous limit, and 0
+    /// removes it.
+    Throttle {
+        node: String,
+        bytes_per_s: u64,
+    },
     /// Silently stops the traffic of `target`, or resumes it if `enabled` is false.
     Isolate {
         target: IsolationTarget,

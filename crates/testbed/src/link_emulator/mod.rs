@@ -11,6 +11,7 @@ mod acceptor;
 mod connection;
 mod control;
 mod delay_queue;
+mod rate_limiter;
 mod relay;
 mod topology;
 
@@ -117,6 +118,9 @@ impl LinkEmulator {
         let mut topology = Topology::clone(&self.topology.borrow());
         match command {
             Command::Slow { node, delay_ms } => topology.set_send_delay(&node, delay_ms)?,
+            Command::Throttle { node, bytes_per_s } => {
+                topology.set_input_rate(&node, bytes_per_s)?
+            }
             Command::Isolate { target, enabled } => topology.set_isolation(&target, enabled)?,
             Command::GetCounters => {
                 let byte_counts = self.relays.iter().map(RelayHandle::fetch_cross_region_bytes);

@@ -1,12 +1,15 @@
 //! The emulated network: its regions and nodes, and the faults in effect on them.
 
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZero;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanecast_protocol::ClusterConfig;
 
 use super::IsolationTarget;
+use super::rate_limiter::RateLimiter;
 
 const SEND_DELAY_MS_MAX: u64 = 600_000;
 
@@ -33,6 +36,7 @@ struct Node {
     address: String,
     socket_address: SocketAddr,
     send_delay: Duration,
+    input_limiter: Option<Arc<RateLimiter>>,
     is_isolated: bool,
 }
 
@@ -45,7 +49,6 @@ pub(super) struct Host {
 }
 
 /// What happens to the bytes that one host sends to another.
-#[derive(Clone, Copy)]
 pub(super) struct LinkConditions {
     pub delay: Duration,
     /// The largest random addition to `delay`.
@@ -53,6 +56,8 @@ pub(super) struct LinkConditions {
     /// The same in both directions.
     pub is_isolated: bool,
     pub is_cross_region: bool,
+    /// Shared by all connections to the receiver.
+    pub limiter: Option<Arc<RateLimiter>>,
 }
 
 impl Topology {
@@ -71,6 +76,7 @@ impl Topology {
                 address: node.address.clone(),
                 socket_address: resolve_address(&node.address)?,
                 send_delay: Duration::ZERO,
+                input_limiter: None,
                 is_isolated: false,
             });
         }
@@ -103,6 +109,7 @@ impl Topology {
             jitter: if is_cross_region { self.jitter / 2 } else { Duration::ZERO },
             is_isolated: is_isolated(sender) || is_isolated(receiver),
             is_cross_region,
+            limiter: get_node(receiver).and_then(|node| node.input_limiter.clone()),
         }
     }
 
@@ -110,6 +117,13 @@ impl Topology {
         ensure!(delay_ms <= SEND_DELAY_MS_MAX, "delay_ms={delay_ms} exceeds {SEND_DELAY_MS_MAX}");
         let node_index = self.find_node(node_name)?;
         self.nodes[node_index].send_delay = Duration::from_millis(delay_ms);
+        Ok(())
+    }
+
+    pub fn set_input_rate(&mut self, node_name: &str, bytes_per_s: u64) -> Result<()> {
+        let node_index = self.find_node(node_name)?;
+        self.nodes[node_index].input_limiter =
+            NonZero::new(bytes_per_s).map(|rate| Arc::new(RateLimiter::new(rate)));
         Ok(())
     }
 
