@@ -52,6 +52,6 @@ fn submit_after_summary(summary_round: Option<Round>) -> Vec<SubmitStatus> {
 #[test]
 fn stalled_order_is_busy_and_a_cut_off_gateway_is_unavailable() {
     assert_eq!(submit_after_summary(Some(Round(1))), []);
-    assert_eq!(submit_after_summary(Some(Round(0))), [SubmitStatus::Refused(Refusal::Busy)]);
+    assert_eq!(submit_after_summary(Some(Round(0))), [SubmitStatus::Refused(Refusal::Stalled)]);
     assert_eq!(submit_after_summary(None), [SubmitStatus::Refused(Refusal::Unavailable)]);
 }

@@ -109,6 +109,8 @@ pub enum Refusal {
     Unavailable,
     #[error("the transaction's lane has no leader, and the disk of one of its members is full")]
     DiskFull,
+    #[error("the order is stalled, and the transactions that wait for it have reached their limit")]
+    Stalled,
 }
 
 impl Refusal {
@@ -125,7 +127,7 @@ impl Refusal {
 
     /// Returns whether a later attempt with the same bytes can succeed.
     pub fn is_transient(self) -> bool {
-        matches!(self, Refusal::Busy | Refusal::Unavailable | Refusal::DiskFull)
+        matches!(self, Refusal::Busy | Refusal::Stalled | Refusal::Unavailable | Refusal::DiskFull)
     }
 }
 
@@ -139,7 +141,7 @@ impl SubmitStatus {
             SubmitStatus::Refused(Refusal::InvalidId | Refusal::PayloadTooLarge) => "invalid",
             SubmitStatus::Refused(Refusal::Unauthorized) => "unauthorized",
             SubmitStatus::Refused(Refusal::TooOld) => "too_old",
-            SubmitStatus::Refused(Refusal::Busy) => "busy",
+            SubmitStatus::Refused(Refusal::Busy | Refusal::Stalled) => "busy",
             SubmitStatus::Refused(Refusal::Unavailable | Refusal::DiskFull) => "unavailable",
             SubmitStatus::Unknown => "unknown",
         }

@@ -1,4 +1,4 @@
-//! The sans-I/O logic of a pipeline: batching, retries, deadlines and gateway failover.
+//! The sans-I/O logic of a pipeline: batching, retries, throttling, deadlines and gateway failover.
 //!
 //! A driver reports what happened through `try_submit` and the `handle_*` methods, then calls
 //! [`PipelineCore::poll_actions`] and executes the actions in order. It calls
@@ -11,6 +11,7 @@ mod flush_timer;
 mod gateways;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use rand::{RngExt, SeedableRng};
 use self::calls::{CallTable, RetryPolicy};
 use self::flush_timer::FlushTimer;
 use self::gateways::GatewayPool;
+use self::throttle::Throttle;
 use crate::ClientOptions;
 
 /// A gateway that sends frames but no position or result for this long may be cut off from the
@@ -34,6 +36,9 @@ const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(16);
 /// A call of this age that gets `unknown` or `unavailable` is resent through the other gateway: the
 /// first may be unable to reach the lane's leader. An ordinary takeover ends sooner.
 const OVERDUE_AGE: Duration = Duration::from_millis(250);
+/// A throttled call that has not left this long before its deadline, or after half of a shorter
+/// one, is refused. Sent later, it would use capacity and still end as `unknown`.
+const SEND_MARGIN: Duration = Duration::from_secs(2);
 
 /// What became of a call. `tag` is the value that the caller gave to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,6 +91,7 @@ pub struct PipelineCore {
     calls: CallTable,
     pool: GatewayPool,
     flush_timer: FlushTimer,
+    throttle: Throttle,
     /// Until this time, failed gateways are redialed even without calls.
     connect_deadline: Timestamp,
     /// Since when calls have waited on a connected gateway without a position or result.
@@ -113,6 +119,7 @@ impl PipelineCore {
             options,
             calls: CallTable::new(pool.get_count()),
             pool,
+            throttle: Throttle::default(),
             connect_deadline: Timestamp(0),
             stall_start: None,
             progress_timeout: PROGRESS_TIMEOUT_INITIAL,
@@ -203,7 +210,12 @@ impl PipelineCore {
             }
         };
         self.pool.handle_frame(now, gateway);
-        if !results.is_empty() || statuses.iter().any(|(_, it)| it.get_position().is_some()) {
+        let positions = statuses.iter().filter_map(|(_, status)| status.get_position());
+        let has_positions = positions.clone().next().is_some();
+        if has_positions {
+            self.throttle.record_positions(now, || positions.count());
+        }
+        if has_positions || !results.is_empty() {
             (self.stall_start, self.progress_timeout) = (None, PROGRESS_TIMEOUT_INITIAL);
         }
         let jitter_factor = self.random.random_range(0.5..=1.0);
@@ -215,6 +227,9 @@ impl PipelineCore {
             overdue_deadline,
         };
         for (attempt, status) in statuses {
+            if let SubmitStatus::Refused(refusal) = status {
+                self.throttle.record_refusal(now, refusal);
+            }
             self.calls.handle_status(attempt, status, retry);
         }
         for (attempt, result) in results {
@@ -227,6 +242,7 @@ impl PipelineCore {
         let timeouts = [
             self.flush_timer.get_flush_time().filter(|_| self.is_flush_pending()),
             self.stall_start.map(|start| start + self.progress_timeout),
+            self.throttle.get_probe_time().filter(|_| self.calls.has_queued_calls()),
             self.calls.get_next_timeout(),
             self.pool.get_next_timeout(),
         ];
@@ -251,6 +267,7 @@ impl PipelineCore {
     /// Appends what the driver must do now.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
+        self.throttle.update_limit(now, || self.calls.has_queued_calls());
         if self.is_flush_pending()
             && self.flush_timer.poll_flush(now, self.calls.has_flushed_calls())
         {
@@ -266,14 +283,12 @@ impl PipelineCore {
                     self.calls.requeue_attempts(index);
                 }
             }
-            if let Some(standby) = self.pool.select_standby(gateway) {
-                let mut send = |request| actions.push(Action::Send { gateway: standby, request });
-                self.calls.divert_resends(gateway, standby, &mut send);
-            }
             if !self.pool.is_write_blocked(gateway) {
-                let mut send = |request| actions.push(Action::Send { gateway, request });
-                self.calls.send_queued(gateway, &mut send);
-                probe.into_iter().for_each(send);
+                self.send_calls(now, gateway, actions);
+                actions.extend(probe.map(|request| Action::Send { gateway, request }));
+            }
+            if self.throttle.covers_first_attempts() {
+                self.refuse_held_calls(now);
             }
         }
         let has_calls = self.has_unfinished_calls();
@@ -282,6 +297,34 @@ impl PipelineCore {
         self.pool.update_timers(now, in_flight_counts);
         let is_needed = has_calls || now < self.connect_deadline;
         self.pool.update_connections(now, is_needed, in_flight_counts, actions);
+    }
+
+    /// Starts as many attempts as the throttle allows, resends first.
+    fn send_calls(&mut self, now: Timestamp, active: GatewayIndex, actions: &mut Vec<Action>) {
+        if self.options.retry_refusals
+            && let Some((call_count, deadline)) = self.calls.find_backlog()
+        {
+            let age = (now + self.options.get_deadline()).duration_since(deadline);
+            self.throttle.record_backlog(now, call_count, age);
+        }
+        let send = &mut |gateway, request| actions.push(Action::Send { gateway, request });
+        let gateways = (active, self.pool.select_standby(active));
+        let count = self.calls.resend_calls(gateways, self.throttle.get_credit(), send);
+        self.throttle.spend_credit(count);
+        if self.throttle.covers_first_attempts() {
+            let count = self.calls.send_new_calls(active, self.throttle.get_credit(), send);
+            self.throttle.spend_credit(count);
+        } else {
+            self.calls.send_new_calls(active, usize::MAX, send);
+        }
+    }
+
+    /// Refuses the new calls that must not wait for credit any longer.
+    fn refuse_held_calls(&mut self, now: Timestamp) {
+        let deadline = self.options.get_deadline();
+        let margin =
+            if self.options.retry_refusals { SEND_MARGIN.min(deadline / 2) } else { deadline };
+        self.calls.refuse_unsent_calls(now + margin);
     }
 
     fn close_connection(&mut self, now: Timestamp, gateway: GatewayIndex) {

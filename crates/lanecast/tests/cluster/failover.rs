@@ -119,7 +119,7 @@ async fn lane_without_a_majority_refuses_promptly_and_recovers() {
     assert!(live_calls.iter().all(|call| !call.status.is_acknowledged()));
     let late_calls =
         live_calls.into_iter().filter(|call| call.submitted_at > killed_at + FILL_DURATION);
-    assert!(late_calls.clone().any(|call| call.status == SubmitStatus::Refused(Refusal::Busy)));
+    assert!(late_calls.clone().any(|call| call.status == SubmitStatus::Refused(Refusal::Stalled)));
     assert_prompt_answers(late_calls.filter(|call| call.status != SubmitStatus::Unknown));
 
     let mut probes = build_transfers(1, "probe", 100);

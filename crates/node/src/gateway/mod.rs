@@ -35,6 +35,8 @@ const ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 const DISCARDED_ENTRY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The timeout of an entry in a lane without a leader, which another gateway may be able to reach.
 const LEADERLESS_ENTRY_TIMEOUT: Duration = Duration::from_millis(500);
+/// After this long without a complete round, a refusal names the stall and not the load.
+const STALL_DURATION_MIN: Duration = Duration::from_secs(1);
 /// The most unanswered attempts of one session. Further ones are refused as `busy`.
 const SESSION_ATTEMPT_COUNT_MAX: usize = 1 << 20;
 /// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
@@ -147,6 +149,7 @@ impl Gateway {
         batch: &Batch,
         outbox: &mut Outbox,
     ) {
+        let refusal = self.select_refusal(now);
         let Some((session, window)) = self.sessions.find_session_and_window(session_id) else {
             return;
         };
@@ -159,8 +162,6 @@ impl Gateway {
         }
         // Attempts that time out free the window, so it alone would not end a stall's intake.
         let is_stalled = now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT;
-        // A gateway that hears no aggregator is cut off, and its clients should use another one.
-        let is_cut_off = now.duration_since(self.summarized_at) >= ENTRY_TIMEOUT;
         for (&tag, transaction) in tags.iter().zip(batch.iter()) {
             let result = Refusal::check_sizes(transaction.id, transaction.payload).and_then(|()| {
                 if transaction.client_id != session.client_id {
@@ -175,7 +176,7 @@ impl Gateway {
                 if (is_stalled || window.check_overload(now))
                     && self.forwarder.has_leader(now, lane)
                 {
-                    return Err(if is_cut_off { Refusal::Unavailable } else { Refusal::Busy });
+                    return Err(refusal);
                 }
                 let record_bytes = transaction.get_record_bytes() as u32;
                 let attempt = Attempt { session: session_id, tag, record_bytes };
@@ -189,6 +190,18 @@ impl Gateway {
             }
         }
         self.next_flush = self.next_flush.min(now + self.flush_timeout);
+    }
+
+    /// Returns the reason to give for an attempt that the gateway does not admit.
+    fn select_refusal(&self, now: Timestamp) -> Refusal {
+        if now.duration_since(self.summarized_at) >= ENTRY_TIMEOUT {
+            // A gateway that hears no aggregator is cut off, and its clients should use another one.
+            Refusal::Unavailable
+        } else if now.duration_since(self.advanced_at) >= STALL_DURATION_MIN {
+            Refusal::Stalled
+        } else {
+            Refusal::Busy
+        }
     }
 
     fn handle_message(&mut self, now: Timestamp, source: Endpoint, message: NodeMessage) {

@@ -138,7 +138,7 @@ impl Oracle {
                     self.submissions.update_posting(key, |it| it.unrefused_attempt_count -= 1);
                     match refusal {
                         Refusal::Unavailable => RareState::UnavailableStatus,
-                        Refusal::Busy => RareState::BusyStatus,
+                        Refusal::Busy | Refusal::Stalled => RareState::BusyStatus,
                         Refusal::DiskFull => RareState::DiskFullStatus,
                         _ => continue,
                     }

@@ -92,7 +92,8 @@ fn run_without_majority(cluster: &mut Cluster, clients: [ClientHandle; 3], durat
 
     assert_eq!(cluster.get_order().len(), order_length);
     for (call, lane) in calls {
-        let refusal = if lost_lanes.contains(&lane) { Refusal::Unavailable } else { Refusal::Busy };
+        let refusal =
+            if lost_lanes.contains(&lane) { Refusal::Unavailable } else { Refusal::Stalled };
         let call = cluster.get_call(call);
         assert_eq!(call.status, Some(SubmitStatus::Refused(refusal)), "{call:?}");
         let latency = call.status_time.unwrap() - call.start_time;

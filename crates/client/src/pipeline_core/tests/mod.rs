@@ -2,6 +2,7 @@
 
 mod connections;
 mod statuses;
+mod throttling;
 
 use std::collections::{BTreeMap, BTreeSet};
 

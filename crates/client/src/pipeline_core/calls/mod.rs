@@ -7,14 +7,15 @@
 //! - Calls are stored in segments, in order of sequence number and therefore of deadline. A
 //!   segment's batch is both the body of its first frame and the source of every resend.
 
+mod sending;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AttemptTag, Batch, BatchBuilder, Refusal, Request, ResultCode, SubmitStatus, Timestamp,
-    Transaction,
+    AttemptTag, Batch, BatchBuilder, Refusal, ResultCode, SubmitStatus, Timestamp, Transaction,
 };
 
 use super::{Event, GatewayIndex};
@@ -46,7 +47,7 @@ struct Call {
     id_bytes: u8,
     payload_bytes: u16,
     phase: Phase,
-    /// The number of the latest attempt, from 0.
+    /// Distinguishes the latest attempt from earlier ones.
     attempt_number: u16,
     refusal_count: u8,
     latest_refusal: Option<Refusal>,
@@ -91,6 +92,10 @@ struct Segment {
 }
 
 impl Segment {
+    fn get_end_sequence(&self) -> u64 {
+        self.first_sequence + self.calls.len() as u64
+    }
+
     fn get_memory_bytes(&self) -> usize {
         self.batch.as_bytes().len() + self.calls.len() * CALL_OVERHEAD_BYTES
     }
@@ -116,9 +121,9 @@ pub(super) struct CallTable {
     open_sequence: u64,
     /// The sealed segments that have an unfinished call.
     segments: VecDeque<Segment>,
-    /// The calls from this sequence number on have never been sent.
+    /// The calls from this sequence number on have never been sent or refused.
     unsent_sequence: u64,
-    resend_queue: Vec<u64>,
+    resend_queue: VecDeque<u64>,
     backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
     in_flight_counts: Vec<usize>,
     call_bytes: usize,
@@ -221,72 +226,6 @@ impl CallTable {
         });
     }
 
-    /// Starts an attempt on `standby` for every queued call that avoids `active`.
-    pub fn divert_resends(
-        &mut self,
-        active: GatewayIndex,
-        standby: GatewayIndex,
-        send: &mut dyn FnMut(Request),
-    ) {
-        let avoids_active = |&sequence: &u64| {
-            self.find_call(sequence).is_some_and(|(segment_index, call_index)| {
-                self.segments[segment_index].calls[call_index].avoided_gateway == Some(active)
-            })
-        };
-        let (diverted, others) = self.resend_queue.iter().copied().partition(avoids_active);
-        self.resend_queue = others;
-        self.send_resends(diverted, standby, send);
-    }
-
-    /// Starts an attempt on `gateway` for every queued call, resends first.
-    pub fn send_queued(&mut self, gateway: GatewayIndex, send: &mut dyn FnMut(Request)) {
-        let sequences = mem::take(&mut self.resend_queue);
-        self.send_resends(sequences, gateway, send);
-        let is_unsent = |segment: &&Segment| segment.first_sequence >= self.unsent_sequence;
-        let first_index =
-            self.segments.len() - self.segments.iter().rev().take_while(is_unsent).count();
-        for segment in self.segments.range_mut(first_index..) {
-            if segment.deadline.is_none() {
-                break;
-            }
-            for call in &mut segment.calls {
-                call.set_phase(Phase::InFlight(gateway), &mut self.in_flight_counts);
-            }
-            self.unsent_sequence = segment.first_sequence + segment.calls.len() as u64;
-            let tags = (segment.first_sequence..self.unsent_sequence).collect();
-            send(Request::Submit { tags, batch: segment.batch.clone() });
-        }
-    }
-
-    fn send_resends(
-        &mut self,
-        sequences: Vec<u64>,
-        gateway: GatewayIndex,
-        send: &mut dyn FnMut(Request),
-    ) {
-        let (mut tags, mut records) = (Vec::new(), BatchBuilder::default());
-        for sequence in sequences {
-            let Some((segment_index, call_index)) = self.find_call(sequence) else { continue };
-            let Segment { batch, calls, .. } = &mut self.segments[segment_index];
-            let call = &mut calls[call_index];
-            call.attempt_number = call.attempt_number.wrapping_add(1);
-            call.set_phase(Phase::InFlight(gateway), &mut self.in_flight_counts);
-
-            let client_id = batch.iter().next().expect("a segment has a call").client_id;
-            let (id, rest) =
-                batch.as_bytes()[call.id_offset as usize..].split_at(usize::from(call.id_bytes));
-            let payload = &rest[..usize::from(call.payload_bytes)];
-            records.push(Transaction { client_id, id, payload });
-            tags.push(u64::from(call.attempt_number) << SEQUENCE_BITS | sequence);
-            if records.get_byte_count() >= FRAME_BATCH_BYTES {
-                send(Request::Submit { tags: mem::take(&mut tags), batch: records.take_batch() });
-            }
-        }
-        if !tags.is_empty() {
-            send(Request::Submit { tags, batch: records.take_batch() });
-        }
-    }
-
     /// Gives up the attempts in flight on `gateway`, and queues their calls again.
     pub fn requeue_attempts(&mut self, gateway: GatewayIndex) {
         if self.in_flight_counts[gateway.to_index()] == 0 {
@@ -297,7 +236,7 @@ impl CallTable {
                 if call.phase == Phase::InFlight(gateway) {
                     call.is_possibly_recorded = true;
                     call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
-                    self.resend_queue.push(sequence);
+                    self.resend_queue.push_back(sequence);
                 }
             }
         }
@@ -332,7 +271,7 @@ impl CallTable {
             SubmitStatus::Unknown if is_in_flight => {
                 call.is_possibly_recorded = true;
                 call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
-                self.resend_queue.push(sequence);
+                self.resend_queue.push_back(sequence);
             }
             SubmitStatus::Refused(refusal) if is_in_flight => {
                 call.latest_refusal = Some(refusal);
@@ -384,7 +323,7 @@ impl CallTable {
             && end <= now
         {
             self.backoff_queue.pop();
-            self.resend_queue.push(sequence);
+            self.resend_queue.push_back(sequence);
         }
     }
 

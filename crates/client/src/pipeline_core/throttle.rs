@@ -1,0 +1,104 @@
+//! Limits a client's attempts while the cluster refuses them for lack of capacity.
+//!
+//! A gateway must read and decrypt a transaction to refuse it, so unlimited attempts would displace
+//! the useful work. After a `busy`, each attempt costs one credit, and each position earns slightly
+//! more than one. That bounds the refused share of the attempts at any offered load. Before the first
+//! refusal nothing is limited or counted. `journal/overload.md` has the measurements.
+
+use std::time::Duration;
+
+use lanecast_protocol::{Refusal, Timestamp};
+
+/// The credit per position while refusals continue: one attempt in 33 is refused.
+const GAIN_MIN: f64 = 1.0 + 1.0 / 32.0;
+/// The most credit per position. The rate grows by this factor with each acknowledgement latency.
+const GAIN_MAX: f64 = 4.0;
+/// The gain rises with the cube of the time since the last refusal, by 1 after this long.
+const GAIN_RISE_TIME: Duration = Duration::from_millis(500);
+/// After each such interval without a position, credit is raised to [`PROBE_CREDIT`].
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+const PROBE_CREDIT: f64 = 8.0;
+/// The limit ends after this long without a refusal, once no call waits for credit.
+const EXPIRY_DELAY: Duration = Duration::from_secs(1);
+/// Calls that could not leave for this long are a backlog, and leave under a limit.
+const BACKLOG_AGE_MIN: Duration = Duration::from_millis(500);
+/// The first credit for a backlog is the calls that it gained in this time, on average.
+const BACKLOG_CREDIT_TIME: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+struct Limit {
+    credit: f64,
+    refused_at: Timestamp,
+    probe_time: Timestamp,
+    /// False while the order is stalled. A first attempt then obtains the exact refusal of its
+    /// lane, and displaces no useful work.
+    covers_first_attempts: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Throttle(Option<Limit>);
+
+impl Throttle {
+    pub fn record_refusal(&mut self, now: Timestamp, refusal: Refusal) {
+        if let Refusal::Busy | Refusal::Stalled = refusal {
+            let (credit, probe_time) = (self.0.as_ref())
+                .map_or((PROBE_CREDIT, now + PROBE_INTERVAL), |it| (it.credit, it.probe_time));
+            let covers_first_attempts = refusal == Refusal::Busy;
+            self.0 = Some(Limit { credit, refused_at: now, probe_time, covers_first_attempts });
+        }
+    }
+
+    /// Starts a limit if `call_count` calls have waited for up to `age`. Sent at once, most of them
+    /// would be read only to be refused.
+    pub fn record_backlog(&mut self, now: Timestamp, call_count: u64, age: Duration) {
+        if age >= BACKLOG_AGE_MIN {
+            let credit = call_count as f64 * BACKLOG_CREDIT_TIME.div_duration_f64(age);
+            self.0.get_or_insert(Limit {
+                credit: credit.max(PROBE_CREDIT),
+                refused_at: now,
+                probe_time: now + PROBE_INTERVAL,
+                covers_first_attempts: true,
+            });
+        }
+    }
+
+    /// Adds the credit for the positions of a frame that has some. They are counted only under a limit.
+    pub fn record_positions(&mut self, now: Timestamp, count_positions: impl FnOnce() -> usize) {
+        let Some(limit) = &mut self.0 else { return };
+        let rise = now.duration_since(limit.refused_at).div_duration_f64(GAIN_RISE_TIME).powi(3);
+        // A position after a stall shows that the stall has ended.
+        let gain = if limit.covers_first_attempts { GAIN_MIN + rise } else { GAIN_MAX };
+        limit.credit += gain.min(GAIN_MAX) * count_positions() as f64;
+        limit.probe_time = now + PROBE_INTERVAL;
+    }
+
+    /// Ends an expired limit, or grants a probe that is due.
+    pub fn update_limit(&mut self, now: Timestamp, has_queued_calls: impl FnOnce() -> bool) {
+        self.0
+            .take_if(|it| now.duration_since(it.refused_at) >= EXPIRY_DELAY && !has_queued_calls());
+        if let Some(limit) = self.0.as_mut().filter(|limit| limit.probe_time <= now) {
+            limit.credit = limit.credit.max(PROBE_CREDIT);
+            limit.probe_time = now + PROBE_INTERVAL;
+        }
+    }
+
+    /// Returns the number of attempts that may start.
+    pub fn get_credit(&self) -> usize {
+        self.0.as_ref().map_or(usize::MAX, |limit| limit.credit as usize)
+    }
+
+    pub fn spend_credit(&mut self, attempt_count: usize) {
+        if let Some(limit) = &mut self.0 {
+            limit.credit -= attempt_count as f64;
+        }
+    }
+
+    pub fn covers_first_attempts(&self) -> bool {
+        self.0.as_ref().is_some_and(|limit| limit.covers_first_attempts)
+    }
+
+    /// Returns when there is credit again, if there is none.
+    pub fn get_probe_time(&self) -> Option<Timestamp> {
+        self.0.as_ref().filter(|limit| limit.credit < 1.0).map(|limit| limit.probe_time)
+    }
+}
