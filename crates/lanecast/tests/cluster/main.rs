@@ -4,7 +4,7 @@
 //! client got with the global order and with a serial reference ledger.
 
 mod bad_input;
-mod capacity_benchmark;
+mod capacity;
 mod commands;
 mod corruption;
 mod deduplication;

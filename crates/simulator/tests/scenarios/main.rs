@@ -5,10 +5,12 @@
 
 mod clocks;
 mod disks;
+mod gateway_failover;
 mod latency;
 mod links;
 mod membership;
 mod outages;
+mod overload;
 mod replicas;
 mod retries;
 mod slow_leader;

@@ -45,10 +45,9 @@ impl TestCluster {
         TestCluster::start_with_topology(Topology::build_small()).await
     }
 
-    /// Starts `topology`, and keeps all other clusters of this process from running meanwhile.
-    pub async fn start_alone(topology: Topology) -> TestCluster {
+    /// Starts a cluster, and keeps all other clusters of this process from running meanwhile.
+    pub async fn start_alone(configure: impl FnOnce(&mut ClusterOptions)) -> TestCluster {
         let permit = CLUSTER_PERMITS.acquire_many(count_permits() as u32).await.unwrap();
-        let configure = |options: &mut ClusterOptions| options.topology = Some(topology);
         TestCluster::start_with_permit(configure, permit).wait_and_open_accounts().await
     }
 

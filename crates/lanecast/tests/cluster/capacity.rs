@@ -1,0 +1,124 @@
+//! Loads relative to a cluster's capacity, which a bandwidth limit makes independent of the CPUs.
+//!
+//! Each lane node receives every posting once: from a bank if it leads the posting's lane, and
+//! otherwise from the leader. A posting that a gateway refuses therefore costs a third of an
+//! ordered one, and three times the capacity would fill the links with submissions alone.
+
+use std::time::{Duration, Instant};
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ProxyScope, Refusal, SubmitStatus};
+use lanecast_testbed::link_emulator::Command;
+use tokio::time::sleep;
+
+use crate::overload::LANE_NODES;
+use crate::support::*;
+
+const NODE_BYTES_PER_S: u64 = 16_000_000;
+const MEMO_BYTES: usize = 4000;
+/// An upper bound on the postings per second, since it counts only their memos.
+const CAPACITY: f64 = NODE_BYTES_PER_S as f64 / MEMO_BYTES as f64;
+const INTERVAL: Duration = Duration::from_secs(5);
+
+/// Starts a cluster of [`CAPACITY`]. No other cluster runs, since it would compete for the CPUs.
+async fn start_throttled_cluster() -> TestCluster {
+    let mut cluster = TestCluster::start_alone(|it| it.proxy_scope = ProxyScope::All).await;
+    for name in LANE_NODES {
+        let command = Command::Throttle { node: name.into(), bytes_per_s: NODE_BYTES_PER_S };
+        cluster.control_links(&command).unwrap();
+    }
+    cluster
+}
+
+/// Starts an open-loop load of `share` times the capacity, which the clients' memory does not limit.
+fn start_load(
+    cluster: &TestCluster,
+    prefix: &'static str,
+    share: f64,
+    client: ClientOptions,
+) -> Load {
+    let client = ClientOptions { memory_bytes_max: 256 << 20, ..client };
+    let (rate, memo_bytes) = ((share * CAPACITY) as usize, MEMO_BYTES);
+    Load::start(cluster, prefix, LoadOptions { rate, memo_bytes, client, ..LoadOptions::default() })
+}
+
+/// Returns the number of `times` in each [`INTERVAL`] from `start`, as a share of the capacity.
+fn compute_shares<const N: usize>(
+    start: Instant,
+    times: impl Iterator<Item = Instant>,
+) -> [f64; N] {
+    let mut shares = [0.0; N];
+    for elapsed in times.filter_map(|time| time.checked_duration_since(start)) {
+        if let Some(share) = shares.get_mut(elapsed.div_duration_f64(INTERVAL) as usize) {
+            *share += 1.0 / (CAPACITY * INTERVAL.as_secs_f64());
+        }
+    }
+    shares
+}
+
+/// All lane nodes stall for 2 s at 80% of the capacity. The backlog and its retries drain while the
+/// load continues, and latency returns below the bound.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn backlog_of_a_stall_drains_at_80_percent_of_capacity() {
+    const STALL_DURATION: Duration = Duration::from_secs(2);
+    /// Twice the 8 s in which the spare 20% of the capacity drains the backlog of the stall.
+    const DRAIN_DURATION_MAX: Duration = Duration::from_secs(16);
+    let mut cluster = start_throttled_cluster().await;
+    let load = start_load(&cluster, "load", 0.8, build_client_options());
+    load.wait_for_acknowledgements(CAPACITY as usize).await;
+    let paused_at = Instant::now();
+    LANE_NODES.iter().for_each(|name| cluster.pause_node(name).unwrap());
+    sleep(STALL_DURATION).await;
+    LANE_NODES.iter().for_each(|name| cluster.resume_node(name).unwrap());
+    let resumed_at = Instant::now();
+    sleep(DRAIN_DURATION_MAX + RESUME_BOUND).await;
+    let calls = load.finish_calls().await;
+
+    let offered = compute_shares::<4>(paused_at, calls.iter().map(|call| call.submitted_at));
+    let shares = compute_shares::<3>(resumed_at, calls.iter().map(|call| call.answered_at));
+    eprintln!("offered={offered:.2?} shares={shares:.2?}");
+    assert!(offered.iter().all(|&share| share >= 0.79), "offered={offered:.2?}");
+    assert_all_acknowledged(&calls);
+    let recovered_at = resumed_at + DRAIN_DURATION_MAX;
+    assert_prompt_answers(calls.iter().filter(|call| call.submitted_at > recovered_at));
+    cluster.verify_order(&calls).await;
+}
+
+/// The banks offer at least three times the capacity for 30 s. Half of the capacity is acknowledged
+/// in every interval and three quarters overall, the excess is promptly refused as `busy`, and a
+/// normal load is served promptly afterwards, without a restart.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn overload_is_refused_as_busy_and_ends_without_a_restart() {
+    const INTERVAL_COUNT: usize = 6;
+    let mut cluster = start_throttled_cluster().await;
+    let deadline = Duration::from_secs(10);
+    let client = ClientOptions { deadline, retry_refusals: false, ..ClientOptions::default() };
+    let (load, start) = (start_load(&cluster, "overload", 3.1, client), Instant::now());
+    sleep(INTERVAL * INTERVAL_COUNT as u32).await;
+    let mut calls = load.finish_calls().await;
+
+    let offered = compute_shares::<INTERVAL_COUNT>(start, calls.iter().map(|it| it.submitted_at));
+    let acknowledged = calls.iter().filter(|call| call.status.is_acknowledged());
+    let shares = compute_shares::<INTERVAL_COUNT>(start, acknowledged.map(|it| it.answered_at));
+    let statuses = count_statuses(&calls);
+    eprintln!("offered={offered:.2?} shares={shares:.2?} statuses={statuses:?}");
+    assert!(offered.iter().all(|&share| share >= 3.0), "offered={offered:.2?}");
+    assert!(shares.iter().all(|&share| share >= 0.5), "shares={shares:.2?}");
+    let mean_share = shares.iter().sum::<f64>() / INTERVAL_COUNT as f64;
+    assert!((0.75..=1.0).contains(&mean_share), "shares={shares:.2?}");
+    assert!(statuses.get("unknown").is_none_or(|&it| it <= calls.len() / 100), "{statuses:?}");
+    let is_busy = |call: &&Call| call.status == SubmitStatus::Refused(Refusal::Busy);
+    assert!(calls.iter().filter(is_busy).count() > calls.len() / 2);
+    assert_prompt_answers(calls.iter().filter(is_busy));
+
+    cluster.wait_until_ready().await.unwrap();
+    let load = Load::start(&cluster, "normal", LoadOptions::default());
+    load.wait_for_acknowledgements(6000).await;
+    let normal_calls = load.finish_calls().await;
+    assert_all_acknowledged(&normal_calls);
+    assert_prompt_answers(&normal_calls);
+    calls.extend(normal_calls);
+    cluster.verify_order(&calls).await;
+}
