@@ -196,8 +196,7 @@ async fn run_load(
     violations.extend(list_unexpected_exits(&mut cluster));
     let run = RunRecord {
         clock,
-        regions: cluster.get_config().regions.clone(),
-        nodes: cluster.get_config().nodes.clone(),
+        config: cluster.get_config().clone(),
         phases,
         drained_at,
         load,

@@ -28,7 +28,7 @@ pub fn verify_run(
 ) -> Result<Report> {
     let operator_logs = operator_logs.iter().map(|log| log as &dyn AttemptLog);
     let logs: Vec<_> = operator_logs.chain(run.load.banks.iter().map(|log| log as _)).collect();
-    let replicas = run.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
+    let replicas = run.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
     let replica_names: Vec<&str> = replicas.map(|node| node.name.as_str()).collect();
 
     let findings = check_traces(&list_attempts(&logs, run.clock), trace_directory, &replica_names)?;

@@ -10,12 +10,14 @@ mod summary;
 #[cfg(test)]
 mod tests;
 mod time_series;
+mod unaffected_lanes;
 mod window;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use lanecast_checker::Findings;
-use lanecast_protocol::NodeConfig;
+use lanecast_protocol::ClusterConfig;
 use serde::{Deserialize, Serialize};
 
 use crate::histogram::{INFINITELY_LATE, LatencyHistogram};
@@ -30,6 +32,7 @@ pub use latency::PostingLog;
 use latency::{EventWindows, LatencyWindows, RegionLatencies};
 pub use resources::{CpuCores, ResourceSample};
 pub use time_series::TimeSeries;
+use unaffected_lanes::measure_unaffected_p99s;
 pub use window::{AffectedBanks, EventRecord, Window};
 
 /// The largest p99 lag of a load generator that has kept its schedule.
@@ -38,8 +41,7 @@ pub const GENERATOR_LAG_MS_MAX: f64 = 5.0;
 /// Everything that was recorded during a run, apart from the replicas' logs.
 pub struct RunRecord {
     pub clock: RunClock,
-    pub regions: Vec<String>,
-    pub nodes: Vec<NodeConfig>,
+    pub config: Arc<ClusterConfig>,
     pub phases: Window,
     /// When the clients stopped.
     pub drained_at: RunTime,
@@ -118,6 +120,7 @@ impl Report {
         for event in &mut self.events {
             (event.ack_p99_ms, event.ack_max_ms, event.recovery_ack_p99_ms) = (None, None, None);
             (event.excluded_ack_p99_ms, event.excluded_ack_max_ms) = (None, None);
+            event.unaffected_ack_p99_ms.values_mut().for_each(|p99| *p99 = None);
         }
         self
     }
@@ -163,6 +166,7 @@ pub struct EventReport {
     pub duration_ms: f64,
     pub excluded_ack_p99_ms: Option<f64>,
     pub excluded_ack_max_ms: Option<f64>,
+    pub unaffected_ack_p99_ms: BTreeMap<String, Option<f64>>,
 }
 
 /// Computes the report from the clients' records and the checker's `findings`.
@@ -182,14 +186,14 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         EventWindows::new(event, event.get_recovery_window(delivery.caught_up_at))
     });
     let windows = LatencyWindows {
-        region_count: run.regions.len(),
+        region_count: run.config.regions.len(),
         phases: run.phases.clone(),
         events: event_windows.collect(),
     };
     let clients = ClientMeasurements::measure_load(
         banks,
         &run.load.generator_lag,
-        &run.regions,
+        &run.config.regions,
         &windows,
         run.drained_at,
     );
@@ -202,13 +206,18 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         violations: run.violations.iter().cloned().chain(checker_violations).collect(),
         delivery_gap_ms: Some(convert_to_milliseconds(delivery.gap)),
         events: (delivery.events.iter().enumerate())
-            .map(|(index, &delivery)| {
-                build_event_report(&run.events, &run.phases, index, delivery, &latencies.regions)
+            .map(|(index, &delivery)| EventReport {
+                unaffected_ack_p99_ms: measure_unaffected_p99s(
+                    &run.config,
+                    banks,
+                    &run.events[index],
+                ),
+                ..build_event_report(&run.events, &run.phases, index, delivery, &latencies.regions)
             })
             .collect(),
         replica_lag_ms: Percentiles::from(&delivery.lag),
-        cpu_cores: Some(last_sample.compute_cpu_cores(first_sample, &run.nodes)),
-        peak_rss_mib: Some(last_sample.list_peak_rss_mib(&run.nodes)),
+        cpu_cores: Some(last_sample.compute_cpu_cores(first_sample, &run.config.nodes)),
+        peak_rss_mib: Some(last_sample.list_peak_rss_mib(&run.config.nodes)),
         disk_bytes_per_tx: divide_by_postings(
             last_sample.disk_bytes.saturating_sub(first_sample.disk_bytes),
         ),
@@ -255,6 +264,7 @@ fn build_event_report(
         duration_ms: convert_to_milliseconds(event.period.end - event.period.start),
         excluded_ack_p99_ms: find_worst_quantile(&excluded, 0.99),
         excluded_ack_max_ms: find_worst_quantile(&excluded, 1.0),
+        unaffected_ack_p99_ms: BTreeMap::new(),
     }
 }
 

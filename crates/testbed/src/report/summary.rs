@@ -25,6 +25,17 @@ impl Display for EventReport {
         if self.catch_up_s.is_some() {
             write!(formatter, "; catch-up {} s", format_figure(self.catch_up_s))?;
         }
+        if !self.unaffected_ack_p99_ms.is_empty() {
+            let figures = self.unaffected_ack_p99_ms.iter();
+            let figures: Vec<_> =
+                figures.map(|(region, &p99)| format!("{region} {}", format_figure(p99))).collect();
+            write!(
+                formatter,
+                "\n{:12}ack p99 of unaffected lanes, ms: {}",
+                "",
+                figures.join(", ")
+            )?;
+        }
         Ok(())
     }
 }

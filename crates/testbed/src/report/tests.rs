@@ -2,16 +2,34 @@ use std::time::Duration;
 
 use lanecast_checker::{Timeline, TimelinePoint};
 use lanecast_client::Event;
-use lanecast_protocol::{NodeId, Position, ResultCode, Role, SubmitStatus};
+use lanecast_protocol::{
+    ClientIdentity, LaneId, NodeConfig, NodeId, Position, ResultCode, Role, SubmitStatus,
+};
 
 use super::*;
 use crate::cluster::ResourceUsage;
 use crate::load::clock::{MILLISECOND, SECOND};
-use crate::load::{AttemptKind, AttemptRecord, PostingGenerator, record_event};
+use crate::load::{AttemptKind, AttemptRecord, PostingGenerator, TransactionBuffer, record_event};
 use crate::workload::Workload;
 
 const DURATION_MS: u32 = 20_000;
 const POSTING_SPACING_MS: u32 = 10;
+/// Each node is the only member of one lane. `east-1` and `east-2` share the postings of east.
+const CLUSTER_FILE: &str = r#"
+format_version = 1
+cluster_id = "01010101010101010101010101010101"
+regions = ["east", "west"]
+nodes = [
+    { id = 1, name = "east-1", region = "east", address = "a:1", roles = ["lane", "gateway"] },
+    { id = 2, name = "east-2", region = "east", address = "b:1", roles = ["lane", "aggregator"] },
+    { id = 3, name = "west-1", region = "west", address = "c:1", roles = ["lane", "replica"] },
+]
+lanes = [
+    { home_region = "east", members = [1] },
+    { home_region = "east", members = [2] },
+    { home_region = "west", members = [3] },
+]
+"#;
 
 /// A run of 20 s with one posting every 10 ms, alternately from east and west, ordered as due.
 struct TestRun {
@@ -47,8 +65,7 @@ impl TestRun {
         let phases = 0..DURATION_MS * MILLISECOND;
         let run = RunRecord {
             clock: RunClock::start(),
-            regions: vec!["east".to_owned(), "west".to_owned()],
-            nodes: Vec::new(),
+            config: Arc::new(ClusterConfig::from_toml(CLUSTER_FILE).unwrap()),
             drained_at: phases.end + SECOND,
             load: LoadOutcome { banks: banks.into(), ..LoadOutcome::default() },
             events: Vec::new(),
@@ -102,6 +119,29 @@ fn assert_figure(actual: Option<f64>, expected: f64) {
 /// Postings take 40 ms, except that nothing completes from 6.04 s until 6.34 s.
 fn complete_around_stall(due_ms: u32) -> Option<u32> {
     Some(if (6000..6300).contains(&due_ms) { 6340 } else { due_ms + 40 })
+}
+
+#[test]
+fn unaffected_lanes_are_measured_from_two_seconds_into_the_fault() {
+    let mut test = TestRun::new(|_, due_ms| Some(due_ms + if due_ms < 6000 { 300 } else { 40 }));
+    let (bank, config) = (&mut test.run.load.banks[0], &test.run.config);
+    let (client_id, home_region) = (bank.generator.get_client_id(), "east".to_owned());
+    let router = config.build_lane_router(&ClientIdentity { client_id, home_region });
+    for record in &mut bank.records {
+        let mut transaction = TransactionBuffer::default();
+        bank.generator.write_posting(record.sequence, record.kind, &mut transaction);
+        if router.select_lane(&transaction.id) == LaneId(0) {
+            record.answered_at += 100 * MILLISECOND;
+        }
+    }
+    for (node, end_ms) in [("east-1", 12_000), ("west-1", 12_000), ("east-1", 4300)] {
+        test.add_event(node, AffectedBanks::None, 4000..end_ms);
+    }
+    let events = test.build_report().events;
+    assert_figure(events[0].unaffected_ack_p99_ms["east"], 40.0);
+    assert_figure(events[1].unaffected_ack_p99_ms["east"], 140.0);
+    assert_eq!(events[1].unaffected_ack_p99_ms["west"], None);
+    assert!(events[2].unaffected_ack_p99_ms.is_empty());
 }
 
 #[test]
@@ -217,13 +257,14 @@ fn late_generator_gives_only_diagnostic_latencies() {
 #[test]
 fn resources_are_the_difference_between_the_samples() {
     let mut test = TestRun::new(|_, due_ms| Some(due_ms));
-    test.run.nodes = Vec::from([Role::Lane, Role::Replica].map(|role| NodeConfig {
-        id: NodeId(0),
-        name: role.to_string(),
-        region: "east".to_owned(),
-        address: String::new(),
-        roles: vec![role],
-    }));
+    Arc::make_mut(&mut test.run.config).nodes =
+        Vec::from([Role::Lane, Role::Replica].map(|role| NodeConfig {
+            id: NodeId(0),
+            name: role.to_string(),
+            region: "east".to_owned(),
+            address: String::new(),
+            roles: vec![role],
+        }));
     let build_usage =
         |cpu_s| ResourceUsage { cpu_time: Duration::from_secs(cpu_s), peak_rss_kib: 2048 };
     let [first, last] = &mut test.run.samples;
@@ -257,7 +298,8 @@ fn external_run_has_the_same_client_figures() {
     let mut test = TestRun::new(|_, due_ms| complete_around_stall(due_ms));
     test.add_event("leader", AffectedBanks::None, 6000..6300);
     let expected = test.build_report();
-    let RunRecord { regions, phases, drained_at, load, events, .. } = test.run;
+    let RunRecord { config, phases, drained_at, load, events, .. } = test.run;
+    let regions = config.regions.clone();
     let LoadOutcome { banks: logs, generator_lag } = load;
     let report =
         ExternalRun { regions, phases, drained_at, logs, generator_lag, events }.build_report();

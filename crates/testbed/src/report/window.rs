@@ -7,6 +7,10 @@ use crate::workload::Action;
 
 /// How long an event is assumed to affect latency, after its start and after its end.
 const SETTLING_TIME: RunTime = 5 * SECOND;
+/// How long takeovers and lookahead are given to adapt to a lasting fault.
+const ADAPTATION_TIME: RunTime = 2 * SECOND;
+/// Postings that are due this shortly before a fault ends are in flight when it does.
+const IN_FLIGHT_TIME: RunTime = SECOND / 2;
 
 pub type Window = Range<RunTime>;
 
@@ -40,6 +44,12 @@ impl EventRecord {
     /// Returns the due times that the event's latencies cover.
     pub fn get_onset_window(&self) -> Window {
         self.period.start..self.period.start.saturating_add(SETTLING_TIME)
+    }
+
+    /// Returns the due times of the postings that meet the fault in a steady state.
+    pub fn get_settled_window(&self) -> Window {
+        self.period.start.saturating_add(ADAPTATION_TIME)
+            ..self.period.end.saturating_sub(IN_FLIGHT_TIME)
     }
 
     /// Returns the time that does not count as healthy.
