@@ -63,9 +63,9 @@ impl WalReader {
         let end_indexes = selection.runs[1..].iter().map(|run| run.first_index);
         let end_indexes = end_indexes.chain([selection.last_index.next()]);
         for (run, end_index) in selection.runs.iter().zip(end_indexes) {
-            let stored_entry = read_stored_entry(&segment, lane, run)?;
+            let (stored_entry, round_step) = read_stored_entry(&segment, lane, run)?;
             let entries = std::iter::successors(Some(stored_entry), |entry| {
-                (entry.index.next() < end_index).then(|| build_next_skip(entry))
+                (entry.index.next() < end_index).then(|| build_next_skip(entry, round_step))
             });
             if !entries.filter(|entry| entry.index >= first).all(|entry| output.try_push(entry)) {
                 return Ok(false);
@@ -103,12 +103,15 @@ fn prefetch_runs(segment: &Segment, runs: &[Run]) {
     }
 }
 
-fn read_stored_entry(segment: &Segment, lane: LaneId, run: &Run) -> Result<Entry, WalError> {
+/// Returns the first entry of `run` and the round step of its implied skips.
+fn read_stored_entry(segment: &Segment, lane: LaneId, run: &Run) -> Result<(Entry, u64), WalError> {
     let (offset, index) = (u64::from(run.offset), run.first_index);
     let mut bytes = vec![0; run.stored_bytes as usize];
     segment.file.read_at(&mut bytes, offset).add_context("read", &segment.path)?;
     match decode_stored_record(bytes.into()) {
-        Ok(WalRecord::Entry(entry)) if (entry.lane, entry.index) == (lane, index) => Ok(entry),
+        Ok((WalRecord::Entry(entry), round_step)) if (entry.lane, entry.index) == (lane, index) => {
+            Ok((entry, round_step))
+        }
         Ok(_) => {
             let reason = format!("the record is not entry index={index} of lane={lane}");
             Err(segment.build_damage_error(offset, reason))

@@ -1,8 +1,9 @@
 //! The encoding of records within a group.
 //!
-//! A stored record is `body_bytes: u32, checksum: u32, body`, where the body is an encoded
-//! [`WalRecord`]. An implied skip is the single `u32` `IMPLIED_SKIP_FLAG | lane`. It stands for
-//! [`build_next_skip`] of the lane's previous entry, which is a skip in the same segment.
+//! A stored record is `word: u32, checksum: u32, body`, where the body is an encoded [`WalRecord`].
+//! The word holds `body_bytes` in its low 24 bits, and above them the record's *round step* less one.
+//! An implied skip is the single `u32` `IMPLIED_SKIP_FLAG | lane`. It stands for [`build_next_skip`]
+//! of the lane's previous entry, a skip in the same segment, with the step of its last stored one.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,9 @@ use super::group::GroupBuffer;
 
 const RECORD_HEADER_BYTES: usize = 8;
 const IMPLIED_SKIP_FLAG: u32 = 1 << 31;
+const ROUND_STEP_SHIFT: u32 = 24;
+const BODY_BYTES_MASK: u32 = (1 << ROUND_STEP_SHIFT) - 1;
+const ROUND_STEP_MAX: u64 = 128;
 
 /// An entry whose index is a multiple of this is always stored, which bounds the number of skips
 /// that a reader derives to reach a given index.
@@ -55,27 +59,42 @@ impl EntryLocation {
     }
 }
 
-/// Returns the entry that an idle leader appends after `entry`.
-pub(super) fn build_next_skip(entry: &Entry) -> Entry {
-    let round = Round(entry.round.0.saturating_add(1));
+/// Returns the entry that an idle leader appends after `entry`, `round_step` rounds later.
+pub(super) fn build_next_skip(entry: &Entry, round_step: u64) -> Entry {
+    let round = Round(entry.round.0.saturating_add(round_step));
     Entry::new(entry.lane, entry.term, entry.compute_id(), round, None, Batch::default())
 }
 
-/// Decodes one stored record, with its header, and verifies its checksum.
-pub(super) fn decode_stored_record(mut record: Bytes) -> Result<WalRecord, RecordError> {
-    let body_bytes = record.try_get_u32_le().map_err(|_| RecordError::Truncated)?;
+/// Decodes one stored record, with its header, verifies its checksum, and returns it with its
+/// round step.
+pub(super) fn decode_stored_record(mut record: Bytes) -> Result<(WalRecord, u64), RecordError> {
+    let word = record.try_get_u32_le().map_err(|_| RecordError::Truncated)?;
     let checksum = record.try_get_u32_le().map_err(|_| RecordError::Truncated)?;
-    if body_bytes as usize != record.len() || checksum != crc32_iscsi(&record) {
+    if (word & BODY_BYTES_MASK) as usize != record.len()
+        || checksum != compute_checksum(word, &record)
+    {
         return Err(RecordError::WrongChecksum);
     }
-    Ok(decode_message(&record)?)
+    Ok((decode_message(&record)?, u64::from(word >> ROUND_STEP_SHIFT) + 1))
+}
+
+/// Covers `body` and the round step in `word`.
+fn compute_checksum(word: u32, body: &[u8]) -> u32 {
+    crc32_iscsi(body) ^ (word >> ROUND_STEP_SHIFT)
+}
+
+/// What the next record of a lane can refer to.
+struct LaneTail {
+    round: Round,
+    round_step: u64,
+    /// What an implied skip would stand for.
+    next_skip: Option<Entry>,
 }
 
 /// Encodes or decodes the records of one segment, in order.
 #[derive(Default)]
 pub(super) struct RecordCodec {
-    /// What an implied skip of each lane would stand for.
-    next_skips: BTreeMap<LaneId, Option<Entry>>,
+    tails: BTreeMap<LaneId, LaneTail>,
     head: Vec<u8>,
     batches: Vec<Bytes>,
 }
@@ -83,6 +102,7 @@ pub(super) struct RecordCodec {
 impl RecordCodec {
     /// Adds `record` to `group` and returns its length, or `None` if it does not fit.
     pub fn encode_record(&mut self, record: &WalRecord, group: &mut GroupBuffer) -> Option<usize> {
+        let round_step = self.compute_round_step(record);
         let record_bytes = match record {
             WalRecord::Entry(entry) if self.is_implied(entry) => {
                 let word = (IMPLIED_SKIP_FLAG | u32::from(entry.lane.0)).to_le_bytes();
@@ -92,45 +112,57 @@ impl RecordCodec {
                 group.extend(word.len()).copy_from_slice(&word);
                 word.len()
             }
-            _ => self.encode_stored_record(record, group)?,
+            _ => self.encode_stored_record(record, round_step, group)?,
         };
-        self.update_next_skip(record);
+        self.update_tail(record, round_step);
         Some(record_bytes)
     }
 
     /// Returns the record at the start of `bytes`, in an allocation of its own, and its length.
     pub fn decode_record(&mut self, bytes: &[u8]) -> Result<(WalRecord, usize), RecordError> {
         let word = u32::from_le_bytes(*bytes.first_chunk().ok_or(RecordError::Truncated)?);
-        let (record, record_bytes) = if word & IMPLIED_SKIP_FLAG != 0 {
+        let ((record, round_step), record_bytes) = if word & IMPLIED_SKIP_FLAG != 0 {
             let lane = LaneId(word as u16);
-            let skip = self.next_skips.get_mut(&lane).and_then(Option::take);
-            (WalRecord::Entry(skip.ok_or(RecordError::UnexpectedSkip(lane))?), size_of::<u32>())
+            let tail = self.tails.get_mut(&lane);
+            let skip = tail
+                .and_then(|tail| Some((WalRecord::Entry(tail.next_skip.take()?), tail.round_step)));
+            (skip.ok_or(RecordError::UnexpectedSkip(lane))?, size_of::<u32>())
         } else {
-            let record_bytes = RECORD_HEADER_BYTES + word as usize;
+            let record_bytes = RECORD_HEADER_BYTES + (word & BODY_BYTES_MASK) as usize;
             let stored = bytes.get(..record_bytes).ok_or(RecordError::Truncated)?;
             (decode_stored_record(Bytes::copy_from_slice(stored))?, record_bytes)
         };
-        self.update_next_skip(&record);
+        self.update_tail(&record, round_step);
         Ok((record, record_bytes))
     }
 
     fn is_implied(&self, entry: &Entry) -> bool {
         !entry.index.0.is_multiple_of(RUN_ENTRY_COUNT_MAX)
-            && self.next_skips.get(&entry.lane).and_then(Option::as_ref) == Some(entry)
+            && self.tails.get(&entry.lane).and_then(|tail| tail.next_skip.as_ref()) == Some(entry)
+            && entry.round.0 < u64::MAX
     }
 
-    fn update_next_skip(&mut self, record: &WalRecord) {
+    /// Returns the rounds since the lane's previous entry, which the next skip probably repeats.
+    fn compute_round_step(&self, record: &WalRecord) -> u64 {
+        let WalRecord::Entry(entry) = record else { return 1 };
+        let step =
+            self.tails.get(&entry.lane).map(|tail| entry.round.0.saturating_sub(tail.round.0));
+        step.filter(|step| (1..=ROUND_STEP_MAX).contains(step)).unwrap_or(1)
+    }
+
+    fn update_tail(&mut self, record: &WalRecord, round_step: u64) {
         if let WalRecord::Entry(entry) = record {
             // Recovery checks an entry's index only after it is decoded.
             let has_next_skip = entry.batch.is_empty() && entry.index.0 < u64::MAX;
-            let next_skip = has_next_skip.then(|| build_next_skip(entry));
-            self.next_skips.insert(entry.lane, next_skip);
+            let next_skip = has_next_skip.then(|| build_next_skip(entry, round_step));
+            self.tails.insert(entry.lane, LaneTail { round: entry.round, round_step, next_skip });
         }
     }
 
     fn encode_stored_record(
         &mut self,
         record: &WalRecord,
+        round_step: u64,
         group: &mut GroupBuffer,
     ) -> Option<usize> {
         self.head.clear();
@@ -145,8 +177,9 @@ impl RecordCodec {
         let mut rest = &mut *body;
         rest.put_slice(&self.head);
         self.batches.drain(..).for_each(|batch| rest.put_slice(&batch));
-        header.put_u32_le(body_bytes as u32);
-        header.put_u32_le(crc32_iscsi(body));
+        let word = (round_step as u32 - 1) << ROUND_STEP_SHIFT | body_bytes as u32;
+        header.put_u32_le(word);
+        header.put_u32_le(compute_checksum(word, body));
         Some(record_bytes)
     }
 }
