@@ -22,6 +22,7 @@ struct Peer {
 pub struct ClockSync {
     clock: RoundClock,
     delays: RegionDelays,
+    is_offset_enabled: bool,
     peers: Vec<Peer>,
     request_count: usize,
     next_request: Timestamp,
@@ -40,6 +41,7 @@ impl ClockSync {
         ClockSync {
             clock: RoundClock::new(config.get_round_duration(), round, now),
             delays: RegionDelays::new(config, node),
+            is_offset_enabled: false,
             peers: peers.collect(),
             request_count: 0,
             next_request: now,
@@ -53,12 +55,20 @@ impl ClockSync {
 
     /// Returns the last round that has ended in this region.
     pub fn get_ended_round(&self, now: Timestamp) -> Round {
-        self.clock.get_ended_round(now + self.delays.get_round_offset())
+        self.clock.get_ended_round(now + self.get_offset())
     }
 
-    /// Returns when the current round ends in this region.
-    pub fn get_next_round_end(&self, now: Timestamp) -> Timestamp {
-        now + self.clock.get_time_to_round_end(now + self.delays.get_round_offset())
+    /// Returns when `round` ends in this region, or `now` if it has.
+    pub fn get_round_end(&self, now: Timestamp, round: Round) -> Timestamp {
+        now + self.clock.get_time_to_round_end(now + self.get_offset(), round)
+    }
+
+    pub fn set_offset_enabled(&mut self, is_enabled: bool) {
+        self.is_offset_enabled = is_enabled;
+    }
+
+    fn get_offset(&self) -> Duration {
+        if self.is_offset_enabled { self.delays.get_round_offset() } else { Duration::ZERO }
     }
 
     /// Ends `round` now, unless it has ended. A new leader calls this with its log's last round: the

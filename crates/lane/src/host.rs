@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
     Batch, ClusterConfig, Endpoint, Evidence, IdHasher, Incarnation, Input, LaneId, MemberId,
-    MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, SUBSCRIPTION_RENEWAL,
+    MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, Round, SUBSCRIPTION_RENEWAL,
     Standing, Timestamp, Verdict, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
@@ -23,6 +23,7 @@ use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
 use crate::lane::{Lane, Shared};
 use crate::limits::ID_QUEUE_BYTES_MAX;
 use crate::recovery::LaneRecovery;
+use crate::tick_schedule::TickSchedule;
 
 pub struct LaneHost {
     /// Present until the node may vote.
@@ -37,10 +38,10 @@ pub struct LaneHost {
     shared: Shared,
     aggregators: Vec<Endpoint>,
     gateways: Vec<Endpoint>,
+    /// The other lane nodes of this region.
+    local_peers: Vec<Endpoint>,
     /// A tick that is later than this shows that the process was paused.
     pause_threshold: Duration,
-    last_tick: Timestamp,
-    next_tick: Timestamp,
     next_announcement: Timestamp,
     /// Whether a sync has completed since the last poll.
     has_synced: bool,
@@ -73,6 +74,11 @@ impl LaneHost {
         let rounds = lanes.iter().map(|(lane, _)| lane.get_member().get_log().get_last().round);
         let clock_sync = ClockSync::new(&config, node, rounds.max().unwrap_or_default(), now);
         let aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
+        let local_peers =
+            config.rank_endpoints_for_node(Role::Lane, node).into_iter().filter(|peer| {
+                peer.node != node.id
+                    && config.get_region_index(peer.node) == config.get_region_index(node.id)
+            });
         LaneHost {
             disk_check: Some(disk_check),
             directory_fingerprint: recovery.directory.fingerprint,
@@ -84,6 +90,7 @@ impl LaneHost {
             shared: Shared {
                 config: config.clone(),
                 clock_sync,
+                ticks: TickSchedule::new(&config, now),
                 limits: recovery.limits,
                 hasher,
                 order: OrderView::new(&config, node, now),
@@ -96,10 +103,9 @@ impl LaneHost {
                 look_up_count: 0,
             },
             aggregators,
+            local_peers: local_peers.collect(),
             gateways: config.rank_endpoints_for_node(Role::Gateway, node),
-            pause_threshold: config.get_failure_timeout() / 2,
-            last_tick: now,
-            next_tick: now,
+            pause_threshold: config.get_failure_timeout() / 2 - config.get_round_duration(),
             next_announcement: now,
             has_synced: false,
             id_queue_bytes: 0,
@@ -108,7 +114,7 @@ impl LaneHost {
 
     /// Returns when [`LaneHost::poll`] must next be called, if nothing arrives before.
     pub fn get_next_tick(&self) -> Timestamp {
-        self.next_tick
+        self.shared.ticks.get_next_tick()
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
@@ -141,7 +147,10 @@ impl LaneHost {
         match completion {
             Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
             Completion::DiskSpace { is_full } => self.is_disk_full = is_full,
-            Completion::LookedUp(reply) => self.admit_transactions(now, reply),
+            Completion::LookedUp(reply) => {
+                self.request_ticks(now, effects);
+                self.admit_transactions(now, reply);
+            }
             Completion::Inserted { lane, index, byte_count } => {
                 self.id_queue_bytes -= byte_count;
                 if let Some(admission) =
@@ -167,8 +176,9 @@ impl LaneHost {
     /// inputs and completions, and at [`LaneHost::get_next_tick`].
     pub fn poll(&mut self, now: Timestamp, effects: &mut Effects) {
         let new_identity = self.poll_disk_check(now, effects);
-        let is_tick_due = now >= self.next_tick;
-        let was_paused = now.duration_since(self.last_tick) > self.pause_threshold;
+        let is_tick_due = now >= self.shared.ticks.get_next_tick();
+        let was_paused =
+            now.duration_since(self.shared.ticks.get_next_tick()) > self.pause_threshold;
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         let id_command_count = effects.id_commands.len();
         let mut has_leadership_changed = false;
@@ -205,8 +215,11 @@ impl LaneHost {
             }
         }
         if is_tick_due {
-            (self.last_tick, self.next_tick) =
-                (now, self.shared.clock_sync.get_next_round_end(now));
+            self.shared.ticks.finish_tick(
+                now,
+                self.shared.order.get_end(),
+                &mut self.shared.clock_sync,
+            );
             effects.outbox.messages.append(&mut self.shared.deferred_messages);
             self.shared.clock_sync.poll(now, &mut effects.outbox);
             self.shared.order.poll(now, &mut effects.outbox);
@@ -290,6 +303,9 @@ impl LaneHost {
             NodeMessage::ClockReply(reply) => {
                 self.shared.clock_sync.handle_reply(now, source, &reply);
             }
+            NodeMessage::TickRequest { round } => {
+                self.shared.ticks.request_tick(now, round, &self.shared.clock_sync);
+            }
             NodeMessage::MarkRequest { lane, after_round } if self.disk_check.is_none() => {
                 let stamp = self.shared.stamp;
                 let member = self.find_lane(lane).map(|(lane, _)| lane.get_member());
@@ -343,6 +359,20 @@ impl LaneHost {
         effects.id_commands.push(IdCommand::LookUp(request));
     }
 
+    /// Makes this region's idle nodes close the current round on time, if its latency is the worst.
+    fn request_ticks(&mut self, now: Timestamp, effects: &mut Effects) {
+        let Shared { ticks, clock_sync, .. } = &mut self.shared;
+        let round = Round(clock_sync.get_ended_round(now).0 + 1);
+        if ticks.is_idle()
+            && clock_sync.get_delays().is_own_commit_slowest()
+            && ticks.request_tick(now, round, clock_sync)
+        {
+            for &peer in &self.local_peers {
+                effects.outbox.send_message(peer, NodeMessage::TickRequest { round });
+            }
+        }
+    }
+
     fn admit_transactions(
         &mut self,
         now: Timestamp,
@@ -364,7 +394,8 @@ impl LaneHost {
             });
         }
         let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
-        let slack_us = Some(self.next_tick.duration_since(now).as_micros() as u32);
+        let slack_us =
+            Some(self.shared.ticks.get_next_tick().duration_since(now).as_micros() as u32);
         let message = NodeMessage::Verdicts { request_id: request.request_id, verdicts, slack_us };
         self.shared.deferred_messages.push((gateway, message));
     }

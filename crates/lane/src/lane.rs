@@ -21,6 +21,7 @@ use crate::limits::LaneLimits;
 use crate::liveness::Liveness;
 use crate::lookahead::Lookahead;
 use crate::sync_times::SyncTimes;
+use crate::tick_schedule::TickSchedule;
 
 /// A leader with no positions to state still records a checkpoint after this many rounds. That
 /// bounds what aggregators and members retain, and what a cold start recomputes.
@@ -32,6 +33,7 @@ const RETURN_LAG_TOLERANCE: Duration = Duration::from_millis(30);
 pub struct Shared {
     pub config: Arc<ClusterConfig>,
     pub clock_sync: ClockSync,
+    pub ticks: TickSchedule,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
     pub order: OrderView,
@@ -145,8 +147,7 @@ impl Lane {
         if was_paused {
             sync_times.restart_measurements(now);
         }
-        let (delays, reply_delay) =
-            (shared.clock_sync.get_delays(), shared.config.get_round_duration());
+        let (delays, reply_delay) = (shared.clock_sync.get_delays(), shared.ticks.get_interval());
         if let Some(lag) = sync_times.measure_lag(now, &self.member, delays, reply_delay) {
             lookahead.record_lag(now, lag);
         }

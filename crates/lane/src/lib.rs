@@ -20,6 +20,7 @@ mod lookahead;
 mod recovery;
 mod region_delays;
 mod sync_times;
+mod tick_schedule;
 
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
 pub use host::LaneHost;

@@ -78,6 +78,23 @@ impl RegionDelays {
         self.round_offset
     }
 
+    /// Returns the time from the end of a round here until healthy lanes complete it here.
+    pub fn get_completion_time(&self) -> Duration {
+        self.completion_times[self.own_region]
+    }
+
+    /// Returns whether this region waits at least as long for its own lanes as any region does for
+    /// another's. Only then would a longer tick here add to the cluster's worst latency.
+    pub fn is_own_commit_slowest(&self) -> bool {
+        let (own, homes) = (self.own_region, self.lane_layouts.keys());
+        let pairs = homes.clone().flat_map(|&home| homes.clone().map(move |&other| (home, other)));
+        let mut remote_times = pairs
+            .filter(|pair| pair.0 != pair.1)
+            .map(|(home, other)| self.compute_healthy_time(home, other));
+        self.lane_layouts.contains_key(&own)
+            && remote_times.all(|time| time <= self.compute_healthy_time(own, own))
+    }
+
     /// Returns the round trip between this node's region and `region`.
     pub fn get_round_trip_to(&self, region: usize) -> Duration {
         self.round_trips[self.own_region][region]

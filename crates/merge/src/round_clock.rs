@@ -36,9 +36,9 @@ impl RoundClock {
         Round(self.read_us(now) / self.round_us)
     }
 
-    /// Returns the time until the current round ends.
-    pub fn get_time_to_round_end(&self, now: Timestamp) -> Duration {
-        Duration::from_micros(self.round_us - self.read_us(now) % self.round_us)
+    /// Returns the time until `round` ends, or zero if it has.
+    pub fn get_time_to_round_end(&self, now: Timestamp, round: Round) -> Duration {
+        Duration::from_micros((round.0 * self.round_us).saturating_sub(self.read_us(now)))
     }
 
     /// Jumps to the end of `round` if that is ahead.

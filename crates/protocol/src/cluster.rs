@@ -50,6 +50,9 @@ pub struct ClusterConfig {
 pub struct Settings {
     /// The duration of a round.
     pub round_ms: u64,
+    /// The longest time between two entries of a lane while the cluster is idle, rounded down to
+    /// whole rounds. Below two rounds, an idle cluster behaves as a loaded one.
+    pub idle_tick_ms: u64,
     /// The shortest silence after which a leader or gateway is suspected. The timeout in use rises
     /// with observed jitter.
     pub failure_timeout_ms: u64,
@@ -64,6 +67,7 @@ impl Default for Settings {
     fn default() -> Settings {
         Settings {
             round_ms: 8,
+            idle_tick_ms: 24,
             failure_timeout_ms: 40,
             log_cache_mib: 64,
             state_machine: "ledger".to_owned(),
@@ -152,6 +156,11 @@ impl ClusterConfig {
         Duration::from_millis(self.settings.round_ms)
     }
 
+    /// Returns the number of rounds that one entry closes while the cluster is idle.
+    pub fn get_idle_round_count(&self) -> u64 {
+        (self.settings.idle_tick_ms / self.settings.round_ms).max(1)
+    }
+
     pub fn get_failure_timeout(&self) -> Duration {
         Duration::from_millis(self.settings.failure_timeout_ms)
     }
@@ -223,6 +232,7 @@ impl ClusterConfig {
         );
         for (name, value, max) in [
             ("round_ms", self.settings.round_ms, 100),
+            ("idle_tick_ms", self.settings.idle_tick_ms, 100),
             ("failure_timeout_ms", self.settings.failure_timeout_ms, 1000),
             ("log_cache_mib", self.settings.log_cache_mib, 1 << 20),
         ] {

@@ -85,6 +85,9 @@ pub enum NodeMessage {
     /// The reply. `latest_position` is that of the sender's latest sample. It is `None` if the
     /// sender has none, runs another state machine or has stopped serving.
     SampleReply { sample: Option<StateSample>, latest_position: Option<Position> },
+
+    /// Lane to the lanes of its region, while the cluster is idle: a transaction waits for `round`.
+    TickRequest { round: Round },
 }
 
 /// An aggregator's round clock, and its distance from the lane nodes.

@@ -29,7 +29,7 @@ pub fn draw_topology(random: &mut Random) -> Topology {
             round_ms,
             failure_timeout_ms: defaults.settings.failure_timeout_ms.max(3 * round_ms),
             log_cache_mib: choose_item(random, &[0, 1, defaults.settings.log_cache_mib]),
-            ..defaults.settings
+            ..Settings::default()
         },
         wal_segment_bytes: choose_item(random, &[16 << 10, 64 << 10, defaults.wal_segment_bytes]),
         disk_latency: draw_duration(random, 1, 16),

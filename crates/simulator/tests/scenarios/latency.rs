@@ -4,15 +4,16 @@
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ClientId, LaneId, NodeId};
+use lanecast_protocol::{ClientId, LaneId, NodeId, Settings};
 use lanecast_simulator::{
     Call, CallId, ClientHandle, ClientSetup, Cluster, Host, NetworkFaults, Topology,
 };
 
 use crate::support::*;
 
-/// The mean interval between two postings of a busy cluster.
+/// The intervals between two postings of a loaded and of an idle cluster.
 const BUSY_INTERVAL: Duration = Duration::from_micros(510);
+const IDLE_INTERVAL: Duration = Duration::from_micros(10_100);
 const SETTLING_TIME: Duration = Duration::from_millis(1500);
 const MEASURED_TIME: Duration = Duration::from_millis(1000);
 
@@ -34,7 +35,12 @@ struct Bench {
 impl Bench {
     /// Gateways are separate processes, so that a fault of a lane node affects only its lanes.
     fn start(interval: Duration) -> Bench {
-        let topology = Topology { lane_count: 18, lane_node_count: 9, ..Topology::default() };
+        let topology = Topology {
+            lane_count: 18,
+            lane_node_count: 9,
+            settings: Settings::default(),
+            ..Topology::default()
+        };
         let mut cluster = Cluster::start(separate_roles(topology), 1);
         let jitter_max = Duration::from_millis(1);
         cluster.set_network_faults(NetworkFaults { jitter_max, ..NetworkFaults::default() });
@@ -124,6 +130,43 @@ fn healthy_latency_is_near_one_round_trip_to_the_nearest_region() {
     assert_at_most(latencies.ack_p50, [32.0, 30.0, 50.0].map(|ms| ms + round_ms / 2.0 + 6.0));
     assert_at_most(latencies.ack_p99, [32.0, 30.0, 50.0].map(|ms| ms + round_ms + 7.0));
     assert_at_most(latencies.result_p99, [50.0 + 2.0 * round_ms + 7.0; 3]);
+}
+
+/// Returns the number of entries that all lanes have committed.
+fn count_entries(cluster: &Cluster) -> usize {
+    cluster.list_lanes().into_iter().map(|lane| cluster.get_committed_entries(lane).len()).sum()
+}
+
+#[test]
+fn idle_cluster_appends_fewer_entries_and_bounds_the_latency() {
+    let mut bench = Bench::start(IDLE_INTERVAL);
+    let (lanes, idle_tick_ms) =
+        (bench.cluster.list_lanes(), bench.cluster.get_config().settings.idle_tick_ms);
+    let (start_count, start_time) = (count_entries(&bench.cluster), bench.cluster.get_time());
+    let latencies = bench.measure_latencies(TIMEOUT, &lanes);
+    assert_at_most(latencies.ack_p99, [40.0 + idle_tick_ms as f64 + 6.0; 3]);
+    let entry_count = (count_entries(&bench.cluster) - start_count) / lanes.len();
+    let interval = (bench.cluster.get_time() - start_time) / entry_count as u32;
+    println!("interval={interval:?}");
+    assert!(interval > Duration::from_millis(idle_tick_ms) * 3 / 4, "interval={interval:?}");
+    // A longer silence between ticks must not start a takeover.
+    assert!(lanes.iter().all(|&lane| {
+        bench.cluster.get_committed_entries(lane).chunk_by(|a, b| a.term == b.term).count() == 1
+    }));
+}
+
+#[test]
+fn burst_is_no_slower_than_idle_traffic_and_ends_the_idle_ticks() {
+    let mut bench = Bench::start(IDLE_INTERVAL);
+    let lanes = bench.cluster.list_lanes();
+    let idle = bench.measure_latencies(3 * MEASURED_TIME, &lanes);
+    bench.interval = BUSY_INTERVAL;
+    let onset = bench.measure_latencies(Duration::from_millis(200), &lanes);
+    let worst_idle_ms = idle.ack_p99.into_iter().fold(0.0, f64::max);
+    assert_at_most(onset.ack_p99, [worst_idle_ms + 2.0; 3]);
+    let loaded = bench.measure_latencies(MEASURED_TIME, &lanes);
+    let healthy = Bench::start(BUSY_INTERVAL).measure_latencies(MEASURED_TIME, &lanes);
+    assert_at_most(loaded.ack_p99, healthy.ack_p99.map(|p99| p99 + 1.0));
 }
 
 #[test]
