@@ -18,7 +18,8 @@ pub struct ClientOptions {
     /// into an empty pipeline.
     pub memory_bytes_max: usize,
     /// The longest that a call waits for the cutoff of the cluster's round, to share a frame. A call
-    /// into an empty pipeline leaves at once. With zero, calls leave whenever the driver task runs.
+    /// into an empty pipeline, or twice this long after the last frame, leaves at once. With zero,
+    /// calls leave whenever the driver task runs.
     pub linger: Duration,
     /// Whether `busy` and `unavailable` are retried with backoff until the deadline.
     pub retry_refusals: bool,

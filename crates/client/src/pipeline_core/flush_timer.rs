@@ -1,11 +1,14 @@
 //! Decides when new calls leave the client.
 //!
-//! A call into an empty pipeline leaves at once. Later ones share a frame that leaves at the cutoff
+//! A call into an empty or quiet pipeline leaves at once. Later ones share a frame that leaves at the cutoff
 //! of the cluster's round, which the gateway reports in reply to a probe.
 
 use std::time::Duration;
 
 use lanecast_protocol::{Request, RoundCutoff, Timestamp};
+
+/// A call is unlikely to share a frame if there was no flush for this many linger times.
+const QUIET_LINGER_COUNT: u32 = 2;
 
 #[derive(Debug)]
 pub(super) struct FlushTimer {
@@ -15,12 +18,13 @@ pub(super) struct FlushTimer {
     flush_time: Option<Timestamp>,
     /// The planned time of the last flush, until a probe has stated it.
     probe_time: Option<Timestamp>,
+    last_flush: Timestamp,
 }
 
 impl FlushTimer {
     pub fn new(linger: Duration, round_duration: Duration) -> FlushTimer {
         let cutoff = RoundCutoff::new(round_duration);
-        FlushTimer { linger, cutoff, flush_time: None, probe_time: None }
+        FlushTimer { linger, cutoff, flush_time: None, probe_time: None, last_flush: Timestamp(0) }
     }
 
     pub fn get_flush_time(&self) -> Option<Timestamp> {
@@ -29,13 +33,18 @@ impl FlushTimer {
 
     /// Returns whether the calls that are waiting must be flushed now.
     pub fn poll_flush(&mut self, now: Timestamp, has_earlier_calls: bool) -> bool {
-        if !has_earlier_calls || self.linger.is_zero() {
-            self.flush_time = None;
+        let is_quiet =
+            self.flush_time.is_none() && now >= self.last_flush + self.linger * QUIET_LINGER_COUNT;
+        if !has_earlier_calls || is_quiet {
+            (self.flush_time, self.last_flush) = (None, now);
             return true;
         }
         let delay = self.cutoff.get_slack(now).unwrap_or(self.linger).min(self.linger);
         self.flush_time.get_or_insert(now + delay);
         self.probe_time = self.flush_time.take_if(|flush_time| *flush_time <= now);
+        if self.probe_time.is_some() {
+            self.last_flush = now;
+        }
         self.probe_time.is_some()
     }
 
