@@ -62,12 +62,16 @@ fn files_match_their_fixtures() {
 }
 
 #[test]
-fn idle_round_of_64_lanes_takes_one_sector() {
+fn idle_tick_of_64_lanes_takes_one_sector() {
+    [1, 3, 128].into_iter().for_each(assert_one_sector_per_tick);
+}
+
+fn assert_one_sector_per_tick(round_step: u64) {
     let (disk, directory) = create_memory_directory();
     let mut log = OpenLog::open(&directory, WalOptions::default()).unwrap();
     let mut previous_ids = [EntryId::default(); 64];
     let mut lengths = Vec::new();
-    for round in (1..100).map(Round) {
+    for round in (1..100).map(|tick| Round(tick * round_step)) {
         for (lane, previous) in (0..).map(LaneId).zip(&mut previous_ids) {
             let entry = Entry::new(lane, Term(1), *previous, round, None, Batch::default());
             *previous = entry.compute_id();
@@ -76,5 +80,6 @@ fn idle_round_of_64_lanes_takes_one_sector() {
         log.wal.sync().unwrap();
         lengths.push(disk.read_file(&get_segment_path(&directory, 0)).unwrap().len());
     }
-    assert!(lengths.windows(2).all(|pair| pair[1] - pair[0] == SECTOR_BYTES), "{lengths:?}");
+    // The second tick is the first that shows the step.
+    assert!(lengths[1..].windows(2).all(|pair| pair[1] - pair[0] == SECTOR_BYTES), "{lengths:?}");
 }

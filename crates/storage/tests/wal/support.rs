@@ -140,6 +140,13 @@ impl Model {
                     Entry::new(lane, term, previous, round, Some(progress), Batch::default());
                 self.apply_record(WalRecord::Entry(entry))
             }
+            // Skips over several rounds, as in an idle cluster. The last step is too long to imply.
+            10..15 => {
+                let (previous, term, round) = get_tail(log);
+                let round = Round(round.0 + [3, 3, 3, 128, 129][rng.random_range(0..5)]);
+                let entry = Entry::new(lane, term, previous, round, None, Batch::default());
+                self.apply_record(WalRecord::Entry(entry))
+            }
             // Sectors of zeros must not be mistaken for sectors that were lost.
             3..5 => self.append_entry(lane, build_batch(&payload, 1)),
             5..10 => {

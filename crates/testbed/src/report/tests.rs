@@ -69,7 +69,11 @@ impl TestRun {
             drained_at: phases.end + SECOND,
             load: LoadOutcome { banks: banks.into(), ..LoadOutcome::default() },
             events: Vec::new(),
-            samples: [0, phases.end].map(|time| ResourceSample { time, ..Default::default() }),
+            samples: [0, phases.end].map(|time| ResourceSample {
+                time,
+                nodes: vec![ResourceUsage::default(); 3],
+                ..Default::default()
+            }),
             phases,
             leader_change_count: 0,
             violations: Vec::new(),
