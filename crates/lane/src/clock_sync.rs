@@ -8,6 +8,7 @@ use lanecast_protocol::{
     ClockReply, ClusterConfig, Endpoint, NodeConfig, NodeMessage, Outbox, Role, Round, Timestamp,
 };
 
+use crate::lookahead::LOOKAHEAD_MAX;
 use crate::region_delays::RegionDelays;
 
 /// One aggregator is asked per interval, in turn.
@@ -71,10 +72,11 @@ impl ClockSync {
         if self.is_offset_enabled { self.delays.get_round_offset() } else { Duration::ZERO }
     }
 
-    /// Ends `round` now, unless it has ended. A new leader calls this with its log's last round: the
-    /// clock that closed that round may be gone, and the lane appends nothing until another is there.
+    /// Ends `round` now if it is further ahead than lookahead explains. A new leader calls this with
+    /// its log's last round: the clock that closed that round may be gone, and the lane appends
+    /// nothing until another is there.
     pub fn advance_to_round(&mut self, now: Timestamp, round: Round) {
-        if round > self.get_ended_round(now) {
+        if self.get_round_end(now, round) > now + LOOKAHEAD_MAX {
             self.clock.advance_to_round(now, round);
         }
     }

@@ -21,7 +21,7 @@ use crate::feed::Feed;
 use crate::forward_filter::ForwardFilter;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
 use crate::lane::{Lane, Shared};
-use crate::limits::ID_QUEUE_BYTES_MAX;
+use crate::limits::{DEFERRED_MESSAGE_COUNT_MAX, ID_QUEUE_BYTES_MAX};
 use crate::recovery::LaneRecovery;
 use crate::tick_schedule::TickSchedule;
 
@@ -220,9 +220,11 @@ impl LaneHost {
                 self.shared.order.get_end(),
                 &mut self.shared.clock_sync,
             );
-            effects.outbox.messages.append(&mut self.shared.deferred_messages);
             self.shared.clock_sync.poll(now, &mut effects.outbox);
             self.shared.order.poll(now, &mut effects.outbox);
+        }
+        if is_tick_due || self.shared.deferred_messages.len() > DEFERRED_MESSAGE_COUNT_MAX {
+            effects.outbox.messages.append(&mut self.shared.deferred_messages);
         }
         if has_leadership_changed || (is_tick_due && now >= self.next_announcement) {
             self.announce_leaderships(now, effects);

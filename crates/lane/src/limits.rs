@@ -10,6 +10,8 @@ pub const MESSAGE_ENTRY_BYTES: usize = 1 << 20;
 pub const PENDING_BATCH_COUNT_MAX: usize = 1024;
 /// The most batch bytes that may be waiting for the ID index.
 pub const ID_QUEUE_BYTES_MAX: usize = 128 << 20;
+/// The most messages that wait for the next tick, which never comes if the clock has stopped.
+pub const DEFERRED_MESSAGE_COUNT_MAX: usize = 4096;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LaneLimits {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lanecast_protocol::Timestamp;
 
 /// Bounds the wait of the lane's own transactions after its commits have become fast again.
-const LOOKAHEAD_MAX: Duration = Duration::from_millis(500);
+pub const LOOKAHEAD_MAX: Duration = Duration::from_millis(500);
 /// The longest lag is taken over each window of this duration.
 const WINDOW: Duration = Duration::from_millis(100);
 /// Lookahead rises only to a lag that this many consecutive windows had, so not after one stall.
