@@ -8,7 +8,7 @@
 use std::collections::BinaryHeap;
 use std::sync::Arc;
 
-use lanecast_protocol::IdKey;
+use lanecast_protocol::{IdKey, prefetch_value};
 
 use super::error::Result;
 use super::page::{PAYLOAD_BYTES_MAX, PageReader, PageWriter};
@@ -37,7 +37,8 @@ impl Block {
     }
 
     fn encode(&self) -> [u8; BLOCK_BYTES] {
-        std::array::from_fn(|index| self.0[index / 8].to_le_bytes()[index % 8])
+        let words = self.0.map(u64::to_le_bytes);
+        words.as_flattened().try_into().expect("a block has 8 words")
     }
 
     #[inline]
@@ -145,7 +146,9 @@ impl Filter {
     /// Loads the block of `key` into the CPU cache.
     #[inline]
     pub fn prefetch_block(&self, key: IdKey) {
-        std::hint::black_box(self.get_block(key).map_or(0, |block| block.0[0]));
+        if let Some(block) = self.get_block(key) {
+            prefetch_value(&block.0[0]);
+        }
     }
 
     #[inline]

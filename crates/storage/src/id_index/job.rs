@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use lanecast_protocol::LaneId;
+use lanecast_protocol::{IdKey, LaneId};
 
 use super::catalog::Catalog;
 use super::error::Result;
 use super::memtable::Memtable;
 use super::page::PageFile;
-use super::record::{KeyedRecord, compute_digest};
+use super::record::compute_digest;
 use super::run::{Run, RunDescriptor, RunWriter};
 use super::scan::IdScan;
+use super::sort::RecordSorter;
 
 /// The records per step: about one 256 KiB write.
 const STEP_RECORD_COUNT: usize = 8192;
@@ -32,7 +33,7 @@ pub(super) struct FlushJob {
     remaining_lanes: BTreeMap<LaneId, Vec<Range<usize>>>,
     current_run: Option<(LaneId, RunWriter)>,
     /// The records of `current_run` in key order, of which `written_count` are written.
-    records: Vec<KeyedRecord>,
+    sorter: RecordSorter,
     written_count: usize,
     finished_runs: Vec<(LaneId, Run)>,
 }
@@ -44,7 +45,7 @@ impl FlushJob {
             memtable,
             file,
             current_run: None,
-            records: Vec::new(),
+            sorter: RecordSorter::default(),
             written_count: 0,
             finished_runs: Vec::new(),
         }
@@ -52,15 +53,14 @@ impl FlushJob {
 
     fn start_next_run(&mut self) -> Option<(LaneId, RunWriter)> {
         let (lane, ranges) = self.remaining_lanes.pop_first()?;
-        self.records.clear();
-        for range in ranges {
-            self.records.extend(self.memtable.iterate_records(range));
-        }
-        self.records.sort_unstable_by_key(|&(key, _)| key);
+        let input = ranges.iter().flat_map(|range| self.memtable.iterate_records(range.clone()));
+        let input_count = ranges.iter().map(Range::len).sum();
+        self.sorter.sort_records(input, input_count, IdKey(0)..=IdKey(u128::MAX));
+        let records = self.sorter.get_records();
         self.written_count = 0;
         let page_index =
             self.finished_runs.last().map_or(0, |(_, run)| run.descriptor.end_page_index);
-        let (record_count, digest) = (self.records.len() as u64, compute_digest(&self.records));
+        let (record_count, digest) = (records.len() as u64, compute_digest(records));
         Some((lane, RunWriter::new(self.file.clone(), page_index, record_count, digest, 0)))
     }
 }
@@ -71,12 +71,13 @@ impl Job for FlushJob {
         else {
             return Ok(0);
         };
-        let record_count = STEP_RECORD_COUNT.min(self.records.len() - self.written_count);
-        for &record in &self.records[self.written_count..][..record_count] {
+        let records = self.sorter.get_records();
+        let record_count = STEP_RECORD_COUNT.min(records.len() - self.written_count);
+        for &record in &records[self.written_count..][..record_count] {
             writer.append_record(record)?;
         }
         self.written_count += record_count;
-        if self.written_count == self.records.len() {
+        if self.written_count == records.len() {
             self.finished_runs.push((lane, writer.finish_run()?));
         } else {
             self.current_run = Some((lane, writer));

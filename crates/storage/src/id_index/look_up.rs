@@ -10,7 +10,7 @@ use super::error::Result;
 use super::filter::Block;
 use super::state::State;
 
-/// The keys whose filter blocks are loaded together. Their blocks fit in the L1 cache.
+/// The keys whose table slots and filter blocks are loaded together. These fit in the L1 cache.
 const PROBE_KEY_COUNT: usize = 16;
 
 /// A run whose filter did not reject a key.
@@ -27,6 +27,16 @@ pub(super) struct Searcher {
     pub run_search_count: u64,
 }
 
+/// Loads into the CPU cache all that the look-ups of absent `keys` read.
+fn prefetch_keys(state: &State, keys: &[(LaneId, IdKey)]) {
+    for memtable in state.iterate_unflushed() {
+        keys.iter().for_each(|&(_, key)| memtable.prefetch_key(key));
+    }
+    for &(lane, key) in keys {
+        state.catalog.get_runs(lane).iter().for_each(|run| run.filter.prefetch_block(key));
+    }
+}
+
 impl Searcher {
     /// Appends one answer per element of `keys`. After an error, they are incomplete.
     pub fn find_records(
@@ -38,13 +48,18 @@ impl Searcher {
         let first_index = answers.len();
         answers.resize(first_index + keys.len(), None);
         let answers = &mut answers[first_index..];
-        for memtable in state.iterate_unflushed() {
-            for (&(lane, key), answer) in keys.iter().zip(&mut *answers) {
-                *answer = answer.or_else(|| memtable.find_record(lane, key));
+        self.candidates.clear();
+        let chunks = keys.chunks(PROBE_KEY_COUNT).zip(answers.chunks_mut(PROBE_KEY_COUNT));
+        for ((keys, answers), first_index) in chunks.zip((0..).step_by(PROBE_KEY_COUNT)) {
+            prefetch_keys(state, keys);
+            for memtable in state.iterate_unflushed() {
+                for (&(lane, key), answer) in keys.iter().zip(&mut *answers) {
+                    *answer = answer.or_else(|| memtable.find_record(lane, key));
+                }
             }
+            self.probe_filters(&state.catalog, keys, first_index);
         }
 
-        self.probe_filters(&state.catalog, keys);
         self.candidates.retain(|&Candidate { key_index, .. }| {
             let ((lane, key), answer) = (keys[key_index], &mut answers[key_index]);
             let mut memtables = state.iterate_flushed();
@@ -54,19 +69,13 @@ impl Searcher {
         self.search_runs(&state.catalog, keys, answers)
     }
 
-    fn probe_filters(&mut self, catalog: &Catalog, keys: &[(LaneId, IdKey)]) {
-        self.candidates.clear();
-        for (keys, first_index) in keys.chunks(PROBE_KEY_COUNT).zip((0..).step_by(PROBE_KEY_COUNT))
-        {
-            for &(lane, key) in keys {
-                catalog.get_runs(lane).iter().for_each(|run| run.filter.prefetch_block(key));
-            }
-            for (&(lane, key), key_index) in keys.iter().zip(first_index..) {
-                let key_bits = Block::from_key(key);
-                for (run_index, run) in catalog.get_runs(lane).iter().enumerate() {
-                    if run.filter.may_contain(key, &key_bits) {
-                        self.candidates.push(Candidate { key_index, run_index });
-                    }
+    /// `first_index` is the index of `keys` in the whole batch.
+    fn probe_filters(&mut self, catalog: &Catalog, keys: &[(LaneId, IdKey)], first_index: usize) {
+        for (&(lane, key), key_index) in keys.iter().zip(first_index..) {
+            let key_bits = Block::from_key(key);
+            for (run_index, run) in catalog.get_runs(lane).iter().enumerate() {
+                if run.filter.may_contain(key, &key_bits) {
+                    self.candidates.push(Candidate { key_index, run_index });
                 }
             }
         }

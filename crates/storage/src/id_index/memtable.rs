@@ -11,31 +11,22 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
-use hashbrown::HashTable;
 use lanecast_protocol::{IdKey, IdRecord, LaneId, LogIndex};
 use memmap2::MmapMut;
 
+use super::key_table::KeyTable;
 use super::record::{KeyedRecord, RECORD_BYTES, decode_record, encode_record};
-
-/// The hash table buckets in a 4 KiB page.
-const BUCKETS_PER_PAGE: usize = 4096 / size_of::<u32>();
 
 pub(super) struct Memtable {
     /// Encoded, in insertion order. Writing sequentially saves a cache miss per insert.
     records: MmapMut,
     /// The lane of each record. Its length is the number of records.
     record_lanes: Vec<LaneId>,
-    /// Indexes into `records`. At most half full: a false tag match costs two cache misses.
-    table: HashTable<u32>,
+    table: KeyTable,
     /// The last batch of each lane in this memtable.
     pub indexed_through: BTreeMap<LaneId, LogIndex>,
     /// When the first batch arrived. That batch may have had no records.
     pub first_batch_time: Option<Instant>,
-}
-
-/// The low bits of a key are already a keyed hash.
-fn get_hash(key: IdKey) -> u64 {
-    key.0 as u64
 }
 
 fn allocate_records(capacity: usize) -> MmapMut {
@@ -46,24 +37,16 @@ fn allocate_records(capacity: usize) -> MmapMut {
     records
 }
 
-#[inline]
-fn read_record(records: &[u8], index: usize) -> KeyedRecord {
-    decode_record(&records.as_chunks().0[index])
-}
-
 impl Memtable {
     pub fn new(capacity: usize) -> Memtable {
         let mut memtable = Memtable {
             records: allocate_records(capacity),
             record_lanes: vec![LaneId(1); capacity],
-            table: HashTable::with_capacity(2 * capacity),
+            table: KeyTable::new(capacity),
             indexed_through: BTreeMap::new(),
             first_batch_time: None,
         };
-        for hash in (0..memtable.table.num_buckets() as u64).step_by(BUCKETS_PER_PAGE) {
-            memtable.table.insert_unique(hash, 0, |_| 0);
-        }
-        memtable.clear();
+        memtable.record_lanes.clear();
         memtable
     }
 
@@ -76,23 +59,29 @@ impl Memtable {
         let first_index = self.get_record_count();
         if first_index == 0 && batch.len() * RECORD_BYTES > self.records.len() {
             self.records = allocate_records(batch.len());
+            self.table = KeyTable::new(batch.len());
         }
+        batch.iter().for_each(|&(key, _)| self.table.prefetch_slot(key));
         let slots = &mut self.records.as_chunks_mut().0[first_index..][..batch.len()];
         slots.iter_mut().zip(batch).for_each(|(slot, &record)| *slot = encode_record(record));
         self.record_lanes.resize(first_index + batch.len(), lane);
-        for (index, &(key, _)) in (first_index as u32..).zip(batch) {
-            let rehash = |&index: &u32| get_hash(read_record(&self.records, index as usize).0);
-            self.table.insert_unique(get_hash(key), index, rehash);
+        for (index, &(key, _)) in (first_index..).zip(batch) {
+            self.table.insert_key(key, index);
         }
         self.indexed_through.insert(lane, log_index);
         self.first_batch_time.get_or_insert_with(Instant::now);
     }
 
+    /// Loads into the CPU cache what `find_record` reads for an absent `key`.
+    #[inline]
+    pub fn prefetch_key(&self, key: IdKey) {
+        self.table.prefetch_slot(key);
+    }
+
     #[inline]
     pub fn find_record(&self, lane: LaneId, key: IdKey) -> Option<IdRecord> {
-        let mut indexes = self.table.iter_hash(get_hash(key)).map(|&index| index as usize);
-        indexes.find_map(|index| {
-            let (stored_key, record) = read_record(&self.records, index);
+        self.table.iterate_candidates(key).find_map(|index| {
+            let (stored_key, record) = decode_record(&self.records.as_chunks().0[index]);
             (stored_key == key && self.record_lanes[index] == lane).then_some(record)
         })
     }
@@ -108,7 +97,10 @@ impl Memtable {
         groups
     }
 
-    pub fn iterate_records(&self, indexes: Range<usize>) -> impl Iterator<Item = KeyedRecord> {
+    pub fn iterate_records(
+        &self,
+        indexes: Range<usize>,
+    ) -> impl Iterator<Item = KeyedRecord> + Clone {
         self.records.as_chunks().0[indexes].iter().map(decode_record)
     }
 

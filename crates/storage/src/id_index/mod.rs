@@ -17,6 +17,7 @@ mod directory;
 mod error;
 mod filter;
 mod job;
+mod key_table;
 mod look_up;
 mod manifest;
 mod memtable;
@@ -25,6 +26,7 @@ mod page;
 mod record;
 mod run;
 mod scan;
+mod sort;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -5,7 +5,7 @@ use std::time::Duration;
 /// The tuning parameters of an [`IdIndex`](super::IdIndex).
 #[derive(Clone, Debug)]
 pub struct IdIndexOptions {
-    /// The capacity of each of the three memtables. A record takes about 45 bytes there.
+    /// The capacity of each of the three memtables. A record takes about 43 bytes there.
     pub memtable_record_count: usize,
     /// A memtable is flushed at the latest this long after its first batch.
     pub memtable_age_max: Duration,
@@ -31,7 +31,7 @@ impl IdIndexOptions {
 impl Default for IdIndexOptions {
     fn default() -> IdIndexOptions {
         IdIndexOptions {
-            // Half the capacity of a hash table with 2^21 buckets.
+            // Fills a hash table of 2^21 slots to 44%.
             memtable_record_count: 7 << 17,
             memtable_age_max: Duration::from_secs(10),
             filter_bytes_max: 3 << 30,

@@ -148,7 +148,7 @@ impl RunWriter {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn append_record(&mut self, record: KeyedRecord) -> Result<()> {
         let (key, previous_key) = (record.0, self.previous_key);
         assert!(previous_key <= key, "{key:?} follows {previous_key:?}");
