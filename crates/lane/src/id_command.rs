@@ -2,6 +2,7 @@
 
 use lanecast_protocol::{
     Batch, IdHasher, IdKey, IdRecord, LaneId, LogIndex, NodeId, PayloadHash, Position,
+    prefetch_value,
 };
 
 use crate::Completion;
@@ -54,6 +55,24 @@ pub struct LookUpReply {
     pub(crate) records: Vec<Option<IdRecord>>,
 }
 
+const CACHE_LINE_BYTES: usize = 64;
+/// How far loading runs ahead of hashing.
+const PREFETCH_BYTES: usize = 2048;
+
+/// Hashes each transaction of `batch`, which has usually left the CPU cache since it was received.
+fn iterate_hashes(hasher: &IdHasher, batch: &Batch) -> impl Iterator<Item = (IdKey, PayloadHash)> {
+    let bytes = &batch.as_bytes()[..];
+    let (mut hashed_bytes, mut prefetched_bytes) = (0, 0);
+    batch.iter().map(move |transaction| {
+        hashed_bytes += transaction.get_record_bytes();
+        while prefetched_bytes < bytes.len().min(hashed_bytes + PREFETCH_BYTES) {
+            prefetch_value(&bytes[prefetched_bytes]);
+            prefetched_bytes += CACHE_LINE_BYTES;
+        }
+        hasher.hash_transaction(transaction)
+    })
+}
+
 impl IdCommand {
     pub fn execute<S: IdStore>(
         self,
@@ -63,9 +82,9 @@ impl IdCommand {
         match self {
             IdCommand::Insert { lane, index, first_position, batch } => {
                 let mut records = Vec::with_capacity(batch.get_count() as usize);
-                for (transaction, position) in batch.iter().zip((first_position.0..).map(Position))
+                let positions = (first_position.0..).map(Position);
+                for ((key, payload_hash), position) in iterate_hashes(hasher, &batch).zip(positions)
                 {
-                    let (key, payload_hash) = hasher.hash_transaction(transaction);
                     records.push((key, IdRecord { position, payload_hash }));
                 }
                 store.insert_batch(lane, index, &records)?;
@@ -73,7 +92,7 @@ impl IdCommand {
             }
             IdCommand::LookUp(request) => {
                 let mut hashes = Vec::with_capacity(request.lanes.len());
-                hashes.extend(request.batch.iter().map(|item| hasher.hash_transaction(item)));
+                hashes.extend(iterate_hashes(hasher, &request.batch));
                 let keys: Vec<(LaneId, IdKey)> =
                     request.lanes.iter().zip(&hashes).map(|(&lane, hash)| (lane, hash.0)).collect();
                 let mut records = Vec::with_capacity(keys.len());
