@@ -6,6 +6,8 @@
 
 use std::error::Error;
 use std::hint::black_box;
+use std::sync::Barrier;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use lanecast_ledger::{
@@ -30,6 +32,8 @@ const BATCH_TRANSACTION_COUNT: usize = 80;
 /// Batches are generated, then applied, in groups of this many: one per lane.
 const ROUND_BATCH_COUNT: usize = 64;
 const ROUND_COUNT: usize = 1_000;
+/// The replicas that share the machine in the concurrent interest runs.
+const REPLICA_COUNT: usize = 6;
 const ID_BYTES: usize = 16;
 const MEMO_BYTES: usize = 250 - ID_BYTES - Operation::TRANSFER_BYTES;
 
@@ -54,6 +58,16 @@ fn push_operation(builder: &mut BatchBuilder, client_id: ClientId, operation: Op
     builder.push(Transaction { client_id, id: &[0; ID_BYTES], payload: &payload });
 }
 
+/// Posts `operation` as the operator, and returns the duration of `apply_batch`.
+fn post_operation(ledger: &mut Ledger, operation: Operation) -> Duration {
+    let mut builder = BatchBuilder::default();
+    push_operation(&mut builder, ClientId::OPERATOR, operation);
+    let (batch, mut results) = (builder.take_batch(), Vec::new());
+    let duration = measure_duration(|| ledger.apply_batch(Position(0), &batch, &mut results));
+    assert_eq!(results, [ResultCode::SUCCESS]);
+    duration
+}
+
 impl Benchmark {
     fn get_account_id(&self, account_index: u64) -> AccountId {
         AccountId(account_index * self.id_stride)
@@ -63,17 +77,6 @@ impl Benchmark {
         ClientId(1 + (account_index / self.bank_account_count) as u32)
     }
 
-    /// Posts `operation` as the operator, and returns the duration of `apply_batch`.
-    fn post_operation(&mut self, operation: Operation) -> Duration {
-        let mut builder = BatchBuilder::default();
-        push_operation(&mut builder, ClientId::OPERATOR, operation);
-        let (batch, mut results) = (builder.take_batch(), Vec::new());
-        let duration =
-            measure_duration(|| self.ledger.apply_batch(Position(0), &batch, &mut results));
-        assert_eq!(results, [ResultCode::SUCCESS]);
-        duration
-    }
-
     fn measure_opening(&mut self) {
         let account_count = self.expected_balances.len() as u64;
         let count_max = if self.id_stride == 1 { OPEN_COUNT_MAX.into() } else { 1 };
@@ -81,12 +84,13 @@ impl Benchmark {
         while index < account_count {
             let bank_end = (index + 1).next_multiple_of(self.bank_account_count);
             let count = (bank_end.min(account_count) - index).min(count_max);
-            let duration = self.post_operation(Operation::OpenAccounts {
+            let operation = Operation::OpenAccounts {
                 first: self.get_account_id(index),
                 count: count as u32,
                 owner: self.get_owner(index),
                 overdraft_limit: OVERDRAFT_LIMIT,
-            });
+            };
+            let duration = post_operation(&mut self.ledger, operation);
             (total, longest, index) = (total + duration, longest.max(duration), index + count);
         }
         println!("open {account_count} accounts: {total:.1?}, longest operation {longest:.1?}");
@@ -142,10 +146,25 @@ impl Benchmark {
         Ok(())
     }
 
-    fn measure_interest_run(&mut self, business_date: BusinessDate) {
+    /// Runs interest on `replica_count` copies of the ledger at once.
+    fn measure_interest_run(&mut self, business_date: BusinessDate, replica_count: usize) {
         let (rate_ppb, funding_account) = (12_345_678, FUNDING_ACCOUNT);
         let operation = Operation::InterestRun { rate_ppb, business_date, funding_account };
-        println!("interest run: {:.1?}", self.post_operation(operation));
+        let mut replicas = vec![std::mem::take(&mut self.ledger); replica_count];
+        let barrier = Barrier::new(replica_count);
+        let longest = thread::scope(|scope| {
+            let threads = Vec::from_iter(replicas.iter_mut().map(|ledger| {
+                scope.spawn(|| {
+                    barrier.wait();
+                    post_operation(ledger, operation.clone())
+                })
+            }));
+            threads.into_iter().map(|thread| thread.join().unwrap()).fold(Duration::ZERO, Ord::max)
+        });
+        println!("interest run, slowest of {replica_count} at once: {longest:.1?}");
+        self.ledger = replicas.pop().expect("replica_count is positive");
+        let digest = self.ledger.compute_digest();
+        assert!(replicas.iter().all(|ledger| ledger.compute_digest() == digest), "digests differ");
         for balance in &mut self.expected_balances {
             // Exact here, because the product stays below 2^53.
             *balance += (*balance as f64 * f64::from(rate_ppb) / 1e9).round_ties_even() as i64;
@@ -195,16 +214,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         rng: Xoshiro256PlusPlus::seed_from_u64(1),
     };
     let (first, owner) = (FUNDING_ACCOUNT, ClientId::OPERATOR);
-    benchmark.post_operation(Operation::OpenAccounts {
-        first,
-        count: 1,
-        owner,
-        overdraft_limit: 0,
-    });
+    post_operation(
+        &mut benchmark.ledger,
+        Operation::OpenAccounts { first, count: 1, owner, overdraft_limit: 0 },
+    );
     benchmark.measure_opening();
     benchmark.measure_transfers(1.0)?;
     benchmark.measure_transfers(0.0)?;
-    (0..3).for_each(|day_number| benchmark.measure_interest_run(BusinessDate(day_number)));
+    for (day_number, replica_count) in (0..6).zip([1, REPLICA_COUNT].into_iter().cycle()) {
+        benchmark.measure_interest_run(BusinessDate(day_number), replica_count);
+    }
     benchmark.measure_digest_and_snapshot()?;
     benchmark.check_balances()
 }

@@ -4,9 +4,10 @@
 //! through this module, which keeps [`Totals`] equal to the sums over the current rows. The totals
 //! therefore depend on the set of accounts only, not on the history or the row order.
 
-use lanecast_protocol::ClientId;
+use lanecast_protocol::{ClientId, prefetch_value};
 
 use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
+use crate::balance_pass::{PassSums, change_all_balances};
 use crate::block_checksums::BlockChecksums;
 use crate::{ACCOUNT_COUNT_MAX, AccountId};
 
@@ -40,7 +41,7 @@ pub(crate) struct Totals {
 
 /// Adds `value` times the weight of `id` to `checksum`.
 #[inline]
-fn add_to_checksum(checksum: &mut i128, id: AccountId, value: i64) {
+pub(crate) fn add_to_checksum(checksum: &mut i128, id: AccountId, value: i64) {
     // The output of the wyrand generator at step `id + 1`.
     let seed = id.0.wrapping_add(1).wrapping_mul(0x2d35_8dcc_aa6c_78a5);
     let product = u128::from(seed) * u128::from(seed ^ 0x8bb8_4b93_962e_acc9);
@@ -48,11 +49,18 @@ fn add_to_checksum(checksum: &mut i128, id: AccountId, value: i64) {
     *checksum = checksum.wrapping_add(i128::from(weight as i64) * i128::from(value));
 }
 
+/// A range of accounts, and the row of its first one.
+#[derive(Clone, Copy)]
+pub(crate) struct StoredRange {
+    pub range: AccountRange,
+    pub first_row_index: u32,
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct AccountTable {
     rows: Vec<Account>,
     /// In row order: each range holds the `count` rows after those of the previous one.
-    ranges: Vec<AccountRange>,
+    ranges: Vec<StoredRange>,
     index: AccountIndex,
     totals: Totals,
     block_checksums: BlockChecksums,
@@ -82,6 +90,11 @@ impl AccountTable {
         self.rows[handle.row_index as usize]
     }
 
+    #[inline]
+    pub fn prefetch_account(&self, handle: AccountHandle) {
+        prefetch_value(&self.rows[handle.row_index as usize]);
+    }
+
     /// Returns whether any account of `range` is open.
     pub fn overlaps_range(&self, range: AccountRange) -> bool {
         self.index.overlaps_range(range)
@@ -89,11 +102,8 @@ impl AccountTable {
 
     /// Returns every range with its accounts, in opening order.
     pub fn iter_ranges(&self) -> impl Iterator<Item = (AccountRange, &[Account])> {
-        let mut rows = &self.rows[..];
-        self.ranges.iter().map(move |&range| {
-            let accounts;
-            (accounts, rows) = rows.split_at(range.count as usize);
-            (range, accounts)
+        self.ranges.iter().map(|&StoredRange { range, first_row_index }| {
+            (range, &self.rows[first_row_index as usize..][..range.count as usize])
         })
     }
 
@@ -106,7 +116,7 @@ impl AccountTable {
         self.rows.extend(accounts);
         assert_eq!(self.rows.len() - first_row_index, range.count as usize, "range={range:?}");
         self.index.insert_range(range, first_row_index as u32);
-        self.ranges.push(range);
+        self.ranges.push(StoredRange { range, first_row_index: first_row_index as u32 });
         self.block_checksums.extend_to(self.rows.len());
         for (row_index, row) in (first_row_index..).zip(&self.rows[first_row_index..]) {
             self.block_checksums.record_change(row_index, row.balance, row.overdraft_limit as i64);
@@ -139,21 +149,17 @@ impl AccountTable {
         *balance += change;
     }
 
-    /// Adds `compute_change(balance)` to every balance in one sequential pass. Requires that no
-    /// new absolute balance exceeds `AMOUNT_MAX`.
-    pub fn add_to_all_balances(&mut self, mut compute_change: impl FnMut(i64) -> i64) {
-        let (mut gross_balance, mut balance_checksum) = (0, 0);
-        let mut rows = self.rows.iter_mut().enumerate();
-        for range in &self.ranges {
-            for (id, (row_index, account)) in range.iter_ids().zip(&mut rows) {
-                let change = compute_change(account.balance);
-                self.block_checksums.record_change(row_index, change, 0);
-                account.balance += change;
-                gross_balance += i128::from(account.balance.unsigned_abs());
-                add_to_checksum(&mut balance_checksum, id, account.balance);
-            }
-        }
+    /// Adds `compute_change(balance)` to every balance, and returns the wrapping sum of the
+    /// changes. Requires that no new absolute balance exceeds `AMOUNT_MAX`.
+    pub fn add_to_all_balances(
+        &mut self,
+        compute_change: impl Fn(i64) -> i64 + Copy + Sync,
+    ) -> i64 {
+        let AccountTable { rows, ranges, block_checksums, .. } = self;
+        let PassSums { change_sum, gross_balance, balance_checksum } =
+            change_all_balances(rows, ranges, block_checksums, compute_change);
         self.totals = Totals { gross_balance, balance_checksum, ..self.totals };
+        change_sum
     }
 
     /// Checks that the next block of rows holds what was written to it.

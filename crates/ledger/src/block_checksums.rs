@@ -9,32 +9,42 @@ use std::ops::Range;
 use crate::account_table::Account;
 
 /// At 10 million accounts the checksums take 20 KB, and stay in the CPU cache.
-const BLOCK_ROW_COUNT: usize = 4096;
+pub(crate) const BLOCK_ROW_COUNT: usize = 4096;
 
 #[derive(Clone, Default)]
 pub(crate) struct BlockChecksums {
-    checksums: Vec<u64>,
+    checksums: Vec<BlockChecksum>,
     next_block_index: usize,
 }
 
-#[inline]
-fn weigh_changes(row_index: usize, balance_change: i64, limit_change: i64) -> u64 {
-    const LIMIT_WEIGHT: u64 = 0x9e37_79b9_7f4a_7c15;
-    let change =
-        (limit_change as u64).wrapping_mul(LIMIT_WEIGHT).wrapping_add(balance_change as u64);
-    change.wrapping_mul(2 * row_index as u64 + 1)
+/// The checksum of one block. That of rows that are all zero is the default.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct BlockChecksum(u64);
+
+impl BlockChecksum {
+    #[inline]
+    pub fn record_change(&mut self, row_index: usize, balance_change: i64, limit_change: i64) {
+        const LIMIT_WEIGHT: u64 = 0x9e37_79b9_7f4a_7c15;
+        let change =
+            (limit_change as u64).wrapping_mul(LIMIT_WEIGHT).wrapping_add(balance_change as u64);
+        self.0 = self.0.wrapping_add(change.wrapping_mul(2 * row_index as u64 + 1));
+    }
 }
 
 impl BlockChecksums {
     /// Makes room for `row_count` rows. New ones count as zero until their values are recorded.
     pub fn extend_to(&mut self, row_count: usize) {
-        self.checksums.resize(row_count.div_ceil(BLOCK_ROW_COUNT), 0);
+        self.checksums.resize(row_count.div_ceil(BLOCK_ROW_COUNT), BlockChecksum::default());
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut BlockChecksum> {
+        self.checksums.iter_mut()
     }
 
     #[inline]
     pub fn record_change(&mut self, row_index: usize, balance_change: i64, limit_change: i64) {
         let checksum = &mut self.checksums[row_index / BLOCK_ROW_COUNT];
-        *checksum = checksum.wrapping_add(weigh_changes(row_index, balance_change, limit_change));
+        checksum.record_change(row_index, balance_change, limit_change);
     }
 
     /// Recomputes the checksum of the next block, cyclically. The error holds the block's rows.
@@ -43,9 +53,10 @@ impl BlockChecksums {
         let start = self.next_block_index * BLOCK_ROW_COUNT;
         let range = start..rows.len().min(start + BLOCK_ROW_COUNT);
         self.next_block_index = (self.next_block_index + 1) % self.checksums.len();
-        let actual = (range.clone().zip(&rows[range.clone()]))
-            .map(|(index, row)| weigh_changes(index, row.balance, row.overdraft_limit as i64))
-            .fold(0, u64::wrapping_add);
+        let mut actual = BlockChecksum::default();
+        for (row_index, row) in range.clone().zip(&rows[range.clone()]) {
+            actual.record_change(row_index, row.balance, row.overdraft_limit as i64);
+        }
         if actual == expected { Ok(()) } else { Err(range) }
     }
 }

@@ -1,4 +1,4 @@
-//! The interest run: one sequential pass over all accounts, at one position.
+//! The interest run: one pass over all accounts, at one position.
 
 use crate::account_index::AccountHandle;
 use crate::account_table::AccountTable;
@@ -62,13 +62,8 @@ pub(crate) fn post_interest(
     let funding_balance = accounts.get_account(funding).balance;
     accounts.add_to_balance(funding, -funding_balance);
     // Partial sums may wrap; the final value is in range.
-    let mut new_funding_balance = funding_balance;
-    accounts.add_to_all_balances(|balance| {
-        let interest = rate.compute_interest(balance);
-        new_funding_balance = new_funding_balance.wrapping_sub(interest);
-        interest
-    });
-    accounts.add_to_balance(funding, new_funding_balance);
+    let interest_sum = accounts.add_to_all_balances(move |balance| rate.compute_interest(balance));
+    accounts.add_to_balance(funding, funding_balance.wrapping_sub(interest_sum));
     Ok(())
 }
 

@@ -5,7 +5,7 @@
 //! - a refused transaction has changed nothing;
 //! - checks run in ascending order of their [`Rejection`] code.
 
-use std::{hint, io, iter};
+use std::{io, iter};
 
 use lanecast_protocol::{
     Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
@@ -196,7 +196,7 @@ impl Ledger {
             Some(PrefetchedTransfer { leg, handles })
         }));
         for transfer in self.prefetched_transfers.iter().flatten() {
-            hint::black_box(transfer.handles.map(|handle| accounts.get_account(handle).balance));
+            transfer.handles.into_iter().for_each(|handle| accounts.prefetch_account(handle));
         }
     }
 

@@ -24,6 +24,7 @@
 
 mod account_index;
 mod account_table;
+mod balance_pass;
 mod block_checksums;
 mod business_date;
 mod codec;

@@ -234,6 +234,26 @@ fn seeded_payments_match_reference() {
     assert_eq!(interest_runs.count(), 3);
 }
 
+/// The ledger is large enough for two threads, and its ranges end inside and between row blocks.
+#[test]
+fn interest_run_on_several_threads_matches_reference() {
+    let (mut operations, mut first) = (Vec::new(), 0);
+    for count in [4095, 1, 3, 65_536, 60_001, 1].into_iter().cycle().take(30) {
+        operations.push(build_opening(first, count, OPERATOR, 1 << 40));
+        let ids = (first..first + u64::from(count)).rev().step_by(97);
+        operations.extend(ids.map(|id| build_transfer(id, 0, 1000 + id)));
+        first += u64::from(count) + 5;
+    }
+    operations.extend([0, 1].map(|day_number| build_interest_run(12_500_000, day_number, 7)));
+    let submissions: Vec<_> =
+        operations.iter().map(|operation| (OPERATOR, encode_payload(operation, b""))).collect();
+    let mut run = compare_ledgers(&submissions, 80);
+    assert!(run.results.ends_with(&["posted", "posted"]));
+    let restored = restore_ledger(&take_snapshot(&run.ledger)).unwrap();
+    assert_eq!(restored.compute_digest(), run.ledger.compute_digest());
+    assert_eq!((0..40).try_for_each(|_| run.ledger.verify_next_part()), Ok(()));
+}
+
 #[test]
 #[ignore = "needs hledger"]
 fn seeded_payments_match_hledger() {
