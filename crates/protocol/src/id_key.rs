@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 
 use siphasher::sip128::{Hasher128, SipHasher13};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::{Position, Transaction};
 
@@ -38,6 +38,8 @@ impl IdHasher {
         hasher.write(&transaction.client_id.0.to_le_bytes());
         hasher.write(transaction.id);
         let key = hasher.finish128().as_u128();
-        (IdKey(key), PayloadHash(xxh3_64_with_seed(transaction.payload, key as u64)))
+        // For a payload of 234 bytes this takes 23 ns, and the same function of `xxhash-rust` 40.
+        let payload_hash = XxHash3_64::oneshot_with_seed(key as u64, transaction.payload);
+        (IdKey(key), PayloadHash(payload_hash))
     }
 }
