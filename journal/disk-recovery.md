@@ -14,6 +14,12 @@ chosen, because with the old incarnation dead, adding first needs three of four 
 
 Each mark carries the voters in force at its index, so aggregators need no membership state.
 
+The leader takes a follower's incarnation from its last reply. In one simulator seed of 100,000, a node lost
+its disk twice within 250 ms, and a delayed reply of the dead incarnation arrived after the live one had become
+a voter. The leader removed the live one to promote the dead one, and a single crash then stopped the lane.
+Ignoring superseded incarnations would shut out one that really returns. Instead, a learner is promoted only
+once it has synced an entry that was appended after it began to reply.
+
 ## Recognizing an old disk
 
 Comparing every lane's marks and votes with the disk needs state per lane and per term at each witness.

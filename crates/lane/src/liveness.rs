@@ -9,7 +9,7 @@ use lanecast_protocol::{
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
-use crate::consensus::{Member, MemberOutput};
+use crate::consensus::{FollowerProgress, Member, MemberOutput};
 
 /// A member without a leader starts a pre-vote after one to two times this delay.
 const ELECTION_DELAY: Duration = Duration::from_millis(200);
@@ -30,6 +30,8 @@ const RETURN_DELAY: Duration = Duration::from_secs(3);
 /// When one member's synced index last advanced, as its leader sees it.
 struct SyncWatch {
     node: NodeId,
+    /// The incarnation that replies, and the leader's last index when it began to.
+    replier: Option<(MemberId, LogIndex)>,
     synced_index: LogIndex,
     advanced_at: Timestamp,
     probed_at: Timestamp,
@@ -83,10 +85,20 @@ impl Liveness {
         let voters = member.get_log().get_voters();
         let followers = member.get_followers().iter();
         let mut learners = followers
-            .filter(|follower| follower.get_member_id().is_some_and(|id| !voters.contains(&id)));
+            .filter(|follower| follower.get_member_id().is_some_and(|id| !voters.contains(&id)))
+            .filter(|learner| self.is_incarnation_current(learner));
         let learner =
             learners.find(|learner| self.compute_lag(member, learner.synced_index) <= HEALTHY_LAG);
         learner.map(|learner| learner.node)
+    }
+
+    /// Returns whether `follower` has synced an entry that is newer than its incarnation's first
+    /// reply. Delayed replies of an earlier incarnation cannot, so they remove no live voter.
+    fn is_incarnation_current(&self, follower: &FollowerProgress) -> bool {
+        let mut repliers = self.sync_watches.iter().filter_map(|watch| watch.replier);
+        repliers.any(|(id, index)| {
+            follower.get_member_id() == Some(id) && follower.synced_index > index
+        })
     }
 
     /// Returns about how long ago the entry at `index` was appended, at one entry per round.
@@ -104,6 +116,7 @@ impl Liveness {
     pub fn handle_elected(&mut self, now: Timestamp, member: &Member) {
         let watches = member.get_members().iter().map(|&node| SyncWatch {
             node,
+            replier: None,
             synced_index: LogIndex(0),
             advanced_at: now,
             probed_at: now,
@@ -179,6 +192,10 @@ impl Liveness {
             let is_healthy = self.compute_lag(member, synced_index) <= HEALTHY_LAG;
 
             let watch = &mut self.sync_watches[watch_index];
+            let member_id = follower.and_then(FollowerProgress::get_member_id);
+            if member_id != watch.replier.map(|(id, _)| id) {
+                watch.replier = member_id.map(|id| (id, last_index));
+            }
             if synced_index > watch.synced_index || synced_index == last_index {
                 watch.advanced_at = now;
             }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{MemberId, NodeId};
-use lanecast_simulator::{Cluster, LinkState, Load, RareState, RestoreMode, Topology};
+use lanecast_protocol::{ConsensusMessage, MemberId, NodeId, NodeMessage};
+use lanecast_simulator::{Cluster, Delivery, LinkState, Load, RareState, RestoreMode, Topology};
 
 use crate::support::*;
 
@@ -89,5 +89,38 @@ fn removed_incarnation_neither_deposes_nor_elects_a_leader() {
 
     cluster.crash_node(leader);
     assert_no_election(&mut cluster, &[successor, follower]);
+    assert_recovery(&mut cluster);
+}
+
+/// The delayed replies show a learner that has caught up, although its process is gone.
+#[test]
+fn delayed_replies_of_an_earlier_incarnation_do_not_remove_the_current_one() {
+    let topology = Topology { rtt_ms: [2, 4, 5], ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(topology, 1);
+    let [leader, _, node] = get_members(&cluster);
+    cluster.run_for(Duration::from_secs(1));
+    let filter = cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Consensus { message: ConsensusMessage::Synced { .. }, .. }
+            if envelope.source.node == node =>
+        {
+            Delivery::Hold
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(Duration::from_millis(50));
+    cluster.wipe_disk(node);
+    cluster.remove_filter(filter);
+    cluster.start_node(node);
+    let promotion_time = cluster.wait_until_converged(TIMEOUT);
+    assert!(promotion_time < Duration::from_millis(250), "the replies would be too old to count");
+
+    let id = cluster.find_member(node, LANE).unwrap().get_id();
+    cluster.pause_node(node);
+    cluster.run_for(Duration::from_millis(10));
+    cluster.release_held_messages();
+    let is_removed = cluster.run_until(Duration::from_secs(1), |cluster| {
+        !cluster.find_member(leader, LANE).unwrap().get_log().get_voters().contains(&id)
+    });
+    assert!(!is_removed, "{id:?} was removed\n{cluster}");
     assert_recovery(&mut cluster);
 }
