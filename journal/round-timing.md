@@ -17,6 +17,17 @@ mechanism was switched off by a temporary edit to measure it alone.
 | Leader in east, suddenly 200 ms slower | 78 / 63 / 64 | 47 / 43 / 63 |
 | Syncs of 50 to 100 ms in central | 93 / 78 / 76 | 45 / 43 / 63 |
 
+Real processes, one run each on a 32-core machine with a load average of 34, with the two workloads reduced to 45
+banks, 3,000 tx/s and 11 s:
+
+| Fault | p99 before it | p99 of unaffected lanes |
+|---|---|---|
+| Leader in central, 200 ms slower | 59 / 63 / 76 | 55 / 54 / 73 |
+| Dead follower in east | 67 / 60 / 73 | 53 / 50 / 72 |
+
+The first column includes the postings in flight when the fault started, which weigh much in a run this short. At
+75,000 tx/s the generator missed its schedule on that machine, so those runs gave no valid latency.
+
 **Rejected on paper: feedback from the aggregators.** A lane would move ahead whenever it is the last to complete
 some region's round. With one member per lane, each region is always last in every other, so they push each other
 ahead without end. The chosen input, the time from an append to its replies, depends on nobody's lookahead.
