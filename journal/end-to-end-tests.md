@@ -92,12 +92,8 @@ the 16 s allowed for the drain. Both had 1 s of warm-up, and it has not run with
 
 A mistake: before the third run, the bound of half was replaced by "some progress", on the guess that the
 CPU's speed varies. An independent review rejected that, since a gateway that refuses nearly everything
-would pass. The bound is back unchanged. Both runs are now benchmarks in `capacity_benchmark.rs`, outside
-CI, and **both criteria are open**. No overload run is left in CI, only the admission window's unit tests
-and a stall at a fixed rate.
-
-Next: measure the capacity before and after each run, find where the CPU goes under overload, require
-progress in every 2 s again, and add a CPU model to the simulator so that the check is deterministic.
+would pass. The bound is back unchanged. Both runs were then benchmarks outside CI, until tests at a
+fixed capacity replaced them. [Overload](overload.md) has those tests, the cause and the fix.
 
 ## Memory
 

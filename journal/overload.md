@@ -1,0 +1,62 @@
+# Overload
+
+## Problem
+
+With all nodes on one CPU and three times the capacity offered, throughput fell to 0.47 of the capacity,
+and a 2 s stall at 80% did not always drain. The measured capacity of that CPU varied by a factor of 2.9,
+so the runs could neither find the cause nor be part of CI. [End-to-end tests](end-to-end-tests.md) has them.
+
+## A capacity that repeats
+
+Both new set-ups limit the bytes per second that a lane node receives. Shares below are of that limit
+divided by the memo bytes, so headers and control traffic keep them below 1.
+
+| Set-up | Limit | Capacity | A refusal at the gateway costs |
+|---|---|---|---|
+| Simulator: one lane, six clients of unequal rates | 10 MB/s for all roles of a process | 2,500/s | Half of an ordered posting |
+| Real processes: 12 lanes, six banks | 16 MB/s per node, in the link emulator | 4,000/s | A third |
+
+Both showed a complete collapse, which socket buffers and the noise had hidden on one CPU. The gateway's
+window cannot prevent it: the refused bytes alone fill the node's input, the queue grows in front of the
+gateway, attempts time out, and their resends lengthen the queue.
+
+## Options
+
+Share of the capacity at three times the capacity, without retries of refusals. Real figures are one run each.
+
+| Design | Simulated: seconds 1, 2; later | Real, per 5 s |
+|---|---|---|
+| The gateway's window alone | 0.33, 0.26; 0 from second 6 | 0.73, 0.74, 0.74, 0.51, 0, 0; 42% `unknown` |
+| The client's throttle alone (the window disabled) | 0.33, 0.28; 0 from second 4 | 0.31, 0.04, 0, 0, 0, 0; 52% `unknown` |
+| Both: 1.125 credits per position, or 4 after 200 ms without a refusal; probes every 100 ms | 0.40, 0.64; 0.82 to 0.87 | Not run |
+| Both: 1.031 rising to 4; probes only without positions (chosen) | 0.42, 0.73; 0.90 to 0.96 | 0.85, 0.95, 0.94, 0.95, 0.95, 0.94; no `unknown` |
+
+The two changes of the last row were not measured apart. The first two seconds are spent reading what
+clients sent before a refusal reached them.
+
+The throttle is a retry budget that starts with the first `busy`. Two designs were considered and not built.
+A congestion window that is always on would need a slow start, which delays a bank that starts abruptly
+below the capacity. Credit from the gateway needs an estimate of each client's demand.
+
+## The stall
+
+All lane nodes pause for 2 s at 80% of the capacity. A perfect system drains the backlog in 8 s, and the test allows 16 s.
+
+| Design, cumulative | Simulated share in seconds 1, 2, 3 | After 16 s |
+|---|---|---|
+| The gateway's window alone | Not recorded | Calls unfinished 11 s later. Real processes stayed at 0.75, below the load. |
+| The first throttle | 0.31, 0.43, 0.76 | Latency 2.7 s |
+| The chosen gain and probes | 0.33, 0.56, 0.83 | Latency 0.7 s |
+| A backlog older than 500 ms leaves under a limit | 0.51, 0.91, 0.94 | Drained in second 14 |
+
+Without the last change, clients sent the whole backlog at once, and most of it was read only to be refused.
+
+## Details that matter
+
+- A backlog leaves oldest first, so under a long overload each call would leave just before its deadline and
+  end as `unknown`. Calls that are still unsent 2 s before it are refused instead.
+- A client that refuses locally cannot know that a lane has no majority. A stalled order therefore has its own
+  refusal, which limits only resends.
+- Wrong guess: spurious gateway failovers. None occurs in the simulated overload. A few attempts use the
+  standby in second 2, after the gateway's request timeout of 1 s.
+
