@@ -60,3 +60,17 @@ Without the last change, clients sent the whole backlog at once, and most of it 
 - Wrong guess: spurious gateway failovers. None occurs in the simulated overload. A few attempts use the
   standby in second 2, after the gateway's request timeout of 1 s.
 
+## On one CPU
+
+The removed benchmark was run again with the throttle, while the machine had a load average of 28 to 39.
+**It still does not pass reliably.**
+
+| Run | Measured capacity | Outcome |
+|---|---|---|
+| Three times the capacity | 13,025/s | 1.06, 0.75, 0.73, 0.43, 0.36, 0.46; 8 of 1.2 million calls `unknown` |
+| The same | 13,423/s | 0.74, 1.15, 1.09, 1.12, 0.82, 0.55; none `unknown` |
+| The stall at 80% | 16,100/s | Not drained: latency 19 s |
+
+The second run recorded CPU time. The nodes had 94 to 99% of the CPU throughout, divided among them in about the
+same proportions, while postings per CPU second went from 15,620 to 7,517. That fits a CPU whose speed varies,
+but both runs were worst at their end, so a cost that grows with time is not excluded. It needs an idle machine.
