@@ -12,7 +12,9 @@ pub type Area<'a> = DrawingArea<SVGBackend<'a>, Shift>;
 const PAGE_WIDTH: u32 = 900;
 const TITLE_HEIGHT: u32 = 36;
 const LEGEND_ROW_HEIGHT: u32 = 20;
-const LEGEND_COLUMN_COUNT: usize = 3;
+/// The width of a legend's color sample, and about that of a character of [`FONT`].
+const SAMPLE_WIDTH: usize = 40;
+const CHARACTER_WIDTH: usize = 7;
 pub const Y_LABEL_WIDTH: u32 = 70;
 pub const X_LABEL_HEIGHT: u32 = 44;
 pub const RIGHT_MARGIN: u32 = 24;
@@ -48,7 +50,10 @@ pub fn render_page(
 ) -> Result<String> {
     let (count, count_max) = (labels.len(), SERIES_COLORS.len());
     ensure!((1..=count_max).contains(&count), "a plot has 1 to {count_max} series, not {count}");
-    let row_count = count.div_ceil(LEGEND_COLUMN_COUNT) as u32;
+    let label_length = labels.iter().map(|label| label.chars().count()).fold(0, usize::max);
+    let column_width = SAMPLE_WIDTH + label_length * CHARACTER_WIDTH;
+    let column_count = ((PAGE_WIDTH - Y_LABEL_WIDTH) as usize / column_width).max(1);
+    let row_count = count.div_ceil(column_count) as u32;
     let header_height = TITLE_HEIGHT + row_count * LEGEND_ROW_HEIGHT;
     let mut svg = String::new();
     {
@@ -56,10 +61,9 @@ pub fn render_page(
         let page = SVGBackend::with_string(&mut svg, size).into_drawing_area();
         page.fill(&WHITE)?;
         page.draw(&Text::new(sanitize_text(title), (Y_LABEL_WIDTH as i32, 10), (FONT.0, 21)))?;
-        let column_width = (PAGE_WIDTH - Y_LABEL_WIDTH) / LEGEND_COLUMN_COUNT as u32;
         for (index, (label, color)) in labels.iter().zip(SERIES_COLORS).enumerate() {
-            let (row, column) = (index / LEGEND_COLUMN_COUNT, index % LEGEND_COLUMN_COUNT);
-            let x = (Y_LABEL_WIDTH + column as u32 * column_width) as i32;
+            let (row, column) = (index / column_count, index % column_count);
+            let x = Y_LABEL_WIDTH as i32 + (column * column_width) as i32;
             let y = (TITLE_HEIGHT + row as u32 * LEGEND_ROW_HEIGHT) as i32;
             page.draw(&Rectangle::new([(x, y + 4), (x + 20, y + 8)], color.filled()))?;
             page.draw(&Text::new(sanitize_text(label), (x + 26, y), FONT))?;

@@ -178,6 +178,8 @@ impl Timeline {
         (chart.configure_mesh().label_style(FONT).bold_line_style(GRID_COLOR).max_light_lines(0))
             .y_labels(if self.rates.len() == 1 { 6 } else { 3 })
             .y_label_formatter(&format_rate)
+            // Adding zero turns -0 into 0.
+            .x_label_formatter(&|time_s| ((time_s * 1e4).round() / 1e4 + 0.0).to_string())
             .x_desc(&self.x_description)
             .draw()?;
         self.shade_events(&mut chart)?;
