@@ -7,8 +7,10 @@
 use lanecast_protocol::{ClientId, prefetch_value};
 
 use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
-use crate::balance_pass::{PassSums, change_all_balances};
 use crate::block_checksums::BlockChecksums;
+use crate::interest::InterestRate;
+use crate::interest_kernel::PassSums;
+use crate::interest_pass::add_interest_to_rows;
 use crate::{ACCOUNT_COUNT_MAX, AccountId};
 
 /// From this many rows on, the array has address space for all possible rows, because copying it to
@@ -39,12 +41,19 @@ pub(crate) struct Totals {
     pub owner_checksum: i128,
 }
 
+pub(crate) const WEIGHT_MASK: u64 = 0x8bb8_4b93_962e_acc9;
+
+/// The weight of `id` is the output of the wyrand generator at step `id + 1`. This is its state.
+#[inline]
+pub(crate) fn compute_weight_seed(id: AccountId) -> u64 {
+    id.0.wrapping_add(1).wrapping_mul(0x2d35_8dcc_aa6c_78a5)
+}
+
 /// Adds `value` times the weight of `id` to `checksum`.
 #[inline]
 pub(crate) fn add_to_checksum(checksum: &mut i128, id: AccountId, value: i64) {
-    // The output of the wyrand generator at step `id + 1`.
-    let seed = id.0.wrapping_add(1).wrapping_mul(0x2d35_8dcc_aa6c_78a5);
-    let product = u128::from(seed) * u128::from(seed ^ 0x8bb8_4b93_962e_acc9);
+    let seed = compute_weight_seed(id);
+    let product = u128::from(seed) * u128::from(seed ^ WEIGHT_MASK);
     let weight = ((product >> 64) as u64 ^ product as u64) | 1;
     *checksum = checksum.wrapping_add(i128::from(weight as i64) * i128::from(value));
 }
@@ -149,17 +158,14 @@ impl AccountTable {
         *balance += change;
     }
 
-    /// Adds `compute_change(balance)` to every balance, and returns the wrapping sum of the
-    /// changes. Requires that no new absolute balance exceeds `AMOUNT_MAX`.
-    pub fn add_to_all_balances(
-        &mut self,
-        compute_change: impl Fn(i64) -> i64 + Copy + Sync,
-    ) -> i64 {
+    /// Adds interest to every balance, and returns its wrapping sum. Requires that no new absolute
+    /// balance exceeds `AMOUNT_MAX`.
+    pub fn add_interest_to_all(&mut self, rate: InterestRate) -> i64 {
         let AccountTable { rows, ranges, block_checksums, .. } = self;
-        let PassSums { change_sum, gross_balance, balance_checksum } =
-            change_all_balances(rows, ranges, block_checksums, compute_change);
+        let PassSums { interest_sum, gross_balance, balance_checksum } =
+            add_interest_to_rows(rows, ranges, block_checksums, rate);
         self.totals = Totals { gross_balance, balance_checksum, ..self.totals };
-        change_sum
+        interest_sum
     }
 
     /// Checks that the next block of rows holds what was written to it.
@@ -183,7 +189,7 @@ mod tests {
             table.add_to_balance(handle, 5000 - id as i64);
             table.set_limit(handle, id);
         }
-        table.add_to_all_balances(|balance| balance / 10);
+        table.add_interest_to_all(InterestRate::new(100_000_000).unwrap());
         (0..3).try_for_each(|_| table.verify_next_block())
     }
 

@@ -24,10 +24,29 @@ impl InterestRate {
         (rate_ppb.unsigned_abs() <= RATE_PPB_MAX).then_some(rate)
     }
 
+    #[inline]
+    pub fn is_small_balance(self, balance: i64) -> bool {
+        (-self.small_balance_max..=self.small_balance_max).contains(&balance)
+    }
+
+    /// Equals `compute_interest` for a small `balance`, and needs no high half of a product. The
+    /// floating-point quotient is only an estimate, which the exact remainder corrects.
+    #[inline(always)]
+    pub fn compute_small_interest(self, balance: i64) -> i64 {
+        /// Adding it rounds to an integer, which is then in the low bits.
+        const ROUNDING_BIAS: f64 = (3u64 << 51) as f64;
+        let dividend = balance * self.rate_ppb;
+        let biased_estimate = dividend as f64 * 1e-9 + ROUNDING_BIAS;
+        let estimate = biased_estimate.to_bits() as i64 - ROUNDING_BIAS.to_bits() as i64;
+        let (remainder, parity) = (dividend - estimate * BILLION, estimate & 1);
+        estimate + i64::from(remainder + parity > BILLION / 2)
+            - i64::from(remainder - parity < -BILLION / 2)
+    }
+
     /// Returns `balance * rate_ppb / 10^9`, rounded half to even, without a 128-bit division.
     #[inline]
-    fn compute_interest(self, balance: i64) -> i64 {
-        if (-self.small_balance_max..=self.small_balance_max).contains(&balance) {
+    pub fn compute_interest(self, balance: i64) -> i64 {
+        if self.is_small_balance(balance) {
             return divide_half_to_even(balance * self.rate_ppb);
         }
         std::hint::cold_path();
@@ -62,7 +81,7 @@ pub(crate) fn post_interest(
     let funding_balance = accounts.get_account(funding).balance;
     accounts.add_to_balance(funding, -funding_balance);
     // Partial sums may wrap; the final value is in range.
-    let interest_sum = accounts.add_to_all_balances(move |balance| rate.compute_interest(balance));
+    let interest_sum = accounts.add_interest_to_all(rate);
     accounts.add_to_balance(funding, funding_balance.wrapping_sub(interest_sum));
     Ok(())
 }

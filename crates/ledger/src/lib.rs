@@ -24,11 +24,12 @@
 
 mod account_index;
 mod account_table;
-mod balance_pass;
 mod block_checksums;
 mod business_date;
 mod codec;
 mod interest;
+mod interest_kernel;
+mod interest_pass;
 mod ledger;
 mod operation;
 mod query;

@@ -1,4 +1,4 @@
-//! A change of every balance, on several threads.
+//! The pass of an interest run over all rows, on several threads.
 //!
 //! Threads take blocks of rows from a queue. A block's result depends on that block alone, and the
 //! results are combined by wrapping addition, so neither the thread count nor the schedule can
@@ -9,38 +9,21 @@ use std::sync::Mutex;
 use std::{iter, thread};
 
 use crate::AccountId;
-use crate::account_table::{Account, StoredRange, add_to_checksum};
+use crate::account_table::{Account, StoredRange};
 use crate::block_checksums::{BLOCK_ROW_COUNT, BlockChecksum, BlockChecksums};
+use crate::interest::InterestRate;
+use crate::interest_kernel::{PassSums, Segment};
 
 const THREAD_COUNT_MAX: usize = 4;
-/// About 1 ms of work, which repays starting a thread.
+/// Enough work to repay starting a thread.
 const THREAD_ROW_COUNT_MIN: usize = 1 << 18;
 
-/// Wrapping sums over the rows of a pass.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct PassSums {
-    pub change_sum: i64,
-    /// As in `Totals`, of the new balances.
-    pub gross_balance: i128,
-    pub balance_checksum: i128,
-}
-
-impl PassSums {
-    fn combine_with(self, other: PassSums) -> PassSums {
-        PassSums {
-            change_sum: self.change_sum.wrapping_add(other.change_sum),
-            gross_balance: self.gross_balance + other.gross_balance,
-            balance_checksum: self.balance_checksum.wrapping_add(other.balance_checksum),
-        }
-    }
-}
-
-/// Adds `compute_change(balance)` to the balance of each of `rows`, which `ranges` describe.
-pub(crate) fn change_all_balances(
+/// Adds interest to each of `rows`, which `ranges` describe.
+pub(crate) fn add_interest_to_rows(
     rows: &mut [Account],
     ranges: &[StoredRange],
     block_checksums: &mut BlockChecksums,
-    compute_change: impl Fn(i64) -> i64 + Copy + Sync,
+    rate: InterestRate,
 ) -> PassSums {
     let thread_count = match rows.len() / THREAD_ROW_COUNT_MIN {
         0 | 1 => 1,
@@ -51,7 +34,7 @@ pub(crate) fn change_all_balances(
     let drain_queue = || {
         iter::from_fn(|| queue.lock().expect("taking a block cannot panic").next())
             .map(|((rows, checksum), first_row_index)| {
-                change_block(first_row_index, rows, ranges, checksum, compute_change)
+                add_interest_to_block(first_row_index, rows, ranges, checksum, rate)
             })
             .fold(PassSums::default(), PassSums::combine_with)
     };
@@ -65,33 +48,29 @@ pub(crate) fn change_all_balances(
     })
 }
 
-fn change_block(
+fn add_interest_to_block(
     mut row_index: usize,
     mut rows: &mut [Account],
     ranges: &[StoredRange],
     block_checksum: &mut BlockChecksum,
-    compute_change: impl Fn(i64) -> i64,
+    rate: InterestRate,
 ) -> PassSums {
-    // Local copies stay in registers, and neighboring checksums belong to other threads.
-    let (mut sums, mut checksum) = (PassSums::default(), *block_checksum);
+    let mut sums = PassSums::default();
     let range_index = ranges.partition_point(|range| range.first_row_index as usize <= row_index);
     for &StoredRange { range, first_row_index } in &ranges[range_index - 1..] {
         let offset = row_index - first_row_index as usize;
         let row_count = rows.len().min(range.count as usize - offset);
-        let mut id = range.first.0 + offset as u64;
-        for account in rows.split_off_mut(..row_count).expect("row_count is within rows") {
-            let change = compute_change(account.balance);
-            account.balance += change;
-            checksum.record_change(row_index, change, 0);
-            sums.change_sum = sums.change_sum.wrapping_add(change);
-            sums.gross_balance += i128::from(account.balance.unsigned_abs());
-            add_to_checksum(&mut sums.balance_checksum, AccountId(id), account.balance);
-            (row_index, id) = (row_index + 1, id.wrapping_add(1));
-        }
+        let segment = Segment {
+            first_id: AccountId(range.first.0 + offset as u64),
+            first_row_index: row_index,
+            rows: rows.split_off_mut(..row_count).expect("row_count is within rows"),
+            block_checksum,
+        };
+        sums = sums.combine_with(segment.add_interest(rate));
+        row_index += row_count;
         if rows.is_empty() {
             break;
         }
     }
-    *block_checksum = checksum;
     sums
 }
