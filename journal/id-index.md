@@ -80,6 +80,30 @@ were not traced, and may be preemption on the busy machine.
 against 2.09. By calculation, 8 rewrites a record once more by 1 billion IDs (4.6 against 3.5). The disk is scarcer than
 the CPU, so the default is 16.
 
+## Second round: CPU inside a node
+
+Nine nodes at 1 million tx/s spent 1.3 cores on the index, and the aim was 0.6. A profile of a node differed from the
+benchmark's: wake-ups, hashing of batches that had left the cache, and memtable inserts led it, ahead of look-ups.
+
+| Change | Measured by itself |
+|---|---|
+| Tag and record index in one 4-byte slot, in place of `hashbrown`'s two arrays, with the slots loaded ahead | Insert: 46 to 65 ns per key before, 22 to 27 after |
+| One bucket sort for flushes and, by windows, for merges; filter blocks encoded by words | Worker: 102 to 112 ns per insert before, 70 to 80 after |
+| A prefetch instruction in place of loads through `black_box` | Filter probes; look-up: 174 to 209 ns per key before, 115 to 119 after |
+| Prefetching 2 KiB ahead while hashing a batch | Not measured by itself |
+| `twox-hash` for the payload hash: the compiler vectorizes `xxhash-rust`'s loop badly | 40 ns per hash before, 23 after |
+| `write_u32` for the client ID in SipHash (not adopted) | 14.4 against 14.3 ns |
+
+The first three rows are three alternating runs of 14 million IDs at 2 million/s; together, 258 to 279 ns per insert became
+159 to 172. The bucket sort had been rejected above. It pays now that merges share it and the rest is cheaper.
+
+Wrong guess: the hash's 11% of the profile would be cache misses. Its share did not fall with the prefetch; it was arithmetic.
+
+In a cluster of three nodes at 100,000 tx/s (load average 32 to 45), both threads together took 538, 666 and 680 ns per
+insert before, and 407, 518 and 524 after all changes but the hash: 23% less. About 500 wake-ups a second weigh three times
+more there than at the peak. Not built: hash tables only for the lanes that a node leads, which would save about 15 ns
+and delay a takeover; and hashes inside entries, which would add 9% to the log.
+
 ## When memory is short
 
 Measured before the huge-page change. "Evicted" means that the files were dropped from the page cache every 0.5 s.
@@ -101,6 +125,7 @@ directory after it) makes it fail.
 
 ## Open
 
-- Nothing above 90 million IDs is measured.
+- The rates with folded or dropped filters were measured at 200 million IDs, not at a billion, for lack of disk space.
+- Opening a billion IDs reads 3 GB of filters before the node starts.
 - A look-up that misses the page cache blocks the lane's thread for a device read.
 - The worker loads a merged run's filter in one step, which delays flushes once runs reach hundreds of millions of records.

@@ -33,7 +33,7 @@ touches two cache lines of rows. Each step includes the ones above it.
 - Ranges shorter than 256 go to a hash map, which bounds the cost of inserting into the array. With 10
   million sparse IDs that gives 234 ns per transfer, 64 ms per interest run and an 881 ms stall when the map
   doubles. These miss the targets; sharding the map would bound the stall.
-- The prefetch is plain loads through `black_box`, in a loop of their own, so the crate needs no `unsafe`.
+- The prefetch was first plain loads through `black_box`. A prefetch instruction changed 94 to 147 ns into 87 to 92.
 - Doubling the row array stalled one `open_accounts` for 73 to 81 ms. Reserving address space for all rows
   once the ledger is large reduced the longest one to 1.4 to 7.2 ms.
 
@@ -63,8 +63,22 @@ constant, the pass takes 13 to 16 ms.
 | **Split only large balances; test for a tie independently of the division** | **27 to 39** |
 | The same in two loops per block of 64 rows, or of 1,024 | 27 to 29, or 31 to 39; best run no better |
 
-The chosen variant shortens the dependency chain per account. Its worst later run took 47 ms, so the margin
-on a contended core is small. The next step would be to split the pass over threads, since the sums commute.
+The chosen variant shortens the dependency chain per account. With block checksums added, it took 45 to 60 ms.
+
+Applying the run lazily was considered again, and not built: replicas take a digest every 250 ms, which would force the
+rest of the pass at an arbitrary moment. The pass was made shorter instead. Each step includes the ones above it:
+
+| Step | One replica, ms | Slowest of six at once, ms | On one core, ms |
+|---|---|---|---|
+| One thread | 43 to 63 | 53 to 65 | |
+| Four threads that take blocks from a queue; sums in registers | 13 to 19 | 20 to 34 | 34 to 46 |
+| The same at a load average of 35 | 13 to 19 | 30 to 60 | |
+| A loop that the compiler vectorizes for AVX-512 | 9 to 15 | 21 to 40 | 21 to 24 |
+
+The load average was 17 to 23 in the other rows. Threads alone missed the limit on an oversubscribed machine, because they
+do not reduce the work. The vector loop estimates the quotient in floating point and corrects it by the exact remainder,
+and keeps the 128-bit sums as 32-bit digits. Six replicas then move 1.9 GB in 21 ms at best, so the limit is probably memory
+bandwidth. Separate arrays for balances and limits would halve that, but cost each transfer a third cache miss.
 
 ## Rules
 
