@@ -29,13 +29,17 @@ pub struct Arguments {
     /// The number of nodes that apply the order to the ledger.
     #[arg(long, default_value_t = InitOptions::default().replica_count)]
     replica_count: usize,
+    /// The number of nodes that are only aggregators. With 0, two lane nodes per region are.
+    #[arg(long, default_value_t = InitOptions::default().aggregator_count)]
+    aggregator_count: usize,
     /// The members of each lane: 1, 3 or 5.
     #[arg(long, default_value_t = InitOptions::default().member_count)]
     member_count: usize,
     /// The number of banks that get a certificate.
     #[arg(long, default_value_t = InitOptions::default().bank_count)]
     bank_count: u32,
-    /// One address per node: lane nodes, then replicas [default: 127.0.0.1 from --base-port].
+    /// One address per node: lane nodes, replicas, then aggregators
+    /// [default: 127.0.0.1 from --base-port].
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', conflicts_with = "base_port")]
     addresses: Vec<String>,
     /// The port of the first node, if --addresses is not given.
@@ -107,6 +111,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         lane_count: arguments.lane_count,
         lane_node_count: arguments.lane_node_count,
         replica_count: arguments.replica_count,
+        aggregator_count: arguments.aggregator_count,
         member_count: arguments.member_count,
         bank_count: arguments.bank_count,
         addresses: arguments.addresses,

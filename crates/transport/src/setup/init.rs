@@ -26,7 +26,7 @@ use crate::SetupError;
 
 const AGGREGATOR_COUNT_PER_REGION: usize = 2;
 const REGION_COUNT_MAX: usize = 64;
-/// The limit on lane nodes, and separately on replicas.
+/// The limit on each of lane nodes, replicas and aggregators.
 const NODE_COUNT_MAX: usize = 4096;
 const BANK_COUNT_MAX: usize = 100_000;
 /// Concurrent `fsync` calls share the file system's journal commits.
@@ -37,17 +37,20 @@ const PUBLIC_FILE_MODE: u32 = 0o644;
 /// The shape of a new cluster.
 #[derive(Clone, Debug)]
 pub struct InitOptions {
-    /// Lane nodes, replicas and banks are each assigned to these in rotation.
+    /// Lane nodes, replicas, aggregators and banks are each assigned to these in rotation.
     pub regions: Vec<String>,
     /// Round trips keyed by `"REGION-REGION"`.
     pub rtt_ms: BTreeMap<String, f64>,
     pub lane_count: usize,
     pub lane_node_count: usize,
     pub replica_count: usize,
+    /// Nodes that are only aggregators. With 0, the first lane nodes of each region have that role.
+    pub aggregator_count: usize,
     /// The members of each lane: 1, 3 or 5.
     pub member_count: usize,
     pub bank_count: u32,
-    /// One `HOST:PORT` per node: lane nodes, then replicas. If empty, 127.0.0.1 from `base_port`.
+    /// One `HOST:PORT` per node: lane nodes, replicas, then aggregators. If empty, 127.0.0.1 from
+    /// `base_port`.
     pub addresses: Vec<String>,
     pub base_port: u16,
     pub proxy: Option<ProxyConfig>,
@@ -62,6 +65,7 @@ impl Default for InitOptions {
             lane_count: 64,
             lane_node_count: 9,
             replica_count: 6,
+            aggregator_count: 0,
             member_count: 3,
             bank_count: 9,
             addresses: Vec::new(),
@@ -102,6 +106,7 @@ fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
         ("lane_count", options.lane_count, 1..=LANE_COUNT_MAX),
         ("lane_node_count", options.lane_node_count, 1..=NODE_COUNT_MAX),
         ("replica_count", options.replica_count, 0..=NODE_COUNT_MAX),
+        ("aggregator_count", options.aggregator_count, 0..=NODE_COUNT_MAX),
         ("bank_count", options.bank_count as usize, 0..=BANK_COUNT_MAX),
     ] {
         if !range.contains(&value) {
@@ -131,14 +136,18 @@ fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
 fn build_nodes(options: &InitOptions) -> Result<Vec<NodeConfig>, ConfigError> {
     let lane_nodes = (0..options.lane_node_count).map(|index| (Role::Lane, index));
     let replicas = (0..options.replica_count).map(|index| (Role::Replica, index));
-    let nodes = lane_nodes.chain(replicas).zip(list_addresses(options)?).zip(1..);
+    let aggregators = (0..options.aggregator_count).map(|index| (Role::Aggregator, index));
+    let nodes =
+        lane_nodes.chain(replicas).chain(aggregators).zip(list_addresses(options)?).zip(1..);
     let nodes = nodes.map(|(((role, index), address), id)| {
         let region = options.regions[index % options.regions.len()].clone();
         let number = index / options.regions.len() + 1;
         let mut roles = vec![role];
         if role == Role::Lane {
             roles.push(Role::Gateway);
-            roles.extend((number <= AGGREGATOR_COUNT_PER_REGION).then_some(Role::Aggregator));
+            let is_aggregator =
+                options.aggregator_count == 0 && number <= AGGREGATOR_COUNT_PER_REGION;
+            roles.extend(is_aggregator.then_some(Role::Aggregator));
         }
         let name = format!("{role}-{region}-{number}");
         NodeConfig { id: NodeId(id), name, region, address, roles }
@@ -147,7 +156,7 @@ fn build_nodes(options: &InitOptions) -> Result<Vec<NodeConfig>, ConfigError> {
 }
 
 fn list_addresses(options: &InitOptions) -> Result<Vec<String>, ConfigError> {
-    let node_count = options.lane_node_count + options.replica_count;
+    let node_count = options.lane_node_count + options.replica_count + options.aggregator_count;
     let base_port = usize::from(options.base_port);
     match options.addresses.len() {
         0 if base_port == 0 || base_port + node_count > 1 << 16 => Err(ConfigError::Invalid(
@@ -156,7 +165,7 @@ fn list_addresses(options: &InitOptions) -> Result<Vec<String>, ConfigError> {
         0 => Ok((base_port..).take(node_count).map(|port| format!("127.0.0.1:{port}")).collect()),
         count if count == node_count => Ok(options.addresses.clone()),
         count => Err(ConfigError::Invalid(format!(
-            "addresses has {count} elements; expected {node_count}, one per lane node and replica"
+            "addresses has {count} elements; expected {node_count}, one per node"
         ))),
     }
 }
