@@ -55,6 +55,8 @@ pub enum ViolationKind {
     RefusedButApplied,
     AppliedBeforeSubmission,
     UnexpectedTransaction,
+    IncompleteAnswer,
+    DifferentSums,
 }
 
 impl ViolationKind {
@@ -84,6 +86,8 @@ impl ViolationKind {
             Self::UnexpectedTransaction => {
                 "validity: an applied transaction is repeated, misplaced or was never submitted"
             }
+            Self::IncompleteAnswer => "coverage: a transaction has no position and result to sum",
+            Self::DifferentSums => "P1: the answered transactions differ from the applied ones",
         }
     }
 }

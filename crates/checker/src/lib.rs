@@ -12,7 +12,8 @@
 //! size of the files. The findings do not depend on the number of threads.
 //!
 //! A run on several machines has no logs. [`StreamChecker`] applies the rules of step 3 to a stream
-//! of the order, and [`RealTimeSummary`] carries P6 between machines.
+//! of the order, and [`RealTimeSummary`] carries P6 between machines. [`OrderSums`] replaces that
+//! stream where it is too large to move.
 
 mod applied_order;
 mod attempt;
@@ -20,6 +21,7 @@ mod csv_format;
 mod error;
 mod findings;
 mod log_file;
+mod order_sums;
 mod real_time;
 mod replica_logs;
 mod stream;
@@ -37,9 +39,10 @@ pub use findings::{
     EXAMPLE_COUNT_MAX, Findings, Timeline, TimelinePoint, Violation, ViolationKind,
 };
 use log_file::{HistoryFormat, LogFile, find_log_files};
+pub use order_sums::{OrderSums, TraceSums, sum_traces};
 pub use real_time::RealTimeSummary;
 use replica_logs::{check_coverage, compare_logs, scan_logs};
-pub use stream::{ClientCalls, StreamChecker, StreamFindings};
+pub use stream::{AnswerFindings, ClientCalls, StreamChecker, StreamFindings, sum_answers};
 use submissions::check_submissions;
 use trace_format::TraceFormat;
 

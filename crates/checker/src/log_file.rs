@@ -3,6 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use crate::CheckError;
 use crate::attempt::PAYLOAD_FINGERPRINT_MASK;
 
@@ -27,6 +29,11 @@ impl Record {
 
     pub fn get_payload_fingerprint(self) -> u64 {
         self.payload_and_result & PAYLOAD_FINGERPRINT_MASK
+    }
+
+    pub fn compute_hash(self, position: u64, seed: u64) -> u64 {
+        let words = [position, self.id_fingerprint, self.payload_and_result].map(u64::to_le_bytes);
+        xxh3_64_with_seed(words.as_flattened(), seed)
     }
 
     pub fn get_result(self) -> u16 {

@@ -7,14 +7,13 @@
 use std::collections::BTreeMap;
 
 use rayon::prelude::*;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::findings::ViolationSet;
 use crate::log_file::{HistoryFormat, Record};
 use crate::submissions::{classify_answer, describe_answer};
 use crate::trace_format::TraceFormat;
 use crate::{
-    Attempt, RealTimeSummary, Status, Violation, ViolationKind, compute_id_fingerprint,
+    Attempt, OrderSums, RealTimeSummary, Status, Violation, ViolationKind, compute_id_fingerprint,
     compute_payload_fingerprint,
 };
 
@@ -87,8 +86,7 @@ impl<'a> StreamChecker<'a> {
         }
         let id_fingerprint = compute_id_fingerprint(client_id, id);
         let record = Record::new(id_fingerprint, compute_payload_fingerprint(payload), result);
-        let words = [position, id_fingerprint, record.payload_and_result].map(u64::to_le_bytes);
-        self.order_digest = xxh3_64_with_seed(words.as_flattened(), self.order_digest);
+        self.order_digest = record.compute_hash(position, self.order_digest);
         if let Some(Some(client)) = self.clients.get_mut(client_id as usize) {
             client.match_record(position, record, &mut self.checker);
         }
@@ -113,6 +111,50 @@ impl<'a> StreamChecker<'a> {
             real_time: self.checker.real_time,
         }
     }
+}
+
+/// The outcome of [`sum_answers`].
+#[derive(Clone, Debug, Default)]
+pub struct AnswerFindings {
+    pub violations: Vec<Violation>,
+    pub sums: OrderSums,
+    /// The number of transactions in `sums`, for each client.
+    pub answered_counts: BTreeMap<u32, u64>,
+    pub real_time: RealTimeSummary,
+}
+
+/// Sums the transactions that have a position and a result. Checks that all answers to one ID agree,
+/// and P6 within each client. Requires distinct client IDs, and times that start near 0.
+pub fn sum_answers(clients: &[&dyn ClientCalls]) -> AnswerFindings {
+    let sum_client = |&calls: &&dyn ClientCalls| {
+        let (mut checker, mut sums) = (TransactionChecker::default(), OrderSums::default());
+        for key in ClientMatcher::new(calls).remaining_keys.into_iter().rev() {
+            let id = checker.load_attempts(calls, key);
+            let answer = checker.attempts.iter().find_map(|attempt| {
+                let record = Record::new(id, attempt.payload_fingerprint, attempt.result?);
+                Some((attempt.position?, record))
+            });
+            match answer {
+                Some((position, record)) => {
+                    checker.check_applied(position, record);
+                    sums.add_record(position, record);
+                }
+                None => checker.violations.record(ViolationKind::IncompleteAnswer, || {
+                    describe_call(checker.client_id, &checker.attempts[0])
+                }),
+            }
+        }
+        (checker, sums)
+    };
+    let outcomes: Vec<_> = clients.par_iter().map(sum_client).collect();
+    let (mut findings, mut violations) = (AnswerFindings::default(), ViolationSet::default());
+    for (calls, (checker, sums)) in clients.iter().zip(outcomes) {
+        findings.answered_counts.insert(calls.get_client_id(), sums.count_transactions());
+        findings.sums.merge(&sums);
+        findings.real_time.merge(&checker.real_time);
+        violations = violations.merge(checker.violations);
+    }
+    AnswerFindings { violations: violations.into_violations(), ..findings }
 }
 
 /// Attributes the applied transactions of one client to its calls.

@@ -7,7 +7,8 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use lanecast_testbed::bench::distributed::{
-    Part, PartOptions, PartReport, TIMEOUT_S_MAX, merge_parts, run_part,
+    CheckMethod, Part, PartOptions, ReplicaReport, TIMEOUT_S_MAX, merge_parts, run_part,
+    summarize_traces,
 };
 use lanecast_testbed::bench::{BenchOptions, run_bench};
 use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
@@ -15,6 +16,7 @@ use lanecast_testbed::plot::{PlotReport, render_timeline};
 use lanecast_testbed::report::Report;
 use lanecast_testbed::workload::Workload;
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
+use serde::de::DeserializeOwned;
 
 use crate::memory::prefault_memory;
 
@@ -54,7 +56,7 @@ pub struct Arguments {
 struct DistributedFlags {
     /// Drive the running, unused cluster of this cluster file, and write a partial report. The
     /// credentials of the operator and the banks are in clients/ beside it.
-    #[arg(long, value_name = "FILE", requires_all = ["start_at", "report"])]
+    #[arg(long, value_name = "FILE", group = "machine", requires_all = ["start_at", "report"])]
     #[arg(conflicts_with_all = ["dir", "history", "keep_logs", "plot"])]
     cluster: Option<PathBuf>,
     /// Drive the I-th of N shares of the banks. If N is a multiple of the number of regions, part 1
@@ -62,16 +64,27 @@ struct DistributedFlags {
     #[arg(long, value_name = "I/N", default_value = "1/1", requires = "cluster")]
     part: Part,
     /// Start the load at this Unix time in seconds, which is the same for all parts.
-    #[arg(long, value_name = "UNIX_TIME", requires = "cluster")]
+    #[arg(long, value_name = "UNIX_TIME", requires = "machine")]
     start_at: Option<u64>,
     /// Wait this many seconds for a cluster that makes no progress, before and after the load.
     #[arg(long, value_name = "SECONDS", default_value_t = 120, requires = "cluster")]
     #[arg(value_parser = clap::value_parser!(u64).range(1..=TIMEOUT_S_MAX))]
     timeout: u64,
+    /// Sum the answers instead of reading the whole order. The merge then needs --replicas.
+    #[arg(long, requires = "cluster")]
+    sums: bool,
+    /// After a run, on a replica's machine: write a report of the traces that the replica wrote
+    /// with --trace-dir DIR.
+    #[arg(long, value_name = "DIR", group = "machine", requires_all = ["start_at", "report"])]
+    #[arg(conflicts_with_all = ["dir", "history", "keep_logs", "plot"])]
+    traces: Option<PathBuf>,
     /// Merge the partial reports of one run.
     #[arg(long, value_name = "FILE", num_args = 1..)]
-    #[arg(conflicts_with_all = ["workload", "cluster", "dir", "history", "keep_logs", "rate_scale"])]
+    #[arg(conflicts_with_all = ["workload", "machine", "dir", "history", "keep_logs", "rate_scale"])]
     merge: Vec<PathBuf>,
+    /// With --merge: the reports that --traces wrote.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "workload")]
+    replicas: Vec<PathBuf>,
     /// With --merge: the largest difference between the clocks of two load machines.
     #[arg(long, value_name = "MS", default_value_t = 100, conflicts_with = "workload")]
     clock_skew_ms: u32,
@@ -96,17 +109,26 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         write_output(plot_path, &render_timeline(&title, PlotReport::from_json("", &json)?)?)
     };
     let Some(workload) = workload else {
-        let parts = distributed.merge.iter().map(|path| PartReport::load(path));
+        let parts = load_reports(&distributed.merge, "a part")?;
+        let replicas = load_reports::<Vec<ReplicaReport>>(&distributed.replicas, "--traces")?;
+        let replicas: Vec<_> = replicas.into_iter().flatten().collect();
         let clock_skew = Duration::from_millis(distributed.clock_skew_ms.into());
-        let report = merge_parts(parts.collect::<Result<_>>()?, clock_skew)?;
+        let report = merge_parts(parts, &replicas, clock_skew)?;
         return print_summary(&report, save_report(&report));
     };
+    if let Some((directory, start_at)) = distributed.traces.zip(distributed.start_at) {
+        let replicas = summarize_traces(&directory, &workload, start_at)?;
+        write_output(report_path, &serde_json::to_string(&replicas)?)?;
+        return Ok(ExitCode::SUCCESS);
+    }
     if let Some((cluster, start_at)) = distributed.cluster.zip(distributed.start_at) {
+        prefault_client_memory(workload.compute_peak_rate() / f64::from(distributed.part.count));
         let options = PartOptions {
             workload,
             config: load_cluster_config(&cluster)?,
             directory: ClusterDirectory::from_config_path(&cluster),
             part: distributed.part,
+            check_method: if distributed.sums { CheckMethod::Sums } else { CheckMethod::Order },
             start_at,
             timeout: Duration::from_secs(distributed.timeout),
         };
@@ -130,9 +152,23 @@ pub fn run_and_summarize(
     options: &BenchOptions,
     save_report: impl FnOnce(&Report) -> Result<()>,
 ) -> Result<ExitCode> {
-    // The clients hold about 0.4 s of postings, with their call state.
-    prefault_memory(((options.workload.compute_peak_rate() * 400.0) as usize).min(1 << 30));
+    prefault_client_memory(options.workload.compute_peak_rate());
     run_to_exit_code(run_bench(options), |report| print_summary(&report, save_report(&report)))
+}
+
+/// The clients hold about 0.4 s of postings at `rate`, with their call state.
+fn prefault_client_memory(rate: f64) {
+    prefault_memory(((rate * 400.0) as usize).min(1 << 30));
+}
+
+/// `source` names what must have written `paths`, for the error message.
+fn load_reports<T: DeserializeOwned>(paths: &[PathBuf], source: &str) -> Result<Vec<T>> {
+    let load_report = |path: &PathBuf| {
+        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+        serde_json::from_slice(&bytes)
+            .with_context(|| format!("{} is not the report of {source}", path.display()))
+    };
+    paths.iter().map(load_report).collect()
 }
 
 /// Runs `future` and passes its output to `finish`, unless a signal arrives first.

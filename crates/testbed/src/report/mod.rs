@@ -80,6 +80,8 @@ pub struct Report {
     pub result_gap: BTreeMap<String, AnswerGap>,
     /// The load generators of a merged report.
     pub parts: Vec<PartSummary>,
+    /// The replicas whose traces a merged report includes.
+    pub replicas: Vec<ReplicaSummary>,
     pub ack_latency_ms_by_second: Vec<Percentiles>,
     pub acknowledged_count_by_second: Vec<u64>,
     pub timeline: TimeSeries,
@@ -134,6 +136,15 @@ pub struct PartSummary {
     /// Includes the waits for the other parts and for the replicas.
     pub check_duration_s: f64,
     pub peak_rss_mib: u64,
+}
+
+/// One replica of a run on several machines, during the phases.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaSummary {
+    pub name: String,
+    pub applied_per_s: f64,
+    /// The longest time in which it applied nothing.
+    pub delivery_gap: AnswerGap,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -53,8 +53,8 @@ impl Report {
         };
         let header = ["ack p50", "ack p99", "ack p99.9", "ack max", "result p99"];
         let label = if self.schedule_kept { "Latency, ms" } else { "Diagnostic" };
-        // Without replica traces, the faults are unknown too.
-        let period = if self.delivery_gap_ms.is_some() { "healthy" } else { "all" };
+        // Only a local run measures the CPU, and only it knows the faults.
+        let period = if self.cpu_cores.is_some() { "healthy" } else { "all" };
         write_row(label, period, header.map(String::from))?;
         for (region, &Percentiles { p50, p99, p999, max }) in acknowledgements {
             let result_p99 = results.get(region).and_then(|result| result.p99);
@@ -76,7 +76,11 @@ impl Report {
 
     fn write_cluster_figures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "Delivery    ")?;
-        if let Some(gap_ms) = self.delivery_gap_ms {
+        let slowest_rate = self.replicas.iter().map(|it| it.applied_per_s).reduce(f64::min);
+        if let Some((gap_ms, rate)) = self.delivery_gap_ms.zip(slowest_rate) {
+            let rate = HumanCount(rate.round() as u64);
+            write!(formatter, "longest gap {gap_ms:.0} ms; slowest replica {rate} per second; ")?;
+        } else if let Some(gap_ms) = self.delivery_gap_ms {
             let lag_ms = format_figure(self.replica_lag_ms.p99);
             write!(formatter, "longest gap {gap_ms:.0} ms; replica lag p99 {lag_ms} ms; ")?;
         } else {

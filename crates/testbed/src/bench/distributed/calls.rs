@@ -92,6 +92,14 @@ impl OperatorCalls {
             .extend((0..openings.get_records().len()).map(|index| build_shared(openings, index)));
         OperatorCalls { attempts, marker_fingerprints }
     }
+
+    /// Keeps the share of `part`: its own marker and, for the first part, the openings.
+    pub fn select_share(mut self, part: Part) -> OperatorCalls {
+        let marker = self.attempts[part.get_index()];
+        let end = if part.get_index() == 0 { part.count.into() } else { self.attempts.len() };
+        self.attempts.splice(..end, [marker]);
+        self
+    }
 }
 
 impl ClientCalls for OperatorCalls {

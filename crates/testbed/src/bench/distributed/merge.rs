@@ -1,15 +1,14 @@
 //! The report of one part, and the checks that need the reports of all parts.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use lanecast_checker::RealTimeSummary;
+use lanecast_checker::{OrderSums, RealTimeSummary};
 use lanecast_protocol::{ClientId, ClusterId};
 use serde::{Deserialize, Serialize};
 
+use super::{CheckMethod, ReplicaReport};
 use crate::report::{ClientMeasurements, PartSummary, Report};
 
 /// What all parts of one run have in common.
@@ -21,6 +20,8 @@ pub(super) struct RunIdentity {
     pub start_at: u64,
     pub part_count: u16,
     pub bank_count: u32,
+    pub check_method: CheckMethod,
+    pub replica_names: Vec<String>,
 }
 
 /// The order as one part read it, and the replicas' hashes at its end.
@@ -32,13 +33,21 @@ pub(super) struct OrderSummary {
     pub state_digest: Option<String>,
 }
 
+/// What one part knows of the order, for each [`CheckMethod`].
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum OrderEvidence {
+    Order(OrderSummary),
+    Sums(OrderSums),
+}
+
 /// The findings and measurements of one part.
 #[derive(Serialize, Deserialize)]
 pub struct PartReport {
     pub(super) run: RunIdentity,
     pub(super) summary: PartSummary,
     pub(super) violations: Vec<String>,
-    pub(super) order: OrderSummary,
+    pub(super) evidence: OrderEvidence,
     /// The checked transactions in the order, by client ID: the part's banks and the operator.
     pub(super) applied_counts: BTreeMap<u32, u64>,
     pub(super) leader_change_count: u64,
@@ -47,12 +56,6 @@ pub struct PartReport {
 }
 
 impl PartReport {
-    pub fn load(path: &Path) -> Result<PartReport> {
-        let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-        serde_json::from_slice(&bytes)
-            .with_context(|| format!("{} is not the report of a part", path.display()))
-    }
-
     /// Returns the figures and violations of this part alone.
     pub fn build_report(&self) -> Report {
         let report = Report {
@@ -71,7 +74,11 @@ impl PartReport {
 
 /// Merges the reports of one run, whose machines' clocks differed by at most `clock_skew`. A
 /// missing part is a violation; a repeated part or one of another run is an error.
-pub fn merge_parts(mut parts: Vec<PartReport>, clock_skew: Duration) -> Result<Report> {
+pub fn merge_parts(
+    mut parts: Vec<PartReport>,
+    replicas: &[ReplicaReport],
+    clock_skew: Duration,
+) -> Result<Report> {
     parts.sort_by_key(|part| part.summary.part);
     let first = parts.first().context("there is no part to merge")?;
     for [previous, part] in parts.array_windows() {
@@ -86,16 +93,25 @@ pub fn merge_parts(mut parts: Vec<PartReport>, clock_skew: Duration) -> Result<R
         ensure!(previous_number != number, "part {number} is given twice");
     }
     let (mut violations, mut real_time) = (Vec::new(), RealTimeSummary::default());
+    let mut sums = OrderSums::default();
     for part in &parts {
         let number = part.summary.part;
         violations.extend(part.violations.iter().map(|text| format!("{text} (part {number})")));
         violations.extend(compare_orders(first, part));
         real_time.merge(&part.real_time);
+        if let OrderEvidence::Sums(part_sums) = &part.evidence {
+            sums.merge(part_sums);
+        }
     }
     violations.extend(check_coverage(&parts));
+    violations.extend(check_replicas(&first.run, &sums, replicas)?);
     let real_time_violation = real_time.check_order(clock_skew.as_micros() as u64);
     violations.extend(real_time_violation.as_ref().map(ToString::to_string));
-    let applied_count = first.order.length;
+    let applied_count = match &first.evidence {
+        OrderEvidence::Order(order) => order.length,
+        OrderEvidence::Sums(_) => sums.count_transactions(),
+    };
+    let gaps_ms = replicas.iter().map(|replica| replica.summary.delivery_gap.duration_ms);
     let leader_change_count = parts.iter().map(|part| part.leader_change_count).fold(0, u64::max);
     let summaries = parts.iter().map(|part| part.summary.clone()).collect();
     let clients = parts.into_iter().map(|part| part.clients).reduce(ClientMeasurements::merge);
@@ -104,26 +120,60 @@ pub fn merge_parts(mut parts: Vec<PartReport>, clock_skew: Duration) -> Result<R
         applied_count,
         leader_change_count,
         parts: summaries,
+        delivery_gap_ms: gaps_ms.reduce(f64::max),
+        replicas: replicas.iter().map(|replica| replica.summary.clone()).collect(),
         ..clients.expect("there is a first part").build_report()
     };
     Ok(report.withhold_invalid_latencies())
 }
 
+/// With [`CheckMethod::Sums`], every replica must have applied exactly `sums`.
+fn check_replicas(
+    run: &RunIdentity,
+    sums: &OrderSums,
+    replicas: &[ReplicaReport],
+) -> Result<Vec<String>> {
+    let mut violations = Vec::new();
+    for ReplicaReport { start_at, summary, violations: trace_violations, .. } in replicas {
+        ensure!(
+            *start_at == run.start_at,
+            "the report of {} has start_at={start_at}, but the parts have start_at={}",
+            summary.name,
+            run.start_at
+        );
+        violations.extend_from_slice(trace_violations);
+    }
+    for name in run.replica_names.iter().filter(|_| run.check_method == CheckMethod::Sums) {
+        violations.extend(match replicas.iter().find(|replica| replica.summary.name == *name) {
+            Some(replica) => {
+                sums.compare_with_replica(name, &replica.sums).map(|it| it.to_string())
+            }
+            None => Some(format!("coverage: the report of {name} is missing")),
+        });
+    }
+    Ok(violations)
+}
+
 fn compare_orders(first: &PartReport, other: &PartReport) -> Option<String> {
-    let summary = match (&first.order, &other.order) {
+    let (OrderEvidence::Order(first_order), OrderEvidence::Order(other_order)) =
+        (&first.evidence, &other.evidence)
+    else {
+        return None;
+    };
+    let summary = match (first_order, other_order) {
         (first, other) if first == other => return None,
         (first, other) if first.length == other.length => "P2: two parts read different orders",
         _ => "coverage: two parts read orders of different lengths",
     };
     Some(format!(
-        "{summary}: part {} has {:?}, but part {} has {:?}",
-        first.summary.part, first.order, other.summary.part, other.order
+        "{summary}: part {} has {first_order:?}, but part {} has {other_order:?}",
+        first.summary.part, other.summary.part
     ))
 }
 
 /// Checks that each bank, and so each transaction of the order, was checked by exactly one part.
 fn check_coverage(parts: &[PartReport]) -> Vec<String> {
-    let PartReport { run, order, applied_counts, .. } = &parts[0];
+    let PartReport { run, evidence, applied_counts, .. } = &parts[0];
     let is_missing = |number: &u16| parts.iter().all(|part| part.summary.part != *number);
     let missing_numbers: Vec<u16> = (1..=run.part_count).filter(is_missing).collect();
     if !missing_numbers.is_empty() {
@@ -140,7 +190,9 @@ fn check_coverage(parts: &[PartReport]) -> Vec<String> {
     let bank_transaction_count: u64 = parts.iter().map(PartReport::count_bank_transactions).sum();
     let checked_count =
         bank_transaction_count + applied_counts.get(&ClientId::OPERATOR.0).unwrap_or(&0);
-    if checked_count != order.length {
+    if let OrderEvidence::Order(order) = evidence
+        && checked_count != order.length
+    {
         violations.push(format!(
             "coverage: the parts checked {checked_count} transactions, but the order has {}",
             order.length

@@ -8,6 +8,7 @@ mod calls;
 mod merge;
 mod order;
 mod part;
+mod replica;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -17,6 +18,7 @@ use lanecast_client::{ClientOptions, Reader};
 use lanecast_ledger::Operation;
 use lanecast_protocol::{ClusterConfig, Role};
 use lanecast_transport::{ClientCredentials, ClusterDirectory};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::verification::find_unexpected_answers;
@@ -33,10 +35,20 @@ pub use calls::BankCalls;
 use merge::RunIdentity;
 pub use merge::{PartReport, merge_parts};
 pub use part::Part;
+pub use replica::{ReplicaReport, summarize_traces};
 
 /// With the limits of a workload and [`TIMEOUT_S_MAX`], it keeps all calls within a [`RunTime`].
 const START_DELAY_S_MAX: f64 = 300.0;
 pub const TIMEOUT_S_MAX: u64 = 600;
+
+/// How a part's calls are compared with what the replicas applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckMethod {
+    /// The part reads the whole order from a replica.
+    Order,
+    /// The part sums its answers, and the merge compares all sums with those of each trace.
+    Sums,
+}
 
 pub struct PartOptions {
     pub workload: Workload,
@@ -44,6 +56,7 @@ pub struct PartOptions {
     /// Holds the credentials of the operator and of the part's banks.
     pub directory: ClusterDirectory,
     pub part: Part,
+    pub check_method: CheckMethod,
     /// The start of the first phase, in seconds since the Unix epoch.
     pub start_at: u64,
     /// How long each step waits for a cluster that makes no progress.
@@ -79,13 +92,14 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
     let marker = run.submit_operations(part.get_marker_prefix(), vec![build_marker()]).await?;
     let check_start = Instant::now();
     let operator_calls = calls::OperatorCalls::new(&openings, &marker, *part, run.phases.start);
-    let check = run.check_order(&operator_calls, &load.banks).await?;
+    let check = run.check_order(operator_calls, &load.banks).await?;
     let mut violations = check.violations;
     violations.extend(marker.find_failure().map(|text| format!("coverage: the end marker {text}")));
     let logs: Vec<_> = load.banks.iter().map(|log| log as &dyn AttemptLog).collect();
     violations.extend(find_unexpected_answers(&logs));
     let regions = &options.config.regions;
     let clients = ClientMeasurements::measure_part(&load, regions, run.phases.clone(), drained_at);
+    let replicas = options.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
     Ok(PartReport {
         run: RunIdentity {
             cluster_id: options.config.cluster_id,
@@ -93,6 +107,8 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
             start_at: options.start_at,
             part_count: part.count,
             bank_count: workload.traffic.bank_count,
+            check_method: options.check_method,
+            replica_names: replicas.map(|node| node.name.clone()).collect(),
         },
         summary: PartSummary {
             part: part.number,
@@ -101,7 +117,7 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
             peak_rss_mib: ResourceUsage::read(std::process::id()).peak_rss_kib.div_ceil(1024),
         },
         violations,
-        order: check.order,
+        evidence: check.evidence,
         applied_counts: check.applied_counts,
         leader_change_count: run.count_elections().await.saturating_sub(initial_election_count),
         real_time: check.real_time,

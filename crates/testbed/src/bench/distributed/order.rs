@@ -1,19 +1,22 @@
-//! Streams the whole order from the replicas into the checker, and compares the replicas.
+//! Checks a part's calls against the streamed order, or sums them, and compares the replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use lanecast_checker::{ClientCalls, RealTimeSummary, StreamChecker, compute_id_fingerprint};
+use lanecast_checker::{
+    ClientCalls, RealTimeSummary, StreamChecker, compute_id_fingerprint, sum_answers,
+};
 use lanecast_client::{Tail, TailBatch};
 use lanecast_protocol::{ClientId, Position};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::PartRun;
 use super::calls::{BankCalls, OperatorCalls};
-use super::merge::OrderSummary;
+use super::merge::{OrderEvidence, OrderSummary};
+use super::{CheckMethod, PartRun};
 use crate::bench::convergence::ConvergenceCheck;
+use crate::cluster::ClusterStatus;
 use crate::load::BankLog;
 
 /// The time without a transaction after which the tail moves to another region's replicas.
@@ -21,33 +24,45 @@ const TAIL_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct OrderCheck {
     pub violations: Vec<String>,
-    pub order: OrderSummary,
+    pub evidence: OrderEvidence,
     pub applied_counts: BTreeMap<u32, u64>,
     pub real_time: RealTimeSummary,
 }
 
 impl PartRun<'_> {
-    /// Checks the order through the last part's end marker, waits for all replicas, and checks
-    /// whatever else they have applied.
     pub(super) async fn check_order(
         &self,
-        operator: &OperatorCalls,
+        mut operator: OperatorCalls,
         banks: &[BankLog],
     ) -> Result<OrderCheck> {
         self.progress.begin_stage("Checking every transaction".to_owned());
+        if self.options.check_method == CheckMethod::Sums {
+            operator = operator.select_share(self.options.part);
+        }
         let load_start = self.phases.start;
         let banks: Vec<_> = banks.iter().map(|log| BankCalls { log, load_start }).collect();
         let clients: Vec<&dyn ClientCalls> =
-            banks.iter().map(|calls| calls as _).chain([operator as _]).collect();
-        let mut reader = OrderReader {
-            run: self,
-            checker: StreamChecker::new(&clients),
-            tail: self.open_reader(0)?.tail(Position(0)),
-            stall_count: 0,
-            missing_markers: operator.marker_fingerprints.iter().copied().collect(),
-        };
-        let mut violations = Vec::from_iter(reader.read_through(Position(0)).await?);
+            banks.iter().map(|calls| calls as _).chain([&operator as _]).collect();
+        match self.options.check_method {
+            CheckMethod::Order => self.stream_order(&clients, &operator.marker_fingerprints).await,
+            CheckMethod::Sums => Ok(self.sum_calls(&clients).await),
+        }
+    }
 
+    /// Returns once the replicas' traces hold every transaction that this part submitted.
+    async fn sum_calls(&self, clients: &[&dyn ClientCalls]) -> OrderCheck {
+        let findings = sum_answers(clients);
+        let (_, mut violations) = self.wait_for_replicas(Position(0)).await;
+        violations.extend(findings.violations.iter().map(ToString::to_string));
+        OrderCheck {
+            violations,
+            evidence: OrderEvidence::Sums(findings.sums),
+            applied_counts: findings.answered_counts,
+            real_time: findings.real_time,
+        }
+    }
+
+    async fn wait_for_replicas(&self, end: Position) -> (ClusterStatus, Vec<String>) {
         self.progress.begin_stage("Waiting for the replicas to reach the head".to_owned());
         let check = ConvergenceCheck {
             config: &self.options.config,
@@ -55,8 +70,27 @@ impl PartRun<'_> {
             down_nodes: &[],
             stall_timeout: self.options.timeout,
         };
+        check.wait_for_convergence(end).await
+    }
+
+    /// Checks the order through the last part's end marker, waits for all replicas, and checks
+    /// whatever else they have applied.
+    async fn stream_order(
+        &self,
+        clients: &[&dyn ClientCalls],
+        marker_fingerprints: &[u64],
+    ) -> Result<OrderCheck> {
+        let mut reader = OrderReader {
+            run: self,
+            checker: StreamChecker::new(clients),
+            tail: self.open_reader(0)?.tail(Position(0)),
+            stall_count: 0,
+            missing_markers: marker_fingerprints.iter().copied().collect(),
+        };
+        let mut violations = Vec::from_iter(reader.read_through(Position(0)).await?);
+
         let end = reader.tail.get_next_position();
-        let (status, replica_violations) = check.wait_for_convergence(end).await;
+        let (status, replica_violations) = self.wait_for_replicas(end).await;
         violations.extend(replica_violations);
         let replicas = status.iter_replicas().map(|(_, replica)| replica);
         let furthest = replicas.max_by_key(|replica| replica.applied.position);
@@ -80,7 +114,12 @@ impl PartRun<'_> {
             state_digest: furthest.map(|replica| hex::encode(replica.state_digest)),
         };
         let (applied_counts, real_time) = (findings.applied_counts, findings.real_time);
-        Ok(OrderCheck { violations, order, applied_counts, real_time })
+        Ok(OrderCheck {
+            violations,
+            evidence: OrderEvidence::Order(order),
+            applied_counts,
+            real_time,
+        })
     }
 }
 

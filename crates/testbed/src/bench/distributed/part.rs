@@ -11,7 +11,7 @@ use crate::workload::Workload;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Part {
     pub(super) number: u16,
-    pub(super) count: u16,
+    pub count: u16,
 }
 
 impl FromStr for Part {

@@ -1,0 +1,105 @@
+//! Compares clients' answers with a replica's trace without moving either to another machine.
+//!
+//! Each side adds a hash of every (position, ID, payload, result) to the sum of its block of
+//! positions. Sums of disjoint sets of clients add up. Equal counts and sums show that the replica
+//! applied exactly the answered transactions, each once, at the stated position.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::findings::ViolationSet;
+use crate::log_file::{HistoryFormat, Record, find_log_files};
+use crate::trace_format::TraceFormat;
+use crate::{CheckError, Timeline, TimelinePoint, Violation, ViolationKind};
+
+const BLOCK_POSITION_COUNT: u64 = 1 << 16;
+/// Higher positions share the last block, so that a wrong answer cannot exhaust the memory.
+const BLOCK_COUNT_MAX: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct BlockSum {
+    count: u64,
+    sum: u64,
+}
+
+/// The count and the sum of hashes of a set of transactions, per 65,536 positions.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct OrderSums(Vec<BlockSum>);
+
+impl OrderSums {
+    pub(crate) fn add_record(&mut self, position: u64, record: Record) {
+        let index = (position / BLOCK_POSITION_COUNT).min(BLOCK_COUNT_MAX - 1) as usize;
+        self.add_block(index, BlockSum { count: 1, sum: record.compute_hash(position, 0) });
+    }
+
+    fn add_block(&mut self, index: usize, BlockSum { count, sum }: BlockSum) {
+        if self.0.len() <= index {
+            self.0.resize(index + 1, BlockSum::default());
+        }
+        let block = &mut self.0[index];
+        *block = BlockSum { count: block.count + count, sum: block.sum.wrapping_add(sum) };
+    }
+
+    /// Adds the transactions of other clients.
+    pub fn merge(&mut self, other: &OrderSums) {
+        other.0.iter().enumerate().for_each(|(index, &block)| self.add_block(index, block));
+    }
+
+    pub fn count_transactions(&self) -> u64 {
+        self.0.iter().map(|block| block.count).sum()
+    }
+
+    /// Compares these sums, of the answers of all clients, with those that `replica` has `applied`.
+    pub fn compare_with_replica(&self, replica: &str, applied: &OrderSums) -> Option<Violation> {
+        let mut violations = ViolationSet::default();
+        for index in 0..self.0.len().max(applied.0.len()) {
+            let [answered, applied] =
+                [self, applied].map(|sums| sums.0.get(index).copied().unwrap_or_default());
+            if answered != applied {
+                violations.record(ViolationKind::DifferentSums, || {
+                    let start = index as u64 * BLOCK_POSITION_COUNT;
+                    let end = start + BLOCK_POSITION_COUNT;
+                    format!(
+                        "in positions {start}..{end}, the answers have {answered:?}, but \
+                         {replica} has {applied:?}"
+                    )
+                });
+            }
+        }
+        violations.into_violations().pop()
+    }
+}
+
+/// What the last incarnation of one replica applied, and when.
+#[derive(Clone, Debug)]
+pub struct TraceSums {
+    pub timeline: Timeline,
+    pub sums: OrderSums,
+    pub violations: Vec<Violation>,
+}
+
+/// Sums the last `trace-NAME-N.bin` of each replica in `trace_directory`.
+pub fn sum_traces(trace_directory: &Path) -> Result<Vec<TraceSums>, CheckError> {
+    let files = find_log_files(trace_directory, "trace-", ".bin")?;
+    let last_files = files.chunk_by(|first, second| first.replica == second.replica);
+    let traces = last_files.filter_map(<[_]>::last).map(|file| {
+        let (mut sums, mut points) = (OrderSums::default(), Vec::new());
+        let (mut violations, mut end_position) = (ViolationSet::default(), 0);
+        TraceFormat.read_blocks(&file.path, &mut |block| {
+            let position = block.first_position;
+            if position != end_position {
+                violations.record(ViolationKind::Gap, || {
+                    format!("{file} applied position={position}; expected position={end_position}")
+                });
+            }
+            (position..).zip(block.records).for_each(|(at, &record)| sums.add_record(at, record));
+            end_position = position + block.records.len() as u64;
+            points.push(TimelinePoint { applied_us: block.applied_us, end_position });
+        })?;
+        let (replica, incarnation) = (file.replica.clone(), file.incarnation);
+        let timeline = Timeline { replica, incarnation, first_position: 0, points };
+        Ok(TraceSums { timeline, sums, violations: violations.into_violations() })
+    });
+    traces.collect()
+}
