@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::limits::{FRAME_BYTES_MAX, REQUEST_FRAME_BYTES_MAX};
-use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Role};
+use lanecast_protocol::{Channel, ClusterConfig, NodeConfig, NodeId, Role};
 use rustls::ServerConfig;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
@@ -20,8 +20,8 @@ use crate::dialer::{Dialer, HANDSHAKE_TIMEOUT};
 use crate::hello::{HelloReply, Peer, verify_hello};
 use crate::setup::Identity;
 use crate::wire::{
-    Connection, FrameQueue, TlsSession, bind_listener, configure_stream, get_open_file_limit,
-    raise_open_file_limit,
+    Connection, FrameQueue, TlsSession, bind_listener, configure_stream, enlarge_receive_buffer,
+    get_open_file_limit, raise_open_file_limit,
 };
 use crate::{BusHandle, ConnectError, NodeCredentials, ReadError, SetupError};
 
@@ -177,6 +177,9 @@ impl Acceptor {
             .map_err(|_| ConnectError::Timeout(HANDSHAKE_TIMEOUT))?;
         match result {
             Ok((peer, role, permit)) => {
+                if matches!(peer, Peer::Node { channel: Channel::Bulk, .. }) {
+                    enlarge_receive_buffer(connection.get_stream())?;
+                }
                 let connection = connection.detach_from_runtime()?;
                 // If the role has stopped, this closes the connection.
                 let _ = self.buses[&role].send(AcceptedConnection { connection, peer, permit });

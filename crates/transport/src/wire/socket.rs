@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{TcpListener, ToSocketAddrs};
-use std::sync::Once;
+use std::sync::{LazyLock, Once};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -11,6 +11,8 @@ use tokio::net::TcpStream;
 
 /// The kernel reduces this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
+/// The round trip times the rate that a distant sender reaches with Linux's largest send buffer.
+const BULK_RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// An idle connection to a machine that has failed closes after about 25 s.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(10))
@@ -48,12 +50,31 @@ pub(crate) fn bind_listener(address: &str) -> io::Result<TcpListener> {
 pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     let socket = SockRef::from(stream);
-    // Loopback has no congestion, and a system default of BBR would pace each round's burst. Reno
-    // is the one algorithm that Linux allows every process to choose.
-    if stream.peer_addr()?.ip().is_loopback() {
+    // BBR paces each round's burst, and every 10 s allows only 4 packets in flight, which delays
+    // heartbeats past the failure timeout. Reno is the one algorithm that every process may choose.
+    // See `journal/separate-machines.md`.
+    if socket.tcp_congestion()?.starts_with(b"bbr") {
         socket.set_tcp_congestion(b"reno")?;
     }
     socket.set_tcp_keepalive(&KEEPALIVE)
+}
+
+/// Opens the receive window at once. Autotuning needs several round trips of saturation for that,
+/// which a failover would wait for. A fixed size disables autotuning, so nothing changes if
+/// `net.core.rmem_max` would reduce it.
+pub(crate) fn enlarge_receive_buffer(stream: &TcpStream) -> io::Result<()> {
+    static IS_PERMITTED: LazyLock<bool> = LazyLock::new(|| {
+        let granted_bytes = Socket::new(Domain::IPV4, Type::STREAM, None).and_then(|socket| {
+            socket.set_recv_buffer_size(BULK_RECEIVE_BUFFER_BYTES)?;
+            socket.recv_buffer_size()
+        });
+        // Linux doubles the size, for its bookkeeping.
+        granted_bytes.is_ok_and(|bytes| bytes >= 2 * BULK_RECEIVE_BUFFER_BYTES)
+    });
+    if *IS_PERMITTED {
+        SockRef::from(stream).set_recv_buffer_size(BULK_RECEIVE_BUFFER_BYTES)?;
+    }
+    Ok(())
 }
 
 /// Makes the connection fail once the peer has accepted no data for `timeout`. Without it, TCP's
