@@ -23,6 +23,10 @@ pub struct ClientOptions {
     pub linger: Duration,
     /// Whether `busy` and `unavailable` are retried with backoff until the deadline.
     pub retry_refusals: bool,
+    /// Whether an acknowledged call waits for its result. If not, its result is `None` at once, so
+    /// replicas that are behind hold no memory here. Use it only if results are read elsewhere;
+    /// see `journal/separate-machines.md`.
+    pub wait_for_results: bool,
     /// The region whose gateways and replicas are preferred. The default is the home region.
     pub gateway_region: Option<String>,
     /// The state machine that a reader reads. The default is the cluster's `settings.state_machine`.
@@ -36,6 +40,7 @@ impl Default for ClientOptions {
             memory_bytes_max: 32 << 20,
             linger: Duration::from_millis(10),
             retry_refusals: true,
+            wait_for_results: true,
             gateway_region: None,
             state_machine: None,
         }

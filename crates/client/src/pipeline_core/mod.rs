@@ -223,6 +223,7 @@ impl PipelineCore {
         let retry = RetryPolicy {
             now,
             retry_refusals: self.options.retry_refusals,
+            wait_for_results: self.options.wait_for_results,
             jitter_factor,
             overdue_deadline,
         };

@@ -30,6 +30,7 @@ pub struct Bank {
     queues: Vec<VecDeque<u32>>,
     /// The calls that are queued or sent.
     open_call_count: usize,
+    wait_for_results: bool,
 }
 
 impl Bank {
@@ -56,6 +57,7 @@ impl Bank {
             repeats: BinaryHeap::new(),
             queues: vec![VecDeque::new(); 1 + usize::from(has_second_route)],
             open_call_count: 0,
+            wait_for_results: traffic.wait_for_results,
         }
     }
 
@@ -146,7 +148,8 @@ impl Bank {
         let record = record_event(&mut self.log.records, event, now);
         if !record.is_in_flight {
             self.open_call_count -= 1;
-            if !record.is_conclusive() {
+            let is_sufficient = !self.wait_for_results && record.status.is_acknowledged();
+            if !record.is_conclusive() && !is_sufficient {
                 self.queue_call(record.sequence, record.kind, record.due_at);
             }
         }

@@ -102,6 +102,7 @@ pub struct Traffic {
     pub retry_delay_ms: [u32; 2],
     pub retry_from_other_region: bool,
     pub conflict_ratio: f64,
+    pub wait_for_results: bool,
 }
 
 impl Default for Traffic {
@@ -120,6 +121,7 @@ impl Default for Traffic {
             retry_delay_ms: [0, 0],
             retry_from_other_region: false,
             conflict_ratio: 0.0,
+            wait_for_results: true,
         }
     }
 }

@@ -101,11 +101,12 @@ impl Segment {
     }
 }
 
-/// How the refusals of one frame are retried.
+/// How the statuses of one frame are followed up.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RetryPolicy {
     pub now: Timestamp,
     pub retry_refusals: bool,
+    pub wait_for_results: bool,
     /// A factor from 0.5 to 1. It is drawn per frame, so that calls that were refused together are
     /// resent in one frame.
     pub jitter_factor: f32,
@@ -264,6 +265,10 @@ impl CallTable {
             SubmitStatus::Ordered(_) | SubmitStatus::Duplicate(_) if !call.is_acknowledged => {
                 call.is_acknowledged = true;
                 self.events.push(event);
+                if !retry.wait_for_results {
+                    let event = Event::Result { tag: call.tag, result: None };
+                    self.finish_call(segment_index, call_index, event);
+                }
             }
             SubmitStatus::Conflict(_) if !call.is_acknowledged => {
                 self.finish_call(segment_index, call_index, event);

@@ -27,6 +27,18 @@ fn an_acknowledgement_is_followed_by_its_result_and_then_nothing_runs() {
 }
 
 #[test]
+fn an_acknowledgement_ends_a_call_that_waits_for_no_result() {
+    let options = ClientOptions { wait_for_results: false, ..build_options() };
+    let mut harness = Harness::connect(EAST_GATEWAYS, options);
+    harness.submit_call(5);
+    harness.deliver_status(0, ORDERED);
+    harness.deliver_result(0);
+    let expected = [build_status(5, ORDERED), Event::Result { tag: 5, result: None }];
+    assert_eq!(harness.take_events(), expected);
+    assert!(!harness.core.has_unfinished_calls());
+}
+
+#[test]
 fn a_conflict_or_permanent_refusal_ends_the_call() {
     let refusals = [Refusal::InvalidId, Refusal::Unauthorized, Refusal::TooOld];
     let conflict = SubmitStatus::Conflict(Position(3));

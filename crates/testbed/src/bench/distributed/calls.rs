@@ -15,7 +15,13 @@ use crate::load::{
 fn build_attempt(log: &dyn AttemptLog, record: &AttemptRecord, load_start: RunTime) -> Attempt {
     thread_local!(static BUFFER: RefCell<TransactionBuffer> = RefCell::default());
     let convert_time = |time: RunTime| time.saturating_sub(load_start).into();
-    BUFFER.with_borrow_mut(|buffer| convert_record(log, record, buffer, convert_time))
+    let mut attempt =
+        BUFFER.with_borrow_mut(|buffer| convert_record(log, record, buffer, convert_time));
+    // A call that received no result is checked with the predicted one.
+    if record.status.is_acknowledged() {
+        attempt.result.get_or_insert_with(|| log.predict_result(record).0);
+    }
+    attempt
 }
 
 /// The calls of a bank. A key is the index of a posting's first record.
