@@ -3,7 +3,7 @@
 use lanecast_checker::ViolationKind::{self, *};
 use lanecast_checker::{
     Attempt, ClientCalls, RealTimeSummary, Status, StreamChecker, StreamFindings,
-    compute_id_fingerprint, compute_payload_fingerprint,
+    compute_id_fingerprint, compute_payload_fingerprint, sum_answers,
 };
 
 const CLIENT_ID: u32 = 7;
@@ -89,6 +89,46 @@ fn assert_violations(expected: &[ViolationKind], plant_defect: impl FnOnce(&mut 
     let violations = run.check_order().violations;
     let kinds: Vec<_> = violations.iter().map(|violation| violation.kind).collect();
     assert_eq!(kinds, expected, "{violations:#?}");
+}
+
+/// Returns the violations of sums whose replica applied the calls of a run without defects.
+fn list_sum_violations(plant_defect: impl FnOnce(&mut Run)) -> Vec<ViolationKind> {
+    let mut run = Run::new();
+    let applied = sum_answers(&[&run]).sums;
+    plant_defect(&mut run);
+    let findings = sum_answers(&[&run]);
+    let difference = findings.sums.compare_with_replica("replica", &applied);
+    findings.violations.into_iter().chain(difference).map(|violation| violation.kind).collect()
+}
+
+#[test]
+fn sums_accept_retries_and_conflicts() {
+    let violations = list_sum_violations(|run| {
+        run.repeat_call(1, Status::Duplicate);
+        let conflict = run.repeat_call(2, Status::Conflict);
+        (conflict.payload_fingerprint, conflict.result) = (1, None);
+    });
+    assert_eq!(violations, []);
+}
+
+#[test]
+fn sums_detect_each_falsified_field() {
+    let defects: [fn(&mut Run); 6] = [
+        |run| run.calls[3][0].position = Some(7),
+        |run| run.calls[9][0].position = Some(u64::MAX),
+        |run| run.calls[3][0].result = Some(1),
+        |run| run.calls[3][0].payload_fingerprint ^= 1,
+        |run| run.calls[3][0].id_fingerprint ^= 1,
+        |run| _ = run.calls.pop(),
+    ];
+    for plant_defect in defects {
+        assert_eq!(list_sum_violations(plant_defect), [DifferentSums]);
+    }
+    let repeat_elsewhere = |run: &mut Run| run.repeat_call(1, Status::Duplicate).position = Some(3);
+    assert_eq!(list_sum_violations(repeat_elsewhere), [WrongPosition]);
+    let remove_answer = |run: &mut Run| run.remove_answer(3, Status::Unknown);
+    assert_eq!(list_sum_violations(remove_answer), [IncompleteAnswer, DifferentSums]);
+    assert_eq!(list_sum_violations(|run| run.calls[3][0].start_us = 9000), [RealTimeOrder]);
 }
 
 #[test]

@@ -122,7 +122,9 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     if let Some((cluster, start_at)) = distributed.cluster.zip(distributed.start_at) {
-        prefault_client_memory(workload.compute_peak_rate() / f64::from(distributed.part.count));
+        // Results from replicas on other machines can be seconds late.
+        let part_rate = workload.compute_peak_rate() / f64::from(distributed.part.count);
+        prefault_client_memory(3.0 * part_rate);
         let options = PartOptions {
             workload,
             config: load_cluster_config(&cluster)?,
@@ -152,13 +154,14 @@ pub fn run_and_summarize(
     options: &BenchOptions,
     save_report: impl FnOnce(&Report) -> Result<()>,
 ) -> Result<ExitCode> {
-    prefault_client_memory(options.workload.compute_peak_rate());
+    // The clients hold about 0.4 s of postings.
+    prefault_client_memory(0.4 * options.workload.compute_peak_rate());
     run_to_exit_code(run_bench(options), |report| print_summary(&report, save_report(&report)))
 }
 
-/// The clients hold about 0.4 s of postings at `rate`, with their call state.
-fn prefault_client_memory(rate: f64) {
-    prefault_memory(((rate * 400.0) as usize).min(1 << 30));
+/// Prepares the memory of `posting_count` unfinished calls.
+fn prefault_client_memory(posting_count: f64) {
+    prefault_memory(((posting_count * 1000.0) as usize).min(1 << 30));
 }
 
 /// `source` names what must have written `paths`, for the error message.

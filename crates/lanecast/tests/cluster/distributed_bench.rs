@@ -141,6 +141,39 @@ async fn three_parts_survive_killed_nodes_and_merge() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sums_of_parts_without_results_match_every_trace() {
+    let (topology, traces) = (Some(Topology::build_small()), tempfile::tempdir().unwrap());
+    let mut cluster = TestCluster::start_without_accounts(|options| {
+        (options.topology, options.trace_directory) = (topology, Some(traces.path().to_owned()));
+    })
+    .await;
+    cluster.wait_until_ready().await.unwrap();
+    let directory = cluster.get_directory().get_path();
+    let workload = format!("{WORKLOAD}wait_for_results = false");
+    fs::write(directory.join("workload.toml"), workload).unwrap();
+    let common = format!("workload.toml --start-at {}", compute_start_time());
+    let spawn = |arguments: &str| spawn_bench(directory, &Vec::from_iter(arguments.split(' ')));
+    let parts = [1, 2].map(|part| {
+        spawn(&format!(
+            "{common} --cluster cluster.toml --sums --part {part}/2 --report {part}.json"
+        ))
+    });
+    for part in parts {
+        assert_outcome(part, 0, &["0 unanswered", "have no ledger result"]).await;
+    }
+    let summarize = format!("{common} --traces {} --report r.json", traces.path().display());
+    assert_outcome(spawn(&summarize), 0, &[]).await;
+
+    let merge = "--merge 1.json 2.json --replicas r.json";
+    assert_outcome(spawn(merge), 0, &["no violation", "slowest replica"]).await;
+    assert_outcome(spawn("--merge 1.json 2.json"), 1, &["replica-west-1 is missing"]).await;
+    let mut replicas = read_json(&directory.join("r.json"));
+    replicas[1]["sums"][0]["sum"] = json!(1);
+    fs::write(directory.join("r.json"), replicas.to_string()).unwrap();
+    assert_outcome(spawn(merge), 1, &["differ from the applied ones (count=1)"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn part_reports_a_foreign_posting_a_dead_replica_and_a_missing_part() {
     let mut cluster = start_cluster().await;
     let part = spawn_part(cluster.get_directory().get_path(), "1/2", &compute_start_time(), "2");

@@ -10,6 +10,17 @@ use tempfile::TempDir;
 use crate::cluster::TestCluster;
 
 #[test]
+fn dedicated_aggregators_replace_those_on_lane_nodes() {
+    let root = TempDir::new().unwrap();
+    let options = InitOptions { aggregator_count: 4, ..InitOptions::default() };
+    let config = initialize_cluster(&ClusterDirectory::new(root.path()), &options).unwrap();
+    let aggregators = config.nodes.iter().filter(|node| node.roles.contains(&Role::Aggregator));
+    let names: Vec<_> =
+        aggregators.map(|node| node.name.trim_start_matches("aggregator-")).collect();
+    assert_eq!(names, ["east-1", "central-1", "west-1", "east-2"]);
+}
+
+#[test]
 fn writes_a_loadable_cluster_with_private_keys() {
     let root = TempDir::new().unwrap();
     let directory = ClusterDirectory::new(root.path().join("new/cluster"));
