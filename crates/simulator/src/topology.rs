@@ -26,7 +26,7 @@ pub struct Topology {
     pub replica_count: usize,
     /// Dedicated processes; 0 puts the role in every lane node.
     pub gateway_count: usize,
-    /// Dedicated processes; 0 puts the role in the first three lane nodes.
+    /// Dedicated processes; 0 puts the role in the first two lane nodes of each region.
     pub aggregator_count: usize,
     /// With `log_cache_mib = 0`, every entry is evicted as early as under heavy load.
     pub settings: Settings,
@@ -76,7 +76,8 @@ impl Topology {
             let mut roles = vec![role];
             if role == Role::Lane {
                 roles.extend((self.gateway_count == 0).then_some(Role::Gateway));
-                roles.extend((self.aggregator_count == 0 && index < 3).then_some(Role::Aggregator));
+                let is_aggregator = self.aggregator_count == 0 && index < 2 * regions.len();
+                roles.extend(is_aggregator.then_some(Role::Aggregator));
             }
             let region = regions[index % regions.len()].clone();
             let name = format!("{role}-{region}-{}", index / regions.len() + 1);
