@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
-    Batch, ClusterConfig, Endpoint, Evidence, IdHasher, Incarnation, Input, LaneId, MemberId,
-    MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, Round, SUBSCRIPTION_RENEWAL,
-    Standing, Timestamp, Verdict, WalRecord,
+    Batch, ClusterConfig, ConsensusMessage, Endpoint, Evidence, IdHasher, Incarnation, Input,
+    LaneId, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, Round,
+    SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -22,6 +22,7 @@ use crate::forward_filter::ForwardFilter;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
 use crate::lane::{Lane, Shared};
 use crate::limits::{DEFERRED_MESSAGE_COUNT_MAX, ID_QUEUE_BYTES_MAX};
+use crate::peer_monitor::PeerMonitor;
 use crate::recovery::LaneRecovery;
 use crate::tick_schedule::TickSchedule;
 
@@ -42,6 +43,8 @@ pub struct LaneHost {
     local_peers: Vec<Endpoint>,
     /// A tick that is later than this shows that the process was paused.
     pause_threshold: Duration,
+    /// The next tick, or an earlier time at which a leader times out.
+    next_poll: Timestamp,
     next_announcement: Timestamp,
     /// Whether a sync has completed since the last poll.
     has_synced: bool,
@@ -91,6 +94,7 @@ impl LaneHost {
                 config: config.clone(),
                 clock_sync,
                 ticks: TickSchedule::new(&config, now),
+                peers: PeerMonitor::new(&config, now),
                 limits: recovery.limits,
                 hasher,
                 order: OrderView::new(&config, node, now),
@@ -105,7 +109,8 @@ impl LaneHost {
             aggregators,
             local_peers: local_peers.collect(),
             gateways: config.rank_endpoints_for_node(Role::Gateway, node),
-            pause_threshold: config.get_failure_timeout() / 2 - config.get_round_duration(),
+            pause_threshold: config.get_failure_timeout() / 2,
+            next_poll: now,
             next_announcement: now,
             has_synced: false,
             id_queue_bytes: 0,
@@ -114,7 +119,7 @@ impl LaneHost {
 
     /// Returns when [`LaneHost::poll`] must next be called, if nothing arrives before.
     pub fn get_next_tick(&self) -> Timestamp {
-        self.shared.ticks.get_next_tick()
+        self.next_poll
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
@@ -176,9 +181,11 @@ impl LaneHost {
     /// inputs and completions, and at [`LaneHost::get_next_tick`].
     pub fn poll(&mut self, now: Timestamp, effects: &mut Effects) {
         let new_identity = self.poll_disk_check(now, effects);
-        let is_tick_due = now >= self.shared.ticks.get_next_tick();
-        let was_paused =
-            now.duration_since(self.shared.ticks.get_next_tick()) > self.pause_threshold;
+        let Shared { peers, ticks, .. } = &mut self.shared;
+        peers.advance_clock(now, ticks.get_interval());
+        let leader_timeout = self.lanes.iter_mut().filter_map(|it| it.0.poll_leader(peers)).min();
+        let is_tick_due = now >= ticks.get_next_tick();
+        let was_paused = now.duration_since(ticks.get_next_tick()) > self.pause_threshold;
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         let id_command_count = effects.id_commands.len();
         let mut has_leadership_changed = false;
@@ -226,6 +233,8 @@ impl LaneHost {
         if is_tick_due || self.shared.deferred_messages.len() > DEFERRED_MESSAGE_COUNT_MAX {
             effects.outbox.messages.append(&mut self.shared.deferred_messages);
         }
+        let next_tick = self.shared.ticks.get_next_tick();
+        self.next_poll = leader_timeout.map_or(next_tick, |timeout| next_tick.min(now + timeout));
         if has_leadership_changed || (is_tick_due && now >= self.next_announcement) {
             self.announce_leaderships(now, effects);
         }
@@ -281,6 +290,10 @@ impl LaneHost {
         match message {
             NodeMessage::Consensus { lane, stamp, message } if self.disk_check.is_none() => {
                 self.witness.record_stamp(source.node, stamp);
+                self.shared.peers.advance_clock(now, self.shared.ticks.get_interval());
+                if let ConsensusMessage::Heartbeat { is_idle, .. } = message {
+                    self.shared.peers.record_heartbeat(source.node, is_idle);
+                }
                 let sender = MemberId { node: source.node, incarnation: stamp.incarnation };
                 let is_full = self.id_queue_bytes > ID_QUEUE_BYTES_MAX;
                 if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {

@@ -20,6 +20,7 @@ use crate::id_tracker::IdTracker;
 use crate::limits::LaneLimits;
 use crate::liveness::Liveness;
 use crate::lookahead::Lookahead;
+use crate::peer_monitor::PeerMonitor;
 use crate::sync_times::SyncTimes;
 use crate::tick_schedule::TickSchedule;
 
@@ -34,6 +35,7 @@ pub struct Shared {
     pub config: Arc<ClusterConfig>,
     pub clock_sync: ClockSync,
     pub ticks: TickSchedule,
+    pub peers: PeerMonitor,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
     pub order: OrderView,
@@ -121,7 +123,7 @@ impl Lane {
         }
         match message {
             ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } => {
-                self.liveness.record_leader_contact(now, term);
+                self.liveness.record_leader_contact(term, &shared.peers);
             }
             ConsensusMessage::TransferRequest { term }
                 if term == self.member.get_term() && self.is_follower_fast(source.node, shared) =>
@@ -217,7 +219,7 @@ impl Lane {
         self.liveness.handle_elected(now, &self.member);
         // The first entry of the term commits the inherited ones and skips the missed rounds.
         self.close_round(now, ended_round.max(last.round), &shared.order);
-        self.member.send_heartbeats(&mut self.output);
+        self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
         true
     }
 
@@ -239,9 +241,15 @@ impl Lane {
             if round > self.member.get_log().get_last().round {
                 self.close_round(now, round, &shared.order);
             }
-            self.member.send_heartbeats(&mut self.output);
+            self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
         }
-        self.liveness.handle_tick(now, &mut shared.random, &mut self.member, &mut self.output);
+        let Shared { peers, random, .. } = shared;
+        self.liveness.handle_tick(now, peers, random, &mut self.member, &mut self.output);
+    }
+
+    /// Starts a takeover if the leader has timed out. Otherwise returns the time until it would.
+    pub fn poll_leader(&mut self, peers: &PeerMonitor) -> Option<Duration> {
+        self.liveness.poll_leader(peers, &mut self.member, &mut self.output)
     }
 
     /// Moves all pending work into `effects`. Returns the lowest index whose entry was replaced.
@@ -299,6 +307,7 @@ impl Lane {
             closed_round: log.get_last().round,
             transaction_count: log.get_totals().transaction_count,
             term_count: log.get_totals().term_count,
+            false_suspicion_count: self.liveness.get_false_suspicion_count(),
         }
     }
 

@@ -17,6 +17,7 @@ mod lane;
 mod limits;
 mod liveness;
 mod lookahead;
+mod peer_monitor;
 mod recovery;
 mod region_delays;
 mod sync_times;

@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use lanecast_merge::is_majority;
 use lanecast_protocol::{
-    ClusterConfig, ConsensusMessage, FailureDetector, LogIndex, MemberId, NodeId, Term, Timestamp,
+    ClusterConfig, ConsensusMessage, LogIndex, MemberId, NodeId, Term, Timestamp,
 };
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::consensus::{FollowerProgress, Member, MemberOutput};
+use crate::peer_monitor::PeerMonitor;
 
 /// A member without a leader starts a pre-vote after one to two times this delay.
 const ELECTION_DELAY: Duration = Duration::from_millis(200);
 /// At start-up, the other members leave this long to the preferred leader.
 const STARTUP_ELECTION_DELAY: Duration = Duration::from_millis(800);
+/// A suspicion was false if the leader is heard within this time, about what a takeover takes.
+const FALSE_SUSPICION_WINDOW: Duration = Duration::from_millis(100);
 /// A follower that syncs nothing for this long is probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader resigns when its own disk, or a majority, has synced nothing for this long.
@@ -39,9 +42,12 @@ struct SyncWatch {
 }
 
 pub struct Liveness {
-    detector: FailureDetector,
-    /// The term whose leader `detector` watches.
+    /// The highest term whose leader was heard, and when it last was, on the [`PeerMonitor`]'s clock.
     watched_term: Term,
+    last_contact: Timestamp,
+    /// The last suspected term and the time on the same clock, until its leader is heard again.
+    suspicion: Option<(Term, Timestamp)>,
+    false_suspicion_count: u64,
     /// The term for which `election_time` was drawn.
     election_term: Term,
     election_time: Option<Timestamp>,
@@ -56,8 +62,10 @@ impl Liveness {
     pub fn new(config: &ClusterConfig, member: &Member, now: Timestamp) -> Liveness {
         let is_preferred = member.get_members()[0] == member.get_id().node;
         Liveness {
-            detector: FailureDetector::new(config.get_failure_timeout(), now),
             watched_term: Term::default(),
+            last_contact: Timestamp::default(),
+            suspicion: None,
+            false_suspicion_count: 0,
             election_term: member.get_term(),
             election_time: Some(if is_preferred { now } else { now + STARTUP_ELECTION_DELAY }),
             sync_watches: Vec::new(),
@@ -67,13 +75,39 @@ impl Liveness {
     }
 
     /// Records a heartbeat or append from the owner of `term`, whether or not it is still current.
-    pub fn record_leader_contact(&mut self, now: Timestamp, term: Term) {
-        if term == self.watched_term {
-            self.detector.record_contact(now);
-        } else if term > self.watched_term {
-            self.watched_term = term;
-            self.detector.restart_timeout(now);
+    pub fn record_leader_contact(&mut self, term: Term, peers: &PeerMonitor) {
+        let time = peers.get_time();
+        if let Some((_, suspected_at)) = self.suspicion.take_if(|suspicion| suspicion.0 == term)
+            && time.duration_since(suspected_at) < FALSE_SUSPICION_WINDOW
+        {
+            self.false_suspicion_count += 1;
         }
+        if term >= self.watched_term {
+            (self.watched_term, self.last_contact) = (term, time);
+        }
+    }
+
+    pub fn get_false_suspicion_count(&self) -> u64 {
+        self.false_suspicion_count
+    }
+
+    /// Starts a takeover if the leader's silence has outlasted its timeout. Otherwise returns how
+    /// much longer it must last, if this member follows a leader.
+    pub fn poll_leader(
+        &mut self,
+        peers: &PeerMonitor,
+        member: &mut Member,
+        output: &mut MemberOutput,
+    ) -> Option<Duration> {
+        let leader =
+            member.get_leader().filter(|_| !member.is_leader() && !member.is_leaderless())?;
+        let deadline = self.last_contact + peers.get_timeout(leader);
+        if peers.get_time() < deadline {
+            return Some(deadline.duration_since(peers.get_time()));
+        }
+        self.suspicion = Some((member.get_term(), peers.get_time()));
+        member.suspect_leader(output);
+        None
     }
 
     pub fn record_transfer_request(&mut self, now: Timestamp) {
@@ -107,9 +141,8 @@ impl Liveness {
         self.round_duration * u32::try_from(entry_count).unwrap_or(u32::MAX)
     }
 
-    /// Restarts all timeouts after this process was paused: what it missed is in its sockets.
+    /// Restarts the sync timeouts after this process was paused: what it missed is in its sockets.
     pub fn restart_timeouts(&mut self, now: Timestamp) {
-        self.detector.restart_timeout(now);
         self.sync_watches.iter_mut().for_each(|watch| watch.advanced_at = now);
     }
 
@@ -129,15 +162,15 @@ impl Liveness {
     pub fn handle_tick(
         &mut self,
         now: Timestamp,
+        peers: &PeerMonitor,
         random: &mut Xoshiro256PlusPlus,
         member: &mut Member,
         output: &mut MemberOutput,
     ) {
         if member.is_leader() {
             self.supervise_leadership(now, member, output);
-        } else if self.detector.is_suspected(now) {
-            member.suspect_leader(output);
         } else if let Some(leader) = member.get_leader()
+            && !member.is_leaderless()
             && member.get_members()[0] == member.get_id().node
         {
             let request = ConsensusMessage::TransferRequest { term: member.get_term() };
@@ -154,7 +187,7 @@ impl Liveness {
             member.start_pre_vote(output);
         }
         if is_due || has_new_term || self.election_time.is_none() {
-            let delay = ELECTION_DELAY.max(self.detector.get_timeout());
+            let delay = ELECTION_DELAY.max(peers.get_timeout(self.watched_term.get_owner()));
             self.election_term = member.get_term();
             self.election_time = Some(now + delay + ELECTION_DELAY.mul_f64(random.random()));
         }

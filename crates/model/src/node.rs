@@ -244,7 +244,7 @@ impl Node {
         }
         if self.options.has_commit_notices {
             if self.member.is_leader() && self.member.get_log().get_commit_index() > old_commit {
-                self.member.send_heartbeats(&mut output);
+                self.member.send_heartbeats(false, &mut output);
             }
             while self.member.take_next_committed().is_some() {}
             self.member.evict_entries(0);

@@ -1,52 +1,103 @@
-//! An adaptive timeout for a peer that sends at a steady rate. It affects liveness only.
+//! The parts of failure detection that roles share. They affect liveness only.
 
 use std::time::Duration;
 
 use crate::Timestamp;
 
-/// The timeout never exceeds this, so that a failure is handled well within 2 s.
-const TIMEOUT_MAX: Duration = Duration::from_millis(800);
-/// The time constant with which a raised timeout decays to its minimum.
+/// The time constant with which a delay is forgotten.
 const DECAY_TIME: Duration = Duration::from_secs(8);
 
-/// Suspects a peer after a silence of twice its recent longest one.
+/// A timeout of 1.5 times the second longest recent delay. Jitter recurs and so raises it. A single
+/// pause does not, so the failure after it is detected as fast.
 #[derive(Clone, Debug)]
-pub struct FailureDetector {
+pub struct AdaptiveTimeout {
     timeout_min: Duration,
-    timeout: Duration,
-    last_contact: Timestamp,
+    timeout_max: Duration,
+    /// The two longest delays, decayed to `updated_at`, the longer one first.
+    peak_delays: [Duration; 2],
+    updated_at: Timestamp,
 }
 
-impl FailureDetector {
-    pub fn new(timeout_min: Duration, now: Timestamp) -> FailureDetector {
-        FailureDetector { timeout_min, timeout: timeout_min, last_contact: now }
+impl AdaptiveTimeout {
+    pub fn new(timeout_min: Duration, timeout_max: Duration) -> AdaptiveTimeout {
+        let (peak_delays, updated_at) = Default::default();
+        AdaptiveTimeout { timeout_min, timeout_max, peak_delays, updated_at }
     }
 
-    /// Records a message from the peer. One silence raises the timeout by at most half, so that a
-    /// single long pause does not slow the detection of the next failure much.
-    pub fn record_contact(&mut self, now: Timestamp) {
-        let silence = self.get_silence(now);
-        let decay = (silence.as_secs_f64() / DECAY_TIME.as_secs_f64()).min(1.0);
-        let raised = (2 * silence).min(self.timeout * 3 / 2).min(TIMEOUT_MAX);
-        self.timeout = self.timeout.mul_f64(1.0 - decay).max(raised).max(self.timeout_min);
-        self.last_contact = now;
+    /// Records a delay that ended at `now`. It counts as twice the timeout at most, since a longer
+    /// one is a failure and says nothing about jitter.
+    pub fn record_delay(&mut self, now: Timestamp, delay: Duration) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
+        let factor = 1.0 - elapsed.div_duration_f64(DECAY_TIME).min(1.0);
+        let [first, second] = self.peak_delays.map(|peak| peak.mul_f64(factor));
+        let delay = delay.min(2 * self.get_duration());
+        self.peak_delays = [first.max(delay), second.max(first.min(delay))];
     }
 
-    /// Restarts the timeout without taking a sample: for a new peer, or after the caller's own
-    /// pause, when messages may be waiting in its sockets.
-    pub fn restart_timeout(&mut self, now: Timestamp) {
-        self.last_contact = now;
+    pub fn get_duration(&self) -> Duration {
+        (self.peak_delays[1] * 3 / 2).min(self.timeout_max).max(self.timeout_min)
+    }
+}
+
+/// A clock that omits this process's own stalls. Messages wait in its sockets during a stall, so
+/// that time is no evidence against a peer.
+#[derive(Clone, Debug)]
+pub struct DetectorClock {
+    time: Timestamp,
+    advanced_at: Timestamp,
+}
+
+impl DetectorClock {
+    pub fn new(now: Timestamp) -> DetectorClock {
+        DetectorClock { time: Timestamp(0), advanced_at: now }
     }
 
-    pub fn get_silence(&self, now: Timestamp) -> Duration {
-        now.duration_since(self.last_contact)
+    /// A healthy process calls this at least once per `tick_interval`.
+    pub fn advance_to(&mut self, now: Timestamp, tick_interval: Duration) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.advanced_at, now));
+        self.time = self.time + elapsed.min(tick_interval * 5 / 4);
     }
 
-    pub fn get_timeout(&self) -> Duration {
-        self.timeout
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records each delay at its time, and returns the timeout after each; all in milliseconds.
+    fn measure_timeouts(delays: &[(u64, u64)]) -> Vec<u128> {
+        let mut timeout =
+            AdaptiveTimeout::new(Duration::from_millis(20), Duration::from_millis(200));
+        let record_delay = |&(time_ms, delay_ms): &(u64, u64)| {
+            timeout.record_delay(Timestamp(time_ms * 1000), Duration::from_millis(delay_ms));
+            timeout.get_duration().as_millis()
+        };
+        delays.iter().map(record_delay).collect()
     }
 
-    pub fn is_suspected(&self, now: Timestamp) -> bool {
-        self.get_silence(now) >= self.timeout
+    #[test]
+    fn single_pause_leaves_the_timeout_at_its_minimum() {
+        assert_eq!(measure_timeouts(&[(0, 5), (300, 300), (305, 5)]), [20; 3]);
+    }
+
+    #[test]
+    fn recurring_delay_raises_the_timeout_until_it_is_forgotten() {
+        assert_eq!(measure_timeouts(&[(0, 32), (0, 32), (4000, 5), (12_000, 5)]), [20, 48, 24, 20]);
+    }
+
+    #[test]
+    fn long_delays_raise_the_timeout_in_steps_to_its_maximum() {
+        assert_eq!(measure_timeouts(&[(0, 900); 6]), [20, 60, 60, 180, 180, 200]);
+    }
+
+    #[test]
+    fn clock_omits_a_stall() {
+        let mut clock = DetectorClock::new(Timestamp(1000));
+        clock.advance_to(Timestamp(6000), Duration::from_millis(8));
+        clock.advance_to(Timestamp(306_000), Duration::from_millis(8));
+        assert_eq!(clock.get_time(), Timestamp(15_000));
     }
 }

@@ -23,7 +23,7 @@ pub use client_message::*;
 pub use cluster::*;
 pub use codec::{DecodeError, Message, decode_message, encode_message, encode_to_vec};
 pub use entry::*;
-pub use failure_detector::FailureDetector;
+pub use failure_detector::{AdaptiveTimeout, DetectorClock};
 pub use id_key::{IdHasher, IdKey, IdRecord, PayloadHash};
 pub use identifiers::*;
 pub use node_message::*;

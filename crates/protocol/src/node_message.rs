@@ -163,8 +163,8 @@ impl From<&Entry> for LogPoint {
 /// A message between two members of one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ConsensusMessage {
-    /// From the leader, every round.
-    Heartbeat { term: Term, commit_index: LogIndex },
+    /// From the leader. The next one follows after a round or, if `is_idle`, after an idle tick.
+    Heartbeat { term: Term, commit_index: LogIndex, is_idle: bool },
     /// From the leader: consecutive entries, or none to ask for a `Rejected` reply. `epoch` changes
     /// whenever the leader rewinds.
     Append { term: Term, epoch: u32, entries: Vec<Entry> },

@@ -31,6 +31,8 @@ pub struct MemberStatus {
     pub transaction_count: u64,
     /// The terms in this member's committed log; each is one successful election.
     pub term_count: u64,
+    /// How often this process suspected the lane's leader and then heard from it within 100 ms.
+    pub false_suspicion_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

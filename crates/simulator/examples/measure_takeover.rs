@@ -179,8 +179,11 @@ fn main() {
     println!("|---|---|---|---|---|---|---|");
     for &fault in &arguments.faults {
         let measure_worst = move |lane| {
-            let rows = (0..arguments.seed_count).map(|it| measure_fault(arguments, fault, lane, it));
-            rows.fold([0; 6], |worst, row| std::array::from_fn(|index| row[index].max(worst[index])))
+            let rows =
+                (0..arguments.seed_count).map(|it| measure_fault(arguments, fault, lane, it));
+            rows.fold([0; 6], |worst, row| {
+                std::array::from_fn(|index| row[index].max(worst[index]))
+            })
         };
         std::thread::scope(|scope| {
             let spawn = |&lane| (lane, scope.spawn(move || measure_worst(LaneId(lane))));

@@ -192,7 +192,7 @@ impl Member {
             return;
         }
         match message {
-            ConsensusMessage::Heartbeat { term, commit_index } => {
+            ConsensusMessage::Heartbeat { term, commit_index, .. } => {
                 self.handle_heartbeat(source, term, commit_index, output);
             }
             ConsensusMessage::Append { term, epoch, entries } => {

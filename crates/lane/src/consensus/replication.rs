@@ -95,9 +95,12 @@ impl Member {
         self.write_entry(entry, output);
     }
 
-    pub fn send_heartbeats(&self, output: &mut MemberOutput) {
+    pub fn send_heartbeats(&self, is_idle: bool, output: &mut MemberOutput) {
         let commit_index = self.log.get_commit_index();
-        self.broadcast(&ConsensusMessage::Heartbeat { term: self.term, commit_index }, output);
+        self.broadcast(
+            &ConsensusMessage::Heartbeat { term: self.term, commit_index, is_idle },
+            output,
+        );
     }
 
     /// Sends each follower its next entries, with about `window_bytes` in flight at most. Evicted

@@ -175,7 +175,7 @@ impl Group {
     pub fn commit_skip(&mut self, leader: usize, round: u64, nodes: &[usize]) {
         self.append_skip(leader, round);
         self.run_among(nodes);
-        self.call_member(leader, |member, output| member.send_heartbeats(output));
+        self.call_member(leader, |member, output| member.send_heartbeats(false, output));
         self.run_among(nodes);
         let last_index = self.members[leader].get_log().get_last().id.index;
         for &node in nodes {

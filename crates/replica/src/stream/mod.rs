@@ -15,12 +15,12 @@ use std::time::Duration;
 
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
-    Batch, ChainHash, Checkpoint, ClusterConfig, Endpoint, EntryId, FeedEntries, LogEnd,
-    NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round, Summary, Timestamp,
+    Batch, ChainHash, Checkpoint, ClusterConfig, DetectorClock, Endpoint, EntryId, FeedEntries,
+    LogEnd, NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round, Summary, Timestamp,
 };
 
 use lane_feed::{Credit, LaneFeed, Sources};
-use source::{DetectorTime, Source};
+use source::Source;
 
 /// The entries in flight over all lanes, and the least share of a lane. One node may be the source of
 /// every lane, and its transport drops messages once 128 MiB are queued.
@@ -81,11 +81,9 @@ pub(crate) struct OrderedStream {
     consumed: Checkpoint,
     /// The end of the latest summary.
     head: Checkpoint,
-    /// Advances by at most `detector_step_max` per poll. After a stall of this process, its sockets
-    /// are therefore read several times before any source can time out.
-    detector_time: DetectorTime,
-    detector_step_max: Duration,
-    polled_at: Timestamp,
+    /// After a stall of this process, its sockets are read several times before a source times out.
+    detector_clock: DetectorClock,
+    round_duration: Duration,
 }
 
 impl OrderedStream {
@@ -125,9 +123,8 @@ impl OrderedStream {
             ready: VecDeque::new(),
             consumed: start.checkpoint,
             head: Checkpoint::default(),
-            detector_time: Timestamp(0),
-            detector_step_max: options.failure_timeout / 4,
-            polled_at: now,
+            detector_clock: DetectorClock::new(now),
+            round_duration,
         }
     }
 
@@ -162,8 +159,9 @@ impl OrderedStream {
         else {
             return;
         };
-        source.record_message(self.detector_time);
-        lane.handle_feed(self.detector_time, feed, &mut self.merger, &mut self.sources);
+        let time = self.detector_clock.get_time();
+        source.record_message(time);
+        lane.handle_feed(time, feed, &mut self.merger, &mut self.sources);
     }
 
     pub fn handle_summary(&mut self, summary: &Summary) {
@@ -206,9 +204,8 @@ impl OrderedStream {
 
     /// Replaces failed sources and sends the requests that are due.
     pub fn poll_sources(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let elapsed = now.duration_since(std::mem::replace(&mut self.polled_at, now));
-        self.detector_time = self.detector_time + elapsed.min(self.detector_step_max);
-        let time = self.detector_time;
+        self.detector_clock.advance_to(now, self.round_duration);
+        let time = self.detector_clock.get_time();
 
         self.replace_silent_sources();
         for lane in &mut self.lanes {
@@ -234,13 +231,13 @@ impl OrderedStream {
     }
 
     fn replace_silent_sources(&mut self) {
-        let time = self.detector_time;
+        let time = self.detector_clock.get_time();
         let mut silent_nodes = Vec::new();
         for (&node, source) in &mut self.sources.0 {
             if source.poll_failure(time) {
                 silent_nodes.push(node);
                 if self.lanes.iter().any(|lane| lane.get_source_node() == node) {
-                    source.increase_timeout();
+                    source.record_timeout(time);
                     tracing::info!(stream_id = self.stream_id, source = %node, "source timed out");
                 }
             }

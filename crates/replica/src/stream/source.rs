@@ -6,13 +6,10 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{SUBSCRIPTION_RENEWAL, Timestamp};
+use lanecast_protocol::{AdaptiveTimeout, SUBSCRIPTION_RENEWAL, Timestamp};
 
 /// The response timeout of a source that has never answered, and the limit of its adaptation.
 const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
-/// The time constant with which a slow response is forgotten. A decay per request would be fastest
-/// under load, when a needless switch of source costs the most.
-const DELAY_DECAY_TIME: Duration = Duration::from_secs(8);
 /// Failover avoids a source for this long after a failure, unless it answers.
 const SUSPICION_DURATION: Duration = Duration::from_secs(2);
 
@@ -22,8 +19,8 @@ pub(super) type DetectorTime = Timestamp;
 pub(super) struct Source {
     round_trip: Duration,
     failure_timeout: Duration,
-    /// A decaying maximum of the time that responses took beyond `round_trip`.
-    peak_delay: Duration,
+    /// The time that a response may take beyond `round_trip`.
+    response_timeout: AdaptiveTimeout,
     last_message_at: Option<DetectorTime>,
     /// The time of the oldest request since the last message.
     unanswered_since: Option<DetectorTime>,
@@ -39,7 +36,7 @@ impl Source {
         Source {
             round_trip,
             failure_timeout,
-            peak_delay: Duration::ZERO,
+            response_timeout: AdaptiveTimeout::new(failure_timeout / 2, RESPONSE_TIMEOUT_MAX),
             last_message_at: None,
             unanswered_since: None,
             suspected_until: Timestamp(0),
@@ -50,7 +47,7 @@ impl Source {
 
     /// Returns how much later than a summary this source may deliver the entries that it names.
     pub fn get_lag_tolerance(&self) -> Duration {
-        self.round_trip + self.failure_timeout.max(2 * self.peak_delay)
+        self.round_trip + self.failure_timeout.max(self.response_timeout.get_duration())
     }
 
     pub fn is_suspected(&self, time: DetectorTime) -> bool {
@@ -67,13 +64,11 @@ impl Source {
     }
 
     pub fn record_message(&mut self, time: DetectorTime) {
-        let elapsed = time.duration_since(self.last_message_at.unwrap_or(time));
-        let decay = elapsed.div_duration_f64(DELAY_DECAY_TIME).min(1.0);
-        self.peak_delay = self.peak_delay.mul_f64(1.0 - decay);
         if let Some(sent_at) = self.unanswered_since.take()
             && self.last_message_at.is_some()
         {
-            self.record_delay(time.duration_since(sent_at).saturating_sub(self.round_trip));
+            let delay = time.duration_since(sent_at).saturating_sub(self.round_trip);
+            self.response_timeout.record_delay(time, delay);
         }
         self.last_message_at = Some(time);
         self.suspected_until = time;
@@ -107,23 +102,19 @@ impl Source {
         has_failed
     }
 
-    /// Doubles the response timeout, so that a slow source is not suspected for ever.
-    pub fn increase_timeout(&mut self) {
+    /// Counts a timeout as a long delay, so that a slow source is not suspected for ever.
+    pub fn record_timeout(&mut self, time: DetectorTime) {
         if self.last_message_at.is_some() {
-            self.record_delay(self.get_response_timeout());
+            self.response_timeout.record_delay(time, Duration::MAX);
         }
     }
 
     fn get_response_timeout(&self) -> Duration {
-        let timeout = self.last_message_at.map_or(RESPONSE_TIMEOUT_MAX, |_| 2 * self.peak_delay);
-        timeout.max(self.failure_timeout / 2)
+        let timeout = self.response_timeout.get_duration();
+        if self.last_message_at.is_some() { timeout } else { timeout.max(RESPONSE_TIMEOUT_MAX) }
     }
 
     fn is_silent_for(&self, time: DetectorTime, duration: Duration) -> bool {
         self.last_message_at.is_none_or(|message_at| time >= message_at + duration)
-    }
-
-    fn record_delay(&mut self, delay: Duration) {
-        self.peak_delay = self.peak_delay.max(delay).min(RESPONSE_TIMEOUT_MAX / 2);
     }
 }

@@ -23,7 +23,7 @@ use anyhow::{Result, bail};
 use indicatif::HumanCount;
 use lanecast_protocol::{Position, Role};
 
-use crate::cluster::{ClusterOptions, LocalCluster, OPERATOR_NAME};
+use crate::cluster::{ClusterOptions, ClusterStatus, LocalCluster, OPERATOR_NAME};
 use crate::load::clock::{
     MILLISECOND, RunClock, RunTime, convert_from_seconds, convert_to_seconds,
 };
@@ -153,7 +153,7 @@ async fn run_load(
     clock: RunClock,
     progress: &Progress,
 ) -> Result<(RunRecord, Vec<OperatorLog>)> {
-    let initial_election_count = count_elections(&cluster).await;
+    let initial_status = fetch_lane_status(&cluster).await;
     let cluster = RefCell::new(cluster);
     let load_start = clock.read_time() + START_DELAY;
     let phases = load_start..load_start + convert_from_seconds(workload.compute_duration_s());
@@ -192,7 +192,10 @@ async fn run_load(
     let last_position = records.filter_map(|record| record.status.get_position()).max();
     let acknowledged_end = Position(last_position.map_or(0, |position| position.0 + 1));
     violations.extend(convergence::check_convergence(&cluster, acknowledged_end).await);
-    let election_count = count_elections(&cluster).await;
+    let final_status = fetch_lane_status(&cluster).await;
+    let count_since_start = |count: fn(&ClusterStatus) -> u64| {
+        count(&final_status).saturating_sub(count(&initial_status))
+    };
     violations.extend(list_unexpected_exits(&mut cluster));
     let run = RunRecord {
         clock,
@@ -202,15 +205,16 @@ async fn run_load(
         load,
         events: events.records,
         samples,
-        leader_change_count: election_count.saturating_sub(initial_election_count),
+        leader_change_count: count_since_start(ClusterStatus::count_elections),
+        false_suspicion_count: count_since_start(ClusterStatus::count_false_suspicions),
         violations,
     };
     Ok((run, events.operator_logs))
 }
 
-async fn count_elections(cluster: &LocalCluster) -> u64 {
+async fn fetch_lane_status(cluster: &LocalCluster) -> ClusterStatus {
     let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
-    reader.fetch_cluster_status(&[Role::Lane], &down_nodes).await.count_elections()
+    reader.fetch_cluster_status(&[Role::Lane], &down_nodes).await
 }
 
 fn list_unexpected_exits(cluster: &mut LocalCluster) -> Vec<String> {

@@ -90,6 +90,11 @@ impl ClusterStatus {
         term_counts.values().sum()
     }
 
+    /// Returns the false suspicions of the running processes, summed over lanes and members.
+    pub fn count_false_suspicions(&self) -> u64 {
+        self.iter_members().map(|(_, member)| member.false_suspicion_count).sum()
+    }
+
     /// Describes one reason why the cluster is not ready, or returns `None` if it is.
     pub(super) fn find_obstacle(
         &self,

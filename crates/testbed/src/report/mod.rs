@@ -50,6 +50,7 @@ pub struct RunRecord {
     /// Taken at the start and at the end of the phases.
     pub samples: [ResourceSample; 2],
     pub leader_change_count: u64,
+    pub false_suspicion_count: u64,
     pub violations: Vec<String>,
 }
 
@@ -73,6 +74,7 @@ pub struct Report {
     pub disk_bytes_per_tx: Option<f64>,
     pub cross_region_bytes_per_tx: Option<f64>,
     pub leader_change_count: u64,
+    pub false_suspicion_count: Option<u64>,
     pub missing_result_count: u64,
     pub applied_count: u64,
     pub generator_lag_ms: Percentiles,
@@ -236,6 +238,7 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
             last_sample.cross_region_bytes - first_sample.cross_region_bytes,
         ),
         leader_change_count: run.leader_change_count,
+        false_suspicion_count: Some(run.false_suspicion_count),
         applied_count: findings.applied_count,
         timeline: TimeSeries::measure_banks(banks, &run.phases),
         ..clients.build_report()

@@ -90,6 +90,9 @@ impl Report {
                 write!(formatter, "longest {name} gap {duration_ms:.0} ms at {at_s:.1} s; ")?;
             }
         }
+        if let Some(count) = self.false_suspicion_count {
+            write!(formatter, "{count} false suspicions; ")?;
+        }
         writeln!(formatter, "{} leader changes", self.leader_change_count)?;
         let Some(CpuCores { total, lane_nodes, replicas, clients, link_emulator }) = self.cpu_cores
         else {

@@ -76,6 +76,7 @@ impl TestRun {
             }),
             phases,
             leader_change_count: 0,
+            false_suspicion_count: 0,
             violations: Vec::new(),
         };
         let applied_count = iter_due_times_ms().count() as u64;
