@@ -29,6 +29,9 @@ use crate::tick_schedule::TickSchedule;
 const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
 /// The lag beyond this leader's own that the preferred leader may have when it gets the lane back.
 const RETURN_LAG_TOLERANCE: Duration = Duration::from_millis(30);
+/// The rounds that a transfer takes beyond the vote's way to the new leader: two until the vote is
+/// sent, and one for the syncs of the new term and for a round offset.
+const TRANSFER_ROUND_COUNT: u32 = 3;
 
 /// What all lanes of a node share.
 pub struct Shared {
@@ -235,8 +238,14 @@ impl Lane {
             self.liveness.restart_timeouts(now);
         }
         if let Some(Leadership { lookahead, .. }) = &self.leadership {
-            let round_us = shared.config.get_round_duration().as_micros();
-            let round_count = lookahead.get_duration().as_micros().div_ceil(round_us) as u64;
+            let round_duration = shared.config.get_round_duration();
+            let transfer_time = self.liveness.start_transfer(now, &self.member).map(|target| {
+                let region = shared.config.get_region_index(target);
+                let round_trip = shared.clock_sync.get_delays().get_round_trip_to(region);
+                round_trip / 2 + round_duration * TRANSFER_ROUND_COUNT
+            });
+            let ahead = lookahead.get_duration().max(transfer_time.unwrap_or_default());
+            let round_count = ahead.as_micros().div_ceil(round_duration.as_micros()) as u64;
             let round = Round(ended_round.0 + round_count);
             if round > self.member.get_log().get_last().round {
                 self.close_round(now, round, &shared.order);

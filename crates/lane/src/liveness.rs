@@ -55,6 +55,8 @@ pub struct Liveness {
     sync_watches: Vec<SyncWatch>,
     /// When the preferred leader last asked this leader for the lane.
     transfer_requested_at: Option<Timestamp>,
+    /// The member to which this leader hands the lane, once its log is synced through the index.
+    transfer: Option<(NodeId, LogIndex)>,
     round_duration: Duration,
 }
 
@@ -70,6 +72,7 @@ impl Liveness {
             election_time: Some(if is_preferred { now } else { now + STARTUP_ELECTION_DELAY }),
             sync_watches: Vec::new(),
             transfer_requested_at: None,
+            transfer: None,
             round_duration: config.get_round_duration(),
         }
     }
@@ -156,7 +159,15 @@ impl Liveness {
             healthy_since: now,
         });
         self.sync_watches = watches.collect();
-        self.transfer_requested_at = None;
+        (self.transfer_requested_at, self.transfer) = (None, None);
+    }
+
+    /// Starts a transfer if one is due, and returns its target. The caller, which leads, must close
+    /// the rounds until the target can lead with its next entry.
+    pub fn start_transfer(&mut self, now: Timestamp, member: &Member) -> Option<NodeId> {
+        let target = self.find_transfer_target(now, member).filter(|_| self.transfer.is_none())?;
+        self.transfer = Some((target, member.get_log().get_last().id.index.next()));
+        Some(target)
     }
 
     pub fn handle_tick(
@@ -204,7 +215,10 @@ impl Liveness {
         if let Some(reason) = self.find_resignation_reason(now, member) {
             tracing::warn!(%lane, %term, reason, "leader resigned");
             member.resign_leadership();
-        } else if let Some(successor) = self.find_transfer_target(now, member) {
+        } else if let Some((successor, index)) = self.transfer
+            && member.get_log().get_synced_index() >= index
+        {
+            // This member's mark for that entry is out, so it commits without the next leader.
             tracing::info!(%lane, %term, %successor, "leadership transferred");
             member.transfer_leadership(successor, output);
         }
