@@ -5,7 +5,6 @@ use lanecast_protocol::{Entry, LaneId, LogIndex, NodeId, Outbox, WalRecord};
 use crate::IdCommand;
 use crate::consensus::SyncToken;
 use crate::id_command::LookUpReply;
-use crate::limits::MESSAGE_ENTRY_BYTES;
 
 #[derive(Debug, Default)]
 pub struct Effects {
@@ -33,20 +32,19 @@ pub struct WriteToken {
     pub(crate) record_count: u64,
 }
 
-/// Read committed entries from `first_index`, until `last_index` or [`DiskRead::BYTES_MAX`].
+/// Read committed entries from `first_index`, until `last_index` or `bytes_max`.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskRead {
     pub lane: LaneId,
     pub first_index: LogIndex,
     pub last_index: LogIndex,
+    pub bytes_max: usize,
     pub(crate) consumer: Consumer,
+    /// The catch-up queue that is charged for the read, if any.
+    pub(crate) queue_index: Option<usize>,
 }
 
-impl DiskRead {
-    pub const BYTES_MAX: usize = MESSAGE_ENTRY_BYTES;
-}
-
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Consumer {
     Follower(NodeId),
     Feed(StreamKey),

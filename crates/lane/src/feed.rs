@@ -103,18 +103,21 @@ impl Feed {
                 && !cursor.is_waiting_for_disk
             {
                 let credit_bytes = (cursor.credit_end_bytes - cursor.sent_bytes) as usize;
-                match log.read_entries(cursor.next_index, credit_bytes.min(MESSAGE_ENTRY_BYTES)) {
+                let bytes_max = credit_bytes.min(MESSAGE_ENTRY_BYTES);
+                match log.read_entries(cursor.next_index, bytes_max) {
                     LogRead::Cached(entries) => {
                         cursor.send_entries(lane, stream, entries, log, &mut effects.outbox);
                     }
-                    LogRead::OnDisk { last_index } => {
+                    LogRead::Deferred { last_index } => {
                         cursor.is_waiting_for_disk = true;
                         let (first_index, consumer) = (cursor.next_index, Consumer::Feed(stream));
                         effects.disk_reads.push(DiskRead {
                             lane,
                             first_index,
                             last_index,
+                            bytes_max,
                             consumer,
+                            queue_index: None,
                         });
                     }
                 }

@@ -5,18 +5,19 @@ use std::time::Duration;
 
 use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
-    Batch, ClusterConfig, ConsensusMessage, Endpoint, Evidence, IdHasher, Incarnation, Input,
-    LaneId, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal, Role, RoleStatus, Round,
-    SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict, WalRecord,
+    Batch, ClusterConfig, ConsensusMessage, Endpoint, Entry, Evidence, IdHasher, Incarnation,
+    Input, LaneId, LogIndex, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal, Role,
+    RoleStatus, Round, SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use crate::admission::compare_payloads;
+use crate::catch_up::CatchUpScheduler;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
 use crate::disk_check::{DiskCheck, DiskOrigin};
-use crate::effects::{Completion, Consumer, Effects, WalWrite, WriteToken};
+use crate::effects::{Completion, Consumer, DiskRead, Effects, WalWrite, WriteToken};
 use crate::feed::Feed;
 use crate::forward_filter::ForwardFilter;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
@@ -37,6 +38,7 @@ pub struct LaneHost {
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
     shared: Shared,
+    catch_up: CatchUpScheduler,
     aggregators: Vec<Endpoint>,
     gateways: Vec<Endpoint>,
     /// The other lane nodes of this region.
@@ -90,6 +92,7 @@ impl LaneHost {
             forward_filter: ForwardFilter::default(),
             lanes,
             lane_indexes,
+            catch_up: CatchUpScheduler::new(config.get_round_duration()),
             shared: Shared {
                 config: config.clone(),
                 clock_sync,
@@ -164,16 +167,7 @@ impl LaneHost {
                     admission.release_batches(index);
                 }
             }
-            Completion::Read { read, entries } => {
-                let (lane, feed) = self.find_lane(read.lane).expect("the read is of a hosted lane");
-                match read.consumer {
-                    Consumer::Follower(node) => lane.handle_follower_read(node, entries),
-                    Consumer::Feed(stream) => {
-                        let log = lane.get_member().get_log();
-                        feed.handle_disk_read(stream, entries, log, &mut effects.outbox);
-                    }
-                }
-            }
+            Completion::Read { read, entries } => self.finish_read(read, entries, effects),
         }
     }
 
@@ -192,7 +186,9 @@ impl LaneHost {
         self.shared.is_write_urgent = is_tick_due && !self.shared.wal_write.records.is_empty();
         // No replica can apply an entry before some member has synced it.
         let is_feed_due = std::mem::take(&mut self.has_synced) || is_tick_due;
+        self.start_catch_up_reads(is_tick_due, effects);
         for (lane, feed) in &mut self.lanes {
+            let read_count = effects.disk_reads.len();
             let has_changed = lane.update_leadership(now, ended_round, &self.shared);
             if has_changed && lane.get_member().is_leader() {
                 let inherited_round = lane.get_member().get_log().get_last().round;
@@ -206,7 +202,11 @@ impl LaneHost {
             if let Some(index) = lane.drain_output(&mut self.shared, effects) {
                 feed.handle_truncation(index);
             }
-            feed.poll(now, is_feed_due, lane.get_member().get_log(), effects);
+            let log = lane.get_member().get_log();
+            feed.poll(now, is_feed_due, log, effects);
+            for read in effects.disk_reads.split_off(read_count) {
+                effects.disk_reads.extend(self.catch_up.queue_read(read, log));
+            }
         }
         // The identity follows the records that make it safe to use this directory under it.
         self.shared.record_count += u64::from(new_identity.is_some());
@@ -237,6 +237,36 @@ impl LaneHost {
         self.next_poll = leader_timeout.map_or(next_tick, |timeout| next_tick.min(now + timeout));
         if has_leadership_changed || (is_tick_due && now >= self.next_announcement) {
             self.announce_leaderships(now, effects);
+        }
+    }
+
+    /// Starts the reads that the catch-up budget allows. Those of cached entries finish at once.
+    fn start_catch_up_reads(&mut self, is_tick_due: bool, effects: &mut Effects) {
+        if is_tick_due {
+            self.catch_up.refill_budget(|lane| {
+                let index = self.lane_indexes[lane.to_index()].expect("the lane is hosted");
+                let log = self.lanes[index].0.get_member().get_log();
+                log.iter_after(LogIndex(0)).next_back().map_or(0, Entry::estimate_bytes)
+            });
+        }
+        while let Some(read) = self.catch_up.take_read() {
+            let (lane, _) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+            match lane.get_member().get_log().read_cache(read.first_index, read.bytes_max) {
+                Some(entries) => self.finish_read(read, entries, effects),
+                None => effects.disk_reads.push(read),
+            }
+        }
+    }
+
+    fn finish_read(&mut self, read: DiskRead, entries: Vec<Entry>, effects: &mut Effects) {
+        self.catch_up.finish_read(&read, &entries);
+        let (lane, feed) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+        match read.consumer {
+            Consumer::Follower(node) => lane.handle_follower_read(node, entries),
+            Consumer::Feed(stream) => {
+                let log = lane.get_member().get_log();
+                feed.handle_disk_read(stream, entries, log, &mut effects.outbox);
+            }
         }
     }
 

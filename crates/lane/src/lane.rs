@@ -17,7 +17,7 @@ use crate::consensus::{Member, MemberOutput, NewEntry};
 use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, DiskRead, Effects, WalWrite, WriteToken};
 use crate::id_tracker::IdTracker;
-use crate::limits::LaneLimits;
+use crate::limits::{LaneLimits, MESSAGE_ENTRY_BYTES};
 use crate::liveness::Liveness;
 use crate::lookahead::Lookahead;
 use crate::peer_monitor::PeerMonitor;
@@ -271,7 +271,9 @@ impl Lane {
                 lane,
                 first_index: first,
                 last_index: last,
+                bytes_max: MESSAGE_ENTRY_BYTES,
                 consumer,
+                queue_index: None,
             });
         });
         while let Some(entry) = self.member.take_next_committed() {

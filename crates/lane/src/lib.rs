@@ -4,6 +4,7 @@
 //! completed disk work, and carries out the [`Effects`] that it returns.
 
 mod admission;
+mod catch_up;
 mod clock_sync;
 pub mod consensus;
 mod disk_check;

@@ -120,9 +120,8 @@ impl StorageWorkers {
         let (disk_reads, receiver) = mpsc::channel::<DiskRead>();
         threads.spawn_thread("wal-reader", move || {
             for read in receiver {
-                let DiskRead { lane, first_index, last_index, .. } = read;
-                let entries =
-                    wal_reader.read_entries(lane, first_index, last_index, DiskRead::BYTES_MAX)?;
+                let DiskRead { lane, first_index, last_index, bytes_max, .. } = read;
+                let entries = wal_reader.read_entries(lane, first_index, last_index, bytes_max)?;
                 send_completions(vec![Completion::Read { read, entries }]);
             }
             Ok(())

@@ -184,10 +184,9 @@ impl DiskWorkers {
         }
         if self.reads.is_finished(now) && !disk.is_stalled {
             for read in self.reads.running.drain(..) {
-                let (DiskRead { lane, first_index, last_index, .. }, reader) =
+                let (DiskRead { lane, first_index, last_index, bytes_max, .. }, reader) =
                     (read, &self.storage.wal_reader);
-                let entries =
-                    reader.read_entries(lane, first_index, last_index, DiskRead::BYTES_MAX)?;
+                let entries = reader.read_entries(lane, first_index, last_index, bytes_max)?;
                 self.completions.push(Completion::Read { read, entries });
             }
         }

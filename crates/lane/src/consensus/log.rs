@@ -12,13 +12,18 @@ use lanecast_protocol::{
 /// The most entries that stay cached, however small they are.
 const CACHED_ENTRY_COUNT_MAX: usize = 4096;
 
+/// How many entries, at one per round, a consumer may lack and still count as live traffic. It covers
+/// a replica's switch of source.
+const LIVE_ENTRY_COUNT: u64 = 40;
+
 /// The result of reading a log from some index.
 #[derive(Debug)]
 pub enum LogRead {
     /// Consecutive entries; none if the index is past the end.
     Cached(Vec<Entry>),
-    /// The first entry is evicted. The write-ahead log has committed entries through `last_index`.
-    OnDisk { last_index: LogIndex },
+    /// The first entry is evicted or historical. The write-ahead log has committed entries through
+    /// `last_index`.
+    Deferred { last_index: LogIndex },
 }
 
 /// Totals over the committed log.
@@ -105,19 +110,38 @@ impl Log {
         self.iter_after(self.applied_index)
     }
 
-    /// Reads from `first_index` until the entries reach `bytes_max`.
+    /// Returns whether a consumer that needs `index` next is catching up.
+    pub fn is_historical(&self, index: LogIndex) -> bool {
+        index.0 + LIVE_ENTRY_COUNT < self.commit_index.min(self.synced_index).0
+    }
+
+    /// Returns whether entries have remained uncommitted for longer than any round trip explains.
+    pub fn is_commit_stalled(&self) -> bool {
+        self.commit_index.0 + LIVE_ENTRY_COUNT < self.last.id.index.0
+    }
+
+    /// Reads live entries from `first_index` until they reach `bytes_max`.
     pub fn read_entries(&self, first_index: LogIndex, bytes_max: usize) -> LogRead {
+        // A read that ended at `base` would find that eviction had moved on meanwhile, and the
+        // consumer would follow it on disk for ever.
+        let deferred = LogRead::Deferred { last_index: self.commit_index.min(self.synced_index) };
+        if self.is_historical(first_index) {
+            return deferred;
+        }
+        self.read_cache(first_index, bytes_max).map_or(deferred, LogRead::Cached)
+    }
+
+    /// Reads from `first_index` until the entries reach `bytes_max`, unless that entry is evicted.
+    pub fn read_cache(&self, first_index: LogIndex, bytes_max: usize) -> Option<Vec<Entry>> {
         if first_index <= self.base.id.index {
-            // A read that ended at `base` would find that eviction had moved on meanwhile, and the
-            // consumer would follow it on disk for ever.
-            return LogRead::OnDisk { last_index: self.commit_index.min(self.synced_index) };
+            return None;
         }
         let mut byte_count = 0;
         let entries = self.iter_after(LogIndex(first_index.0 - 1)).take_while(|entry| {
             byte_count += entry.estimate_bytes();
             byte_count - entry.estimate_bytes() < bytes_max
         });
-        LogRead::Cached(entries.cloned().collect())
+        Some(entries.cloned().collect())
     }
 
     /// Returns the headers of the batches with `after_round < round <= last_round`. Requires
@@ -238,7 +262,7 @@ mod tests {
             log.advance_commit(LogIndex(commit_index));
             let read = log.read_entries(LogIndex(1), usize::MAX);
             assert!(
-                matches!(read, LogRead::OnDisk { last_index } if last_index.0 == expected),
+                matches!(read, LogRead::Deferred { last_index } if last_index.0 == expected),
                 "{read:?}"
             );
         }

@@ -104,7 +104,7 @@ impl Member {
     }
 
     /// Sends each follower its next entries, with about `window_bytes` in flight at most. Evicted
-    /// entries are requested with `read_from_disk(follower, first_index, last_index)`.
+    /// and historical entries are requested with `read_from_disk(follower, first_index, last_index)`.
     pub fn send_appends(
         &mut self,
         window_bytes: usize,
@@ -119,7 +119,7 @@ impl Member {
             {
                 match self.log.read_entries(follower.next_index, MESSAGE_ENTRY_BYTES) {
                     LogRead::Cached(entries) => follower.send_entries(self.term, entries, output),
-                    LogRead::OnDisk { last_index } => {
+                    LogRead::Deferred { last_index } => {
                         follower.is_waiting_for_disk = true;
                         read_from_disk(follower.node, follower.next_index, last_index);
                     }
