@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ClientId, LaneId, NodeId, NodeMessage, Refusal, Role, SubmitStatus};
+use lanecast_protocol::{
+    ClientId, LaneId, NodeId, NodeMessage, Refusal, Role, Settings, SubmitStatus,
+};
 use lanecast_simulator::{ClientSetup, Cluster, Delivery, NetworkFaults, Topology};
 
 const LANE: LaneId = LaneId(0);
@@ -37,7 +39,10 @@ fn two_rejoining_members_leave_four_voters() {
 
 #[test]
 fn duplicate_of_refused_request_is_not_admitted() {
-    let mut cluster = Cluster::start(Topology { lane_count: 1, ..Topology::default() }, 1);
+    // All refusals must arrive before a successor takes over, which makes the client resend.
+    let settings = Settings { failure_timeout_ms: 40, ..Settings::default() };
+    let mut cluster =
+        Cluster::start(Topology { lane_count: 1, settings, ..Topology::default() }, 1);
     let (leader, gateway) = (cluster.get_leader(LANE), NodeId(2));
     let options = ClientOptions { retry_refusals: false, ..ClientOptions::default() };
     let client =

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lanecast_protocol::{ConsensusMessage, NodeMessage, Settings};
 use lanecast_simulator::{Cluster, Host, Load, Topology};
 
 use crate::support::*;
@@ -13,7 +14,16 @@ fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) {
     let mut cluster = Cluster::start(separate_roles(topology), 1);
     let leader = cluster.get_leader(LANE);
     let term = get_term(&cluster, leader);
+    let heartbeats = record_messages(&mut cluster, |envelope| match envelope.message {
+        NodeMessage::Consensus {
+            lane: LANE, message: ConsensusMessage::Heartbeat { .. }, ..
+        } => Some(()),
+        _ => None,
+    });
     for pause in pauses {
+        // The pause starts with a heartbeat, so that it is the whole silence.
+        let heartbeat_count = heartbeats.borrow().len();
+        cluster.wait_until(TIMEOUT, "a heartbeat", |_| heartbeats.borrow().len() > heartbeat_count);
         cluster.pause_node(leader);
         let calls: Vec<_> = (0..100).map(|_| cluster.submit_to_lane(LANE)).collect();
         cluster.run_for(pause);
@@ -26,17 +36,20 @@ fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) {
     assert_recovery(&mut cluster);
 }
 
-/// The silence is the pause plus up to one round, against a failure timeout of 40 ms.
-#[test]
-fn repeated_pauses_just_under_the_timeout_delay_delivery_by_one_pause() {
-    pause_leader_repeatedly(std::iter::repeat_n(Duration::from_millis(33), 15));
+fn get_longest_tolerated_pause() -> Duration {
+    Duration::from_millis(Settings::default().failure_timeout_ms - 1)
 }
 
-/// Each pause raises the adaptive timeout, and the next one stays just under it, up to its limit.
+#[test]
+fn repeated_pauses_just_under_the_timeout_delay_delivery_by_one_pause() {
+    pause_leader_repeatedly(std::iter::repeat_n(get_longest_tolerated_pause(), 15));
+}
+
+/// Each pair of pauses raises the adaptive timeout, and the next one stays under it, up to its limit.
 #[test]
 fn growing_pauses_just_under_the_adaptive_timeout_keep_the_bound() {
-    let pauses_ms = [33, 50, 75, 110, 160, 230, 330, 470, 660, 750];
-    pause_leader_repeatedly(pauses_ms.into_iter().map(Duration::from_millis));
+    let pauses = (0..20).map(|step| get_longest_tolerated_pause().mul_f64(1.2_f64.powi(step)));
+    pause_leader_repeatedly(pauses.flat_map(|pause| [pause; 2]));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ConsensusMessage, NodeMessage, SubmitStatus};
+use lanecast_protocol::{ConsensusMessage, Entry, LaneId, NodeMessage, Role, SubmitStatus};
 use lanecast_simulator::{Cluster, Delivery, LinkState, Load, RareState, Topology};
 
 use crate::support::*;
@@ -152,4 +152,63 @@ fn pause_of_any_length_around_the_failure_timeout_keeps_one_history() {
     }
     assert!((1..pauses.count()).contains(&takeover_count), "takeover_count={takeover_count}");
     assert!(skip_count > 0);
+}
+
+/// Runs for `duration`, and returns the longest time in which no round was completed.
+fn measure_longest_stall(cluster: &mut Cluster, duration: Duration) -> Duration {
+    let (mut round, mut completed_at) = (cluster.get_complete_round(), cluster.get_time());
+    let mut longest_stall = Duration::ZERO;
+    cluster.run_until(duration, |cluster| {
+        longest_stall = longest_stall.max(cluster.get_time() - completed_at);
+        if std::mem::replace(&mut round, cluster.get_complete_round()) != round {
+            completed_at = cluster.get_time();
+        }
+        false
+    });
+    longest_stall
+}
+
+#[test]
+fn pause_stalls_the_order_for_one_takeover_and_the_return_does_not() {
+    for lane in (0..3).map(LaneId) {
+        let topology = Topology { lane_count: 9, lane_node_count: 9, ..Topology::default() };
+        let mut cluster = Cluster::start(topology, 1);
+        let leader = cluster.get_leader(lane);
+        cluster.pause_node(leader);
+        let stall = measure_longest_stall(&mut cluster, Duration::from_millis(300));
+        assert!(stall <= Duration::from_millis(100), "lane={lane} stall={stall:?}");
+        cluster.resume_node(leader);
+        let stall = measure_longest_stall(&mut cluster, Duration::from_secs(4));
+        assert!(stall <= Duration::from_millis(25), "lane={lane} stall={stall:?}");
+        assert_eq!(cluster.get_leader(lane), leader);
+    }
+}
+
+#[test]
+fn catch_up_of_a_returning_node_is_spread_over_rounds() {
+    let mut cluster = Cluster::start(Topology { lane_count: 12, ..Topology::default() }, 1);
+    let node = cluster.list_nodes_with_role(Role::Lane)[0];
+    cluster.crash_node(node);
+    cluster.start_load(Load { rate: 1000.0, memo_bytes_max: 16_000, ..Load::default() });
+    cluster.run_for(Duration::from_secs(2));
+    cluster.stop_load();
+    cluster.run_for(Duration::from_secs(1));
+    let sizes = record_messages(&mut cluster, move |envelope| match &envelope.message {
+        NodeMessage::Consensus { message: ConsensusMessage::Append { entries, .. }, .. }
+            if envelope.destination.node == node =>
+        {
+            Some(entries.iter().map(Entry::estimate_bytes).sum::<usize>())
+        }
+        _ => None,
+    });
+    cluster.start_node(node);
+    let round_sizes = (0..200).map(|_| {
+        cluster.run_for(cluster.get_config().get_round_duration());
+        sizes.take().iter().sum()
+    });
+    let round_sizes: Vec<usize> = round_sizes.collect();
+    assert!(round_sizes.iter().sum::<usize>() > 12 << 20, "{round_sizes:?}");
+    // One message from each of the two leaders.
+    assert!(round_sizes.iter().all(|&size| size < 3 << 20), "{round_sizes:?}");
+    assert_recovery(&mut cluster);
 }
