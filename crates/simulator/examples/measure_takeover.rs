@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use lanecast_protocol::{ClientId, LaneId, NodeId, Role, Settings};
+use lanecast_protocol::{ClientId, LaneId, NodeId, Role, Round, Settings};
 use lanecast_simulator::{ClientSetup, Cluster, Load, Topology};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
@@ -51,6 +51,9 @@ struct Arguments {
 struct Run {
     cluster: Cluster,
     apply_times: Vec<(NodeId, Vec<Duration>)>,
+    /// The longest time in which no process knew of a new complete round.
+    longest_stall: Duration,
+    completion: (Round, Duration),
 }
 
 impl Run {
@@ -80,7 +83,8 @@ impl Run {
         cluster.run_for(Duration::from_micros(2_000_000 + 1700 * seed));
         let replicas = cluster.list_nodes_with_role(Role::Replica).into_iter();
         let apply_times = replicas.map(|replica| (replica, vec![cluster.get_time()])).collect();
-        Run { cluster, apply_times }
+        let completion = (cluster.get_complete_round(), cluster.get_time());
+        Run { cluster, apply_times, longest_stall: Duration::ZERO, completion }
     }
 
     fn run_for(&mut self, duration: Duration) {
@@ -93,6 +97,10 @@ impl Run {
                 {
                     times.push(cluster.get_time());
                 }
+            }
+            self.longest_stall = self.longest_stall.max(cluster.get_time() - self.completion.1);
+            if cluster.get_complete_round() > self.completion.0 {
+                self.completion = (cluster.get_complete_round(), cluster.get_time());
             }
             false
         });
@@ -157,13 +165,14 @@ impl Run {
 }
 
 /// Returns the columns of one row.
-fn measure_fault(arguments: &Arguments, fault: Fault, lane: LaneId, seed: u64) -> [u128; 6] {
+fn measure_fault(arguments: &Arguments, fault: Fault, lane: LaneId, seed: u64) -> [u128; 7] {
     let mut run = Run::start(arguments, seed);
     let (start, initial_election_count) = (run.cluster.get_time(), run.count_elections());
     let pause = Duration::from_millis(arguments.pause_ms);
     let end = run.inject_fault(fault, run.cluster.get_leader(lane), pause, seed);
     run.run_for(EVENT_WINDOW + Duration::from_secs(1));
     [
+        run.longest_stall.as_millis(),
         run.measure_gap(start..end + Duration::from_millis(100)).as_millis(),
         run.measure_latency(start..start + EVENT_WINDOW, 0.99).as_millis(),
         run.measure_latency(start..start + EVENT_WINDOW, 1.0).as_millis(),
@@ -175,13 +184,13 @@ fn measure_fault(arguments: &Arguments, fault: Fault, lane: LaneId, seed: u64) -
 
 fn main() {
     let arguments = &Arguments::parse();
-    println!("| Fault | Gap | Event p99 | Event maximum | Return gap | Return p99 | Elections |");
-    println!("|---|---|---|---|---|---|---|");
+    println!("| Fault | Stall | Gap | Event p99 | Maximum | Return gap | Return p99 | Elections |");
+    println!("|---|---|---|---|---|---|---|---|");
     for &fault in &arguments.faults {
         let measure_worst = move |lane| {
             let rows =
                 (0..arguments.seed_count).map(|it| measure_fault(arguments, fault, lane, it));
-            rows.fold([0; 6], |worst, row| {
+            rows.fold([0; 7], |worst, row| {
                 std::array::from_fn(|index| row[index].max(worst[index]))
             })
         };

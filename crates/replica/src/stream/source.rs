@@ -36,7 +36,7 @@ impl Source {
         Source {
             round_trip,
             failure_timeout,
-            response_timeout: AdaptiveTimeout::new(failure_timeout / 2, RESPONSE_TIMEOUT_MAX),
+            response_timeout: AdaptiveTimeout::new(failure_timeout / 4, RESPONSE_TIMEOUT_MAX),
             last_message_at: None,
             unanswered_since: None,
             suspected_until: Timestamp(0),
