@@ -18,7 +18,7 @@ use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, DiskRead, Effects, WalWrite, WriteToken};
 use crate::id_tracker::IdTracker;
 use crate::limits::{LaneLimits, MESSAGE_ENTRY_BYTES};
-use crate::liveness::Liveness;
+use crate::liveness::{Liveness, TermChange};
 use crate::lookahead::Lookahead;
 use crate::peer_monitor::PeerMonitor;
 use crate::sync_times::SyncTimes;
@@ -29,9 +29,6 @@ use crate::tick_schedule::TickSchedule;
 const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
 /// The lag beyond this leader's own that the preferred leader may have when it gets the lane back.
 const RETURN_LAG_TOLERANCE: Duration = Duration::from_millis(30);
-/// The rounds that a transfer takes beyond the vote's way to the new leader: two until the vote is
-/// sent, and one for the syncs of the new term and for a round offset.
-const TRANSFER_ROUND_COUNT: u32 = 3;
 
 /// What all lanes of a node share.
 pub struct Shared {
@@ -57,6 +54,23 @@ pub struct Shared {
     /// Messages that delay no acknowledgement. They wait for the end of the round, to share a
     /// system call with the others to the same peer.
     pub deferred_messages: Vec<(Endpoint, NodeMessage)>,
+}
+
+impl Shared {
+    fn get_round_trip_to(&self, node: NodeId) -> Duration {
+        self.clock_sync.get_delays().get_round_trip_to(self.config.get_region_index(node))
+    }
+
+    /// Returns the time from the start of `change` until the lane commits at its usual latency.
+    fn estimate_change_time(&self, change: TermChange) -> Duration {
+        let network_time = match change {
+            TermChange::Transfer(successor) => self.get_round_trip_to(successor) / 2,
+            // The election, and the rejected append that finds the end of the follower's log.
+            TermChange::Reelection { follower, .. } => 2 * self.get_round_trip_to(follower.node),
+        };
+        // Two ticks until the leader has synced its last entry; a round for the syncs of the term.
+        network_time + 2 * self.ticks.get_interval() + self.config.get_round_duration()
+    }
 }
 
 /// What a member holds while it leads one term.
@@ -127,6 +141,14 @@ impl Lane {
         match message {
             ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } => {
                 self.liveness.record_leader_contact(term, &shared.peers);
+            }
+            ConsensusMessage::NewerTerm { term, has_leader: false }
+                if self.member.is_leader() && term > self.member.get_term() =>
+            {
+                let round_trips =
+                    self.member.get_members().iter().map(|&it| shared.get_round_trip_to(it));
+                let start_time = now + round_trips.max().unwrap_or_default();
+                return self.liveness.plan_reelection(source, term, start_time);
             }
             ConsensusMessage::TransferRequest { term }
                 if term == self.member.get_term() && self.is_follower_fast(source.node, shared) =>
@@ -239,12 +261,9 @@ impl Lane {
         }
         if let Some(Leadership { lookahead, .. }) = &self.leadership {
             let round_duration = shared.config.get_round_duration();
-            let transfer_time = self.liveness.start_transfer(now, &self.member).map(|target| {
-                let region = shared.config.get_region_index(target);
-                let round_trip = shared.clock_sync.get_delays().get_round_trip_to(region);
-                round_trip / 2 + round_duration * TRANSFER_ROUND_COUNT
-            });
-            let ahead = lookahead.get_duration().max(transfer_time.unwrap_or_default());
+            let change = self.liveness.start_term_change(now, &self.member);
+            let change_time = change.map(|change| shared.estimate_change_time(change));
+            let ahead = lookahead.get_duration().max(change_time.unwrap_or_default());
             let round_count = ahead.as_micros().div_ceil(round_duration.as_micros()) as u64;
             let round = Round(ended_round.0 + round_count);
             if round > self.member.get_log().get_last().round {

@@ -41,6 +41,15 @@ struct SyncWatch {
     healthy_since: Timestamp,
 }
 
+/// A way in which a leader ends its term while it still can close rounds ahead.
+#[derive(Clone, Copy)]
+pub enum TermChange {
+    /// It votes for the preferred leader.
+    Transfer(NodeId),
+    /// It campaigns, to win back `follower`, which falsely suspected it and has entered `term`.
+    Reelection { follower: MemberId, term: Term },
+}
+
 pub struct Liveness {
     /// The highest term whose leader was heard, and when it last was, on the [`PeerMonitor`]'s clock.
     watched_term: Term,
@@ -55,8 +64,10 @@ pub struct Liveness {
     sync_watches: Vec<SyncWatch>,
     /// When the preferred leader last asked this leader for the lane.
     transfer_requested_at: Option<Timestamp>,
-    /// The member to which this leader hands the lane, once its log is synced through the index.
-    transfer: Option<(NodeId, LogIndex)>,
+    /// A re-election, and the time at which it starts.
+    planned_change: Option<(TermChange, Timestamp)>,
+    /// A change that takes effect once this leader's log is synced through the index.
+    started_change: Option<(TermChange, LogIndex)>,
     round_duration: Duration,
 }
 
@@ -72,7 +83,8 @@ impl Liveness {
             election_time: Some(if is_preferred { now } else { now + STARTUP_ELECTION_DELAY }),
             sync_watches: Vec::new(),
             transfer_requested_at: None,
-            transfer: None,
+            planned_change: None,
+            started_change: None,
             round_duration: config.get_round_duration(),
         }
     }
@@ -159,15 +171,27 @@ impl Liveness {
             healthy_since: now,
         });
         self.sync_watches = watches.collect();
-        (self.transfer_requested_at, self.transfer) = (None, None);
+        (self.transfer_requested_at, self.planned_change, self.started_change) = (None, None, None);
     }
 
-    /// Starts a transfer if one is due, and returns its target. The caller, which leads, must close
-    /// the rounds until the target can lead with its next entry.
-    pub fn start_transfer(&mut self, now: Timestamp, member: &Member) -> Option<NodeId> {
-        let target = self.find_transfer_target(now, member).filter(|_| self.transfer.is_none())?;
-        self.transfer = Some((target, member.get_log().get_last().id.index.next()));
-        Some(target)
+    /// Plans a re-election for `start_time`, because `follower` has entered the leaderless `term`. A
+    /// takeover that has a majority deposes this leader before then. An immediate campaign would
+    /// abort that takeover, and its winner would campaign in turn.
+    pub fn plan_reelection(&mut self, follower: MemberId, term: Term, start_time: Timestamp) {
+        let start_time = self.planned_change.map_or(start_time, |planned| planned.1);
+        self.planned_change = Some((TermChange::Reelection { follower, term }, start_time));
+    }
+
+    /// Starts and returns the change that is due. The caller, which leads, must close the rounds
+    /// that the change takes with its next entry.
+    pub fn start_term_change(&mut self, now: Timestamp, member: &Member) -> Option<TermChange> {
+        let change = match self.planned_change {
+            _ if self.started_change.is_some() => return None,
+            Some((change, start_time)) => (now >= start_time).then_some(change)?,
+            None => TermChange::Transfer(self.find_transfer_target(now, member)?),
+        };
+        self.started_change = Some((change, member.get_log().get_last().id.index.next()));
+        Some(change)
     }
 
     pub fn handle_tick(
@@ -215,12 +239,20 @@ impl Liveness {
         if let Some(reason) = self.find_resignation_reason(now, member) {
             tracing::warn!(%lane, %term, reason, "leader resigned");
             member.resign_leadership();
-        } else if let Some((successor, index)) = self.transfer
+        } else if let Some((change, index)) = self.started_change
             && member.get_log().get_synced_index() >= index
         {
             // This member's mark for that entry is out, so it commits without the next leader.
-            tracing::info!(%lane, %term, %successor, "leadership transferred");
-            member.transfer_leadership(successor, output);
+            match change {
+                TermChange::Transfer(successor) => {
+                    tracing::info!(%lane, %term, %successor, "leadership transferred");
+                    member.transfer_leadership(successor, output);
+                }
+                TermChange::Reelection { follower, term } => {
+                    let message = ConsensusMessage::NewerTerm { term, has_leader: false };
+                    member.handle_message(follower, message, output);
+                }
+            }
         }
     }
 
