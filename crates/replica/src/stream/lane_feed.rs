@@ -20,6 +20,8 @@ use super::source::{DetectorTime, Source};
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// The consecutive successful probes after which a lane returns to a nearer member.
 const PROBE_SUCCESS_COUNT_MIN: u32 = 2;
+/// A source that answers this soon after it timed out was only slow, and is used again at once.
+const QUICK_RETURN_WINDOW: Duration = Duration::from_millis(100);
 
 /// The limits on one lane's entries.
 #[derive(Clone, Copy)]
@@ -71,6 +73,8 @@ pub(super) struct LaneFeed {
     committed_at_error: Option<EntryId>,
     lag_detector: LagDetector,
     return_search: ReturnSearch,
+    /// The rank of the previous source if that timed out, and the end of its `QUICK_RETURN_WINDOW`.
+    silent_source: Option<(usize, DetectorTime)>,
 }
 
 impl LaneFeed {
@@ -96,6 +100,7 @@ impl LaneFeed {
             committed_at_error: None,
             lag_detector: LagDetector::new(round_duration),
             return_search: ReturnSearch::default(),
+            silent_source: None,
         }
     }
 
@@ -166,6 +171,12 @@ impl LaneFeed {
         is_consumer_behind: bool,
         sources: &mut Sources,
     ) {
+        if let Some((rank, window_end)) = self.silent_source
+            && time < window_end
+            && !sources.get_source(self.members[rank]).is_suspected(time)
+        {
+            self.switch_source(time, rank, "source_answered", sources);
+        }
         let progress = LaneProgress {
             committed: self.buffer.get_committed().index,
             frontier: self.buffer.get_frontier().index,
@@ -182,8 +193,16 @@ impl LaneFeed {
         }
     }
 
+    /// Leaves the source, which has timed out.
+    pub fn handle_timeout(&mut self, time: DetectorTime, sources: &mut Sources) {
+        let rank = self.source_rank;
+        self.fail_over(time, "source_silent", sources);
+        self.silent_source =
+            (rank < self.source_rank).then_some((rank, time + QUICK_RETURN_WINDOW));
+    }
+
     /// Switches to the next member by distance that is not suspected, or else to the next one.
-    pub fn fail_over(&mut self, time: DetectorTime, reason: &str, sources: &mut Sources) {
+    fn fail_over(&mut self, time: DetectorTime, reason: &str, sources: &mut Sources) {
         let member_count = self.members.len();
         let rank = (1..member_count)
             .map(|offset| (self.source_rank + offset) % member_count)
@@ -203,7 +222,7 @@ impl LaneFeed {
         tracing::debug!(lane = %self.lane, %previous_source, %source, reason, "source switched");
         sources.get_source(previous_source).schedule_request();
         sources.get_source(source).schedule_request();
-        self.source_rank = rank;
+        (self.source_rank, self.silent_source) = (rank, None);
         self.start_epoch();
         self.lag_detector.reset_window();
         self.return_search =

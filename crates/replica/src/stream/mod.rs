@@ -244,7 +244,7 @@ impl OrderedStream {
         }
         for lane in &mut self.lanes {
             if silent_nodes.contains(&lane.get_source_node()) {
-                lane.fail_over(time, "source_silent", &mut self.sources);
+                lane.handle_timeout(time, &mut self.sources);
             }
         }
     }
