@@ -68,7 +68,7 @@ impl Default for Settings {
         Settings {
             round_ms: 8,
             idle_tick_ms: 24,
-            failure_timeout_ms: 25,
+            failure_timeout_ms: 30,
             log_cache_mib: 64,
             state_machine: "ledger".to_owned(),
         }
