@@ -43,7 +43,10 @@ impl Feed {
         request: Option<&FeedCursor>,
     ) {
         let Some(request) = request else {
-            self.cursors.remove(&stream);
+            // An earlier request still gets its reply, which shows that this node was only slow.
+            if let Some(cursor) = self.cursors.get_mut(&stream) {
+                (cursor.credit_end_bytes, cursor.lease_end) = (0, now);
+            }
             return;
         };
         let create_cursor = || Cursor {
@@ -93,7 +96,7 @@ impl Feed {
     /// uncommitted entries waits, so that those of all lanes share a system call.
     pub fn poll(&mut self, now: Timestamp, is_due: bool, log: &Log, effects: &mut Effects) {
         let lane = self.lane;
-        self.cursors.retain(|_, cursor| now < cursor.lease_end);
+        self.cursors.retain(|_, cursor| now < cursor.lease_end || cursor.is_reply_due);
         for (&stream, cursor) in &mut self.cursors {
             if !is_due && !cursor.is_reply_due && cursor.next_index > log.get_commit_index() {
                 continue;
