@@ -48,7 +48,8 @@ fn repeated_pauses_just_under_the_timeout_delay_delivery_by_one_pause() {
 /// Each pair of pauses raises the adaptive timeout, and the next one stays under it, up to its limit.
 #[test]
 fn growing_pauses_just_under_the_adaptive_timeout_keep_the_bound() {
-    let pauses = (0..20).map(|step| get_longest_tolerated_pause().mul_f64(1.2_f64.powi(step)));
+    let pauses = (0..).map(|step| get_longest_tolerated_pause().mul_f64(1.2_f64.powi(step)));
+    let pauses = pauses.take_while(|&pause| pause < Duration::from_millis(800));
     pause_leader_repeatedly(pauses.flat_map(|pause| [pause; 2]));
 }
 
