@@ -49,14 +49,9 @@ impl Member {
             *node != leader && self.log.get_voters().iter().any(|voter| voter.node == *node)
         };
         match self.members.iter().copied().find(is_eligible).filter(|_| self.is_voter()) {
-            Some(successor) if successor == self.id.node => {
-                self.start_campaign(self.term.advance_to_owner(successor), "timeout", output);
-            }
-            _ => {
-                if let Some((term, commit_index, last)) = self.held_request.take() {
-                    self.handle_vote_request(term.get_owner(), term, commit_index, last, output);
-                }
-            }
+            Some(successor) if successor == self.id.node => self.use_held_votes(output),
+            Some(successor) => self.push_vote(successor, output),
+            None => {}
         }
     }
 
@@ -150,10 +145,7 @@ impl Member {
         last: EntryId,
         output: &mut MemberOutput,
     ) {
-        let has_other_leader = self.get_leader().is_some_and(|leader| leader != source);
-        if term > self.term && has_other_leader && !self.is_leader_suspected && !self.is_leader() {
-            self.held_request = Some((term, commit_index, last));
-        } else if self.accept_term(source, term, output)
+        if self.accept_term(source, term, output)
             && let State::Waiting { unsent_vote } = &mut self.state
         {
             let common_index = if self.log.contains(last) { last.index } else { commit_index };

@@ -22,8 +22,8 @@ mod membership;
 mod replication;
 
 use lanecast_protocol::{
-    ConsensusMessage, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, MarkReport, MemberId,
-    NodeId, Round, Term, WalRecord,
+    ConsensusMessage, Entry, Incarnation, LaneId, LogEnd, LogIndex, MarkReport, MemberId, NodeId,
+    Round, Term, WalRecord,
 };
 
 pub use copy_check::CopyCheck;
@@ -92,8 +92,6 @@ pub struct Member {
     is_leader_suspected: bool,
     /// Votes for a later term that were pushed while this member still heard from its leader.
     held_votes: Vec<Vote>,
-    /// A vote request that arrived while this member still heard from its leader.
-    held_request: Option<(Term, LogIndex, EntryId)>,
     /// The members that granted the current pre-vote round, each with its term.
     pre_votes: Option<Vec<(MemberId, Term)>>,
 }
@@ -114,7 +112,6 @@ impl Member {
             state: State::Waiting { unsent_vote: None },
             is_leader_suspected: true,
             held_votes: Vec::new(),
-            held_request: None,
             pre_votes: None,
         }
     }
@@ -290,7 +287,7 @@ impl Member {
         self.term = term;
         self.state = State::Waiting { unsent_vote: None };
         self.is_leader_suspected = true;
-        (self.pre_votes, self.held_request) = (None, None);
+        self.pre_votes = None;
         output.records.push(WalRecord::Term { lane: self.lane, term });
     }
 
