@@ -21,7 +21,7 @@ pub fn place_lanes(
     // Ranks of each member's region by distance from the home region.
     let region_ranks: &[usize] = match member_count {
         1 => &[0],
-        3 => &[0, 1, 2],
+        3 => &[0, 2, 1],
         5 => &[0, 1, 0, 1, 2],
         _ => {
             return Err(ConfigError::Invalid(format!(
