@@ -54,6 +54,7 @@ impl LaneRecovery {
         let lane = match record {
             WalRecord::Term { lane, .. } | WalRecord::ForgottenTerm { lane, .. } => lane,
             WalRecord::Entry(ref entry) => entry.lane,
+            WalRecord::Checkpoint(ref checkpoint) => checkpoint.lane,
             WalRecord::Identity { incarnation, directory_fingerprint } => {
                 self.stamp.incarnation = incarnation;
                 self.recorded_fingerprint = Some(directory_fingerprint);

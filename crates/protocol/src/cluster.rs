@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::limits::LANE_COUNT_MAX;
-use crate::{ClientIdentity, ClusterId, Endpoint, LaneId, NodeId, Role};
+use crate::{ClientIdentity, ClusterId, Endpoint, LaneId, NodeId, RetentionConfig, Role};
 
 /// The version of the cluster file format.
 pub const CLUSTER_FORMAT_VERSION: u32 = 1;
@@ -40,6 +40,8 @@ pub struct ClusterConfig {
     pub rtt_ms: BTreeMap<String, f64>,
     #[serde(default)]
     pub settings: Settings,
+    #[serde(default)]
+    pub retention: RetentionConfig,
     pub proxy: Option<ProxyConfig>,
     pub nodes: Vec<NodeConfig>,
     pub lanes: Vec<LaneConfig>,
@@ -161,6 +163,11 @@ impl ClusterConfig {
         (self.settings.idle_tick_ms / self.settings.round_ms).max(1)
     }
 
+    /// Returns the number of rounds between snapshots.
+    pub fn get_snapshot_round_count(&self) -> u64 {
+        (self.retention.get_snapshot_interval().as_millis() as u64 / self.settings.round_ms).max(1)
+    }
+
     pub fn get_failure_timeout(&self) -> Duration {
         Duration::from_millis(self.settings.failure_timeout_ms)
     }
@@ -246,6 +253,7 @@ impl ClusterConfig {
         if let Some(ProxyConfig { address, .. }) = &self.proxy {
             require!(has_port(address), "proxy has address={address:?}; expected HOST:PORT");
         }
+        self.retention.validate()?;
         self.validate_regions()?;
         self.validate_nodes()?;
         self.validate_lanes()

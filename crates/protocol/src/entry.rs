@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Batch, ChainHash, Incarnation, LaneId, LogIndex, MemberId, Message, Position, Round, Term,
+    Batch, ChainHash, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId, Message, Position,
+    Round, Term,
 };
 
 /// Identifies an entry and, through the chain hash, the whole log before it. The default value
@@ -153,6 +154,9 @@ pub enum WalRecord {
     ForgottenTerm { lane: LaneId, term: Term },
     /// From here on the node is `incarnation`, and its data directory has this fingerprint.
     Identity { incarnation: Incarnation, directory_fingerprint: u64 },
+    /// Discards the lane's whole log, which continues after the checkpoint. The ID index must
+    /// durably hold the checkpoint's batches before this record is written.
+    Checkpoint(Box<LaneCheckpoint>),
 }
 
 impl Message for WalRecord {

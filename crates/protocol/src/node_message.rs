@@ -88,6 +88,13 @@ pub enum NodeMessage {
 
     /// Lane to the lanes of its region, while the cluster is idle: a transaction waits for `round`.
     TickRequest { round: Round },
+
+    /// Replica to every lane node, about once a second. Per lane: the last index that the replica's
+    /// newest durable snapshot covers, and that the archive durably holds. Each is empty if unknown.
+    RetentionReport { snapshot_indexes: Vec<LogIndex>, archived_indexes: Vec<LogIndex> },
+    /// Lane to replica: the cursor of `stream_id` is below `first_index`, where the sender's retained
+    /// log starts.
+    FeedTrimmed { stream_id: u64, lane: LaneId, first_index: LogIndex },
 }
 
 /// An aggregator's round clock, and its distance from the lane nodes.

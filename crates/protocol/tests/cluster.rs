@@ -20,6 +20,7 @@ fn create_config(member_count: usize) -> ClusterConfig {
         regions: regions.map(str::to_owned).to_vec(),
         rtt_ms: rtt_ms.map(|(key, value)| (key.to_owned(), value)).into(),
         settings: Settings::default(),
+        retention: Default::default(),
         proxy: None,
         nodes: nodes.collect(),
         lanes: Vec::new(),

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, NodeConfig, NodeId, Role, Settings,
-    place_lanes,
+    CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, NodeConfig, NodeId, RetentionConfig, Role,
+    Settings, place_lanes,
 };
 use lanecast_storage::WalOptions;
 
@@ -30,6 +30,7 @@ pub struct Topology {
     pub aggregator_count: usize,
     /// With `log_cache_mib = 0`, every entry is evicted as early as under heavy load.
     pub settings: Settings,
+    pub retention: RetentionConfig,
     pub wal_segment_bytes: u64,
     /// A sync, a read or a group of ID commands takes half of this to all of it.
     pub disk_latency: Duration,
@@ -53,6 +54,7 @@ impl Default for Topology {
             aggregator_count: 0,
             // Scenarios stand for a loaded cluster with few transactions, so they have no idle ticks.
             settings: Settings { idle_tick_ms: 1, ..Settings::default() },
+            retention: RetentionConfig::default(),
             wal_segment_bytes: WalOptions::default().segment_bytes,
             disk_latency: Duration::from_millis(1),
             step_duration_max: Duration::ZERO,
@@ -90,6 +92,7 @@ impl Topology {
             cluster_id: ClusterId([1; 16]),
             rtt_ms: pairs.map(|(&pair, rtt_ms)| (pair.into(), rtt_ms as f64)).collect(),
             settings: self.settings.clone(),
+            retention: self.retention.clone(),
             proxy: None,
             nodes: nodes.collect(),
             regions,

@@ -66,6 +66,7 @@ fn build_config(listener: &TcpListener) -> Result<ClusterConfig> {
         regions: vec!["east".to_owned(), "west".to_owned()],
         rtt_ms: [("east-west".to_owned(), ONE_WAY_DELAY_US as f64 / 500.0)].into(),
         settings: Settings::default(),
+        retention: Default::default(),
         proxy: Some(ProxyConfig { address: "127.0.0.1:0".to_owned(), scope: ProxyScope::All }),
         nodes: vec![NodeConfig {
             id: NodeId(0),

@@ -23,6 +23,7 @@ pub fn build_demo_workload(core_count: usize, directory: &Path) -> Result<Worklo
         16.. => (Topology::default(), 900, 250_000.0),
     };
     let mut workload = Workload {
+        retention: Default::default(),
         seed: 1,
         topology,
         traffic: Traffic {

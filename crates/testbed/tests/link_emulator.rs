@@ -43,6 +43,7 @@ fn build_config(proxy_address: &str, listeners: &[TcpListener]) -> ClusterConfig
         regions: vec!["east".to_owned(), "west".to_owned()],
         rtt_ms: [("east-west".to_owned(), 2000.0 * ONE_WAY_DELAY.as_secs_f64())].into(),
         settings: Settings::default(),
+        retention: Default::default(),
         proxy: Some(ProxyConfig { address: proxy_address.to_owned(), scope: ProxyScope::All }),
         nodes: (0..).zip(NODES.into_iter().zip(listeners)).map(build_node).collect(),
         lanes: Vec::new(),

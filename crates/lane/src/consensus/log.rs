@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use lanecast_protocol::{
-    BatchHeader, Checkpoint, Entry, EntryId, LogIndex, LogPoint, MemberId, Round,
+    BatchHeader, Checkpoint, CommittedTotals, Entry, EntryId, LaneCheckpoint, LaneId, LogIndex,
+    LogPoint, MemberId, Round,
 };
 
 /// The most entries that stay cached, however small they are.
@@ -24,15 +25,6 @@ pub enum LogRead {
     /// The first entry is evicted or historical. The write-ahead log has committed entries through
     /// `last_index`.
     Deferred { last_index: LogIndex },
-}
-
-/// Totals over the committed log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct CommittedTotals {
-    pub checkpoint: Checkpoint,
-    pub floor: Checkpoint,
-    pub transaction_count: u64,
-    pub term_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,6 +48,31 @@ pub struct Log {
 impl Log {
     pub(super) fn new(founders: Box<[MemberId]>) -> Log {
         Log { memberships: [(LogIndex(0), founders)].into(), ..Log::default() }
+    }
+
+    /// Creates a log that is committed, taken and synced through `checkpoint`, and ends there.
+    pub(super) fn from_checkpoint(checkpoint: LaneCheckpoint) -> Log {
+        let LaneCheckpoint { point, voters, voters_index, totals, headers, .. } = checkpoint;
+        Log {
+            base: point,
+            last: point,
+            commit_index: point.id.index,
+            applied_index: point.id.index,
+            synced_index: point.id.index,
+            headers: headers.into(),
+            totals,
+            memberships: [(voters_index, voters)].into(),
+            ..Log::default()
+        }
+    }
+
+    /// Returns the checkpoint at the last committed entry.
+    pub fn build_checkpoint(&self, lane: LaneId) -> LaneCheckpoint {
+        let point = self.get_point(self.commit_index).expect("commit_index is cached");
+        let (voters_index, voters) = self.get_membership_at(self.commit_index);
+        let headers = self.collect_headers(self.totals.floor.round, point.round);
+        let (voters, totals) = (voters.into(), self.totals);
+        LaneCheckpoint { lane, point, voters, voters_index, totals, headers }
     }
 
     /// Returns the voters in force at the cached `index`, and the index at which they took effect.
@@ -202,6 +219,9 @@ impl Log {
         for entry in self.iter_after(self.commit_index).take_while(|entry| entry.index <= index) {
             totals.transaction_count += u64::from(entry.batch.get_count());
             totals.term_count += u64::from(std::mem::replace(&mut term, entry.term) != entry.term);
+            if !entry.batch.is_empty() {
+                totals.last_batch_index = entry.index;
+            }
             if let Some(progress) = &entry.progress {
                 totals.checkpoint = progress.checkpoint;
                 totals.floor = totals.floor.max(progress.floor);

@@ -127,6 +127,7 @@ impl Member {
             }
             WalRecord::ForgottenTerm { term, .. } => self.forgotten_term = Some(term),
             WalRecord::Identity { incarnation, .. } => self.set_incarnation(incarnation),
+            WalRecord::Checkpoint(checkpoint) => self.log = Log::from_checkpoint(*checkpoint),
         }
     }
 

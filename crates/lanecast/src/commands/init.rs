@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use lanecast_protocol::{ProxyConfig, ProxyScope, Settings};
+use lanecast_protocol::{HistoryPolicy, ProxyConfig, ProxyScope, RetentionConfig, Settings};
 use lanecast_storage::{DataDirectory, NodeIdentity};
 use lanecast_transport::{ClusterDirectory, InitOptions, initialize_cluster};
 
@@ -60,6 +60,21 @@ pub struct Arguments {
     /// The name of the state machine whose results gateways report.
     #[arg(long, value_name = "NAME", default_value_t = Settings::default().state_machine)]
     state_machine: String,
+    /// What happens to the log that snapshots cover.
+    #[arg(long, value_name = "keep|archive|discard", default_value = "keep")]
+    history: HistoryPolicy,
+    /// The archive: a directory or an s3:// URL. `--history archive` requires it.
+    #[arg(long, value_name = "URL")]
+    archive_url: Option<String>,
+    /// How much log stays behind the point that may be trimmed.
+    #[arg(long, default_value_t = RetentionConfig::default().log_retention_s)]
+    log_retention_s: f64,
+    /// The time between the snapshots of replicas.
+    #[arg(long, default_value_t = RetentionConfig::default().snapshot_interval_s)]
+    snapshot_interval_s: f64,
+    /// The time between the checkpoints from which a lane node restarts.
+    #[arg(long, default_value_t = RetentionConfig::default().checkpoint_interval_s)]
+    checkpoint_interval_s: f64,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -122,6 +137,13 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
             failure_timeout_ms: arguments.failure_timeout_ms,
             state_machine: arguments.state_machine,
             ..Settings::default()
+        },
+        retention: RetentionConfig {
+            history: arguments.history,
+            archive_url: arguments.archive_url,
+            log_retention_s: arguments.log_retention_s,
+            snapshot_interval_s: arguments.snapshot_interval_s,
+            checkpoint_interval_s: arguments.checkpoint_interval_s,
         },
     })
 }

@@ -25,6 +25,7 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         replica_count: choose_item(random, &[2, 2, 2, 3]),
         gateway_count: choose_item(random, &[0, 0, 2]),
         aggregator_count: choose_item(random, &[0, 0, 2]),
+        retention: defaults.retention,
         settings: Settings {
             round_ms,
             failure_timeout_ms: defaults.settings.failure_timeout_ms.max(3 * round_ms),

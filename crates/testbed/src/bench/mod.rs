@@ -65,6 +65,7 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
         topology: Some(workload.topology.clone()),
         bank_count: workload.traffic.bank_count,
         proxy_scope: workload.select_proxy_scope(),
+        retention: workload.retention.clone(),
         seed: workload.seed,
         log_directory: options.log_directory.clone(),
         trace_directory: Some(trace_directory.clone()),

@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanecast_protocol::{ClusterConfig, ProxyScope, Role};
+use lanecast_protocol::{ClusterConfig, ProxyScope, RetentionConfig, Role};
 use lanecast_transport::{ClusterDirectory, load_cluster_config};
 
 use super::ClusterOptions;
@@ -74,6 +74,7 @@ fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortR
     for (regions, rtt_ms) in topology.get_round_trips_ms() {
         command.arg(format!("--rtt-ms={regions}={rtt_ms}"));
     }
+    command.args(format_retention_flags(&options.retention));
     super::process::announce_parent(&mut command);
     let output = (command.stdin(Stdio::null()).output())
         .with_context(|| format!("cannot run {}", options.binary.display()))?;
@@ -85,6 +86,17 @@ fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortR
         message.trim()
     );
     Ok(ports)
+}
+
+fn format_retention_flags(retention: &RetentionConfig) -> Vec<String> {
+    let mut flags = vec![
+        format!("--history={:?}", retention.history).to_lowercase(),
+        format!("--log-retention-s={}", retention.log_retention_s),
+        format!("--snapshot-interval-s={}", retention.snapshot_interval_s),
+        format!("--checkpoint-interval-s={}", retention.checkpoint_interval_s),
+    ];
+    flags.extend(retention.archive_url.iter().map(|url| format!("--archive-url={url}")));
+    flags
 }
 
 fn compare_topology(topology: &Topology, config: &ClusterConfig) -> Result<()> {

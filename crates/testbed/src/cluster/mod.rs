@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use lanecast_protocol::{ClusterConfig, NodeId, ProxyScope, Role};
+use lanecast_protocol::{ClusterConfig, NodeId, ProxyScope, RetentionConfig, Role};
 use lanecast_transport::{ClientCredentials, ClusterDirectory, raise_open_file_limit};
 use rustix::process::Signal;
 use serde_json::json;
@@ -42,7 +42,8 @@ const PREFERRED_LEADER_TIMEOUT: Duration = Duration::from_secs(15);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The settings of a [`LocalCluster`]. `bank_count` and `proxy_scope` apply to a new cluster only.
+/// The settings of a [`LocalCluster`]. `bank_count`, `proxy_scope` and `retention` apply to a new
+/// cluster only.
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
     /// The `lanecast` executable.
@@ -53,6 +54,7 @@ pub struct ClusterOptions {
     pub topology: Option<Topology>,
     pub bank_count: u32,
     pub proxy_scope: ProxyScope,
+    pub retention: RetentionConfig,
     /// The seed of the link emulator's jitter.
     pub seed: u64,
     /// Receives one `NAME.log` per process. The default is `logs` in `directory`.
@@ -74,6 +76,7 @@ impl ClusterOptions {
             topology: None,
             bank_count: 6,
             proxy_scope: ProxyScope::CrossRegion,
+            retention: RetentionConfig::default(),
             seed: 0,
             log_directory: None,
             trace_directory: None,

@@ -12,7 +12,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use lanecast_protocol::ProxyScope;
+use lanecast_protocol::{ProxyScope, RetentionConfig};
 use serde::Deserialize;
 
 pub use event::{Action, Event, Target};
@@ -25,6 +25,8 @@ pub struct Workload {
     pub topology: Topology,
     #[serde(default)]
     pub traffic: Traffic,
+    #[serde(default)]
+    pub retention: RetentionConfig,
     pub phases: Vec<Phase>,
     #[serde(default)]
     pub events: Vec<Event>,

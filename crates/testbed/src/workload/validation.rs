@@ -22,6 +22,7 @@ const TRANSACTION_BYTES_MIN: usize = 64;
 
 pub fn validate_workload(workload: &Workload) -> Result<()> {
     validate_topology(&workload.topology)?;
+    workload.retention.validate()?;
     validate_traffic(workload)?;
     validate_region_weights(workload)?;
     validate_phases(workload)?;

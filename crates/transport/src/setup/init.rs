@@ -14,7 +14,7 @@ use std::thread;
 use lanecast_protocol::limits::LANE_COUNT_MAX;
 use lanecast_protocol::{
     CLUSTER_FORMAT_VERSION, ClientId, ClientIdentity, ClusterConfig, ClusterId, ConfigError,
-    NodeConfig, NodeId, ProxyConfig, Role, Settings, place_lanes,
+    NodeConfig, NodeId, ProxyConfig, RetentionConfig, Role, Settings, place_lanes,
 };
 
 use super::authority::{Authority, KeyMaterial};
@@ -55,6 +55,7 @@ pub struct InitOptions {
     pub base_port: u16,
     pub proxy: Option<ProxyConfig>,
     pub settings: Settings,
+    pub retention: RetentionConfig,
 }
 
 impl Default for InitOptions {
@@ -72,6 +73,7 @@ impl Default for InitOptions {
             base_port: 7400,
             proxy: None,
             settings: Settings::default(),
+            retention: RetentionConfig::default(),
         }
     }
 }
@@ -124,6 +126,7 @@ fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
         regions: options.regions.clone(),
         rtt_ms: options.rtt_ms.clone(),
         settings: options.settings.clone(),
+        retention: options.retention.clone(),
         proxy: options.proxy.clone(),
         nodes: build_nodes(options)?,
         lanes: Vec::new(),

@@ -78,6 +78,7 @@ impl Harness {
             regions: vec!["east".into(), "west".into()],
             rtt_ms: [("east-west".to_owned(), 80.0)].into(),
             settings: Settings { failure_timeout_ms: 40, ..Settings::default() },
+            retention: Default::default(),
             proxy: None,
             nodes: (0..).zip(regions).map(build_node).collect(),
             lanes: Vec::new(),

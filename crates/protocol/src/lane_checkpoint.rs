@@ -1,0 +1,31 @@
+//! What stands in for the start of a lane's log.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BatchHeader, Checkpoint, LaneId, LogIndex, LogPoint, MemberId};
+
+/// Totals over a committed log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommittedTotals {
+    pub checkpoint: Checkpoint,
+    pub floor: Checkpoint,
+    pub transaction_count: u64,
+    pub term_count: u64,
+    /// The last entry that holds a batch, or 0.
+    pub last_batch_index: LogIndex,
+}
+
+/// All that replay needs to continue one lane after the committed entry `point`, given an ID index
+/// that holds the lane's batches through `totals.last_batch_index`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LaneCheckpoint {
+    pub lane: LaneId,
+    pub point: LogPoint,
+    /// The voters in force at `point`.
+    pub voters: Box<[MemberId]>,
+    /// The index at which `voters` took effect.
+    pub voters_index: LogIndex,
+    pub totals: CommittedTotals,
+    /// The batches through `point` whose round is after `totals.floor.round`.
+    pub headers: Vec<BatchHeader>,
+}

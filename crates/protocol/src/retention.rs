@@ -1,0 +1,93 @@
+//! The `[retention]` table of cluster and workload files.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::de::IntoDeserializer;
+use serde::{Deserialize, Serialize};
+
+use crate::ConfigError;
+
+/// The limit on each duration: 10 years.
+const DURATION_S_MAX: f64 = 315_360_000.0;
+
+/// What happens to the part of the log that snapshots cover.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HistoryPolicy {
+    /// Nothing is deleted.
+    #[default]
+    Keep,
+    /// Lanes delete it once the archive holds it.
+    Archive,
+    /// Lanes delete it.
+    Discard,
+}
+
+impl FromStr for HistoryPolicy {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<HistoryPolicy, Self::Err> {
+        HistoryPolicy::deserialize(text.into_deserializer())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct RetentionConfig {
+    pub history: HistoryPolicy,
+    /// A directory or an `s3://` URL. [`HistoryPolicy::Archive`] requires it.
+    pub archive_url: Option<String>,
+    /// How much log stays behind the point that may be trimmed, so that replicas can replay it.
+    pub log_retention_s: f64,
+    /// Replicas take snapshots at the rounds that are multiples of this.
+    pub snapshot_interval_s: f64,
+    /// The time between the checkpoints from which a lane node restarts.
+    pub checkpoint_interval_s: f64,
+}
+
+impl Default for RetentionConfig {
+    fn default() -> RetentionConfig {
+        RetentionConfig {
+            history: HistoryPolicy::Keep,
+            archive_url: None,
+            log_retention_s: 60.0,
+            snapshot_interval_s: 60.0,
+            checkpoint_interval_s: 5.0,
+        }
+    }
+}
+
+impl RetentionConfig {
+    pub fn get_log_retention(&self) -> Duration {
+        Duration::from_secs_f64(self.log_retention_s)
+    }
+
+    pub fn get_snapshot_interval(&self) -> Duration {
+        Duration::from_secs_f64(self.snapshot_interval_s)
+    }
+
+    pub fn get_checkpoint_interval(&self) -> Duration {
+        Duration::from_secs_f64(self.checkpoint_interval_s)
+    }
+
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        for (name, value, min) in [
+            ("log_retention_s", self.log_retention_s, 0.0),
+            ("snapshot_interval_s", self.snapshot_interval_s, 0.01),
+            ("checkpoint_interval_s", self.checkpoint_interval_s, 0.01),
+        ] {
+            if !(min..=DURATION_S_MAX).contains(&value) {
+                return Err(ConfigError::Invalid(format!(
+                    "retention.{name}={value} is outside {min}..={DURATION_S_MAX}"
+                )));
+            }
+        }
+        let has_archive_url = self.archive_url.as_ref().is_some_and(|url| !url.is_empty());
+        if self.history == HistoryPolicy::Archive && !has_archive_url {
+            let message = "retention.history=\"archive\" requires retention.archive_url";
+            return Err(ConfigError::Invalid(message.to_owned()));
+        }
+        Ok(())
+    }
+}
