@@ -2,22 +2,18 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::Timestamp;
+use lanecast_protocol::{AdaptiveTimeout, Timestamp};
 
 /// The limit on the adaptive timeout. The round trip is added to it.
 const TIMEOUT_MAX: Duration = Duration::from_secs(1);
-/// The time constant with which the longest observed gap is forgotten.
-const GAP_DECAY_TIME: Duration = Duration::from_secs(5);
 const CONFIRMATION_DELAY_MIN: Duration = Duration::from_millis(1);
 /// Two of the gateway's frame intervals, for a stall that stopped both processes.
 const CONFIRMATION_DELAY_MAX: Duration = Duration::from_millis(20);
 
 #[derive(Debug)]
 pub(super) struct FailureDetector {
-    timeout_min: Duration,
+    timeout: AdaptiveTimeout,
     round_trip: Duration,
-    /// A decaying maximum of the gaps between frames.
-    peak_gap: Duration,
     /// The start of the current gap, while a frame is owed.
     gap_start: Option<Timestamp>,
     /// Set by the first expiry of the timeout; only the second one reports a failure.
@@ -27,16 +23,11 @@ pub(super) struct FailureDetector {
 impl FailureDetector {
     pub fn new(timeout_min: Duration, round_trip: Duration) -> FailureDetector {
         FailureDetector {
-            timeout_min,
+            timeout: AdaptiveTimeout::new(timeout_min, TIMEOUT_MAX),
             round_trip,
-            peak_gap: Duration::ZERO,
             gap_start: None,
             confirmation_time: None,
         }
-    }
-
-    fn compute_timeout(&self) -> Duration {
-        (2 * self.peak_gap).max(self.timeout_min).min(TIMEOUT_MAX)
     }
 
     /// Starts timing a gap at `now`, unless one is being timed.
@@ -48,20 +39,16 @@ impl FailureDetector {
         (self.gap_start, self.confirmation_time) = (None, None);
     }
 
-    /// Ends the current gap. One gap at most doubles the timeout, so that a real pause does not
-    /// delay the detection of the next one by much.
+    /// Ends the current gap.
     pub fn record_frame(&mut self, now: Timestamp) {
         if let Some(gap_start) = self.gap_start {
-            let elapsed = now.duration_since(gap_start);
-            let gap = elapsed.saturating_sub(self.round_trip).min(self.compute_timeout());
-            let decay = self.peak_gap.mul_f32(elapsed.div_duration_f32(GAP_DECAY_TIME).min(1.0));
-            self.peak_gap = self.peak_gap.saturating_sub(decay).max(gap);
+            self.timeout.record_delay(now, now.duration_since(gap_start + self.round_trip));
         }
         self.stop_timer();
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
-        let expiry = self.gap_start? + self.round_trip + self.compute_timeout();
+        let expiry = self.gap_start? + self.round_trip + self.timeout.get_duration();
         Some(self.confirmation_time.unwrap_or(expiry))
     }
 

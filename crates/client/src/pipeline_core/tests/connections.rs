@@ -72,16 +72,17 @@ fn measure_timeout_ms(harness: &mut Harness) -> u64 {
 }
 
 #[test]
-fn the_timeout_rises_with_gaps_to_a_limit_and_decays() {
+fn the_timeout_rises_with_recurring_gaps_to_a_limit_and_decays() {
     let options = ClientOptions { deadline: Duration::MAX, ..build_options() };
     let mut harness = Harness::connect(&["east"], options);
     harness.submit_call(0);
     let mut timeouts_ms = Vec::new();
-    for _ in 0..7 {
+    for _ in 0..30 {
         timeouts_ms.push(measure_timeout_ms(&mut harness));
         harness.deliver_answers(FIRST, Vec::new(), Vec::new());
     }
-    assert_eq!(timeouts_ms, [41, 81, 161, 321, 641, 1001, 1001]);
+    assert_eq!(timeouts_ms[..6], [41, 41, 63, 63, 95, 95]);
+    assert_eq!(timeouts_ms[28..], [1001, 1001]);
     harness.advance_time_with_frames(30_000);
     assert_eq!(measure_timeout_ms(&mut harness), 41);
     assert_eq!(harness.attempts.len(), 1, "there was no other gateway to resend to");
