@@ -31,6 +31,7 @@ Share of the capacity at three times the capacity, without retries of refusals. 
 | Both: 1.125 credits per position, or 4 after 200 ms without a refusal; probes every 100 ms | 0.40, 0.64; 0.82 to 0.87 | Not run |
 | Both: 1.031 rising to 4; probes only without positions (chosen) | 0.42, 0.73; 0.90 to 0.96 | 0.85, 0.95, 0.94, 0.95, 0.95, 0.94; no `unknown` |
 
+A second real run of the last row gave 0.86, 0.94, 0.91, 0.92, 0.91, 0.94.
 The two changes of the last row were not measured apart. The first two seconds are spent reading what
 clients sent before a refusal reached them.
 
