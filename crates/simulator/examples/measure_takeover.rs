@@ -34,16 +34,17 @@ enum Fault {
 struct Arguments {
     #[arg(long, value_delimiter = ',', default_value = "pause,kill")]
     faults: Vec<Fault>,
-    /// The faulty node is the leader of each of these lanes in turn; lane 0 is in east, 1 in central.
+    /// The regions of the faulty node: 0 is east, 1 central and 2 west.
     #[arg(long, value_delimiter = ',', default_value = "0,1,2")]
-    lanes: Vec<u16>,
+    regions: Vec<u16>,
     #[arg(long, default_value_t = 3)]
     member_count: usize,
     #[arg(long, default_value_t = 300)]
     pause_ms: u64,
     #[arg(long, default_value_t = Settings::default().failure_timeout_ms)]
     failure_timeout_ms: u64,
-    #[arg(long, default_value_t = 3)]
+    /// Each seed selects the next node of the region.
+    #[arg(long, default_value_t = 4)]
     seed_count: u64,
 }
 
@@ -165,10 +166,11 @@ impl Run {
 }
 
 /// Returns the columns of one row.
-fn measure_fault(arguments: &Arguments, fault: Fault, lane: LaneId, seed: u64) -> [u128; 7] {
+fn measure_fault(arguments: &Arguments, fault: Fault, region: u16, seed: u64) -> [u128; 7] {
     let mut run = Run::start(arguments, seed);
     let (start, initial_election_count) = (run.cluster.get_time(), run.count_elections());
     let pause = Duration::from_millis(arguments.pause_ms);
+    let lane = LaneId(region % 3 + 3 * (seed % 21) as u16);
     let end = run.inject_fault(fault, run.cluster.get_leader(lane), pause, seed);
     run.run_for(EVENT_WINDOW + Duration::from_secs(1));
     [
@@ -187,19 +189,19 @@ fn main() {
     println!("| Fault | Stall | Gap | Event p99 | Maximum | Return gap | Return p99 | Elections |");
     println!("|---|---|---|---|---|---|---|---|");
     for &fault in &arguments.faults {
-        let measure_worst = move |lane| {
+        let measure_worst = move |region| {
             let rows =
-                (0..arguments.seed_count).map(|it| measure_fault(arguments, fault, lane, it));
+                (0..arguments.seed_count).map(|it| measure_fault(arguments, fault, region, it));
             rows.fold([0; 7], |worst, row| {
                 std::array::from_fn(|index| row[index].max(worst[index]))
             })
         };
         std::thread::scope(|scope| {
-            let spawn = |&lane| (lane, scope.spawn(move || measure_worst(LaneId(lane))));
-            for (lane, thread) in arguments.lanes.iter().map(spawn).collect::<Vec<_>>() {
+            let spawn = |&region| (region, scope.spawn(move || measure_worst(region)));
+            for (region, thread) in arguments.regions.iter().map(spawn).collect::<Vec<_>>() {
                 let columns = thread.join().expect("the run passes").map(|it| it.to_string());
-                let region = ["east", "central", "west"][usize::from(lane) % 3];
-                println!("| {fault:?}, {region} | {} |", columns.join(" | "));
+                let name = ["east", "central", "west"][usize::from(region) % 3];
+                println!("| {fault:?}, {name} | {} |", columns.join(" | "));
             }
         });
     }
