@@ -160,7 +160,7 @@ impl OrderedStream {
             return;
         };
         let time = self.detector_clock.get_time();
-        source.record_message(time, !feed.entries.is_empty());
+        source.record_message(time);
         lane.handle_feed(time, feed, &mut self.merger, &mut self.sources);
     }
 

@@ -22,8 +22,6 @@ pub(super) struct Source {
     /// The time that a response may take beyond `round_trip`.
     response_timeout: AdaptiveTimeout,
     last_message_at: Option<DetectorTime>,
-    /// Whether that message had entries, so that the next round should bring more.
-    is_streaming: bool,
     /// The time of the oldest request since the last message.
     unanswered_since: Option<DetectorTime>,
     suspected_until: DetectorTime,
@@ -38,9 +36,8 @@ impl Source {
         Source {
             round_trip,
             failure_timeout,
-            response_timeout: AdaptiveTimeout::new(failure_timeout / 6, RESPONSE_TIMEOUT_MAX),
+            response_timeout: AdaptiveTimeout::new(failure_timeout / 4, RESPONSE_TIMEOUT_MAX),
             last_message_at: None,
-            is_streaming: false,
             unanswered_since: None,
             suspected_until: Timestamp(0),
             renew_at: None,
@@ -66,23 +63,23 @@ impl Source {
         self.is_request_due = true;
     }
 
-    pub fn record_message(&mut self, time: DetectorTime, has_entries: bool) {
+    pub fn record_message(&mut self, time: DetectorTime) {
         if let Some(sent_at) = self.unanswered_since.take()
             && self.last_message_at.is_some()
         {
             let delay = time.duration_since(sent_at).saturating_sub(self.round_trip);
             self.response_timeout.record_delay(time, delay);
         }
-        (self.last_message_at, self.is_streaming) = (Some(time), has_entries);
+        self.last_message_at = Some(time);
         self.suspected_until = time;
     }
 
     /// Returns whether a request is due: a cursor changed, the lease needs renewal, or the source
-    /// has been silent for two thirds of its silence timeout.
+    /// has been silent for half of the failure timeout.
     pub fn needs_request(&self, now: Timestamp, time: DetectorTime) -> bool {
         let is_idle = self.unanswered_since.is_none()
             && !self.is_suspected(time)
-            && self.is_silent_for(time, self.get_silence_timeout() * 2 / 3);
+            && self.is_silent_for(time, self.failure_timeout / 2);
         self.is_request_due || self.renew_at.is_some_and(|renew_at| now >= renew_at || is_idle)
     }
 
@@ -97,7 +94,7 @@ impl Source {
     pub fn poll_failure(&mut self, time: DetectorTime) -> bool {
         let timeout = self.round_trip + self.get_response_timeout();
         let has_failed = self.unanswered_since.is_some_and(|sent_at| time >= sent_at + timeout)
-            && self.is_silent_for(time, self.get_silence_timeout());
+            && self.is_silent_for(time, self.failure_timeout);
         if has_failed {
             self.unanswered_since = None;
             self.suspected_until = time + SUSPICION_DURATION;
@@ -110,12 +107,6 @@ impl Source {
         if self.last_message_at.is_some() {
             self.response_timeout.record_delay(time, Duration::MAX);
         }
-    }
-
-    /// A stream that breaks off is left sooner than a leader is: a needless switch costs little, and
-    /// the next source may be a round trip away.
-    fn get_silence_timeout(&self) -> Duration {
-        if self.is_streaming { self.failure_timeout / 2 } else { self.failure_timeout }
     }
 
     fn get_response_timeout(&self) -> Duration {
