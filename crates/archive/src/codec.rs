@@ -1,0 +1,46 @@
+//! The fields that segments and blocks share. Integers are little-endian.
+
+use bytes::{Buf, BufMut, Bytes};
+use lanecast_protocol::ClusterId;
+
+use crate::FormatError;
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+
+pub(crate) fn write_header(magic: &str, cluster_id: ClusterId, output: &mut Vec<u8>) {
+    output.put_slice(magic.as_bytes());
+    output.put_u32_le(FORMAT_VERSION);
+    output.put_slice(&cluster_id.0);
+}
+
+pub(crate) fn read_header(
+    magic: &'static str,
+    input: &mut Bytes,
+) -> Result<ClusterId, FormatError> {
+    if read_slice(input, magic.len())? != magic.as_bytes() {
+        return Err(FormatError::WrongMagic(magic));
+    }
+    match input.try_get_u32_le()? {
+        FORMAT_VERSION => read_array(input).map(ClusterId),
+        version => Err(FormatError::UnknownVersion(version)),
+    }
+}
+
+pub(crate) fn read_slice(input: &mut Bytes, byte_count: usize) -> Result<Bytes, FormatError> {
+    (byte_count <= input.len()).then(|| input.split_to(byte_count)).ok_or(FormatError::Truncated)
+}
+
+pub(crate) fn read_array<const N: usize>(input: &mut Bytes) -> Result<[u8; N], FormatError> {
+    let mut array = [0; N];
+    input.try_copy_to_slice(&mut array)?;
+    Ok(array)
+}
+
+pub(crate) fn check_cluster(actual: ClusterId, expected: ClusterId) -> Result<(), FormatError> {
+    (actual == expected).then_some(()).ok_or(FormatError::ForeignCluster { actual, expected })
+}
+
+pub(crate) fn check_field(name: &str, actual: u64, expected: u64) -> Result<(), FormatError> {
+    let describe_mismatch = || format!("the object has {name}={actual}; expected {expected}");
+    (actual == expected).then_some(()).ok_or_else(|| FormatError::InvalidField(describe_mismatch()))
+}

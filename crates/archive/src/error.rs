@@ -1,0 +1,57 @@
+//! The errors of the archive.
+
+use lanecast_protocol::{ClusterId, Position};
+
+/// The reason why an operation on the archive failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("cannot use the archive: {0}")]
+    Setup(String),
+    /// The message of `object_store` includes those of its sources.
+    #[error("cannot access the archive: {0}")]
+    Store(object_store::Error),
+    /// The segment, or a block that it lists, is missing or is not what the chain requires.
+    #[error("{} is invalid: {cause}", crate::segment::format_segment_name(*sequence))]
+    InvalidSegment { sequence: u64, cause: String },
+    #[error("the archive ends at position={end}, and does not hold position={position}")]
+    PositionNotArchived { position: Position, end: Position },
+}
+
+impl ArchiveError {
+    pub(crate) fn new_invalid_segment(sequence: u64, cause: impl ToString) -> ArchiveError {
+        ArchiveError::InvalidSegment { sequence, cause: cause.to_string() }
+    }
+}
+
+impl From<object_store::Error> for ArchiveError {
+    fn from(error: object_store::Error) -> ArchiveError {
+        ArchiveError::Store(error)
+    }
+}
+
+/// The reason why bytes are not the expected segment or block.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    #[error("the object is missing")]
+    Missing,
+    #[error("the object has byte_count={byte_count}; the limit is {bytes_max}")]
+    TooLarge { byte_count: u64, bytes_max: u64 },
+    #[error("the object's bytes do not match its hash")]
+    HashMismatch,
+    #[error("the object does not start with the magic {0:?}")]
+    WrongMagic(&'static str),
+    #[error("the object has format_version={0}; expected {expected}", expected = crate::codec::FORMAT_VERSION)]
+    UnknownVersion(u32),
+    #[error("the object belongs to cluster_id={actual}; expected {expected}")]
+    ForeignCluster { actual: ClusterId, expected: ClusterId },
+    #[error("the object ends before its last field")]
+    Truncated,
+    #[error("{0}")]
+    InvalidField(String),
+}
+
+impl From<bytes::TryGetError> for FormatError {
+    fn from(_: bytes::TryGetError) -> FormatError {
+        FormatError::Truncated
+    }
+}

@@ -1,0 +1,27 @@
+//! The archive of the global order and its results, in a directory or an S3 bucket.
+//!
+//! *Blocks* hold the transactions, and are named by their content, so any number of writers can
+//! upload them in parallel. *Segments* are small, numbered and hash-chained, and list the blocks.
+//! A segment is created only if its number is unused, so the chain never forks. See
+//! `docs/archive.md`.
+
+mod block;
+mod codec;
+mod error;
+mod location;
+mod request;
+mod segment;
+mod store;
+mod verify;
+mod worker;
+
+pub use block::{ArchivedBatch, BlockReference, decode_block, encode_block};
+pub use error::{ArchiveError, FormatError};
+pub use request::{ArchiveReply, ArchiveRequest, BlockContents};
+pub use segment::{SEGMENT_BLOCK_COUNT_MAX, Segment, SegmentContents, SegmentEnd};
+pub use store::Archive;
+pub use verify::{Verification, VerifyOptions, verify_archive};
+pub use worker::{ArchiveWorker, list_variables};
+
+/// A BLAKE3 hash.
+pub type ObjectHash = [u8; 32];

@@ -1,0 +1,89 @@
+//! The operations of the archive as values, for logic without I/O.
+
+use std::sync::Arc;
+
+use lanecast_protocol::{ClusterId, Position};
+
+use crate::{Archive, ArchiveError, ArchivedBatch, BlockReference, Segment};
+
+/// Each request gets exactly one reply, after any delay and in any order.
+#[derive(Clone, Debug)]
+pub enum ArchiveRequest {
+    /// See [`Archive::read_head`].
+    ReadHead { known: Option<Arc<Segment>> },
+    /// See [`Archive::append_segment`].
+    AppendSegment(Arc<Segment>),
+    /// See [`Archive::write_block`].
+    WriteBlock { request_id: u64, batches: Vec<ArchivedBatch> },
+    /// Reads the block that holds `position`; see [`Archive::find_segment`].
+    ReadBlock { request_id: u64, position: Position, head: Arc<Segment>, hint: Arc<Segment> },
+}
+
+#[derive(Debug)]
+pub struct BlockContents {
+    /// The segment that lists the block.
+    pub segment: Arc<Segment>,
+    pub batches: Vec<ArchivedBatch>,
+}
+
+#[derive(Debug)]
+pub enum ArchiveReply {
+    /// The reply to `ReadHead` and to `AppendSegment`.
+    Head(Result<Option<Arc<Segment>>, ArchiveError>),
+    BlockWritten { request_id: u64, result: Result<BlockReference, ArchiveError> },
+    BlockRead { request_id: u64, result: Result<BlockContents, ArchiveError> },
+}
+
+impl ArchiveRequest {
+    /// Returns the reply that reports `error`.
+    pub fn build_failure(&self, error: ArchiveError) -> ArchiveReply {
+        match *self {
+            ArchiveRequest::ReadHead { .. } | ArchiveRequest::AppendSegment(_) => {
+                ArchiveReply::Head(Err(error))
+            }
+            ArchiveRequest::WriteBlock { request_id, .. } => {
+                ArchiveReply::BlockWritten { request_id, result: Err(error) }
+            }
+            ArchiveRequest::ReadBlock { request_id, .. } => {
+                ArchiveReply::BlockRead { request_id, result: Err(error) }
+            }
+        }
+    }
+}
+
+impl Archive {
+    pub async fn execute_request(
+        &self,
+        cluster_id: ClusterId,
+        request: ArchiveRequest,
+    ) -> ArchiveReply {
+        match request {
+            ArchiveRequest::ReadHead { known } => {
+                ArchiveReply::Head(self.read_head(cluster_id, known.as_deref()).await)
+            }
+            ArchiveRequest::AppendSegment(segment) => {
+                ArchiveReply::Head(self.append_segment(segment).await)
+            }
+            ArchiveRequest::WriteBlock { request_id, batches } => {
+                let result = self.write_block(cluster_id, batches).await;
+                ArchiveReply::BlockWritten { request_id, result }
+            }
+            ArchiveRequest::ReadBlock { request_id, position, head, hint } => {
+                let result = self.read_block_at(position, &head, hint).await;
+                ArchiveReply::BlockRead { request_id, result }
+            }
+        }
+    }
+
+    async fn read_block_at(
+        &self,
+        position: Position,
+        head: &Segment,
+        hint: Arc<Segment>,
+    ) -> Result<BlockContents, ArchiveError> {
+        let segment = self.find_segment(position, head, hint).await?;
+        let reference = segment.find_block(position).expect("the segment holds the position");
+        let batches = self.read_block(&segment, reference).await?;
+        Ok(BlockContents { segment, batches })
+    }
+}

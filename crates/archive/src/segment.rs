@@ -1,0 +1,198 @@
+//! Segments: the links of the archive's hash chain. Each covers whole rounds.
+//!
+//! ```text
+//! segment = "LCARCSEG", version: u32, cluster_id: [16], sequence: u64, previous_hash: [32],
+//!           first_position: u64, end_round: u64, name_bytes: u16, state_machine,
+//!           lane_count: u16, (index: u64, chain_hash: u64) * lane_count,
+//!           block_count: u16, (end_position: u64, hash: [32]) * block_count,
+//!           has_sample: u8, (position: u64, chain_hash: [32], state_digest: [32]) * has_sample,
+//!           hash: [32]
+//! ```
+
+use bytes::{Buf, BufMut, Bytes};
+use lanecast_protocol::{
+    ChainHash, Checkpoint, ClusterId, EntryId, LogIndex, Position, Round, StateSample,
+};
+
+use crate::codec::{check_field, read_array, read_header, read_slice, write_header};
+use crate::{BlockReference, FormatError, ObjectHash};
+
+const MAGIC: &str = "LCARCSEG";
+pub(crate) const SEGMENT_BYTES_MAX: u64 = 1 << 20;
+/// The most blocks that a writer lists in one segment.
+pub const SEGMENT_BLOCK_COUNT_MAX: usize = 1024;
+
+/// Returns the path of a segment within the archive.
+pub(crate) fn format_segment_name(sequence: u64) -> String {
+    format!("segments/{sequence:020}")
+}
+
+/// The round boundary at which a segment ends.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentEnd {
+    pub checkpoint: Checkpoint,
+    /// For each lane, the entry after which its log continues the archive.
+    pub entries: Vec<EntryId>,
+}
+
+/// What a writer adds to the archive.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SegmentContents {
+    /// The name of the state machine that produced the results.
+    pub state_machine: String,
+    /// Consecutive, from the end of the previous segment to `end`. An idle order has none.
+    pub blocks: Vec<BlockReference>,
+    pub end: SegmentEnd,
+    /// The writer's hashes at the end of one of this segment's batches.
+    pub sample: Option<StateSample>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Segment {
+    pub cluster_id: ClusterId,
+    /// Counts from 0.
+    pub sequence: u64,
+    /// All zeros in the first segment.
+    pub previous_hash: ObjectHash,
+    pub first_position: Position,
+    pub contents: SegmentContents,
+    /// The hash of the encoding of the other fields.
+    pub hash: ObjectHash,
+}
+
+/// Returns the `sequence`, `previous_hash` and `first_position` of the segment after `previous`.
+fn compute_link(previous: Option<&Segment>) -> (u64, ObjectHash, Position) {
+    previous.map_or_else(Default::default, |it| (it.sequence + 1, it.hash, it.get_end_position()))
+}
+
+impl Segment {
+    /// Creates the segment that follows `previous`.
+    pub fn new(
+        cluster_id: ClusterId,
+        previous: Option<&Segment>,
+        contents: SegmentContents,
+    ) -> Segment {
+        let (sequence, previous_hash, first_position) = compute_link(previous);
+        let end_position = contents.blocks.iter().fold(first_position, |position, block| {
+            assert_eq!(block.first_position, position, "gap in segment={sequence}");
+            block.end_position
+        });
+        assert_eq!(end_position, contents.end.checkpoint.position, "gap in segment={sequence}");
+        assert!(contents.blocks.len() <= SEGMENT_BLOCK_COUNT_MAX);
+        let mut segment =
+            Segment { cluster_id, sequence, previous_hash, first_position, contents, hash: [0; 32] };
+        segment.hash = blake3::hash(&segment.encode_fields()).into();
+        segment
+    }
+
+    pub fn get_end_position(&self) -> Position {
+        self.contents.end.checkpoint.position
+    }
+
+    /// Returns the block that holds `position`.
+    pub fn find_block(&self, position: Position) -> Option<&BlockReference> {
+        let blocks = &self.contents.blocks;
+        let index = blocks.partition_point(|block| block.end_position <= position);
+        blocks.get(index).filter(|block| block.first_position <= position)
+    }
+
+    /// Checks that this segment directly follows `previous` in the chain.
+    pub fn check_link(&self, previous: Option<&Segment>) -> Result<(), FormatError> {
+        let (sequence, previous_hash, first_position) = compute_link(previous);
+        check_field("sequence", self.sequence, sequence)?;
+        if self.previous_hash != previous_hash {
+            return Err(FormatError::InvalidField(format!(
+                "the object has previous_hash={}; expected {}",
+                hex::encode(self.previous_hash),
+                hex::encode(previous_hash)
+            )));
+        }
+        check_field("first_position", self.first_position.0, first_position.0)
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let mut output = self.encode_fields();
+        output.put_slice(&self.hash);
+        output.into()
+    }
+
+    pub fn decode(object: Bytes) -> Result<Segment, FormatError> {
+        let (fields, &hash) = object.split_last_chunk().ok_or(FormatError::Truncated)?;
+        if blake3::hash(fields) != hash {
+            return Err(FormatError::HashMismatch);
+        }
+        let input = &mut object.slice(..fields.len());
+        let cluster_id = read_header(MAGIC, input)?;
+        let (sequence, previous_hash) = (input.try_get_u64_le()?, read_array(input)?);
+        let first_position = Position(input.try_get_u64_le()?);
+        let contents = read_contents(first_position, input)?;
+        check_field("trailing_bytes", input.len() as u64, 0)?;
+        Ok(Segment { cluster_id, sequence, previous_hash, first_position, contents, hash })
+    }
+
+    fn encode_fields(&self) -> Vec<u8> {
+        let SegmentContents { state_machine, blocks, end, sample } = &self.contents;
+        let convert_length = |length| u16::try_from(length).expect("a length exceeds 65535");
+        let mut output = Vec::new();
+        write_header(MAGIC, self.cluster_id, &mut output);
+        output.put_u64_le(self.sequence);
+        output.put_slice(&self.previous_hash);
+        output.put_u64_le(self.first_position.0);
+        output.put_u64_le(end.checkpoint.round.0);
+        output.put_u16_le(convert_length(state_machine.len()));
+        output.put_slice(state_machine.as_bytes());
+        output.put_u16_le(convert_length(end.entries.len()));
+        for entry in &end.entries {
+            output.put_u64_le(entry.index.0);
+            output.put_u64_le(entry.hash.0);
+        }
+        output.put_u16_le(convert_length(blocks.len()));
+        for block in blocks {
+            output.put_u64_le(block.end_position.0);
+            output.put_slice(&block.hash);
+        }
+        output.put_u8(sample.is_some().into());
+        if let Some(sample) = sample {
+            output.put_u64_le(sample.position.0);
+            output.put_slice(&sample.chain_hash);
+            output.put_slice(&sample.state_digest);
+        }
+        output
+    }
+}
+
+fn read_contents(
+    mut position: Position,
+    input: &mut Bytes,
+) -> Result<SegmentContents, FormatError> {
+    let round = Round(input.try_get_u64_le()?);
+    let name_bytes = input.try_get_u16_le()?;
+    let state_machine = String::from_utf8(read_slice(input, name_bytes.into())?.into())
+        .map_err(|_| FormatError::InvalidField("state_machine is not UTF-8".to_owned()))?;
+    let mut entries = Vec::new();
+    for _ in 0..input.try_get_u16_le()? {
+        let (index, hash) = (LogIndex(input.try_get_u64_le()?), ChainHash(input.try_get_u64_le()?));
+        entries.push(EntryId { index, hash });
+    }
+    let mut blocks = Vec::new();
+    for _ in 0..input.try_get_u16_le()? {
+        let (end_position, hash) = (Position(input.try_get_u64_le()?), read_array(input)?);
+        if end_position <= position {
+            let cause = format!("a block has the empty range {position}..{end_position}");
+            return Err(FormatError::InvalidField(cause));
+        }
+        blocks.push(BlockReference { first_position: position, end_position, hash });
+        position = end_position;
+    }
+    let sample = match input.try_get_u8()? {
+        0 => None,
+        1 => Some(StateSample {
+            position: Position(input.try_get_u64_le()?),
+            chain_hash: read_array(input)?,
+            state_digest: read_array(input)?,
+        }),
+        flag => return Err(FormatError::InvalidField(format!("has_sample={flag} is not 0 or 1"))),
+    };
+    let end = SegmentEnd { checkpoint: Checkpoint { round, position }, entries };
+    Ok(SegmentContents { state_machine, blocks, end, sample })
+}
