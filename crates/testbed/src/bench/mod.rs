@@ -27,7 +27,7 @@ use crate::cluster::{ClusterOptions, ClusterStatus, LocalCluster, OPERATOR_NAME}
 use crate::load::clock::{
     MILLISECOND, RunClock, RunTime, convert_from_seconds, convert_to_seconds,
 };
-use crate::load::{AccountLayout, LoadGenerator, OperatorLog};
+use crate::load::{AccountLayout, LoadGenerator, MachineUse, OperatorLog};
 use crate::progress::Progress;
 use crate::report::{Report, ResourceSample, RunRecord, Window};
 use crate::workload::Workload;
@@ -83,8 +83,15 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
     let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
     let bank_indexes = Vec::from_iter(0..workload.traffic.bank_count as usize);
-    let generator =
-        LoadGenerator::connect_banks(workload, &bank_indexes, config, layout, clock).await?;
+    let generator = LoadGenerator::connect_banks(
+        workload,
+        &bank_indexes,
+        config,
+        layout,
+        clock,
+        MachineUse::Shared,
+    )
+    .await?;
     cluster.wait_until_ready().await?;
 
     let (run, mut operator_logs) = run_load(workload, cluster, generator, clock, &progress).await?;

@@ -28,6 +28,7 @@ pub use accounts::{AccountLayout, build_interest_run, build_marker};
 use clock::{RunClock, RunTime};
 pub use distribution::compute_bank_shares;
 pub use operator::OperatorLog;
+pub use pacing::MachineUse;
 pub use posting::{PostingGenerator, TransactionBuffer};
 pub use record::{AttemptKind, AttemptLog, AttemptRecord, BankLog, PostingOutcome, record_event};
 use worker::{Control, SharedState};
@@ -57,6 +58,7 @@ impl LoadGenerator {
         config: Arc<ClusterConfig>,
         directory: ClusterDirectory,
         clock: RunClock,
+        machine_use: MachineUse,
     ) -> Result<LoadGenerator> {
         let bank_shares = compute_bank_shares(workload);
         let peak_rate = workload.compute_peak_rate();
@@ -74,7 +76,7 @@ impl LoadGenerator {
         });
         let mut generator = LoadGenerator { shared, controls: Vec::new(), threads: Vec::new() };
         for rate_indexes in
-            pacing::assign_banks(&bank_rates, thread::available_parallelism()?.get())
+            pacing::assign_banks(&bank_rates, thread::available_parallelism()?.get(), machine_use)
         {
             let bank_indexes: Vec<_> =
                 rate_indexes.iter().map(|&index| bank_indexes[index]).collect();

@@ -19,14 +19,30 @@ fn estimate_cores(bank_rate: f64) -> f64 {
     (bank_rate * POSTING_COST_US + flush_rate * FLUSH_COST_US) / 1e6
 }
 
+/// Whether a load generator shares its machine with the cluster.
+#[derive(Clone, Copy, Debug)]
+pub enum MachineUse {
+    /// It uses as few threads as keep the schedule.
+    Shared,
+    /// It uses all the threads that it may, since sending costs more on a real network.
+    Exclusive,
+}
+
 /// Returns the bank indexes of each thread. It uses at most half of `core_count` threads, and gives
 /// each bank, the costliest first, to the least loaded one.
-pub fn assign_banks(bank_rates: &[f64], core_count: usize) -> Vec<Vec<usize>> {
+pub fn assign_banks(
+    bank_rates: &[f64],
+    core_count: usize,
+    machine_use: MachineUse,
+) -> Vec<Vec<usize>> {
     let mut costs: Vec<(usize, f64)> =
         bank_rates.iter().map(|&rate| estimate_cores(rate)).enumerate().collect();
     costs.sort_by(|first, second| second.1.total_cmp(&first.1));
     let total_cores: f64 = costs.iter().map(|(_, cores)| cores).sum();
-    let thread_count = (total_cores / THREAD_UTILIZATION).ceil() as usize;
+    let thread_count = match machine_use {
+        MachineUse::Shared => (total_cores / THREAD_UTILIZATION).ceil() as usize,
+        MachineUse::Exclusive => core_count,
+    };
     let thread_count = thread_count.min(core_count / 2).min(bank_rates.len()).max(1);
     let mut threads = vec![(0.0, Vec::new()); thread_count];
     for (bank_index, cores) in costs {
@@ -45,9 +61,10 @@ mod tests {
 
     #[test]
     fn thread_count_follows_the_rate_and_the_cores() {
-        assert_eq!(assign_banks(&[1.0; 900], 32).len(), 1);
-        assert_eq!(assign_banks(&[1000.0; 900], 2).len(), 1);
-        let threads = assign_banks(&[1000.0; 900], 12);
+        assert_eq!(assign_banks(&[1.0; 900], 32, MachineUse::Shared).len(), 1);
+        assert_eq!(assign_banks(&[1.0; 900], 32, MachineUse::Exclusive).len(), 16);
+        assert_eq!(assign_banks(&[1000.0; 900], 2, MachineUse::Shared).len(), 1);
+        let threads = assign_banks(&[1000.0; 900], 12, MachineUse::Shared);
         assert_eq!(threads.iter().map(Vec::len).collect::<Vec<_>>(), [150; 6]);
     }
 }

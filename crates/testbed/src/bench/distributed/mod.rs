@@ -26,7 +26,7 @@ use super::{OPENING_ID_PREFIX, show_load_progress};
 use crate::cluster::{OPERATOR_NAME, ResourceUsage, StatusReader};
 use crate::load::clock::{RunClock, RunTime, convert_from_seconds};
 use crate::load::{
-    AccountLayout, AttemptLog, LoadGenerator, LoadOutcome, OperatorLog, build_marker,
+    AccountLayout, AttemptLog, LoadGenerator, LoadOutcome, MachineUse, OperatorLog, build_marker,
 };
 use crate::progress::Progress;
 use crate::report::{ClientMeasurements, PartSummary, Window};
@@ -83,8 +83,15 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
     let openings = run.open_accounts().await?;
     run.progress.begin_stage(format!("Connecting {} banks", bank_indexes.len()));
     let (config, directory) = (config.clone(), directory.clone());
-    let generator =
-        LoadGenerator::connect_banks(workload, &bank_indexes, config, directory, run.clock).await?;
+    let generator = LoadGenerator::connect_banks(
+        workload,
+        &bank_indexes,
+        config,
+        directory,
+        run.clock,
+        MachineUse::Exclusive,
+    )
+    .await?;
     let initial_election_count = run.count_elections().await;
     let (load, drained_at) = run.run_load(generator).await?;
 
