@@ -2,13 +2,13 @@
 //!
 //! This covers a member that is cut off from its leader, is itself catching up, or holds a diverged
 //! tail. It does not fire for a lane without a leader, whose frontier stands still, nor during a
-//! replay that gains on the frontier.
+//! replay that gains on the frontier, nor for a delivering source that is no later than most others.
 
 use std::time::Duration;
 
 use lanecast_protocol::{LogIndex, Timestamp};
 
-use super::source::DetectorTime;
+use super::source::{DetectorTime, SHARED_LAG_MAX};
 
 /// The most that a large gap extends an observation window, since history arrives in bursts.
 const WINDOW_EXTENSION_MAX: Duration = Duration::from_secs(1);
@@ -43,12 +43,13 @@ impl LagDetector {
     }
 
     /// Returns whether, over a window that ends now, the lane committed nothing or stayed more than
-    /// `tolerance` behind without gaining.
+    /// `tolerance` behind without gaining. `shared_lag` is what other sources are behind too.
     pub fn poll_lag(
         &mut self,
         time: DetectorTime,
         progress: LaneProgress,
         tolerance: Duration,
+        shared_lag: Duration,
     ) -> bool {
         if progress.committed >= progress.frontier {
             self.window = None;
@@ -57,7 +58,7 @@ impl LagDetector {
         if time >= self.detected_at + BACKOFF_DURATION {
             self.backoff_exponent = 0;
         }
-        let tolerance = tolerance * (1 << self.backoff_exponent);
+        let tolerance = tolerance * (1 << self.backoff_exponent) + shared_lag.min(SHARED_LAG_MAX);
         let (started_at, start) = *self.window.get_or_insert((time, progress));
         let start_gap = self.estimate_gap(start);
         if time < started_at + tolerance + start_gap.min(WINDOW_EXTENSION_MAX) {
@@ -65,7 +66,7 @@ impl LagDetector {
         }
         self.window = None;
         let is_lagging = progress.committed == start.committed
-            || self.estimate_gap(progress) >= start_gap.max(tolerance);
+            || self.estimate_gap(progress) >= start_gap.max(tolerance).max(2 * shared_lag);
         if is_lagging {
             self.backoff_exponent = BACKOFF_EXPONENT_MAX.min(self.backoff_exponent + 1);
             self.detected_at = time;
@@ -74,8 +75,8 @@ impl LagDetector {
     }
 
     /// Returns the time in which a leader, at one entry per round, appends the missing entries.
-    fn estimate_gap(&self, progress: LaneProgress) -> Duration {
-        let entry_count = progress.frontier.0 - progress.committed.0;
+    pub fn estimate_gap(&self, progress: LaneProgress) -> Duration {
+        let entry_count = progress.frontier.0.saturating_sub(progress.committed.0);
         self.round_duration * u32::try_from(entry_count).unwrap_or(u32::MAX)
     }
 }

@@ -164,11 +164,24 @@ impl LaneFeed {
         freed_bytes
     }
 
+    fn get_progress(&self) -> LaneProgress {
+        LaneProgress {
+            committed: self.buffer.get_committed().index,
+            frontier: self.buffer.get_frontier().index,
+        }
+    }
+
+    /// Returns how far the lane is behind its committed frontier.
+    pub fn estimate_lag(&self) -> Duration {
+        self.lag_detector.estimate_gap(self.get_progress())
+    }
+
     /// Leaves a source that lags, and probes nearer members.
     pub fn poll_timers(
         &mut self,
         time: DetectorTime,
         is_consumer_behind: bool,
+        shared_lag: Duration,
         sources: &mut Sources,
     ) {
         if let Some((rank, window_end)) = self.silent_source
@@ -177,15 +190,12 @@ impl LaneFeed {
         {
             self.switch_source(time, rank, "source_answered", sources);
         }
-        let progress = LaneProgress {
-            committed: self.buffer.get_committed().index,
-            frontier: self.buffer.get_frontier().index,
-        };
+        let progress = self.get_progress();
         let tolerance = sources.get_source(self.get_source_node()).get_lag_tolerance();
         if is_consumer_behind || self.buffer.get_unconsumed_bytes() >= self.credit.total_bytes / 2 {
             // The consumer or another lane limits the rate, not the source.
             self.lag_detector.reset_window();
-        } else if self.lag_detector.poll_lag(time, progress, tolerance) {
+        } else if self.lag_detector.poll_lag(time, progress, tolerance, shared_lag) {
             self.fail_over(time, "source_lagging", sources);
         }
         if self.source_rank > 0 {

@@ -10,6 +10,7 @@ mod lane_buffer;
 mod lane_feed;
 mod source;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -26,6 +27,8 @@ use source::Source;
 /// every lane, and its transport drops messages once 128 MiB are queued.
 const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
 const LANE_IN_FLIGHT_BYTES_MIN: usize = 64 << 10;
+/// A lag that this many sources have at once is not held against any of them.
+const SHARED_LAG_SOURCE_COUNT: usize = 3;
 
 /// Holds committed batches, each with the chain hash of its entry.
 type BatchMerger = Merger<(ChainHash, Batch)>;
@@ -207,9 +210,10 @@ impl OrderedStream {
         self.detector_clock.advance_to(now, self.round_duration);
         let time = self.detector_clock.get_time();
 
-        self.replace_silent_sources();
+        let shared_lag = self.estimate_shared_lag();
+        self.replace_silent_sources(shared_lag);
         for lane in &mut self.lanes {
-            lane.poll_timers(time, !self.ready.is_empty(), &mut self.sources);
+            lane.poll_timers(time, !self.ready.is_empty(), shared_lag, &mut self.sources);
         }
         for (&node, source) in &mut self.sources.0 {
             if source.needs_request(now, time) {
@@ -230,11 +234,25 @@ impl OrderedStream {
         }
     }
 
-    fn replace_silent_sources(&mut self) {
+    /// Returns the lag that several responsive sources have reached. Its likely cause is this node's
+    /// own link, which a failover would load further by requesting the entries in flight again.
+    fn estimate_shared_lag(&self) -> Duration {
+        let time = self.detector_clock.get_time();
+        let mut lags: Vec<_> = (self.lanes.iter())
+            .map(|lane| (lane.get_source_node(), lane.estimate_lag()))
+            .filter(|(node, lag)| !lag.is_zero() && self.sources.0[node].is_responsive(time))
+            .collect();
+        lags.sort_unstable_by_key(|&pair| Reverse(pair));
+        lags.dedup_by_key(|&mut (node, _)| node);
+        lags.sort_unstable_by_key(|&(_, lag)| Reverse(lag));
+        lags.get(SHARED_LAG_SOURCE_COUNT - 1).map_or(Duration::ZERO, |&(_, lag)| lag)
+    }
+
+    fn replace_silent_sources(&mut self, shared_lag: Duration) {
         let time = self.detector_clock.get_time();
         let mut silent_nodes = Vec::new();
         for (&node, source) in &mut self.sources.0 {
-            if source.poll_failure(time) {
+            if source.poll_failure(time, shared_lag) {
                 silent_nodes.push(node);
                 if self.lanes.iter().any(|lane| lane.get_source_node() == node) {
                     source.record_timeout(time);

@@ -10,6 +10,8 @@ use lanecast_protocol::{AdaptiveTimeout, SUBSCRIPTION_RENEWAL, Timestamp};
 
 /// The response timeout of a source that has never answered, and the limit of its adaptation.
 const RESPONSE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
+/// The most that the lag of other sources extends the timeouts of one source.
+pub(super) const SHARED_LAG_MAX: Duration = Duration::from_millis(500);
 /// Failover avoids a source for this long after a failure, unless it answers.
 const SUSPICION_DURATION: Duration = Duration::from_secs(2);
 
@@ -58,6 +60,10 @@ impl Source {
         self.renew_at.is_some()
     }
 
+    pub fn is_responsive(&self, time: DetectorTime) -> bool {
+        !self.is_silent_for(time, self.failure_timeout)
+    }
+
     /// Makes the next poll send a request.
     pub fn schedule_request(&mut self) {
         self.is_request_due = true;
@@ -90,11 +96,11 @@ impl Source {
         self.unanswered_since = is_subscribed.then(|| self.unanswered_since.unwrap_or(time));
     }
 
-    /// Returns whether a request has just timed out.
-    pub fn poll_failure(&mut self, time: DetectorTime) -> bool {
+    /// Returns whether a request has just timed out. `shared_lag` is what other sources are behind.
+    pub fn poll_failure(&mut self, time: DetectorTime, shared_lag: Duration) -> bool {
         let timeout = self.round_trip + self.get_response_timeout();
         let has_failed = self.unanswered_since.is_some_and(|sent_at| time >= sent_at + timeout)
-            && self.is_silent_for(time, self.failure_timeout);
+            && self.is_silent_for(time, self.failure_timeout + shared_lag.min(SHARED_LAG_MAX));
         if has_failed {
             self.unanswered_since = None;
             self.suspected_until = time + SUSPICION_DURATION;

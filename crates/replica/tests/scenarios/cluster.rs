@@ -221,6 +221,15 @@ impl Cluster {
         }
     }
 
+    /// Removes near members, so that each source is the nearest member of some lanes.
+    pub fn spread_lanes_over_sources(&mut self) {
+        let config = Arc::make_mut(&mut self.config);
+        for (index, lane) in config.lanes.iter_mut().enumerate() {
+            lane.members.truncate(3 - index % 3);
+        }
+        self.restart_replica();
+    }
+
     pub fn restart_replica(&mut self) {
         let Cluster { config, replica_index, counter, result_file, now_ms, .. } = self;
         self.replica = create_replica(config, *replica_index, counter, result_file, *now_ms);

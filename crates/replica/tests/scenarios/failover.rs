@@ -63,6 +63,22 @@ fn source_that_answers_but_lags_is_left_until_it_is_current() {
 }
 
 #[test]
+fn lag_that_all_sources_share_causes_no_failover() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.spread_lanes_over_sources();
+    cluster.run_rounds(100);
+    for lag_entry_count in 1..300 {
+        cluster.sources.iter_mut().for_each(|source| source.lag_entry_count = lag_entry_count);
+        cluster.run_rounds(3);
+    }
+    assert!(cluster.sources.iter().all(|source| source.epoch_count == 1));
+
+    cluster.sources[NEAR].is_paused = true;
+    cluster.run_rounds(20);
+    assert_eq!(cluster.count_feeds()[MIDDLE..].iter().sum::<usize>(), 3);
+}
+
+#[test]
 fn source_that_lags_from_the_start_is_left() {
     let mut cluster = start_cluster();
     cluster.sources[NEAR].lag_entry_count = 30;
