@@ -184,9 +184,7 @@ fn start_call(
     if let Some(error) = &state.stop_reason {
         return Err(error.clone().into());
     }
-    let was_flush_pending = state.core.is_flush_pending();
-    state.core.try_submit(tag, id, payload).map_err(|MemoryFull| TrySubmitError::Full)?;
-    if !was_flush_pending {
+    if state.core.try_submit(tag, id, payload).map_err(|MemoryFull| TrySubmitError::Full)? {
         wake_driver(state);
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Decides when new calls leave the client.
 //!
-//! A call into an empty or quiet pipeline leaves at once. Later ones share a frame that leaves at the cutoff
-//! of the cluster's round, which the gateway reports in reply to a probe.
+//! A call into an empty or quiet pipeline leaves at once, and so does a large frame. Other calls share
+//! a frame that leaves at the cutoff of the cluster's round, which the gateway reports on request.
 
 use std::time::Duration;
 
@@ -32,10 +32,10 @@ impl FlushTimer {
     }
 
     /// Returns whether the calls that are waiting must be flushed now.
-    pub fn poll_flush(&mut self, now: Timestamp, has_earlier_calls: bool) -> bool {
+    pub fn poll_flush(&mut self, now: Timestamp, may_wait: bool) -> bool {
         let is_quiet =
             self.flush_time.is_none() && now >= self.last_flush + self.linger * QUIET_LINGER_COUNT;
-        if !has_earlier_calls || is_quiet {
+        if !may_wait || is_quiet {
             (self.flush_time, self.last_flush) = (None, now);
             return true;
         }

@@ -132,19 +132,16 @@ impl PipelineCore {
         self.pool.get_count()
     }
 
-    /// Starts a call. Its deadline runs from the next flush, so this reads no clock.
-    pub fn try_submit(&mut self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), MemoryFull> {
+    /// Starts a call. Its deadline runs from the next flush, so this reads no clock. Returns whether
+    /// `poll_actions` is due; otherwise the call shares a flush that is already planned.
+    pub fn try_submit(&mut self, tag: u64, id: &[u8], payload: &[u8]) -> Result<bool, MemoryFull> {
         let transaction = Transaction { client_id: self.client_id, id, payload };
         if !self.calls.has_memory_for(transaction, self.options.memory_bytes_max) {
             return Err(MemoryFull);
         }
+        let (was_open, was_large) = (self.calls.has_open_calls(), self.calls.has_large_frame());
         self.calls.start_call(tag, transaction);
-        Ok(())
-    }
-
-    /// Returns whether calls wait for a flush, so that one more needs no `poll_actions` of its own.
-    pub fn is_flush_pending(&self) -> bool {
-        self.calls.has_open_calls()
+        Ok(!was_open || (!was_large && self.calls.has_large_frame()))
     }
 
     pub fn has_unfinished_calls(&self) -> bool {
@@ -241,7 +238,7 @@ impl PipelineCore {
     /// Returns when to call `handle_timeout`. Valid after `poll_actions`.
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
         let timeouts = [
-            self.flush_timer.get_flush_time().filter(|_| self.is_flush_pending()),
+            self.flush_timer.get_flush_time().filter(|_| self.calls.has_open_calls()),
             self.stall_start.map(|start| start + self.progress_timeout),
             self.throttle.get_probe_time().filter(|_| self.calls.has_queued_calls()),
             self.calls.get_next_timeout(),
@@ -269,9 +266,8 @@ impl PipelineCore {
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
         self.throttle.update_limit(now, || self.calls.has_queued_calls());
-        if self.is_flush_pending()
-            && self.flush_timer.poll_flush(now, self.calls.has_flushed_calls())
-        {
+        let may_wait = self.calls.has_flushed_calls() && !self.calls.has_large_frame();
+        if self.calls.has_open_calls() && self.flush_timer.poll_flush(now, may_wait) {
             self.calls.seal_calls(now + self.options.get_deadline());
         }
         let probe = self.flush_timer.take_probe();

@@ -1,5 +1,6 @@
 //! The gateway's client connections, and the answers that are waiting to be sent on them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -108,7 +109,10 @@ impl Sessions {
     pub fn flush_answers(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
         self.window.apply_decay(now);
         let mut is_any_waiting = false;
-        for (&id, session) in &mut self.sessions {
+        // Writing to all sessions takes milliseconds, so those with the most answers go first.
+        let mut sessions: Vec<_> = self.sessions.iter_mut().collect();
+        sessions.sort_by_key(|(_, session)| Reverse(session.statuses.len()));
+        for (&id, session) in sessions {
             let is_waiting = session.unanswered_count + session.acknowledged_count > 0;
             let silence = now.duration_since(session.sent_at);
             let mut is_due = !session.statuses.is_empty()

@@ -11,14 +11,14 @@ use lanecast_protocol::{Channel, SessionId};
 #[derive(Clone, Copy)]
 pub(super) enum TrafficClass {
     Control,
-    Session,
     Bulk,
+    Session,
 }
 
 impl TrafficClass {
     /// The order in which the classes are read and written.
     pub const ALL: [TrafficClass; 3] =
-        [TrafficClass::Control, TrafficClass::Session, TrafficClass::Bulk];
+        [TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Session];
 }
 
 impl From<Channel> for TrafficClass {

@@ -23,6 +23,8 @@ use super::{Event, GatewayIndex};
 /// A frame ends with the record that reaches this size. With tags of at most 10 bytes for records
 /// of at least 8, it stays below `REQUEST_FRAME_BYTES_MAX`.
 const FRAME_BATCH_BYTES: usize = 128 << 10;
+/// Calls of this total size leave without waiting for more.
+const LARGE_FRAME_BYTES: usize = 16 << 10;
 /// An attempt's tag is its call's sequence number in the low bits and its attempt number above.
 const SEQUENCE_BITS: u32 = 48;
 /// The memory of a call apart from its record: its state, its queue entries and its two events.
@@ -192,6 +194,12 @@ impl CallTable {
     /// Returns whether a call has started since the last `seal_calls`.
     pub fn has_open_calls(&self) -> bool {
         !self.open_calls.is_empty()
+    }
+
+    /// Returns whether the calls since the last `seal_calls` fill a frame that is worth its fixed cost.
+    pub fn has_large_frame(&self) -> bool {
+        self.open_records.get_byte_count() >= LARGE_FRAME_BYTES
+            || self.segments.back().is_some_and(|segment| segment.deadline.is_none())
     }
 
     /// Returns whether a call of an earlier flush is unfinished.

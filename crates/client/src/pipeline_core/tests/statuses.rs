@@ -227,6 +227,17 @@ fn calls_leave_at_the_cutoff_of_each_round() {
 }
 
 #[test]
+fn large_frame_does_not_wait_for_the_cutoff() {
+    let mut harness = Harness::connect(EAST_GATEWAYS, ClientOptions::default());
+    harness.submit_call(0);
+    for (tag, expected_due, expected_count) in [(1, true, 1), (2, false, 1), (3, true, 4)] {
+        assert_eq!(harness.core.try_submit(tag, b"i", &[0; 6000]), Ok(expected_due));
+        harness.execute_actions();
+        assert_eq!(harness.attempts.len(), expected_count);
+    }
+}
+
+#[test]
 fn first_sends_and_resends_stay_below_the_frame_limit() {
     for (call_count, payload_bytes) in [(200_000, 0), (100, PAYLOAD_BYTES_MAX)] {
         let mut harness = Harness::connect_default();
@@ -250,7 +261,7 @@ fn memory_is_held_until_the_call_has_finished_and_its_events_are_read() {
     harness.finish_attempt(0);
     assert_eq!(harness.core.try_submit(6, b"id", b""), Err(MemoryFull));
     harness.take_events();
-    assert_eq!(harness.core.try_submit(6, b"id", b""), Ok(()));
+    assert_eq!(harness.core.try_submit(6, b"id", b""), Ok(true));
 }
 
 #[test]

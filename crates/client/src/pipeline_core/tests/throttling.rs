@@ -9,7 +9,9 @@ impl Harness {
     /// Submits `count` calls in one flush, and returns the number of attempts that this starts.
     fn submit_calls(&mut self, count: u64) -> usize {
         let attempt_count = self.attempts.len();
-        (0..count).for_each(|tag| self.core.try_submit(tag, &tag.to_le_bytes(), b"").unwrap());
+        for tag in 0..count {
+            self.core.try_submit(tag, &tag.to_le_bytes(), b"").unwrap();
+        }
         self.execute_actions();
         self.attempts.len() - attempt_count
     }
