@@ -50,6 +50,7 @@ define_targets! {
     gateway: gateway::check_requests, gateway::build_seeds;
     hello: transport::check_hello, transport::build_hello_seeds;
     history_csv: checker::check_history_csv, checker::build_history_csv_seeds;
+    id_chunk: protocol::check_id_chunk, protocol::build_id_chunk_seeds;
     id_index: id_index::check_files, id_index::build_seeds;
     identity_file: wal::check_identity_file, wal::build_identity_file_seeds;
     ledger: ledger::check_payloads, ledger::build_payload_seeds;

@@ -34,6 +34,26 @@ fn check_message<M: Message + Clone + Debug + PartialEq>(frame: &Bytes) -> bool 
     true
 }
 
+pub fn check_id_chunk(input: &[u8]) -> bool {
+    let Ok(NodeMessage::IdChunkReply { chunk: Some(chunk), .. }) =
+        decode_message(&Bytes::copy_from_slice(input))
+    else {
+        return false;
+    };
+    let Some(records) = chunk.decode_records() else { return false };
+    assert_eq!(IdChunk::new(chunk.gap, chunk.first_key, chunk.next_key, &records), *chunk);
+    true
+}
+
+pub fn build_id_chunk_seeds() -> Vec<Vec<u8>> {
+    let (lane, start, end) = (LaneId(0), Position(0), Position(9));
+    let gap = IdGap { lane, after_index: LogIndex(0), last_index: LogIndex(3), start, end };
+    let record = IdRecord { position: Position(4), payload_hash: PayloadHash(5) };
+    let chunk =
+        IdChunk::new(gap, IdKey(1), Some(IdKey(8)), &[(IdKey(2), record), (IdKey(7), record)]);
+    vec![encode_to_vec(NodeMessage::IdChunkReply { lane, chunk: Some(Box::new(chunk)) })]
+}
+
 pub fn build_message_seeds() -> Vec<Vec<u8>> {
     let batch = build_batch(ClientId(1));
     let entry = Entry::new(LaneId(0), Term(1), EntryId::default(), Round(1), None, batch.clone())

@@ -2,8 +2,8 @@
 //!
 //! Invariant: every ID in the leader's log or open batch is either in `pending` or visible to each
 //! look-up that is answered from now on. It holds because ID commands complete in order: an ID
-//! leaves `pending` only when its insert has completed, and look-ups issued before the term began
-//! are refused. The state dies with the term, so an overwritten entry's IDs are forgotten.
+//! leaves `pending` only when its insert has completed, and look-ups issued before the term began,
+//! or while the ID index had a gap, are refused. The state dies with the term, so an overwritten entry's IDs are forgotten.
 
 use std::collections::VecDeque;
 
@@ -77,6 +77,11 @@ impl Admission {
 
     pub fn get_term(&self) -> Term {
         self.term
+    }
+
+    /// Trusts the look-ups from `first_look_up_sequence` on, if it trusts no earlier ones already.
+    pub fn start_admitting(&mut self, first_look_up_sequence: u64) {
+        self.first_look_up_sequence = self.first_look_up_sequence.min(first_look_up_sequence);
     }
 
     /// Adds a batch of an earlier term for which no insert has been issued. Requires log order.

@@ -1,10 +1,12 @@
 //! The work that a [`crate::LaneHost`] hands to its caller, and the completions that come back.
 
-use lanecast_protocol::{Entry, LaneId, LogIndex, NodeId, Outbox, WalRecord};
+use lanecast_protocol::{
+    Entry, IdChunk, IdGap, ImportState, LaneId, LogIndex, NodeId, Outbox, WalRecord,
+};
 
-use crate::IdCommand;
 use crate::consensus::SyncToken;
 use crate::id_command::LookUpReply;
+use crate::{IdCommand, TransferCommand};
 
 #[derive(Debug, Default)]
 pub struct Effects {
@@ -13,6 +15,7 @@ pub struct Effects {
     /// Execute these in order, and return their completions in the same order.
     pub id_commands: Vec<IdCommand>,
     pub disk_reads: Vec<DiskRead>,
+    pub transfer_commands: Vec<TransferCommand>,
 }
 
 /// Append and sync `records`, then return `tokens` in [`Completion::Synced`]. Writes complete in
@@ -65,6 +68,19 @@ pub enum Completion {
         is_full: bool,
     },
     LookedUp(LookUpReply),
+    Skipped {
+        lane: LaneId,
+        gaps: Vec<IdGap>,
+    },
+    Exported {
+        lane: LaneId,
+        peer: NodeId,
+        chunk: Option<Box<IdChunk>>,
+    },
+    Imported {
+        gap: IdGap,
+        state: ImportState,
+    },
     Inserted {
         lane: LaneId,
         index: LogIndex,

@@ -20,6 +20,7 @@ use crate::disk_check::{DiskCheck, DiskOrigin};
 use crate::effects::{Completion, Consumer, DiskRead, Effects, WalWrite, WriteToken};
 use crate::feed::Feed;
 use crate::forward_filter::ForwardFilter;
+use crate::id_backfill::IdBackfill;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
 use crate::lane::{Lane, Shared};
 use crate::limits::{DEFERRED_MESSAGE_COUNT_MAX, ID_QUEUE_BYTES_MAX};
@@ -108,6 +109,7 @@ impl LaneHost {
                 is_write_urgent: false,
                 deferred_messages: Vec::new(),
                 look_up_count: 0,
+                next_chunk_request: now,
             },
             aggregators,
             local_peers: local_peers.collect(),
@@ -167,6 +169,19 @@ impl LaneHost {
                     admission.release_batches(index);
                 }
             }
+            Completion::Skipped { lane, gaps } => {
+                self.update_backfill(lane, |backfill| backfill.handle_skipped(gaps));
+            }
+            Completion::Imported { gap, state } => {
+                self.update_backfill(gap.lane, |backfill| {
+                    backfill.handle_imported(now, gap, state)
+                });
+            }
+            Completion::Exported { lane, peer, chunk } => {
+                self.update_backfill(lane, |it| {
+                    it.handle_exported(peer, chunk, &mut effects.outbox)
+                });
+            }
             Completion::Read { read, entries } => self.finish_read(read, entries, effects),
         }
     }
@@ -198,6 +213,7 @@ impl LaneHost {
             lane.update_lookahead(now, was_paused, &self.shared);
             if is_tick_due && self.disk_check.is_none() {
                 lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
+                lane.poll_backfill(now, &mut self.shared, effects);
             }
             if let Some(index) = lane.drain_output(&mut self.shared, effects) {
                 feed.handle_truncation(index);
@@ -306,6 +322,15 @@ impl LaneHost {
         }
     }
 
+    /// Calls `update` if this node hosts `lane`.
+    fn update_backfill(&mut self, lane: LaneId, update: impl FnOnce(&mut IdBackfill)) {
+        let look_up_count = self.shared.look_up_count;
+        if let Some((lane, _)) = self.find_lane(lane) {
+            update(&mut lane.backfill);
+            lane.update_admission(look_up_count);
+        }
+    }
+
     fn find_lane(&mut self, lane: LaneId) -> Option<&mut (Lane, Feed)> {
         Some(&mut self.lanes[(*self.lane_indexes.get(lane.to_index())?)?])
     }
@@ -361,6 +386,17 @@ impl LaneHost {
                         .outbox
                         .send_message(source, NodeMessage::Marks { stamp, reports: vec![report] });
                 }
+            }
+            NodeMessage::IdChunkRequest { gap, first_key } => {
+                self.update_backfill(gap.lane, |it| {
+                    it.handle_request(source.node, gap, first_key, effects)
+                });
+            }
+            NodeMessage::IdChunkReply { lane, chunk } => {
+                self.update_backfill(lane, |it| it.handle_reply(now, source.node, chunk, effects));
+            }
+            NodeMessage::SuccessorRequest { lane } => {
+                self.find_lane(lane).into_iter().for_each(|(lane, _)| lane.request_transfer());
             }
             NodeMessage::FeedRequest { stream_id, cursors } => {
                 for (lane, feed) in &mut self.lanes {

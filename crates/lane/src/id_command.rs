@@ -1,7 +1,7 @@
 //! Hashing and ID index access, which run off the consensus thread because they may wait for disk.
 
 use lanecast_protocol::{
-    Batch, IdHasher, IdKey, IdRecord, LaneId, LogIndex, NodeId, PayloadHash, Position,
+    Batch, IdGap, IdHasher, IdKey, IdRecord, LaneId, LogIndex, NodeId, PayloadHash, Position,
     prefetch_value,
 };
 
@@ -22,6 +22,10 @@ pub trait IdStore {
         records: &[(IdKey, IdRecord)],
     ) -> Result<(), Self::Error>;
 
+    /// Records the batches of `lane` through `last_index` that have not been added as a gap that ends
+    /// at the position `end`. Returns all gaps of `lane`, oldest first.
+    fn skip_batches(&mut self, lane: LaneId, last_index: LogIndex, end: Position) -> Vec<IdGap>;
+
     /// Appends one element per key to `records`.
     fn look_up(
         &mut self,
@@ -34,6 +38,7 @@ pub trait IdStore {
 pub enum IdCommand {
     Insert { lane: LaneId, index: LogIndex, first_position: Position, batch: Batch },
     LookUp(LookUpRequest),
+    Skip { lane: LaneId, last_index: LogIndex, end: Position },
 }
 
 /// Transactions that a gateway forwarded.
@@ -89,6 +94,9 @@ impl IdCommand {
                 }
                 store.insert_batch(lane, index, &records)?;
                 Ok(Completion::Inserted { lane, index, byte_count: batch.as_bytes().len() })
+            }
+            IdCommand::Skip { lane, last_index, end } => {
+                Ok(Completion::Skipped { lane, gaps: store.skip_batches(lane, last_index, end) })
             }
             IdCommand::LookUp(request) => {
                 let mut hashes = Vec::with_capacity(request.lanes.len());

@@ -1,29 +1,63 @@
 //! Derives a lane's ID index from its committed log.
 //!
 //! A batch enters the index when a later committed entry states its position. The index therefore
-//! never has to forget anything, and holds the same records on every member.
+//! never has to forget anything, and holds the same records on every member. The batches of a
+//! checkpoint that the index lacks become one gap, once the log has stated all of their positions.
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{Entry, LogIndex};
+use lanecast_protocol::{BatchHeader, Entry, LaneCheckpoint, LogIndex, Position};
 
 use crate::IdCommand;
 
 pub struct IdTracker {
-    /// The index held the batches through this index when the node started.
+    /// The batches through this index were in the ID index at start-up, or belong to a checkpoint.
     recovered_index: LogIndex,
     unpositioned: VecDeque<Entry>,
+    /// The last batch of a checkpoint, while the log has not stated its position.
+    last_skipped: Option<BatchHeader>,
 }
 
 impl IdTracker {
     pub fn new(recovered_index: LogIndex) -> IdTracker {
-        IdTracker { recovered_index, unpositioned: VecDeque::new() }
+        IdTracker { recovered_index, unpositioned: VecDeque::new(), last_skipped: None }
+    }
+
+    /// Continues after `checkpoint`, which has replaced the log.
+    pub fn handle_checkpoint(
+        &mut self,
+        checkpoint: &LaneCheckpoint,
+        commands: &mut Vec<IdCommand>,
+    ) {
+        let LaneCheckpoint { lane, totals, ref headers, .. } = *checkpoint;
+        let last_index = totals.last_batch_index;
+        if last_index <= self.recovered_index {
+            return;
+        }
+        self.recovered_index = last_index;
+        self.unpositioned.clear();
+        self.last_skipped = headers.last().copied().filter(|it| it.round > totals.checkpoint.round);
+        if self.last_skipped.is_none() {
+            commands.push(IdCommand::Skip { lane, last_index, end: totals.checkpoint.position });
+        }
+    }
+
+    /// Returns whether batches of a checkpoint are neither in the index nor in a gap yet.
+    pub fn is_skip_pending(&self) -> bool {
+        self.last_skipped.is_some()
     }
 
     /// Requires each committed entry once, in order.
     pub fn handle_committed(&mut self, entry: &Entry, commands: &mut Vec<IdCommand>) {
         let lane = entry.lane;
         let positions = entry.progress.iter().flat_map(|progress| &progress.positions);
+        if let Some(BatchHeader { index: last_index, count, .. }) = self.last_skipped
+            && let Some((_, position)) = positions.clone().find(|item| item.0 == last_index)
+        {
+            let end = Position(position.0 + u64::from(count));
+            commands.push(IdCommand::Skip { lane, last_index, end });
+            self.last_skipped = None;
+        }
         for &(index, first_position) in positions.filter(|item| item.0 > self.recovered_index) {
             let Some(Entry { batch, .. }) =
                 self.unpositioned.pop_front_if(|old| old.index == index)

@@ -11,11 +11,13 @@ use lanecast_protocol::{
 };
 use rand::rngs::Xoshiro256PlusPlus;
 
+use crate::IdCommand;
 use crate::admission::Admission;
 use crate::clock_sync::ClockSync;
 use crate::consensus::{Member, MemberOutput, NewEntry};
 use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, DiskRead, Effects, WalWrite, WriteToken};
+use crate::id_backfill::IdBackfill;
 use crate::id_tracker::IdTracker;
 use crate::limits::{LaneLimits, MESSAGE_ENTRY_BYTES};
 use crate::liveness::{Liveness, TermChange};
@@ -42,6 +44,8 @@ pub struct Shared {
     pub random: Xoshiro256PlusPlus,
     /// The number of look-ups issued so far.
     pub look_up_count: u64,
+    /// No lane asks for a chunk of IDs before this time.
+    pub next_chunk_request: Timestamp,
     /// The node's incarnation and the number of its synced records.
     pub stamp: DiskStamp,
     /// The number of records handed to the write-ahead log, synced or not.
@@ -87,6 +91,7 @@ pub struct Lane {
     output: MemberOutput,
     liveness: Liveness,
     id_tracker: IdTracker,
+    pub backfill: IdBackfill,
     leadership: Option<Leadership>,
     /// The term and round of the last mark sent to the aggregators.
     reported_mark: (Term, Round),
@@ -100,7 +105,11 @@ impl Lane {
         id_tracker: IdTracker,
         now: Timestamp,
     ) -> Lane {
+        let node = config.find_node(member.get_id().node).expect("the member is a configured node");
+        let peers = config.rank_endpoints_for_node(Role::Lane, node).into_iter().map(|it| it.node);
+        let donors = peers.filter(|peer| *peer != node.id && member.get_members().contains(peer));
         Lane {
+            backfill: IdBackfill::new(member.get_lane(), donors.collect()),
             liveness: Liveness::new(config, &member, now),
             member,
             output: MemberOutput::default(),
@@ -113,6 +122,38 @@ impl Lane {
 
     pub fn get_member(&self) -> &Member {
         &self.member
+    }
+
+    /// Returns whether every ID of the committed log is in the ID index or on its way there.
+    pub fn has_all_ids(&self) -> bool {
+        self.backfill.is_complete() && !self.id_tracker.is_skip_pending()
+    }
+
+    /// Lets this member admit transactions, if it leads and the last gap has just closed.
+    pub fn update_admission(&mut self, look_up_count: u64) {
+        if self.has_all_ids()
+            && let Some(admission) = self.get_admission()
+        {
+            admission.start_admitting(look_up_count);
+        }
+    }
+
+    /// Asks the leader for the lane, if this member follows one and could admit transactions.
+    pub fn request_transfer(&mut self) {
+        let leader = self.member.get_leader().filter(|_| !self.member.is_leader());
+        if let Some(leader) = leader.filter(|_| !self.member.is_leaderless() && self.has_all_ids())
+        {
+            let request = ConsensusMessage::TransferRequest { term: self.member.get_term() };
+            self.output.messages.push((leader, request));
+        }
+    }
+
+    /// Copies the IDs that this member lacks and, if it leads meanwhile, looks for a successor.
+    pub fn poll_backfill(&mut self, now: Timestamp, shared: &mut Shared, effects: &mut Effects) {
+        self.backfill.poll(now, &mut shared.next_chunk_request, effects);
+        if self.member.is_leader() && !self.has_all_ids() {
+            self.backfill.request_successor(&mut effects.outbox);
+        }
     }
 
     /// Returns the admission state if this member leads the lane.
@@ -139,7 +180,9 @@ impl Lane {
             return;
         }
         match message {
-            ConsensusMessage::Heartbeat { term, .. } | ConsensusMessage::Append { term, .. } => {
+            ConsensusMessage::Heartbeat { term, .. }
+            | ConsensusMessage::Append { term, .. }
+            | ConsensusMessage::Install { term, .. } => {
                 self.liveness.record_leader_contact(term, &shared.peers);
             }
             ConsensusMessage::NewerTerm { term, has_leader: false }
@@ -149,6 +192,11 @@ impl Lane {
                     self.member.get_members().iter().map(|&it| shared.get_round_trip_to(it));
                 let start_time = now + round_trips.max().unwrap_or_default();
                 return self.liveness.plan_reelection(source, term, start_time);
+            }
+            ConsensusMessage::TransferRequest { term }
+                if term == self.member.get_term() && !self.has_all_ids() =>
+            {
+                self.liveness.plan_handover(now, source.node, &self.member);
             }
             ConsensusMessage::TransferRequest { term }
                 if term == self.member.get_term() && self.is_follower_fast(source.node, shared) =>
@@ -228,7 +276,8 @@ impl Lane {
         let (log, term) = (self.member.get_log(), self.member.get_term());
         tracing::info!(lane = %self.member.get_lane(), %term, "leader elected");
         let last = log.get_last();
-        let (sequence, bytes_max) = (shared.look_up_count, shared.limits.pending_bytes);
+        let sequence = if self.has_all_ids() { shared.look_up_count } else { u64::MAX };
+        let bytes_max = shared.limits.pending_bytes;
         let mut admission = Admission::new(term, last.id.index.next(), sequence, bytes_max);
         for entry in self.id_tracker.iter_unpositioned().chain(log.iter_unapplied()) {
             if !entry.batch.is_empty() {
@@ -271,6 +320,9 @@ impl Lane {
             }
             self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
         }
+        if self.member.get_members()[0] == self.member.get_id().node {
+            self.request_transfer();
+        }
         let Shared { peers, random, .. } = shared;
         self.liveness.handle_tick(now, peers, random, &mut self.member, &mut self.output);
     }
@@ -295,9 +347,7 @@ impl Lane {
                 queue_index: None,
             });
         });
-        while let Some(entry) = self.member.take_next_committed() {
-            self.id_tracker.handle_committed(entry, &mut effects.id_commands);
-        }
+        self.issue_id_commands(&mut effects.id_commands);
         self.member.evict_entries(limits.cache_bytes);
 
         for (node, message) in self.output.messages.drain(..) {
@@ -324,6 +374,20 @@ impl Lane {
         self.output.truncated_index.take()
     }
 
+    /// Passes what has been installed or committed since the last call to the ID index.
+    fn issue_id_commands(&mut self, commands: &mut Vec<IdCommand>) {
+        let first_index = commands.len();
+        for record in &self.output.records {
+            if let WalRecord::Checkpoint(checkpoint) = record {
+                self.id_tracker.handle_checkpoint(checkpoint, commands);
+            }
+        }
+        while let Some(entry) = self.member.take_next_committed() {
+            self.id_tracker.handle_committed(entry, commands);
+        }
+        self.backfill.observe_commands(commands, first_index);
+    }
+
     pub fn get_status(&self, is_disk_checked: bool) -> MemberStatus {
         let log = self.member.get_log();
         MemberStatus {
@@ -331,7 +395,8 @@ impl Lane {
             term: self.member.get_term(),
             leader: self.member.get_leader(),
             is_voter: is_disk_checked && self.member.is_voter(),
-            is_admitting: self.member.is_leader(),
+            is_admitting: self.member.is_leader() && self.has_all_ids(),
+            id_copy_percent: (!self.has_all_ids()).then(|| self.backfill.get_percent()),
             last_index: log.get_last().id.index,
             commit_index: log.get_commit_index(),
             closed_round: log.get_last().round,

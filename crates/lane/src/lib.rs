@@ -12,6 +12,7 @@ mod effects;
 mod feed;
 mod forward_filter;
 mod host;
+mod id_backfill;
 mod id_command;
 mod id_tracker;
 mod lane;
@@ -23,8 +24,10 @@ mod recovery;
 mod region_delays;
 mod sync_times;
 mod tick_schedule;
+mod transfer_command;
 
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
 pub use host::LaneHost;
 pub use id_command::{IdCommand, IdStore};
 pub use recovery::{DirectoryState, LaneRecovery};
+pub use transfer_command::{IdTransferStore, TransferCommand};

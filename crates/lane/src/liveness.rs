@@ -44,7 +44,7 @@ struct SyncWatch {
 /// A way in which a leader ends its term while it still can close rounds ahead.
 #[derive(Clone, Copy)]
 pub enum TermChange {
-    /// It votes for the preferred leader.
+    /// It votes for the preferred leader, or for a member that has the IDs that it lacks.
     Transfer(NodeId),
     /// It campaigns, to win back `follower`, which falsely suspected it and has entered `term`.
     Reelection { follower: MemberId, term: Term },
@@ -64,7 +64,7 @@ pub struct Liveness {
     sync_watches: Vec<SyncWatch>,
     /// When the preferred leader last asked this leader for the lane.
     transfer_requested_at: Option<Timestamp>,
-    /// A re-election, and the time at which it starts.
+    /// A re-election or a handover for lack of IDs, and the time at which it starts.
     planned_change: Option<(TermChange, Timestamp)>,
     /// A change that takes effect once this leader's log is synced through the index.
     started_change: Option<(TermChange, LogIndex)>,
@@ -182,6 +182,17 @@ impl Liveness {
         self.planned_change = Some((TermChange::Reelection { follower, term }, start_time));
     }
 
+    /// Plans a transfer to `successor`, if it is a voter that has caught up and nothing else is planned.
+    pub fn plan_handover(&mut self, now: Timestamp, successor: NodeId, member: &Member) {
+        let is_ready = find_voting_follower(member, successor).is_some_and(|follower| {
+            follower.synced_index > LogIndex(0)
+                && !member.get_log().is_historical(follower.synced_index)
+        });
+        if is_ready {
+            self.planned_change.get_or_insert((TermChange::Transfer(successor), now));
+        }
+    }
+
     /// Starts and returns the change that is due. The caller, which leads, must close the rounds
     /// that the change takes with its next entry.
     pub fn start_term_change(&mut self, now: Timestamp, member: &Member) -> Option<TermChange> {
@@ -204,12 +215,6 @@ impl Liveness {
     ) {
         if member.is_leader() {
             self.supervise_leadership(now, member, output);
-        } else if let Some(leader) = member.get_leader()
-            && !member.is_leaderless()
-            && member.get_members()[0] == member.get_id().node
-        {
-            let request = ConsensusMessage::TransferRequest { term: member.get_term() };
-            output.messages.push((leader, request));
         }
         if !member.is_leaderless() {
             self.election_time = None;
@@ -329,15 +334,18 @@ impl Liveness {
 
     fn find_transfer_target(&self, now: Timestamp, member: &Member) -> Option<NodeId> {
         let preferred = &self.sync_watches[0];
-        let follower =
-            member.get_followers().iter().find(|follower| follower.node == preferred.node)?;
-        let log = member.get_log();
-        // Its log must hold the change that made it a voter.
-        let (change_index, voters) = log.get_membership_at(log.get_last().id.index);
-        let is_ready = voters.contains(&follower.get_member_id()?)
-            && follower.synced_index >= change_index
+        let is_ready = find_voting_follower(member, preferred.node).is_some()
             && now.duration_since(self.transfer_requested_at?) < HEALTHY_LAG
             && now.duration_since(preferred.healthy_since) >= RETURN_DELAY;
         is_ready.then_some(preferred.node)
     }
+}
+
+/// Returns the follower on `node`, if it is a voter and its log holds the change that made it one.
+fn find_voting_follower(member: &Member, node: NodeId) -> Option<&FollowerProgress> {
+    let follower = member.get_followers().iter().find(|follower| follower.node == node)?;
+    let log = member.get_log();
+    let (change_index, voters) = log.get_membership_at(log.get_last().id.index);
+    (voters.contains(&follower.get_member_id()?) && follower.synced_index >= change_index)
+        .then_some(follower)
 }

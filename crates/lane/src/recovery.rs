@@ -65,6 +65,9 @@ impl LaneRecovery {
         let Some(Some((member, id_tracker))) = self.lanes.get_mut(lane.to_index()) else {
             panic!("the write-ahead log holds lane={lane}, of which this node is not a member");
         };
+        if let WalRecord::Checkpoint(checkpoint) = &record {
+            id_tracker.handle_checkpoint(checkpoint, id_commands);
+        }
         member.restore_record(record);
         while let Some(entry) = member.take_next_committed() {
             id_tracker.handle_committed(entry, id_commands);

@@ -159,6 +159,7 @@ impl State {
             }
             ConsensusMessage::Heartbeat { term, .. }
             | ConsensusMessage::Append { term, .. }
+            | ConsensusMessage::Install { term, .. }
             | ConsensusMessage::VoteRequest { term, .. } => {
                 configuration.has_term_replies || term >= term_min
             }

@@ -1,5 +1,5 @@
-//! The disk side of the lane role: one thread each for the write-ahead log, the ID
-//! index and historical reads, so that the consensus thread never waits for the disk.
+//! The disk side of the lane role: one thread each for the write-ahead log, the ID index, the
+//! copying of IDs and historical reads, so that the consensus thread never waits for the disk.
 //!
 //! The channels here have no limit of their own: [`lanecast_lane::LaneHost`] bounds the bytes that
 //! it has outstanding on each.
@@ -9,10 +9,14 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::time::Duration;
 
-use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, IdStore, WalWrite};
-use lanecast_protocol::{ClusterId, IdHasher, IdKey, IdRecord, LaneId, LogIndex};
+use lanecast_lane::{
+    Completion, DiskRead, Effects, IdCommand, IdStore, IdTransferStore, TransferCommand, WalWrite,
+};
+use lanecast_protocol::{
+    ClusterId, IdChunk, IdGap, IdHasher, IdKey, IdRecord, ImportState, LaneId, LogIndex, Position,
+};
 use lanecast_storage::{
-    DataDirectory, ID_INDEX_DIRECTORY_NAME, IdIndex, IdIndexError, IdIndexOptions,
+    DataDirectory, ID_INDEX_DIRECTORY_NAME, IdIndex, IdIndexError, IdIndexOptions, IdTransfer,
 };
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -60,6 +64,11 @@ impl IdStore for DiskIdStore {
         self.0.insert_batch(lane, index, records)
     }
 
+    fn skip_batches(&mut self, lane: LaneId, last_index: LogIndex, end: Position) -> Vec<IdGap> {
+        self.0.skip_batches(lane, last_index, end);
+        self.0.list_gaps(lane)
+    }
+
     fn look_up(
         &mut self,
         keys: &[(LaneId, IdKey)],
@@ -69,10 +78,33 @@ impl IdStore for DiskIdStore {
     }
 }
 
+struct DiskTransferStore(IdTransfer);
+
+impl IdTransferStore for DiskTransferStore {
+    type Error = IdIndexError;
+
+    fn export_chunk(
+        &mut self,
+        gap: IdGap,
+        first_key: IdKey,
+    ) -> Result<Option<IdChunk>, IdIndexError> {
+        self.0.export_chunk(gap, first_key)
+    }
+
+    fn import_chunk(
+        &mut self,
+        gap: IdGap,
+        chunk: Option<&IdChunk>,
+    ) -> Result<ImportState, IdIndexError> {
+        self.0.import_chunk(gap, chunk)
+    }
+}
+
 /// The consensus thread's side of the storage threads.
 pub struct StorageWorkers {
     wal_writes: mpsc::Sender<WalWrite>,
     id_commands: mpsc::Sender<Vec<IdCommand>>,
+    transfer_commands: mpsc::Sender<TransferCommand>,
     disk_reads: mpsc::Sender<DiskRead>,
     pub completions: UnboundedReceiver<Vec<Completion>>,
 }
@@ -106,6 +138,16 @@ impl StorageWorkers {
             Ok(())
         })?;
 
+        let (transfer_commands, receiver) = mpsc::channel::<TransferCommand>();
+        let complete = send_completions.clone();
+        let mut transfer_store = DiskTransferStore(id_store.0.open_transfer());
+        threads.spawn_thread("id-transfer", move || {
+            for command in receiver {
+                complete(vec![command.execute(&mut transfer_store)?]);
+            }
+            Ok(())
+        })?;
+
         let (id_commands, receiver) = mpsc::channel::<Vec<IdCommand>>();
         let complete = send_completions.clone();
         threads.spawn_thread("id-commands", move || {
@@ -126,7 +168,7 @@ impl StorageWorkers {
             }
             Ok(())
         })?;
-        Ok(StorageWorkers { wal_writes, id_commands, disk_reads, completions })
+        Ok(StorageWorkers { wal_writes, id_commands, transfer_commands, disk_reads, completions })
     }
 
     /// Hands the disk work in `effects` to its threads. A thread that has failed ends the node, so
@@ -137,6 +179,9 @@ impl StorageWorkers {
         }
         if !effects.id_commands.is_empty() {
             let _ = self.id_commands.send(std::mem::take(&mut effects.id_commands));
+        }
+        for command in effects.transfer_commands.drain(..) {
+            let _ = self.transfer_commands.send(command);
         }
         for read in effects.disk_reads.drain(..) {
             let _ = self.disk_reads.send(read);

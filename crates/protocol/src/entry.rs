@@ -154,8 +154,8 @@ pub enum WalRecord {
     ForgottenTerm { lane: LaneId, term: Term },
     /// From here on the node is `incarnation`, and its data directory has this fingerprint.
     Identity { incarnation: Incarnation, directory_fingerprint: u64 },
-    /// Discards the lane's whole log, which continues after the checkpoint. The ID index must
-    /// durably hold the checkpoint's batches before this record is written.
+    /// Discards the lane's whole log, which continues after the checkpoint. The checkpoint's
+    /// batches that the ID index lacks become an [`crate::IdGap`], which is copied from a peer.
     Checkpoint(Box<LaneCheckpoint>),
 }
 

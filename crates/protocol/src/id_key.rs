@@ -2,6 +2,7 @@
 
 use std::hash::Hasher;
 
+use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
@@ -9,7 +10,7 @@ use crate::{Position, Transaction};
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
 /// and clients cannot predict them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct IdKey(pub u128);
 
 /// Tells a retry (`duplicate`) from a reused ID (`conflict`).

@@ -9,8 +9,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Checkpoint, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, MemberId, Message,
-    Position, Refusal, ResultCode, Round, StateDigest, Term, Timestamp,
+    Batch, Checkpoint, Entry, EntryId, IdChunk, IdGap, IdKey, Incarnation, LaneCheckpoint, LaneId,
+    LogEnd, LogIndex, MemberId, Message, Position, Refusal, ResultCode, Round, StateDigest, Term,
+    Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -95,6 +96,13 @@ pub enum NodeMessage {
     /// Lane to replica: the cursor of `stream_id` is below `first_index`, where the sender's retained
     /// log starts.
     FeedTrimmed { stream_id: u64, lane: LaneId, first_index: LogIndex },
+
+    /// Lane to lane: asks for the chunk of the sender's `gap` that starts at `first_key`.
+    IdChunkRequest { gap: IdGap, first_key: IdKey },
+    /// The reply, without a chunk if the sender's ID index lacks a part of the gap.
+    IdChunkReply { lane: LaneId, chunk: Option<Box<IdChunk>> },
+    /// From a leader that lacks IDs to its followers. One that has them all sends a `TransferRequest`.
+    SuccessorRequest { lane: LaneId },
 }
 
 /// An aggregator's round clock, and its distance from the lane nodes.
@@ -193,6 +201,8 @@ pub enum ConsensusMessage {
     Vote { term: Term, required: LogEnd, forgotten_term: Option<Term>, tail: Vec<Entry> },
     /// From the preferred leader, once it has been a healthy follower for a while.
     TransferRequest { term: Term },
+    /// From the leader, in place of appends that it has trimmed: its log continues after `checkpoint`.
+    Install { term: Term, checkpoint: Box<LaneCheckpoint> },
 }
 
 /// A batch without its transactions.
@@ -310,7 +320,11 @@ impl NodeMessage {
             {
                 Channel::Bulk
             }
-            NodeMessage::Consensus { message: ConsensusMessage::Append { .. }, .. }
+            NodeMessage::Consensus {
+                message: ConsensusMessage::Append { .. } | ConsensusMessage::Install { .. },
+                ..
+            }
+            | NodeMessage::IdChunkReply { .. }
             | NodeMessage::Forward { .. }
             | NodeMessage::Feed(_) => Channel::Bulk,
             _ => Channel::Control,

@@ -33,6 +33,8 @@ pub struct MemberStatus {
     pub term_count: u64,
     /// How often this process suspected the lane's leader and then heard from it within 100 ms.
     pub false_suspicion_count: u64,
+    /// Present while this member lacks IDs of trimmed entries: how much of them it has copied.
+    pub id_copy_percent: Option<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! A node's disk, and the three workers that carry out a lane host's disk work.
+//! A node's disk, and the workers that carry out a lane host's disk work.
 //!
 //! As in the real process, each worker handles its queue in order, and the write-ahead log gathers
 //! all waiting writes into one sync. Work takes effect when it completes.
@@ -8,7 +8,7 @@ use std::mem;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, WalWrite};
+use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, TransferCommand, WalWrite};
 use lanecast_node::{LaneStorage, NodeError};
 use lanecast_protocol::{IdHasher, LogEnd, NodeId, Timestamp};
 use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
@@ -112,6 +112,7 @@ pub(crate) struct DiskWorkers {
     storage: LaneStorage<MemoryIdStore>,
     writes: Worker<WalWrite>,
     id_commands: Worker<IdCommand>,
+    transfers: Worker<TransferCommand>,
     reads: Worker<DiskRead>,
     is_waiting_for_space: bool,
     pub has_synced: bool,
@@ -126,6 +127,7 @@ impl DiskWorkers {
             storage,
             writes: Worker::new(),
             id_commands: Worker::new(),
+            transfers: Worker::new(),
             reads: Worker::new(),
             is_waiting_for_space: false,
             has_synced: false,
@@ -142,6 +144,7 @@ impl DiskWorkers {
             self.writes.waiting.push(mem::take(&mut effects.wal_write));
         }
         self.id_commands.waiting.append(&mut effects.id_commands);
+        self.transfers.waiting.append(&mut effects.transfer_commands);
         self.reads.waiting.append(&mut effects.disk_reads);
     }
 
@@ -162,6 +165,9 @@ impl DiskWorkers {
         if self.id_commands.can_start() {
             schedule_end(self.id_commands.start_work(now, disk.id_latency, random));
         }
+        if self.transfers.can_start() {
+            schedule_end(self.transfers.start_work(now, disk.latency, random));
+        }
         if self.reads.can_start() {
             schedule_end(self.reads.start_work(now, disk.latency, random));
         }
@@ -181,6 +187,11 @@ impl DiskWorkers {
         }
         if self.writes.is_finished(now) && !disk.is_stalled {
             self.sync_writes(oracle)?;
+        }
+        if self.transfers.is_finished(now) && !disk.is_stalled {
+            for command in self.transfers.running.drain(..) {
+                self.completions.push(command.execute(&mut self.storage.id_store)?);
+            }
         }
         if self.reads.is_finished(now) && !disk.is_stalled {
             for read in self.reads.running.drain(..) {

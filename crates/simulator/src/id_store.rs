@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use hashbrown::HashMap;
-use lanecast_lane::IdStore;
-use lanecast_protocol::{IdKey, IdRecord, LaneId, LogIndex};
+use lanecast_lane::{IdStore, IdTransferStore};
+use lanecast_protocol::{IdChunk, IdGap, IdKey, IdRecord, ImportState, LaneId, LogIndex, Position};
 use lanecast_storage::IdIndexError;
 use rand::RngExt;
 
@@ -15,6 +15,44 @@ use crate::Random;
 struct Contents {
     records: HashMap<(LaneId, IdKey), IdRecord>,
     inserts: Vec<(LaneId, LogIndex, Vec<IdKey>)>,
+    /// The leading `inserts` that no crash loses.
+    durable_count: usize,
+    /// Every gap ever recorded, oldest first. Each has an element of `inserts`, without keys.
+    imports: Vec<Import>,
+}
+
+/// Small, so that a few hundred IDs take several chunks.
+const CHUNK_RECORD_COUNT: usize = 64;
+
+#[derive(Clone)]
+struct Import {
+    gap: IdGap,
+    /// In key order. Look-ups see them only once `state` is `Complete`.
+    records: Vec<(IdKey, IdRecord)>,
+    state: ImportState,
+}
+
+impl Import {
+    /// Keeps the first `record_count` received records.
+    fn truncate_records(&mut self, record_count: usize) {
+        self.records.truncate(record_count);
+        let next_key = IdKey(self.records.last().map_or(0, |record| record.0.0 + 1));
+        self.state = ImportState::Receiving { next_key };
+    }
+}
+
+impl Contents {
+    fn list_gaps(&self, lane: LaneId) -> Vec<IdGap> {
+        let open_imports = self.imports.iter().filter(|it| it.state != ImportState::Complete);
+        open_imports.map(|import| import.gap).filter(|gap| gap.lane == lane).collect()
+    }
+
+    fn get_end_position(&self, lane: LaneId) -> Position {
+        let records = self.records.iter().filter(|(key, _)| key.0 == lane);
+        let gaps = self.imports.iter().map(|import| import.gap).filter(|gap| gap.lane == lane);
+        let ends = records.map(|(_, record)| Position(record.position.0 + 1));
+        ends.chain(gaps.map(|gap| gap.end)).max().unwrap_or_default()
+    }
 }
 
 /// Clones share their contents.
@@ -32,12 +70,16 @@ impl MemoryIdStore {
 
     /// Keeps all inserts, or a random prefix of them.
     pub fn lose_recent_inserts(&self, random: &mut Random) {
-        let Contents { records, inserts } = &mut *self.0.borrow_mut();
+        let Contents { records, inserts, durable_count, imports } = &mut *self.0.borrow_mut();
         let kept_count = inserts.len().min(random.random_range(0..=inserts.len() * 3 / 2));
-        for (lane, _, keys) in inserts.drain(kept_count..) {
+        for (lane, index, keys) in inserts.drain(kept_count.max(*durable_count)..) {
+            imports.retain(|import| (import.gap.lane, import.gap.last_index) != (lane, index));
             for key in keys {
                 records.remove(&(lane, key));
             }
+        }
+        for import in imports.iter_mut().filter(|it| it.state != ImportState::Complete) {
+            import.truncate_records(random.random_range(0..=2 * import.records.len()));
         }
     }
 }
@@ -64,6 +106,19 @@ impl IdStore for MemoryIdStore {
         Ok(())
     }
 
+    fn skip_batches(&mut self, lane: LaneId, last_index: LogIndex, end: Position) -> Vec<IdGap> {
+        let after_index = self.get_indexed_through(lane);
+        let mut contents = self.0.borrow_mut();
+        if last_index > after_index {
+            let start = contents.get_end_position(lane);
+            let gap = IdGap { lane, after_index, last_index, start, end };
+            let state = ImportState::Receiving { next_key: IdKey(0) };
+            contents.imports.push(Import { gap, records: Vec::new(), state });
+            contents.inserts.push((lane, last_index, Vec::new()));
+        }
+        contents.list_gaps(lane)
+    }
+
     fn look_up(
         &mut self,
         keys: &[(LaneId, IdKey)],
@@ -72,5 +127,53 @@ impl IdStore for MemoryIdStore {
         let contents = self.0.borrow();
         records.extend(keys.iter().map(|key| contents.records.get(key).copied()));
         Ok(())
+    }
+}
+
+impl IdTransferStore for MemoryIdStore {
+    type Error = IdIndexError;
+
+    fn export_chunk(
+        &mut self,
+        gap: IdGap,
+        first_key: IdKey,
+    ) -> Result<Option<IdChunk>, IdIndexError> {
+        let contents = self.0.borrow();
+        if !gap.is_held_by(self.get_indexed_through(gap.lane), &contents.list_gaps(gap.lane)) {
+            return Ok(None);
+        }
+        let mut records: Vec<_> = (contents.records.iter())
+            .filter(|&(&(lane, key), &it)| lane == gap.lane && key >= first_key && gap.contains(it))
+            .map(|(&(_, key), &record)| (key, record))
+            .collect();
+        records.sort_by_key(|record| record.0);
+        let next_key = records.get(CHUNK_RECORD_COUNT).map(|record| record.0);
+        records.truncate(CHUNK_RECORD_COUNT);
+        Ok(Some(IdChunk::new(gap, first_key, next_key, &records)))
+    }
+
+    fn import_chunk(
+        &mut self,
+        gap: IdGap,
+        chunk: Option<&IdChunk>,
+    ) -> Result<ImportState, IdIndexError> {
+        let Contents { records, inserts, durable_count, imports } = &mut *self.0.borrow_mut();
+        let import = imports.iter_mut().find(|it| it.gap == gap).expect("the gap was recorded");
+        if import.records.is_empty() {
+            *durable_count = inserts.len();
+        }
+        match (import.state, chunk) {
+            (ImportState::Receiving { next_key }, Some(chunk)) if chunk.first_key == next_key => {
+                import.records.extend(chunk.decode_records().expect("the chunk is valid"));
+                import.state = (chunk.next_key)
+                    .map_or(ImportState::Indexing, |next_key| ImportState::Receiving { next_key });
+            }
+            (ImportState::Indexing, _) => {
+                records.extend(import.records.drain(..).map(|(key, it)| ((gap.lane, key), it)));
+                import.state = ImportState::Complete;
+            }
+            _ => {}
+        }
+        Ok(import.state)
     }
 }

@@ -8,5 +8,5 @@ mod wal;
 pub use data_directory::{
     DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
 };
-pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan};
+pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer};
 pub use wal::{Wal, WalError, WalOptions, WalReader};

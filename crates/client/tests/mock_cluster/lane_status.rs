@@ -10,6 +10,7 @@ pub fn build_lane_status(is_voter: bool, closed_round: u64) -> Vec<Response> {
         leader: None,
         is_voter,
         is_admitting: false,
+        id_copy_percent: None,
         last_index: LogIndex(closed_round),
         commit_index: LogIndex(0),
         closed_round: Round(closed_round),

@@ -1,7 +1,8 @@
 //! The in-memory part of one member's log.
 //!
 //! Invariants: `base.index <= applied_index <= commit_index <= last index`, and
-//! `base.index <= synced_index`, so an entry that is not in memory is committed and on disk.
+//! `base.index <= synced_index`, so an entry that is not in memory is committed, and on disk or
+//! trimmed. Only an installed checkpoint that is not yet synced puts `base` past `synced_index`.
 
 use std::collections::VecDeque;
 

@@ -17,6 +17,7 @@
 
 mod copy_check;
 mod election;
+mod install;
 mod log;
 mod membership;
 mod replication;
@@ -223,6 +224,9 @@ impl Member {
                     output,
                 );
             }
+            ConsensusMessage::Install { term, checkpoint } => {
+                self.handle_install(source, term, checkpoint, output);
+            }
             // Whether to grant it is a matter of timing, which the caller decides.
             ConsensusMessage::TransferRequest { .. } => {}
         }
@@ -322,11 +326,14 @@ impl Member {
         true
     }
 
+    fn record_truncation(&mut self, index: LogIndex, output: &mut MemberOutput) {
+        self.truncation_count += 1;
+        output.truncated_index = Some(output.truncated_index.map_or(index, |old| old.min(index)));
+    }
+
     fn write_entry(&mut self, entry: Entry, output: &mut MemberOutput) {
         if entry.index <= self.log.get_last().id.index {
-            self.truncation_count += 1;
-            let index = output.truncated_index.map_or(entry.index, |index| index.min(entry.index));
-            output.truncated_index = Some(index);
+            self.record_truncation(entry.index, output);
         }
         output.records.push(WalRecord::Entry(entry.clone()));
         self.log.put_entry(entry);

@@ -63,6 +63,14 @@ impl FollowerProgress {
         self.next_index > last_index
     }
 
+    /// Ends a read, and continues after `last_index`. Returns whether that skips any entry.
+    pub(super) fn skip_entries(&mut self, last_index: LogIndex) -> bool {
+        let is_skipping = !self.has_been_sent(last_index);
+        (self.next_index, self.is_waiting_for_disk) =
+            (self.next_index.max(last_index.next()), false);
+        is_skipping
+    }
+
     fn send_entries(&mut self, term: Term, entries: Vec<Entry>, output: &mut MemberOutput) {
         let last_index = entries.last().expect("entries is not empty").index;
         let byte_count = entries.iter().map(Entry::estimate_bytes).sum();
@@ -258,7 +266,12 @@ impl Member {
     }
 
     /// Accepts `source` as the live leader of `term`, unless that term is outdated.
-    fn follow_leader(&mut self, source: NodeId, term: Term, output: &mut MemberOutput) -> bool {
+    pub(super) fn follow_leader(
+        &mut self,
+        source: NodeId,
+        term: Term,
+        output: &mut MemberOutput,
+    ) -> bool {
         if !self.accept_term(source, term, output) {
             return false;
         }
@@ -272,7 +285,11 @@ impl Member {
         true
     }
 
-    fn advance_follower(&mut self, new_matched_index: LogIndex, new_commit_index: LogIndex) {
+    pub(super) fn advance_follower(
+        &mut self,
+        new_matched_index: LogIndex,
+        new_commit_index: LogIndex,
+    ) {
         if let State::Follower { matched_index, leader_commit_index } = &mut self.state {
             *matched_index = new_matched_index.max(*matched_index);
             *leader_commit_index = new_commit_index.max(*leader_commit_index);
@@ -291,7 +308,7 @@ impl State {
         Some(follower)
     }
 
-    fn find_follower(&mut self, node: NodeId) -> Option<&mut FollowerProgress> {
+    pub(super) fn find_follower(&mut self, node: NodeId) -> Option<&mut FollowerProgress> {
         match self {
             State::Leader { followers } => followers.iter_mut().find(|other| other.node == node),
             _ => None,

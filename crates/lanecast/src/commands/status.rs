@@ -65,6 +65,9 @@ enum RoleReport {
         lane_count: usize,
         led_lane_count: usize,
         voter_lane_count: usize,
+        /// The lanes whose IDs this node still copies from a peer, and their mean progress.
+        copying_lane_count: usize,
+        id_copy_percent: Option<usize>,
     },
     Gateway {
         head_position: Position,
@@ -204,7 +207,16 @@ fn build_role_report(
         Err(error) => RoleReport::Unreachable { error: error.to_string() },
         Ok(RoleStatus::Lane(members)) => {
             let voter_lane_count = members.iter().filter(|member| member.is_voter).count();
-            RoleReport::Lane { lane_count: members.len(), led_lane_count, voter_lane_count }
+            let percents = members.iter().filter_map(|it| it.id_copy_percent).map(usize::from);
+            let copying_lane_count = percents.clone().count();
+            let id_copy_percent = percents.sum::<usize>().checked_div(copying_lane_count);
+            RoleReport::Lane {
+                lane_count: members.len(),
+                led_lane_count,
+                voter_lane_count,
+                copying_lane_count,
+                id_copy_percent,
+            }
         }
         Ok(RoleStatus::Gateway(status)) => RoleReport::Gateway {
             head_position: status.head.position,
@@ -233,8 +245,19 @@ fn build_role_report(
 fn describe_role(report: &RoleReport) -> String {
     match report {
         RoleReport::Unreachable { error } => format!("unreachable: {}", escape_message(error)),
-        RoleReport::Lane { lane_count, led_lane_count, voter_lane_count } => {
-            format!("leads {led_lane_count} of its {lane_count} lanes, votes in {voter_lane_count}")
+        RoleReport::Lane {
+            lane_count,
+            led_lane_count,
+            voter_lane_count,
+            copying_lane_count,
+            id_copy_percent,
+        } => {
+            let copy_text = id_copy_percent.map_or(String::new(), |percent| {
+                format!(", copies the IDs of {copying_lane_count} ({percent}%)")
+            });
+            format!(
+                "leads {led_lane_count} of its {lane_count} lanes, votes in {voter_lane_count}{copy_text}"
+            )
         }
         RoleReport::Gateway { head_position, session_count, leaderless_lane_count, .. } => format!(
             "head_position={head_position} sessions={session_count} leaderless_lanes={leaderless_lane_count}"

@@ -74,10 +74,11 @@ impl Cluster {
     }
 
     /// Returns whether the disk of `node` is checked, and in each of its lanes it is a voter by a
-    /// committed change and has synced an entry of its current term.
+    /// committed change, has synced an entry of its current term and holds all IDs.
     pub fn is_full_voter(&self, node: NodeId) -> bool {
         let Some(LaneRole { host, .. }) = self.find_lane_role(node) else { return false };
         self.is_disk_checked(node)
+            && host.iter_statuses().all(|status| status.id_copy_percent.is_none())
             && host.iter_members().all(|member| {
                 let (log, id) = (member.get_log(), member.get_id());
                 member.is_voter()

@@ -27,6 +27,8 @@ pub const BUFFER_ALIGNMENT_BYTES: usize = 4096;
 pub enum OpenMode {
     /// Creates the file or empties an existing one, for reads and writes of any size.
     Create,
+    /// Reads and writes of any size in an existing file.
+    Update,
     /// Aligned writes to an existing file, which bypass the page cache where possible.
     Append,
     /// Aligned reads of what is durable: opening syncs the file, and reads bypass the page cache.

@@ -44,11 +44,12 @@ impl Disk for SystemDisk {
             OpenMode::Create => {
                 File::options().read(true).write(true).create(true).truncate(true).open(path)?
             }
+            OpenMode::Update => File::options().read(true).write(true).open(path)?,
             OpenMode::Append => File::options().write(true).open(path)?,
             OpenMode::Recover | OpenMode::Read => File::open(path)?,
         };
         match mode {
-            OpenMode::Create => {}
+            OpenMode::Create | OpenMode::Update => {}
             OpenMode::Append => enable_direct_io(&file, path),
             OpenMode::Recover => {
                 // After a failed sync, Linux keeps pages that never reached the device and marks

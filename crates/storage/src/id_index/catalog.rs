@@ -1,10 +1,11 @@
 //! The open runs of every lane: the manifest in memory, with files and filters.
 //!
-//! A lane's runs hold exactly its batches through `indexed_through`, each record once.
+//! A lane's runs hold exactly its batches through `indexed_through`, except those of `gaps`, each
+//! record once.
 
 use std::collections::BTreeMap;
 
-use lanecast_protocol::{LaneId, LogIndex};
+use lanecast_protocol::{IdGap, LaneId, LogIndex, Position};
 
 use super::directory::Directory;
 use super::error::{IdIndexError, Result};
@@ -22,6 +23,10 @@ pub(super) struct Catalog {
 pub(super) struct LaneRuns {
     pub indexed_through: LogIndex,
     pub runs: Vec<Run>,
+    /// Separates the positions of the batches through `indexed_through` from those of later ones.
+    pub end_position: Position,
+    /// Oldest first.
+    pub gaps: Vec<IdGap>,
 }
 
 impl Catalog {
@@ -39,9 +44,9 @@ impl Catalog {
                 return Err(IdIndexError::from_corruption(&file.path, reason));
             }
         }
-        let open_lane = |LaneManifest { indexed_through, runs }| {
+        let open_lane = |LaneManifest { indexed_through, runs, end_position, gaps }| {
             let runs = runs.iter().map(|&run| Run::new(run, files[&run.file_number].1.clone()));
-            LaneRuns { indexed_through, runs: runs.collect() }
+            LaneRuns { indexed_through, runs: runs.collect(), end_position, gaps }
         };
         Ok(Catalog { lanes: manifest.lanes.into_iter().map(open_lane).collect() })
     }
@@ -50,12 +55,22 @@ impl Catalog {
         let describe_lane = |lane: &LaneRuns| LaneManifest {
             indexed_through: lane.indexed_through,
             runs: lane.runs.iter().map(|run| run.descriptor).collect(),
+            end_position: lane.end_position,
+            gaps: lane.gaps.clone(),
         };
         Manifest { lanes: self.lanes.iter().map(describe_lane).collect() }
     }
 
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
         self.lanes.get(lane.to_index()).map_or(LogIndex(0), |lane| lane.indexed_through)
+    }
+
+    pub fn get_end_position(&self, lane: LaneId) -> Position {
+        self.lanes.get(lane.to_index()).map_or(Position(0), |lane| lane.end_position)
+    }
+
+    pub fn get_gaps(&self, lane: LaneId) -> &[IdGap] {
+        self.lanes.get(lane.to_index()).map_or(&[], |lane| &lane.gaps)
     }
 
     #[inline]

@@ -1,14 +1,15 @@
 //! The files of the index directory, and the order in which they become durable.
 //!
 //! `manifest` exists before any run file does, is replaced atomically, and names only run files
-//! that are durable. A run file that it does not name is garbage.
+//! that are durable. A run file that it does not name is garbage, as is the staging file of a gap that
+//! it does not name.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lanecast_protocol::ClusterId;
+use lanecast_protocol::{ClusterId, IdGap};
 
 use super::error::{IdIndexError, Result, WithPath};
 use super::manifest::Manifest;
@@ -20,6 +21,7 @@ const MANIFEST_NAME: &str = "manifest";
 const MANIFEST_BYTES_MAX: usize = 256 << 20;
 const CORRUPTION_MARKER_NAME: &str = "corrupt";
 const RUN_FILE_SUFFIX: &str = ".runs";
+const STAGING_FILE_SUFFIX: &str = ".import";
 
 #[derive(Clone)]
 pub(super) struct Directory {
@@ -62,6 +64,7 @@ impl Directory {
         for &number in file_numbers.difference(&live_file_numbers) {
             directory.remove_run_file(number)?;
         }
+        directory.remove_staging_files(&manifest)?;
         Ok((directory, manifest))
     }
 
@@ -88,6 +91,32 @@ impl Directory {
     pub fn remove_run_file(&self, number: u64) -> Result<()> {
         let path = self.get_run_file_path(number);
         self.disk.remove_file(&path).with_path(&path)
+    }
+
+    /// Opens the staging file of `gap`, or creates an empty one.
+    pub fn open_staging_file(&self, gap: &IdGap) -> Result<Arc<PageFile>> {
+        let path = self.path.join(format_staging_name(gap));
+        let file = match self.disk.open_file(&path, OpenMode::Update) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                self.disk.open_file(&path, OpenMode::Create)
+            }
+            result => result,
+        };
+        let file = file.with_path(&path)?;
+        Ok(Arc::new(PageFile { number: 0, path, file, cluster_id: self.cluster_id }))
+    }
+
+    /// Removes the staging files of the gaps that the durable `manifest` does not name.
+    pub fn remove_staging_files(&self, manifest: &Manifest) -> Result<()> {
+        let gaps = manifest.lanes.iter().flat_map(|lane| &lane.gaps);
+        let live_names: BTreeSet<_> = gaps.map(format_staging_name).collect();
+        for name in self.disk.list_directory(&self.path).with_path(&self.path)? {
+            if name.ends_with(STAGING_FILE_SUFFIX) && !live_names.contains(&name) {
+                let path = self.path.join(name);
+                self.disk.remove_file(&path).with_path(&path)?;
+            }
+        }
+        Ok(())
     }
 
     fn open_page_file(&self, number: u64, mode: OpenMode) -> Result<Arc<PageFile>> {
@@ -123,4 +152,8 @@ impl Directory {
             result => result.map(Some).with_path(path),
         }
     }
+}
+
+fn format_staging_name(gap: &IdGap) -> String {
+    format!("{}-{}{STAGING_FILE_SUFFIX}", gap.lane, gap.last_index)
 }

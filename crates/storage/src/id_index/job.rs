@@ -16,7 +16,7 @@ use super::scan::IdScan;
 use super::sort::RecordSorter;
 
 /// The records per step: about one 256 KiB write.
-const STEP_RECORD_COUNT: usize = 8192;
+pub(super) const STEP_RECORD_COUNT: usize = 8192;
 
 pub(super) trait Job: Send {
     /// Writes the next records and returns their number, which is 0 once all are written.
@@ -92,6 +92,12 @@ impl Job for FlushJob {
         }
         for (&lane, &log_index) in &self.memtable.indexed_through {
             catalog.get_lane_mut(lane).indexed_through = log_index;
+        }
+        for (&lane, &position) in &self.memtable.end_positions {
+            catalog.get_lane_mut(lane).end_position = position;
+        }
+        for &gap in &self.memtable.gaps {
+            catalog.get_lane_mut(gap.lane).gaps.push(gap);
         }
         Ok(())
     }

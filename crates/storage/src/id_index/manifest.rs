@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use lanecast_protocol::{ClusterId, LogIndex};
+use lanecast_protocol::{ClusterId, IdGap, LogIndex, Position};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +27,8 @@ pub(super) struct Manifest {
 pub(super) struct LaneManifest {
     pub indexed_through: LogIndex,
     pub runs: Vec<RunDescriptor>,
+    pub end_position: Position,
+    pub gaps: Vec<IdGap>,
 }
 
 impl Manifest {

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
-use lanecast_protocol::{IdKey, IdRecord, LaneId, LogIndex};
+use lanecast_protocol::{IdGap, IdKey, IdRecord, LaneId, LogIndex, Position};
 use memmap2::MmapMut;
 
 use super::key_table::KeyTable;
@@ -25,6 +25,9 @@ pub(super) struct Memtable {
     table: KeyTable,
     /// The last batch of each lane in this memtable.
     pub indexed_through: BTreeMap<LaneId, LogIndex>,
+    /// The position after each lane's last record or gap in this memtable.
+    pub end_positions: BTreeMap<LaneId, Position>,
+    pub gaps: Vec<IdGap>,
     /// When the first batch arrived. That batch may have had no records.
     pub first_batch_time: Option<Instant>,
 }
@@ -44,6 +47,8 @@ impl Memtable {
             record_lanes: vec![LaneId(1); capacity],
             table: KeyTable::new(capacity),
             indexed_through: BTreeMap::new(),
+            end_positions: BTreeMap::new(),
+            gaps: Vec::new(),
             first_batch_time: None,
         };
         memtable.record_lanes.clear();
@@ -69,7 +74,16 @@ impl Memtable {
             self.table.insert_key(key, index);
         }
         self.indexed_through.insert(lane, log_index);
+        if let Some((_, last)) = batch.last() {
+            self.end_positions.insert(lane, Position(last.position.0.saturating_add(1)));
+        }
         self.first_batch_time.get_or_insert_with(Instant::now);
+    }
+
+    pub fn insert_gap(&mut self, gap: IdGap) {
+        self.insert_batch(gap.lane, gap.last_index, &[]);
+        self.end_positions.insert(gap.lane, gap.end);
+        self.gaps.push(gap);
     }
 
     /// Loads into the CPU cache what `find_record` reads for an absent `key`.
@@ -108,6 +122,8 @@ impl Memtable {
         self.record_lanes.clear();
         self.table.clear();
         self.indexed_through.clear();
+        self.end_positions.clear();
+        self.gaps.clear();
         self.first_batch_time = None;
     }
 }

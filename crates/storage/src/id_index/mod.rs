@@ -9,6 +9,8 @@
 //! - A batch is visible when `insert_batch` returns, and becomes durable as a whole.
 //! - After a crash, a lane holds exactly its batches through `get_indexed_through`. The index has no
 //!   log of its own: the caller inserts the later batches again from the lane's log.
+//! - The exception is a gap: batches that the lane's log no longer holds. It is recorded in order with
+//!   the inserts, and closes in the same manifest write that adds the records copied from a peer.
 //! - No answer depends on bytes that failed a checksum.
 //! - `insert_batch` does no I/O, and waits only if the disk is two memtables behind.
 
@@ -27,9 +29,11 @@ mod record;
 mod run;
 mod scan;
 mod sort;
+mod staging;
 mod state;
 #[cfg(test)]
 mod tests;
+mod transfer;
 mod worker;
 
 use std::io::ErrorKind;
@@ -37,7 +41,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use lanecast_protocol::{ClusterId, IdKey, IdRecord, LaneId, LogIndex};
+use lanecast_protocol::{ClusterId, IdGap, IdKey, IdRecord, LaneId, LogIndex, Position};
 
 use self::catalog::Catalog;
 use self::directory::Directory;
@@ -47,6 +51,7 @@ use self::look_up::Searcher;
 pub use self::options::IdIndexOptions;
 pub use self::scan::IdScan;
 use self::state::{Shared, State};
+pub use self::transfer::IdTransfer;
 use self::worker::Worker;
 use crate::disk::{Disk, SystemDisk};
 
@@ -115,13 +120,14 @@ impl IdIndex {
         }
     }
 
-    /// Returns the log index through which all batches of `lane` are present, or 0.
+    /// Returns the log index through which all batches of `lane` are present or in a gap, or 0.
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
         self.shared.lock_state().get_indexed_through(lane)
     }
 
     /// Inserts the records of the entry at `log_index`, which must be above
-    /// `get_indexed_through(lane)`. `records` may be empty; their keys must be new to `lane`.
+    /// `get_indexed_through(lane)`. `records` may be empty; they are in order of position, and their
+    /// keys must be new to `lane`.
     pub fn insert_batch(
         &mut self,
         lane: LaneId,
@@ -163,10 +169,27 @@ impl IdIndex {
 
     /// Blocks until every inserted batch is durable.
     pub fn flush_batches(&mut self) -> Result<()> {
-        let mut state = self.shared.wait_until(self.shared.lock_state(), State::can_freeze)?;
-        state.freeze_active();
-        self.shared.notify_change();
-        self.shared.wait_until(state, |state| state.unflushed_count == 0).map(drop)
+        self.shared.flush_memtables()
+    }
+
+    /// Records the batches of `lane` through `last_index` that are not present as a gap, so that later
+    /// ones can be inserted. `end` separates their positions from those of later batches.
+    pub fn skip_batches(&mut self, lane: LaneId, last_index: LogIndex, end: Position) {
+        let mut state = self.shared.lock_state();
+        let (after_index, start) = (state.get_indexed_through(lane), state.get_end_position(lane));
+        if last_index > after_index {
+            state.active.insert_gap(IdGap { lane, after_index, last_index, start, end });
+        }
+    }
+
+    /// Returns the gaps of `lane`, oldest first. A look-up does not find their IDs.
+    pub fn list_gaps(&self, lane: LaneId) -> Vec<IdGap> {
+        self.shared.lock_state().list_gaps(lane)
+    }
+
+    /// Returns the handle that exports records and fills gaps, from any one thread.
+    pub fn open_transfer(&self) -> IdTransfer {
+        IdTransfer::new(self.shared.clone())
     }
 
     /// Returns the log index through which `lane` is durable, and exactly the records of those

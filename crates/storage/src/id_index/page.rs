@@ -24,7 +24,9 @@ const CHECKSUM_OFFSET: usize = PAGE_BYTES - 8;
 const MAGIC: &[u8; 4] = b"LCIR";
 /// Small enough that a write delays the write-ahead log by a fraction of a millisecond.
 const WRITE_PAGE_COUNT: usize = 64;
-const READ_PAGE_COUNT: u64 = 32;
+/// The reads of a scan double in size between these limits, so that a short scan reads little.
+const READ_PAGE_COUNT_MIN: u64 = 4;
+const READ_PAGE_COUNT_MAX: u64 = 32;
 
 pub(super) type Page = [u8; PAGE_BYTES];
 
@@ -67,6 +69,12 @@ impl PageFile {
 
     pub fn prefetch_pages(&self, first_index: u64, page_count: u64) {
         self.file.prefetch_range(compute_offset(first_index), compute_offset(page_count));
+    }
+
+    /// Durably removes the pages from `page_count` on.
+    pub fn truncate_pages(&self, page_count: u64) -> Result<()> {
+        self.file.set_length(compute_offset(page_count)).with_path(&self.path)?;
+        self.sync_contents()
     }
 
     pub fn sync_contents(&self) -> Result<()> {
@@ -116,7 +124,9 @@ impl PageReader {
             if start == end {
                 return Ok(None);
             }
-            let page_count = READ_PAGE_COUNT.min(end - start);
+            let page_count = (2 * self.buffer.len() as u64)
+                .clamp(READ_PAGE_COUNT_MIN, READ_PAGE_COUNT_MAX)
+                .min(end - start);
             let mut buffer = std::mem::take(&mut self.buffer);
             self.consumed_count = 0;
             buffer.resize(page_count as usize, [0; PAGE_BYTES]);
@@ -124,7 +134,8 @@ impl PageReader {
             self.buffer = buffer;
             self.unread_indexes.start += page_count;
             if start + page_count < end {
-                self.file.prefetch_pages(start + page_count, READ_PAGE_COUNT);
+                self.file
+                    .prefetch_pages(start + page_count, READ_PAGE_COUNT_MAX.min(2 * page_count));
             }
         }
         self.consumed_count += 1;

@@ -1,28 +1,12 @@
 //! A key with its record, and their encoding in a page.
 
-use lanecast_protocol::{IdKey, IdRecord, PayloadHash, Position};
-
-pub(super) const RECORD_BYTES: usize = 32;
+pub(super) use lanecast_protocol::{
+    ID_RECORD_BYTES as RECORD_BYTES, decode_id_record as decode_record,
+    encode_id_record as encode_record,
+};
+use lanecast_protocol::{IdKey, IdRecord};
 
 pub(super) type KeyedRecord = (IdKey, IdRecord);
-
-/// Encodes `key: u128, position: u64, payload_hash: u64`, little-endian.
-#[inline]
-pub(super) fn encode_record((key, record): KeyedRecord) -> [u8; RECORD_BYTES] {
-    let mut bytes = [0; RECORD_BYTES];
-    bytes[..16].copy_from_slice(&key.0.to_le_bytes());
-    bytes[16..24].copy_from_slice(&record.position.0.to_le_bytes());
-    bytes[24..].copy_from_slice(&record.payload_hash.0.to_le_bytes());
-    bytes
-}
-
-#[inline]
-pub(super) fn decode_record(bytes: &[u8; RECORD_BYTES]) -> KeyedRecord {
-    let (words, _) = bytes.as_chunks();
-    let [low, high, position, hash] = std::array::from_fn(|index| u64::from_le_bytes(words[index]));
-    let key = IdKey(u128::from(high) << 64 | u128::from(low));
-    (key, IdRecord { position: Position(position), payload_hash: PayloadHash(hash) })
-}
 
 /// Maps `key` uniformly to `0..bucket_count`. The result never decreases as `key` rises.
 #[inline]

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use lanecast_protocol::{IdKey, IdRecord};
+use lanecast_protocol::{IdKey, IdRecord, Position};
 use serde::{Deserialize, Serialize};
 
 use super::error::Result;
@@ -32,6 +32,8 @@ pub(super) struct RunDescriptor {
     /// 0 for the output of a flush, whose file holds runs of several lanes. Merge outputs have
     /// their own file, and a level that rises with their size.
     pub level: u32,
+    /// Above the position of each record.
+    pub end_position: Position,
 }
 
 impl RunDescriptor {
@@ -99,9 +101,10 @@ impl Run {
         Ok(None)
     }
 
-    /// Returns a reader of the pages that hold the records, in key order.
-    pub fn scan_record_pages(&self) -> PageReader {
-        let indexes = self.descriptor.get_first_record_page_index()..self.descriptor.end_page_index;
+    /// Returns a reader of the record pages, in key order, from the home page of `first_key` on.
+    pub fn scan_record_pages(&self, first_key: IdKey) -> PageReader {
+        let indexes =
+            self.descriptor.compute_home_page_index(first_key)..self.descriptor.end_page_index;
         PageReader::new(self.file.clone(), self.descriptor.digest, indexes)
     }
 }
@@ -133,6 +136,7 @@ impl RunWriter {
             record_count,
             digest,
             level,
+            end_position: Position(0),
         };
         let first_record_page_index = descriptor.get_first_record_page_index();
         let filter_pages = PageWriter::new(file.clone(), digest, first_page_index);
@@ -154,6 +158,8 @@ impl RunWriter {
         assert!(previous_key <= key, "{key:?} follows {previous_key:?}");
         self.previous_key = key;
         self.appended_count += 1;
+        let end_position = Position(record.1.position.0.saturating_add(1));
+        self.descriptor.end_position = self.descriptor.end_position.max(end_position);
         self.filter.append_key(key)?;
         let home_index = self.first_record_page_index + compute_bucket(key, self.home_page_count);
         self.record_pages.append_item(home_index, &encode_record(record))

@@ -50,8 +50,13 @@ impl Cursor {
 
 impl IdScan {
     pub(super) fn new(runs: &[Run]) -> Result<IdScan> {
+        IdScan::start_near(runs, IdKey(0))
+    }
+
+    /// Returns a scan of all records from `first_key` on, and about a page per run before it.
+    pub(super) fn start_near(runs: &[Run], first_key: IdKey) -> Result<IdScan> {
         let open_cursor = |run: &Run| Cursor {
-            pages: run.scan_record_pages(),
+            pages: run.scan_record_pages(first_key),
             records: Vec::new(),
             window_count: 0,
         };

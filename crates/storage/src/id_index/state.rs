@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use lanecast_protocol::{LaneId, LogIndex};
+use lanecast_protocol::{IdGap, LaneId, LogIndex, Position};
 
 use super::catalog::Catalog;
 use super::directory::Directory;
 use super::error::{IdIndexError, Result};
 use super::memtable::Memtable;
+use super::staging::Staging;
 
 /// One memtable can be flushed while the next absorbs a slow disk. Flushed memtables answer
 /// look-ups until they are reused, so a prompt retry never reads the disk.
@@ -24,8 +25,12 @@ pub(super) struct State {
     /// Oldest first. The last `unflushed_count` are not in `catalog` yet.
     pub frozen: VecDeque<Arc<Memtable>>,
     pub unflushed_count: usize,
+    /// The memtables flushed since the index was opened.
+    pub flush_count: u64,
     /// The durable runs.
     pub catalog: Arc<Catalog>,
+    /// The fully received gaps that wait for the worker.
+    pub received_gaps: VecDeque<Staging>,
     /// The insert rate over the lifetime of the last frozen memtable.
     pub insert_records_per_second: f64,
     /// The inserts that had to wait for a flush.
@@ -43,6 +48,20 @@ impl State {
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
         let in_memory = self.iterate_unflushed().find_map(|table| table.indexed_through.get(&lane));
         in_memory.copied().unwrap_or_else(|| self.catalog.get_indexed_through(lane))
+    }
+
+    pub fn get_end_position(&self, lane: LaneId) -> Position {
+        let in_memory = self.iterate_unflushed().find_map(|table| table.end_positions.get(&lane));
+        in_memory.copied().unwrap_or_else(|| self.catalog.get_end_position(lane))
+    }
+
+    /// Returns the gaps of `lane`, durable or not, oldest first.
+    pub fn list_gaps(&self, lane: LaneId) -> Vec<IdGap> {
+        let in_memory = self.iterate_unflushed().flat_map(|table| &table.gaps);
+        let gaps = self.catalog.get_gaps(lane).iter().chain(in_memory);
+        let mut gaps: Vec<IdGap> = gaps.copied().filter(|gap| gap.lane == lane).collect();
+        gaps.sort_by_key(|gap| gap.last_index);
+        gaps
     }
 
     /// Returns the memtables whose records are not in `catalog`, newest first.
@@ -91,7 +110,9 @@ impl Shared {
             active: Memtable::new(memtable_capacity),
             frozen: (0..FROZEN_COUNT).map(|_| Arc::new(Memtable::new(memtable_capacity))).collect(),
             unflushed_count: 0,
+            flush_count: 0,
             catalog,
+            received_gaps: VecDeque::new(),
             insert_records_per_second: 0.0,
             stall_count: 0,
             failure: None,
@@ -121,6 +142,15 @@ impl Shared {
         let must_wait = |state: &mut State| state.failure.is_none() && !condition(state);
         let state = self.changed.wait_while(state, must_wait).expect(POISONED_MESSAGE);
         state.check_failure().map(|()| state)
+    }
+
+    /// Blocks until every batch and gap that was inserted before the call is durable.
+    pub fn flush_memtables(&self) -> Result<()> {
+        let mut state = self.wait_until(self.lock_state(), State::can_freeze)?;
+        state.freeze_active();
+        self.notify_change();
+        let flush_count = state.flush_count + state.unflushed_count as u64;
+        self.wait_until(state, |state| state.flush_count >= flush_count).map(drop)
     }
 
     /// Fails every later call and, if `error` is corruption, the next open.

@@ -15,6 +15,7 @@ use super::job::{FlushJob, Job, MergeJob};
 use super::memtable::Memtable;
 use super::options::IdIndexOptions;
 use super::page::PageFile;
+use super::staging::{ImportJob, Staging};
 use super::state::Shared;
 
 /// The speed of each job as a multiple of the insert rate.
@@ -22,11 +23,15 @@ const PACING_FACTOR: f64 = 2.0;
 /// Merge outputs below this fraction of a memtable, times the fan-in, all have level 1. More levels
 /// for small runs would only add filter probes.
 const SMALL_RUN_DIVISOR: usize = 32;
+/// The lowest speed at which copied records become a run. Their lane admits nothing on this node
+/// until they have.
+const IMPORT_RECORDS_PER_SECOND_MIN: u32 = 1_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum JobKind {
     Flush,
     Merge { input_level: u32 },
+    Import,
 }
 
 struct ScheduledJob {
@@ -79,6 +84,13 @@ impl Worker {
                 self.start_flush(memtable)?;
                 continue;
             }
+            if !self.jobs.contains_key(&JobKind::Import)
+                && let Some(staging) = state.received_gaps.pop_front()
+            {
+                drop(state);
+                self.start_import(staging)?;
+                continue;
+            }
 
             let now = Instant::now();
             match self.jobs.iter().map(|(&kind, job)| (job.next_step_time, kind)).min() {
@@ -98,10 +110,22 @@ impl Worker {
         self.start_job(JobKind::Flush, |file| Ok(Box::new(FlushJob::new(memtable, file))))
     }
 
-    fn start_due_merges(&mut self) -> Result<()> {
-        let fan_in = self.options.merge_fan_in;
+    fn start_import(&mut self, staging: Staging) -> Result<()> {
+        let compute_level = self.build_level_function();
+        self.start_job(JobKind::Import, |file| {
+            Ok(Box::new(ImportJob::new(staging, file, compute_level)))
+        })
+    }
+
+    /// Returns the map from the record count of a run, at least 1, to its level.
+    fn build_level_function(&self) -> impl Fn(u64) -> u32 + Copy + use<> {
+        let fan_in = self.options.merge_fan_in as u64;
         let small_count = self.options.memtable_record_count.div_ceil(SMALL_RUN_DIVISOR) as u64;
-        let compute_level = |count: u64| 1 + count.div_ceil(small_count).ilog(fan_in as u64);
+        move |count| 1 + count.div_ceil(small_count).ilog(fan_in)
+    }
+
+    fn start_due_merges(&mut self) -> Result<()> {
+        let (fan_in, compute_level) = (self.options.merge_fan_in, self.build_level_function());
         while let Some((input_level, lane)) = self.catalog.find_due_merge(fan_in, |input_level| {
             !self.jobs.contains_key(&JobKind::Merge { input_level })
         }) {
@@ -133,6 +157,10 @@ impl Worker {
             self.commit_job(kind, scheduled)?;
             return self.start_due_merges();
         }
+        let records_per_second = match kind {
+            JobKind::Import => records_per_second.max(IMPORT_RECORDS_PER_SECOND_MIN.into()),
+            JobKind::Flush | JobKind::Merge { .. } => records_per_second,
+        };
         let interval = Duration::from_secs_f64(record_count as f64 / records_per_second);
         scheduled.next_step_time = now + interval;
         self.jobs.insert(kind, scheduled);
@@ -155,6 +183,7 @@ impl Worker {
         let mut state = self.shared.lock_state();
         state.catalog = self.catalog.clone();
         state.unflushed_count -= usize::from(kind == JobKind::Flush);
+        state.flush_count += u64::from(kind == JobKind::Flush);
         drop(state);
         self.shared.notify_change();
 
@@ -163,6 +192,9 @@ impl Worker {
         file_numbers.insert(file_number);
         for &number in file_numbers.difference(&manifest.list_file_numbers()) {
             self.shared.directory.remove_run_file(number)?;
+        }
+        if kind == JobKind::Import {
+            self.shared.directory.remove_staging_files(&manifest)?;
         }
         Ok(())
     }

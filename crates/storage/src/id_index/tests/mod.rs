@@ -6,6 +6,7 @@ mod format;
 mod model;
 mod operation;
 mod recording_disk;
+mod transfer;
 
 use std::collections::BTreeSet;
 use std::fs;

@@ -1,0 +1,196 @@
+//! Copies the IDs of one lane's gaps from its other members, and serves theirs.
+//!
+//! The receiver pulls one chunk at a time, oldest gap first, and holds the only cursor. Any member
+//! that holds a gap gives the same chunks, whatever its role and however far it has trimmed its log.
+//! A lost message, a restart or a change of donor therefore only repeats a request.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    Endpoint, IdChunk, IdGap, IdKey, ImportState, LaneId, LogIndex, NodeId, NodeMessage, Outbox,
+    Position, Role, Timestamp,
+};
+
+use crate::{Effects, IdCommand, TransferCommand};
+
+/// The time between two requests of a node, over all of its lanes: at most 32 MiB/s.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(16);
+/// The next donor is asked after this time without a reply.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The delay after a refusal, and between two checks whether the received records are indexed.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy)]
+enum Step {
+    /// Asks the store for the state of the oldest gap, if there is one.
+    Query {
+        due: Timestamp,
+    },
+    WaitForStore,
+    /// Asks for a chunk. `is_sent` once a request has left, whose timeout is then `due`.
+    Request {
+        gap: IdGap,
+        first_key: IdKey,
+        due: Timestamp,
+        is_sent: bool,
+    },
+}
+
+pub struct IdBackfill {
+    lane: LaneId,
+    /// The other members. The first one is asked.
+    donors: Vec<NodeId>,
+    /// Oldest first; `None` until the store has been asked for them.
+    gaps: Option<Vec<IdGap>>,
+    unanswered_skip_count: usize,
+    step: Step,
+    /// How much of the oldest gap has been received.
+    received_percent: u8,
+    /// The peers for which an export is outstanding.
+    served_peers: Vec<NodeId>,
+}
+
+fn to_endpoint(node: NodeId) -> Endpoint {
+    Endpoint { node, role: Role::Lane }
+}
+
+impl IdBackfill {
+    /// `donors` are the lane's other members, nearest first.
+    pub fn new(lane: LaneId, donors: Vec<NodeId>) -> IdBackfill {
+        IdBackfill {
+            lane,
+            donors,
+            gaps: None,
+            unanswered_skip_count: 0,
+            step: Step::Query { due: Timestamp(0) },
+            received_percent: 0,
+            served_peers: Vec::new(),
+        }
+    }
+
+    /// Returns whether the store is known to have no gap.
+    pub fn is_complete(&self) -> bool {
+        self.unanswered_skip_count == 0 && self.gaps.as_ref().is_some_and(Vec::is_empty)
+    }
+
+    /// Returns the received share of the gaps, each of which counts the same.
+    pub fn get_percent(&self) -> u8 {
+        let gap_count = self.gaps.as_ref().map_or(0, Vec::len) + self.unanswered_skip_count;
+        (usize::from(self.received_percent) / gap_count.max(1)) as u8
+    }
+
+    /// Counts the skips among this lane's new `commands`, which start at `first_index`. The first call
+    /// adds an empty one, whose completion lists the gaps.
+    pub fn observe_commands(&mut self, commands: &mut Vec<IdCommand>, first_index: usize) {
+        if self.gaps.is_none() {
+            self.gaps = Some(Vec::new());
+            let (lane, last_index, end) = (self.lane, LogIndex(0), Position(0));
+            commands.push(IdCommand::Skip { lane, last_index, end });
+        }
+        let skips =
+            commands[first_index..].iter().filter(|it| matches!(it, IdCommand::Skip { .. }));
+        self.unanswered_skip_count += skips.count();
+    }
+
+    /// `gaps` may include one that has closed since. Its next import then reports that again.
+    pub fn handle_skipped(&mut self, gaps: Vec<IdGap>) {
+        self.unanswered_skip_count -= 1;
+        self.gaps = Some(gaps);
+    }
+
+    pub fn handle_imported(&mut self, now: Timestamp, gap: IdGap, state: ImportState) {
+        (self.step, self.received_percent) = match state {
+            ImportState::Receiving { next_key } => (
+                Step::Request { gap, first_key: next_key, due: now, is_sent: false },
+                (((next_key.0 >> 64) * 100) >> 64) as u8,
+            ),
+            ImportState::Indexing => (Step::Query { due: now + RETRY_DELAY }, 99),
+            ImportState::Complete => {
+                tracing::info!(?gap, "IDs copied");
+                self.gaps.iter_mut().for_each(|gaps| gaps.retain(|other| *other != gap));
+                (Step::Query { due: now }, 0)
+            }
+        };
+    }
+
+    /// Takes the step that is due. All lanes of the node share `next_request_time`.
+    pub fn poll(
+        &mut self,
+        now: Timestamp,
+        next_request_time: &mut Timestamp,
+        effects: &mut Effects,
+    ) {
+        match self.step {
+            Step::Query { due } if now >= due => {
+                if let Some(&gap) = self.gaps.iter().flatten().next() {
+                    self.start_import(gap, None, effects);
+                }
+            }
+            Step::Request { gap, first_key, due, is_sent }
+                if now >= due.max(*next_request_time) && !self.donors.is_empty() =>
+            {
+                self.donors.rotate_left(usize::from(is_sent));
+                let request = NodeMessage::IdChunkRequest { gap, first_key };
+                effects.outbox.send_message(to_endpoint(self.donors[0]), request);
+                *next_request_time = now.max(*next_request_time + REQUEST_INTERVAL);
+                let due = now + REQUEST_TIMEOUT;
+                self.step = Step::Request { gap, first_key, due, is_sent: true };
+            }
+            Step::Query { .. } | Step::WaitForStore | Step::Request { .. } => {}
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        chunk: Option<Box<IdChunk>>,
+        effects: &mut Effects,
+    ) {
+        let Step::Request { gap, first_key, ref mut due, .. } = self.step else { return };
+        match chunk {
+            Some(chunk) if (chunk.gap, chunk.first_key) == (gap, first_key) => {
+                self.start_import(gap, Some(chunk), effects);
+            }
+            None if self.donors.first() == Some(&source) => *due = (now + RETRY_DELAY).min(*due),
+            Some(_) | None => {}
+        }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        peer: NodeId,
+        gap: IdGap,
+        first_key: IdKey,
+        effects: &mut Effects,
+    ) {
+        if self.donors.contains(&peer) && !self.served_peers.contains(&peer) {
+            self.served_peers.push(peer);
+            effects.transfer_commands.push(TransferCommand::Export { peer, gap, first_key });
+        }
+    }
+
+    pub fn handle_exported(
+        &mut self,
+        peer: NodeId,
+        chunk: Option<Box<IdChunk>>,
+        outbox: &mut Outbox,
+    ) {
+        self.served_peers.retain(|&other| other != peer);
+        outbox
+            .send_message(to_endpoint(peer), NodeMessage::IdChunkReply { lane: self.lane, chunk });
+    }
+
+    /// Asks the other members for one that can admit transactions in place of this leader.
+    pub fn request_successor(&self, outbox: &mut Outbox) {
+        for &peer in &self.donors {
+            outbox
+                .send_message(to_endpoint(peer), NodeMessage::SuccessorRequest { lane: self.lane });
+        }
+    }
+
+    fn start_import(&mut self, gap: IdGap, chunk: Option<Box<IdChunk>>, effects: &mut Effects) {
+        self.step = Step::WaitForStore;
+        effects.transfer_commands.push(TransferCommand::Import { gap, chunk });
+    }
+}

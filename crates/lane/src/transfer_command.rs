@@ -1,0 +1,53 @@
+//! The export and import of ID chunks, which run on their own thread so that no look-up waits for them.
+
+use lanecast_protocol::{IdChunk, IdGap, IdKey, ImportState, NodeId};
+
+use crate::Completion;
+
+/// The side of an [`crate::IdStore`] that exchanges records with peers.
+pub trait IdTransferStore {
+    type Error;
+
+    /// Returns the chunk of a peer's `gap` from `first_key` on, unless this store lacks a part of it.
+    fn export_chunk(
+        &mut self,
+        gap: IdGap,
+        first_key: IdKey,
+    ) -> Result<Option<IdChunk>, Self::Error>;
+
+    /// Stores `chunk` if it is valid and continues the received records of `gap`.
+    fn import_chunk(
+        &mut self,
+        gap: IdGap,
+        chunk: Option<&IdChunk>,
+    ) -> Result<ImportState, Self::Error>;
+}
+
+/// A host has at most one export per lane and peer outstanding, and one import per lane.
+#[derive(Debug)]
+pub enum TransferCommand {
+    Export {
+        peer: NodeId,
+        gap: IdGap,
+        first_key: IdKey,
+    },
+    /// Without a chunk, it only asks for the state of `gap`.
+    Import {
+        gap: IdGap,
+        chunk: Option<Box<IdChunk>>,
+    },
+}
+
+impl TransferCommand {
+    pub fn execute<S: IdTransferStore>(self, store: &mut S) -> Result<Completion, S::Error> {
+        Ok(match self {
+            TransferCommand::Export { peer, gap, first_key } => {
+                let chunk = store.export_chunk(gap, first_key)?.map(Box::new);
+                Completion::Exported { lane: gap.lane, peer, chunk }
+            }
+            TransferCommand::Import { gap, chunk } => {
+                Completion::Imported { gap, state: store.import_chunk(gap, chunk.as_deref())? }
+            }
+        })
+    }
+}

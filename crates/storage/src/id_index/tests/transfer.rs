@@ -1,0 +1,162 @@
+//! Gaps, and their export and import.
+
+use lanecast_protocol::{IdChunk, IdGap, ImportState};
+
+use super::recording_disk::CrashRecorder;
+use super::*;
+use crate::IdTransfer;
+
+const LANE: LaneId = LaneId(1);
+
+/// The batch at index `i` holds the positions from `(i - 1) * batch_size`.
+fn insert_batches(index: &mut IdIndex, indexes: std::ops::RangeInclusive<u64>, batch_size: u64) {
+    for log_index in indexes {
+        let positions = (log_index - 1) * batch_size..log_index * batch_size;
+        let records: Vec<_> = positions.map(generate_record).collect();
+        index.insert_batch(LANE, LogIndex(log_index), &records).unwrap();
+    }
+}
+
+fn open_donor(directory: &Path, batch_size: u64) -> IdIndex {
+    let mut donor = open_index(directory, build_options()).unwrap();
+    insert_batches(&mut donor, 1..=10, batch_size);
+    donor.flush_batches().unwrap();
+    donor
+}
+
+/// Inserts what `index` lacks of the batches 1, 2, 9 and 10, with a gap between them.
+fn insert_around_gap(index: &mut IdIndex, batch_size: u64) {
+    insert_batches(index, index.get_indexed_through(LANE).0 + 1..=2, batch_size);
+    index.skip_batches(LANE, LogIndex(8), Position(8 * batch_size));
+    insert_batches(index, index.get_indexed_through(LANE).0 + 1..=10, batch_size);
+}
+
+fn copy_chunk(donor: &IdIndex, transfer: &mut IdTransfer, gap: IdGap) -> ImportState {
+    let state = transfer.import_chunk(gap, None).unwrap();
+    let ImportState::Receiving { next_key } = state else { return state };
+    let chunk = donor.open_transfer().export_chunk(gap, next_key).unwrap().unwrap();
+    transfer.import_chunk(gap, Some(&chunk)).unwrap()
+}
+
+fn fill_gaps(donor: &IdIndex, index: &IdIndex) {
+    let transfer = std::cell::RefCell::new(index.open_transfer());
+    for gap in index.list_gaps(LANE) {
+        let copy_next_chunk = || copy_chunk(donor, &mut transfer.borrow_mut(), gap);
+        wait_until("the gap is closed", || copy_next_chunk() == ImportState::Complete);
+    }
+}
+
+fn assert_each_record_once(index: &mut IdIndex, batch_size: u64) {
+    index.flush_batches().unwrap();
+    let mut expected: Vec<_> = (0..10 * batch_size).map(generate_record).collect();
+    expected.sort_by_key(|record| record.0);
+    let scanned: Vec<_> = index.scan_lane(LANE).unwrap().1.map(Result::unwrap).collect();
+    assert!(scanned == expected, "{} of {} records", scanned.len(), expected.len());
+    let keys: Vec<_> = expected.iter().map(|record| (LANE, record.0)).collect();
+    let mut answers = Vec::new();
+    index.look_up(&keys, &mut answers).unwrap();
+    assert!(answers.into_iter().eq(expected.iter().map(|record| Some(record.1))));
+}
+
+#[test]
+fn import_resumes_after_a_restart_from_another_donor() {
+    const BATCH_SIZE: u64 = 10_000;
+    let directories = [(); 3].map(|()| tempdir().unwrap());
+    let mut index = open_index(directories[0].path(), build_options()).unwrap();
+    insert_around_gap(&mut index, BATCH_SIZE);
+    let gap = index.list_gaps(LANE)[0];
+    let first_donor = open_donor(directories[1].path(), BATCH_SIZE);
+    let first_state = copy_chunk(&first_donor, &mut index.open_transfer(), gap);
+    copy_chunk(&first_donor, &mut index.open_transfer(), gap);
+    drop(index);
+
+    let staging_path = directories[0].path().join("1-8.import");
+    let mut bytes = fs::read(&staging_path).unwrap();
+    let damaged_offset = bytes.len() * 3 / 4;
+    bytes[damaged_offset] ^= 1;
+    fs::write(&staging_path, bytes).unwrap();
+    let mut index = open_index(directories[0].path(), build_options()).unwrap();
+    let states = [first_state, index.open_transfer().import_chunk(gap, None).unwrap()];
+    let [ImportState::Receiving { next_key: first }, ImportState::Receiving { next_key }] = states
+    else {
+        panic!("{states:?}");
+    };
+    assert!(next_key > first, "{states:?}");
+
+    insert_around_gap(&mut index, BATCH_SIZE);
+    let mut second_donor = open_donor(directories[2].path(), BATCH_SIZE);
+    complete_merges(&mut second_donor);
+    fill_gaps(&second_donor, &index);
+    assert_each_record_once(&mut index, BATCH_SIZE);
+    complete_merges(&mut index);
+    assert_no_garbage(index, directories[0].path());
+}
+
+#[test]
+fn crash_at_any_operation_leaves_a_gap_or_its_records() {
+    const BATCH_SIZE: u64 = 50;
+    let (directory, donor_directory) = (tempdir().unwrap(), tempdir().unwrap());
+    let donor = open_donor(donor_directory.path(), BATCH_SIZE);
+    let disk = Arc::new(RecordingDisk::default());
+    disk.state.lock().unwrap().recorder = Some(CrashRecorder::new(directory.path()));
+    let mut index =
+        IdIndex::open_on_disk(directory.path(), CLUSTER_ID, build_options(), disk.clone()).unwrap();
+    insert_around_gap(&mut index, BATCH_SIZE);
+    fill_gaps(&donor, &index);
+    drop(index);
+
+    let mut recorder = disk.state.lock().unwrap().recorder.take().unwrap();
+    recorder.record_crashes();
+    assert!(recorder.images.keys().any(|image| image.contains_key("1-8.import")));
+    for image in recorder.images.keys() {
+        let directory = write_image(image);
+        let mut index = open_index(directory.path(), build_options()).unwrap();
+        insert_around_gap(&mut index, BATCH_SIZE);
+        fill_gaps(&donor, &index);
+        assert_each_record_once(&mut index, BATCH_SIZE);
+    }
+}
+
+#[test]
+fn only_batches_that_are_present_and_durable_are_exported() {
+    let directory = tempdir().unwrap();
+    let mut index = open_index(directory.path(), build_options()).unwrap();
+    insert_around_gap(&mut index, 1);
+    let transfer = index.open_transfer();
+    let count_records = |after, last| {
+        let (after_index, last_index) = (LogIndex(after), LogIndex(last));
+        let gap = IdGap {
+            lane: LANE,
+            after_index,
+            last_index,
+            start: Position(after),
+            end: Position(last),
+        };
+        Some(transfer.export_chunk(gap, IdKey(0)).unwrap()?.decode_records().unwrap().len())
+    };
+    assert_eq!(count_records(0, 2), None);
+    index.flush_batches().unwrap();
+    let counts =
+        [(0, 2), (8, 9), (0, 3), (7, 9), (8, 11)].map(|(after, last)| count_records(after, last));
+    assert_eq!(counts, [Some(2), Some(1), None, None, None]);
+}
+
+#[test]
+fn invalid_or_disconnected_chunk_is_ignored() {
+    let directory = tempdir().unwrap();
+    let mut index = open_index(directory.path(), build_options()).unwrap();
+    insert_around_gap(&mut index, 1);
+    let (gap, mut transfer) = (index.list_gaps(LANE)[0], index.open_transfer());
+    let mut altered = IdChunk::new(gap, IdKey(0), Some(IdKey(9)), &[]);
+    altered.next_key = None;
+    for chunk in [
+        altered,
+        IdChunk::new(gap, IdKey(1), None, &[]),
+        IdChunk::new(gap, IdKey(0), None, &[generate_record(9)]),
+        IdChunk::new(gap, IdKey(0), None, &[generate_record(3); 2]),
+        IdChunk::new(IdGap { end: Position(7), ..gap }, IdKey(0), None, &[]),
+    ] {
+        let state = transfer.import_chunk(gap, Some(&chunk)).unwrap();
+        assert_eq!(state, ImportState::Receiving { next_key: IdKey(0) }, "{chunk:?}");
+    }
+}

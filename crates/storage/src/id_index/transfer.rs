@@ -1,0 +1,98 @@
+//! Exports a lane's records to a peer, and fills gaps with the records of a peer.
+//!
+//! An export holds no state between chunks: each one seeks in the runs that are durable at the time.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use lanecast_protocol::{IdChunk, IdGap, IdKey, ImportState};
+
+use super::error::Result;
+use super::scan::IdScan;
+use super::staging::Staging;
+use super::state::Shared;
+
+/// The most records that one export reads, however few of them are in the gap.
+const SCANNED_RECORD_COUNT_MAX: usize = 4 * IdChunk::RECORD_COUNT_MAX;
+
+/// The calls of an [`IdIndex`](super::IdIndex) that wait for the disk, for use on another thread.
+pub struct IdTransfer {
+    shared: Arc<Shared>,
+    /// `None` once the worker has the gap's staging file.
+    imports: HashMap<IdGap, Option<Staging>>,
+}
+
+impl IdTransfer {
+    pub(super) fn new(shared: Arc<Shared>) -> IdTransfer {
+        IdTransfer { shared, imports: HashMap::new() }
+    }
+
+    /// Returns the chunk of another index's `gap` that starts at `first_key`, or `None` unless this
+    /// index durably holds all of the gap.
+    pub fn export_chunk(&self, gap: IdGap, first_key: IdKey) -> Result<Option<IdChunk>> {
+        self.shared.lock_state().check_failure()?;
+        self.scan_chunk(gap, first_key).inspect_err(|error| self.shared.record_failure(error))
+    }
+
+    /// Stores `chunk`, which belongs to `gap`, and returns the state of `gap`. A chunk that is invalid
+    /// or does not continue the received records is ignored.
+    pub fn import_chunk(&mut self, gap: IdGap, chunk: Option<&IdChunk>) -> Result<ImportState> {
+        self.shared.lock_state().check_failure()?;
+        self.stage_chunk(gap, chunk).inspect_err(|error| self.shared.record_failure(error))
+    }
+
+    fn scan_chunk(&self, gap: IdGap, first_key: IdKey) -> Result<Option<IdChunk>> {
+        let catalog = self.shared.lock_state().catalog.clone();
+        if !gap.is_held_by(catalog.get_indexed_through(gap.lane), catalog.get_gaps(gap.lane)) {
+            return Ok(None);
+        }
+        let mut runs = catalog.get_runs(gap.lane).to_vec();
+        runs.retain(|run| run.descriptor.end_position > gap.start);
+        let (mut records, mut scanned_count) = (Vec::new(), 0);
+        for result in IdScan::start_near(&runs, first_key)? {
+            let (key, record) = result?;
+            if key < first_key {
+                continue;
+            }
+            if records.len() == IdChunk::RECORD_COUNT_MAX
+                || scanned_count == SCANNED_RECORD_COUNT_MAX
+            {
+                return Ok(Some(IdChunk::new(gap, first_key, Some(key), &records)));
+            }
+            scanned_count += 1;
+            records.extend(gap.contains(record).then_some((key, record)));
+        }
+        Ok(Some(IdChunk::new(gap, first_key, None, &records)))
+    }
+
+    fn stage_chunk(&mut self, gap: IdGap, chunk: Option<&IdChunk>) -> Result<ImportState> {
+        if !self.shared.lock_state().list_gaps(gap.lane).contains(&gap) {
+            self.imports.remove(&gap);
+            return Ok(ImportState::Complete);
+        }
+        let import = match self.imports.entry(gap) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                // Only a gap in the manifest keeps its staging file, and can be closed.
+                if !self.shared.lock_state().catalog.get_gaps(gap.lane).contains(&gap) {
+                    self.shared.flush_memtables()?;
+                }
+                entry.insert(Some(Staging::open(&self.shared.directory, gap)?))
+            }
+        };
+        if let Some(staging) = import
+            && let Some(chunk) = chunk
+            && (chunk.gap, Some(chunk.first_key)) == (gap, staging.next_key)
+            && let Some(records) = chunk.decode_records()
+        {
+            staging.append_records(&records, chunk.next_key)?;
+        }
+        if let Some(staging) = import.take_if(|staging| staging.next_key.is_none()) {
+            self.shared.lock_state().received_gaps.push_back(staging);
+            self.shared.notify_change();
+        }
+        let next_key = import.as_ref().and_then(|staging| staging.next_key);
+        Ok(next_key.map_or(ImportState::Indexing, |next_key| ImportState::Receiving { next_key }))
+    }
+}
