@@ -30,8 +30,14 @@ pub struct BlockContents {
 pub enum ArchiveReply {
     /// The reply to `ReadHead` and to `AppendSegment`.
     Head(Result<Option<Arc<Segment>>, ArchiveError>),
-    BlockWritten { request_id: u64, result: Result<BlockReference, ArchiveError> },
-    BlockRead { request_id: u64, result: Result<BlockContents, ArchiveError> },
+    BlockWritten {
+        request_id: u64,
+        result: Result<BlockReference, ArchiveError>,
+    },
+    BlockRead {
+        request_id: u64,
+        result: Result<BlockContents, ArchiveError>,
+    },
 }
 
 impl ArchiveRequest {

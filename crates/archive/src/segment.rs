@@ -79,8 +79,14 @@ impl Segment {
         });
         assert_eq!(end_position, contents.end.checkpoint.position, "gap in segment={sequence}");
         assert!(contents.blocks.len() <= SEGMENT_BLOCK_COUNT_MAX);
-        let mut segment =
-            Segment { cluster_id, sequence, previous_hash, first_position, contents, hash: [0; 32] };
+        let mut segment = Segment {
+            cluster_id,
+            sequence,
+            previous_hash,
+            first_position,
+            contents,
+            hash: [0; 32],
+        };
         segment.hash = blake3::hash(&segment.encode_fields()).into();
         segment
     }

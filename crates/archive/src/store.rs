@@ -143,8 +143,8 @@ impl Archive {
                     end: head.get_end_position(),
                 });
             }
-            let is_next = position == candidate.get_end_position()
-                && !candidate.contents.blocks.is_empty();
+            let is_next =
+                position == candidate.get_end_position() && !candidate.contents.blocks.is_empty();
             let sequence = if is_next { low } else { low.midpoint(high) };
             let segment = self.read_segment(Some(head.cluster_id), sequence).await?;
             if sequence == candidate.sequence + 1 {

@@ -141,7 +141,8 @@ impl<'a, S: StateMachine> Replay<'a, S> {
     fn start_segment(&mut self, segment: Arc<Segment>) -> Result<(), ArchiveError> {
         let build_error = |cause| ArchiveError::new_invalid_segment(segment.sequence, cause);
         segment.check_link(self.segment.as_deref()).map_err(|it| build_error(it.to_string()))?;
-        let (name, expected_name) = (&segment.contents.state_machine, self.state_machine.get_name());
+        let (name, expected_name) =
+            (&segment.contents.state_machine, self.state_machine.get_name());
         if name != expected_name {
             return Err(ArchiveError::Setup(format!(
                 "segment={} has the results of state_machine={name:?}; expected {expected_name:?}",

@@ -39,13 +39,14 @@ const ZERO: Budget = Budget {
     promotion_steps: 0,
     disk_swaps: 0,
     old_copies: 0,
+    trims: 0,
 };
 const ASYNCHRONOUS: NodeOptions = NodeOptions { has_asynchronous_sync: true, ..DEFAULT.options };
 const EVICTING: NodeOptions = NodeOptions { has_commit_notices: true, ..DEFAULT.options };
 const ALL_OPTIONS: NodeOptions = NodeOptions { has_commit_notices: true, ..ASYNCHRONOUS };
 
 pub fn list_configurations() -> Vec<Configuration> {
-    [TAKEOVER, RESTART, MEMBERSHIP, FIVE_MEMBER, SIMULATION].concat()
+    [TAKEOVER, RESTART, MEMBERSHIP, INSTALLATION, FIVE_MEMBER, SIMULATION].concat()
 }
 
 const TAKEOVER: &[Configuration] = &[
@@ -239,6 +240,38 @@ const MEMBERSHIP: &[Configuration] = &[
     },
 ];
 
+const INSTALLATION: &[Configuration] = &[
+    Configuration {
+        name: "install_in_takeover",
+        budget: Budget { batches: 1, suspicions: 2, trims: 1, ..ZERO },
+        options: EVICTING,
+        expected_events: &[CheckpointInstalled],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "installed_successor",
+        budget: Budget { batches: 1, suspicions: 2, probes: 1, trims: 1, ..ZERO },
+        options: EVICTING,
+        expected_events: &[InstalledMemberElected],
+        ..SLOW
+    },
+    Configuration {
+        name: "install_and_restart",
+        budget: Budget { batches: 1, probes: 1, restarts: 1, trims: 1, ..ZERO },
+        options: ALL_OPTIONS,
+        expected_events: &[CheckpointInstalled, UnsyncedRecordLost],
+        ..DEFAULT
+    },
+    Configuration {
+        name: "install_after_wipe",
+        budget: Budget { probes: 1, wipes: 1, promotion_steps: 2, trims: 1, ..ZERO },
+        options: EVICTING,
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[CheckpointInstalled, PromotionCompleted],
+        ..SLOW
+    },
+];
+
 const FIVE_MEMBER: &[Configuration] = &[
     Configuration {
         name: "five_takeover",
@@ -321,6 +354,13 @@ const FIVE_MEMBER_SEARCH: Search = Search::Simulation { step_count: 500_000 };
 const SIMULATION: &[Configuration] = &[
     RANDOM_WIPE,
     RANDOM_OLD_DISK,
+    Configuration {
+        name: "random_install",
+        search: Search::Simulation { step_count: 500_000 },
+        budget: Budget { trims: 6, ..RANDOM_WIPE.budget },
+        expected_events: &[CheckpointOverwroteEntry, InstalledMemberElected, PromotionCompleted],
+        ..RANDOM_WIPE
+    },
     Configuration {
         name: "five_random_wipe",
         search: FIVE_MEMBER_SEARCH,

@@ -20,6 +20,8 @@ pub struct Budget {
     pub promotion_steps: u8,
     pub disk_swaps: u8,
     pub old_copies: u8,
+    /// Only leaders trim, since only they read their log. Requires `has_commit_notices`.
+    pub trims: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -66,6 +66,12 @@ pub enum Event {
     CommitAfterOldDisk,
     /// The check of an old copy ended while a peer was not a voter.
     NonVoterExcused,
+    /// A checkpoint replaces a member's log.
+    CheckpointInstalled,
+    /// That log conflicted with the checkpoint.
+    CheckpointOverwroteEntry,
+    /// A member that has installed a checkpoint is elected.
+    InstalledMemberElected,
 }
 
 /// The events of the transition that led to a state.

@@ -163,7 +163,10 @@ impl Model for Configuration {
             PromotionInterrupted,
             RemovedIncarnationReturned,
             CommitAfterOldDisk,
-            NonVoterExcused
+            NonVoterExcused,
+            CheckpointInstalled,
+            CheckpointOverwroteEntry,
+            InstalledMemberElected
         )));
         properties
     }
@@ -185,6 +188,7 @@ impl Configuration {
             emit(Input::Wipe(Incarnation(u64::from(state.budget.wipes))));
         }
         if node.member.is_leader() {
+            emit(Input::Trim);
             emit(Input::AppendBatch);
             emit(Input::Resign);
             for peer in (0..self.member_count).map(NodeId).filter(|&peer| peer != id) {
@@ -296,6 +300,7 @@ impl Budget {
                 Input::Deliver(_) | Input::Sync | Input::Confirm(_) => return Some(self),
                 Input::AppendBatch => &mut self.batches,
                 Input::Promote(_) => &mut self.promotion_steps,
+                Input::Trim => &mut self.trims,
                 Input::Probe(_) => &mut self.probes,
                 Input::Suspect => &mut self.suspicions,
                 Input::StartPreVote | Input::Campaign(_) => &mut self.campaigns,

@@ -7,12 +7,12 @@ use std::rc::Rc;
 
 use lanecast_lane::consensus::{Member, MemberOutput, NewEntry, SyncToken};
 use lanecast_protocol::{
-    Batch, ClientId, ConsensusMessage, Incarnation, LaneId, LogIndex, MemberId, NodeId, Progress,
-    Round, Term, Transaction, WalRecord,
+    Batch, ClientId, ConsensusMessage, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId,
+    NodeId, Progress, Round, Term, Transaction, WalRecord,
 };
 
 use crate::hashed::{Hashed, compute_hash};
-use crate::history::{EntrySummary, Event, EventSet};
+use crate::history::{EntrySummary, Event, EventSet, is_consistent};
 use crate::learner::PublishedMark;
 
 #[derive(Debug, Hash)]
@@ -20,6 +20,8 @@ pub struct Envelope {
     pub sender: MemberId,
     pub destination: NodeId,
     pub message: ConsensusMessage,
+    /// For the checks only: the log that the checkpoint of an `Install` replaces.
+    pub trimmed_log: Vec<EntrySummary>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
@@ -46,6 +48,8 @@ pub enum Input {
     Campaign(Term),
     Transfer(NodeId),
     Resign,
+    /// Deletes the committed log from the disk, if all of it is synced.
+    Trim,
     /// Restarts with the synced records and this many of the unsynced ones.
     Restart(usize),
     /// Restarts with an empty disk as this incarnation.
@@ -62,6 +66,10 @@ pub struct Node {
     writes: VecDeque<(Vec<WalRecord>, SyncToken)>,
     /// The member's whole log, evicted entries included.
     pub log: Vec<EntrySummary>,
+    /// Where the log on disk starts, if it has been trimmed or installed.
+    checkpoint: Option<LaneCheckpoint>,
+    /// For the checks only: the longest log that a checkpoint has replaced on this node.
+    trimmed_log: Vec<EntrySummary>,
     options: NodeOptions,
 }
 
@@ -107,17 +115,61 @@ pub fn compute_transition(node: &Hashed<Node>, input: &Input) -> Transition {
 
 impl Node {
     pub fn new(node: NodeId, members: Vec<NodeId>, options: NodeOptions) -> Node {
-        Node::from_disk(Member::new(LaneId(0), node, members), options)
+        Node::from_empty_disk(Member::new(LaneId(0), node, members), options)
     }
 
-    fn from_disk(durable: Member, options: NodeOptions) -> Node {
-        let log = durable.get_log().iter_after(LogIndex(0)).map(EntrySummary::new).collect();
-        Node { member: durable.clone(), durable, writes: VecDeque::new(), log, options }
+    fn from_empty_disk(durable: Member, options: NodeOptions) -> Node {
+        let (writes, log, trimmed_log) = Default::default();
+        Node {
+            member: durable.clone(),
+            durable,
+            writes,
+            log,
+            checkpoint: None,
+            trimmed_log,
+            options,
+        }
     }
 
     /// Returns this node as it restarts from its synced records.
     pub fn copy_disk(&self) -> Node {
-        Node::from_disk(self.durable.clone(), self.options)
+        let entries = self.durable.get_log().iter_after(LogIndex(0)).map(EntrySummary::new);
+        let base = self.durable.get_log().get_last().id.index.0 as usize - entries.clone().count();
+        let log = self.trimmed_log[..base].iter().copied().chain(entries).collect();
+        Node { member: self.durable.clone(), writes: VecDeque::new(), log, ..self.clone() }
+    }
+
+    fn store_record(&mut self, record: WalRecord) {
+        if let WalRecord::Checkpoint(checkpoint) = &record {
+            self.checkpoint = Some((**checkpoint).clone());
+        }
+        self.durable.restore_record(record);
+    }
+
+    fn trim_log(&mut self) {
+        let log = self.member.get_log();
+        if (LogIndex(1)..=log.get_synced_index()).contains(&log.get_commit_index()) {
+            self.checkpoint = Some(log.build_checkpoint(LaneId(0)));
+            self.trimmed_log = self.get_committed_log().to_vec();
+        }
+    }
+
+    fn deliver_message(
+        &mut self,
+        envelope: &Envelope,
+        output: &mut MemberOutput,
+        effects: &mut Effects,
+    ) {
+        self.member.handle_message(envelope.sender, envelope.message.clone(), output);
+        if output.records.iter().any(|record| matches!(record, WalRecord::Checkpoint(_))) {
+            effects.events.insert_if(Event::CheckpointInstalled, true);
+            let is_overwritten = !is_consistent(&self.log, &envelope.trimmed_log);
+            effects.events.insert_if(Event::CheckpointOverwroteEntry, is_overwritten);
+            self.log.clone_from(&envelope.trimmed_log);
+            if self.log.len() > self.trimmed_log.len() {
+                self.trimmed_log.clone_from(&self.log);
+            }
+        }
     }
 
     pub fn count_unsynced_records(&self) -> usize {
@@ -139,15 +191,20 @@ impl Node {
         if is_immediate && !self.writes.is_empty() {
             self.handle_input(&Input::Sync, effects);
         }
+        let synced_log = &self.log[..self.member.get_log().get_synced_index().0 as usize];
+        let is_on_disk = |last: &EntrySummary| {
+            let log = self.durable.get_log();
+            log.contains(last.point.id) || last.point.id.index <= log.get_commit_index()
+        };
+        assert!(synced_log.last().is_none_or(is_on_disk), "{synced_log:?} is not on disk");
     }
 
     fn call_member(&mut self, input: &Input, output: &mut MemberOutput, effects: &mut Effects) {
         let (id, was_leader) = (self.member.get_id(), self.member.is_leader());
         let old_term = self.member.get_term();
         match *input {
-            Input::Deliver(ref envelope) => {
-                self.member.handle_message(envelope.sender, envelope.message.clone(), output);
-            }
+            Input::Deliver(ref envelope) => self.deliver_message(envelope, output, effects),
+            Input::Trim => self.trim_log(),
             Input::Sync => self.complete_write(output, effects),
             Input::AppendBatch => {
                 let transaction = Transaction { client_id: ClientId(1), id: b"1", payload: b"" };
@@ -170,14 +227,15 @@ impl Node {
             Input::Restart(record_count) => {
                 let is_lossy = record_count < self.count_unsynced_records();
                 effects.events.insert_if(Event::UnsyncedRecordLost, is_lossy);
-                let records = self.writes.drain(..).flat_map(|(records, _)| records);
-                records.take(record_count).for_each(|record| self.durable.restore_record(record));
+                let records =
+                    std::mem::take(&mut self.writes).into_iter().flat_map(|(records, _)| records);
+                records.take(record_count).for_each(|record| self.store_record(record));
                 *self = self.copy_disk();
             }
             Input::Wipe(incarnation) => {
                 let mut durable = Member::new(LaneId(0), id.node, self.member.get_members().into());
                 durable.set_incarnation(incarnation);
-                *self = Node::from_disk(durable, self.options);
+                *self = Node::from_empty_disk(durable, self.options);
             }
             Input::Confirm(term) => self.member.confirm_copied_disk(term, output),
         }
@@ -187,6 +245,8 @@ impl Node {
         effects.events.insert_if(Event::TailAdopted, is_adopted);
         if self.member.is_leader() && (!was_leader || term != old_term) {
             effects.is_elected = true;
+            let is_installed = self.durable.get_log().get_point(LogIndex(0)).is_none();
+            effects.events.insert_if(Event::InstalledMemberElected, is_installed);
             self.append_entry(Batch::default(), None, output);
         }
     }
@@ -210,11 +270,8 @@ impl Node {
 
     fn complete_write(&mut self, output: &mut MemberOutput, effects: &mut Effects) {
         let (records, token) = self.writes.pop_front().expect("writes is not empty");
-        records.into_iter().for_each(|record| self.durable.restore_record(record));
+        records.into_iter().for_each(|record| self.store_record(record));
         self.member.handle_synced(token, output);
-        let log = self.member.get_log();
-        let synced = log.get_point(log.get_synced_index()).expect("synced_index is cached");
-        assert!(self.durable.get_log().contains(synced.id), "{synced:?} is not on disk");
         let Some(full_report) = self.member.build_mark_report(Round(0)) else { return };
         let mark = full_report.mark;
         let last_report = self.member.build_mark_report(Round(mark.round.0 - 1));
@@ -225,23 +282,36 @@ impl Node {
         }));
     }
 
+    /// Sends all that the followers lack. Each read from the disk completes at once.
+    fn send_appends(&mut self, output: &mut MemberOutput, effects: &mut Effects) {
+        let mut reads = Vec::new();
+        self.member.send_appends(usize::MAX, output, |node, first_index, last_index| {
+            reads.push((node, first_index, last_index));
+        });
+        for &(node, first_index, last_index) in &reads {
+            if let Some(checkpoint) =
+                self.checkpoint.as_ref().filter(|it| first_index <= it.point.id.index)
+            {
+                self.member.handle_trimmed_read(node, checkpoint, output);
+                continue;
+            }
+            effects.events.insert_if(Event::EvictedEntrySent, true);
+            let entries = self.durable.get_log().iter_after(LogIndex(first_index.0 - 1));
+            let entries = entries.take_while(|entry| entry.index <= last_index).cloned().collect();
+            self.member.handle_disk_read(node, entries, output);
+        }
+        if !reads.is_empty() {
+            self.send_appends(output, effects);
+        }
+    }
+
     fn drain_output(
         &mut self,
         mut output: MemberOutput,
         old_commit: LogIndex,
         effects: &mut Effects,
     ) {
-        let mut reads = Vec::new();
-        self.member.send_appends(usize::MAX, &mut output, |node, first_index, last_index| {
-            reads.push((node, first_index, last_index));
-        });
-        for (node, first_index, last_index) in reads {
-            effects.events.insert_if(Event::EvictedEntrySent, true);
-            let entries = self.durable.get_log().iter_after(LogIndex(first_index.0 - 1));
-            let entries = entries.take_while(|entry| entry.index <= last_index).cloned().collect();
-            self.member.handle_disk_read(node, entries, &mut output);
-            self.member.send_appends(usize::MAX, &mut output, |_, _, _| {});
-        }
+        self.send_appends(&mut output, effects);
         if self.options.has_commit_notices {
             if self.member.is_leader() && self.member.get_log().get_commit_index() > old_commit {
                 self.member.send_heartbeats(false, &mut output);
@@ -254,8 +324,15 @@ impl Node {
         for (destination, message) in output.messages {
             let parts =
                 if self.options.splits_appends { split_append(message) } else { vec![message] };
-            let envelopes =
-                parts.into_iter().map(|message| Envelope { sender, destination, message });
+            let envelopes = parts.into_iter().map(|message| {
+                let trimmed_log = match &message {
+                    ConsensusMessage::Install { checkpoint, .. } => {
+                        self.log[..checkpoint.point.id.index.0 as usize].to_vec()
+                    }
+                    _ => Vec::new(),
+                };
+                Envelope { sender, destination, message, trimmed_log }
+            });
             effects.messages.extend(envelopes.map(Hashed::new));
         }
         for record in &output.records {
