@@ -35,6 +35,9 @@ pub struct Arguments {
     /// The members of each lane: 1, 3 or 5.
     #[arg(long, default_value_t = InitOptions::default().member_count)]
     member_count: usize,
+    /// Give the lanes of one leader different followers, so that a connection carries fewer bytes.
+    #[arg(long)]
+    spread_followers: bool,
     /// The number of banks that get a certificate.
     #[arg(long, default_value_t = InitOptions::default().bank_count)]
     bank_count: u32,
@@ -128,6 +131,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         replica_count: arguments.replica_count,
         aggregator_count: arguments.aggregator_count,
         member_count: arguments.member_count,
+        spread_followers: arguments.spread_followers,
         bank_count: arguments.bank_count,
         addresses: arguments.addresses,
         base_port: arguments.base_port,

@@ -48,6 +48,10 @@ pub struct InitOptions {
     pub aggregator_count: usize,
     /// The members of each lane: 1, 3 or 5.
     pub member_count: usize,
+    /// Gives the lanes of one leader different followers, which divides the bytes per connection.
+    /// It costs more messages, so turn it on only when a connection between regions nears 15 MB/s;
+    /// see `journal/separate-machines.md`.
+    pub spread_followers: bool,
     pub bank_count: u32,
     /// One `HOST:PORT` per node: lane nodes, replicas, then aggregators. If empty, 127.0.0.1 from
     /// `base_port`.
@@ -68,6 +72,7 @@ impl Default for InitOptions {
             replica_count: 6,
             aggregator_count: 0,
             member_count: 3,
+            spread_followers: false,
             bank_count: 9,
             addresses: Vec::new(),
             base_port: 7400,
@@ -132,8 +137,32 @@ fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
         lanes: Vec::new(),
     };
     config.lanes = place_lanes(&config, options.lane_count, options.member_count)?;
+    if options.spread_followers {
+        spread_followers(&mut config);
+    }
     config.validate()?;
     Ok(config)
+}
+
+/// Moves each follower of a leader's N-th lane to the N-th next lane node of its region.
+fn spread_followers(config: &mut ClusterConfig) {
+    let lane_nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
+    let mut lane_counts = BTreeMap::<NodeId, usize>::new();
+    for lane in &mut config.lanes {
+        let offset = lane_counts.entry(lane.members[0]).or_default();
+        for index in 1..lane.members.len() {
+            let mut nodes =
+                lane_nodes.clone().cycle().skip_while(|it| it.id != lane.members[index]);
+            let follower = nodes.next().expect("a member is a lane node");
+            let peers = nodes.filter(|node| node.region == follower.region);
+            let peer =
+                [follower].into_iter().chain(peers).nth(*offset).expect("the cycle is endless");
+            if !lane.members.contains(&peer.id) {
+                lane.members[index] = peer.id;
+            }
+        }
+        *offset += 1;
+    }
 }
 
 fn build_nodes(options: &InitOptions) -> Result<Vec<NodeConfig>, ConfigError> {

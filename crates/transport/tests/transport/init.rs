@@ -1,5 +1,6 @@
 //! Generating and loading a cluster's files.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
@@ -18,6 +19,21 @@ fn dedicated_aggregators_replace_those_on_lane_nodes() {
     let names: Vec<_> =
         aggregators.map(|node| node.name.trim_start_matches("aggregator-")).collect();
     assert_eq!(names, ["east-1", "central-1", "west-1", "east-2"]);
+}
+
+#[test]
+fn spread_followers_put_one_lane_on_each_connection() {
+    let root = TempDir::new().unwrap();
+    let options =
+        InitOptions { lane_node_count: 33, spread_followers: true, ..InitOptions::default() };
+    let config = initialize_cluster(&ClusterDirectory::new(root.path()), &options).unwrap();
+    let connections: BTreeSet<_> = (config.lanes.iter())
+        .flat_map(|lane| lane.members[1..].iter().map(|&follower| (lane.members[0], follower)))
+        .collect();
+    assert_eq!(connections.len(), 2 * config.lanes.len());
+    for node in &config.nodes {
+        assert!(config.lanes.iter().filter(|lane| lane.members.contains(&node.id)).count() <= 6);
+    }
 }
 
 #[test]
