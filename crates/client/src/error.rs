@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, ErrorKind, Role};
+use lanecast_protocol::{ClusterConfig, Endpoint, ErrorKind, Position, Role};
 
 /// The reason why a client cannot do what was asked. A refused or unanswered transaction is not an
 /// error, but a [`lanecast_protocol::SubmitStatus`].
@@ -23,6 +23,12 @@ pub enum ClientError {
     /// A node answered that the request is wrong or not allowed.
     #[error("{message}")]
     Request { kind: ErrorKind, message: String },
+    /// A tail's next position is discarded, or the archive that holds it cannot be read.
+    #[error(
+        "position={position} is not available: {cause}; the earliest position available is \
+         {earliest_position}"
+    )]
+    HistoryUnavailable { position: Position, earliest_position: Position, cause: String },
     #[error("the pipeline is closed")]
     Closed,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, Position, Request, Response, ResultCode, Role, Transaction,
+    Batch, ClusterConfig, ErrorKind, Position, Request, Response, ResultCode, Role, Transaction,
 };
 use lanecast_transport::{ClientCredentials, Connector};
 
@@ -13,6 +13,9 @@ use crate::head::HeadSearch;
 use crate::ranking::rank_by_distance;
 use crate::replica_link::ReplicaLink;
 use crate::{ClientError, ClientOptions};
+
+/// The most replicas that a tail asks for a position that they do not have.
+const HISTORY_ATTEMPT_COUNT_MAX: usize = 6;
 
 /// A state machine's answer to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -96,7 +99,7 @@ impl Reader {
 
     /// Returns a stream of the transactions that this client may read, from position `from`.
     pub fn tail(&self, from: Position) -> Tail {
-        Tail { link: self.link.clone_disconnected(), next_position: from }
+        Tail { link: self.link.clone_disconnected(), next_position: from, misses: Vec::new() }
     }
 
     /// Returns an end of the order that is above the position of every transaction acknowledged
@@ -125,6 +128,8 @@ impl TailBatch {
 pub struct Tail {
     link: ReplicaLink,
     next_position: Position,
+    /// The earliest position and the cause from each replica that lacks `next_position`.
+    misses: Vec<(Position, String)>,
 }
 
 impl Tail {
@@ -135,7 +140,24 @@ impl Tail {
 
     /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
     /// the stream can be read again, and continues where it was. Cancel-safe.
+    ///
+    /// Fails with [`ClientError::HistoryUnavailable`] if several replicas lack the next position.
     pub async fn receive(&mut self) -> Result<TailBatch, ClientError> {
+        while self.misses.len() < self.link.count_replicas().min(HISTORY_ATTEMPT_COUNT_MAX) {
+            match self.receive_frame().await {
+                Err(ClientError::Request {
+                    kind: ErrorKind::HistoryUnavailable { earliest_position },
+                    message,
+                }) => self.misses.push((earliest_position, message)),
+                result => return result,
+            }
+        }
+        let (earliest_position, cause) = self.misses.drain(..).min().expect("a replica answered");
+        let position = self.next_position;
+        Err(ClientError::HistoryUnavailable { position, earliest_position, cause })
+    }
+
+    async fn receive_frame(&mut self) -> Result<TailBatch, ClientError> {
         let from = self.next_position;
         let parse_response = |response| {
             let Response::Transactions { outcomes, end, batch } = response else {
@@ -152,7 +174,10 @@ impl Tail {
         let (batch, end) =
             self.link.receive_answer(&Request::Tail { from }, parse_response).await?;
         // A replica that is behind `from` reports its own end.
-        self.next_position = from.max(end);
+        if end > from {
+            self.next_position = end;
+            self.misses.clear();
+        }
         Ok(batch)
     }
 }

@@ -66,6 +66,10 @@ impl ReplicaLink {
         )
     }
 
+    pub fn count_replicas(&self) -> usize {
+        self.replicas.len()
+    }
+
     pub fn close_connection(&mut self) {
         self.connection = None;
     }
@@ -107,6 +111,9 @@ impl ReplicaLink {
                     Ok(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
                     Ok(Ok(Response::Error { kind, message })) => {
                         self.connection = None;
+                        if matches!(kind, ErrorKind::HistoryUnavailable { .. }) {
+                            self.replicas.sort_by_key(|&(replica, _)| replica == endpoint);
+                        }
                         return Err(ClientError::Request { kind, message });
                     }
                     Ok(response) => match response.and_then(&parse_response) {

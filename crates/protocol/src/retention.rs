@@ -59,6 +59,11 @@ impl Default for RetentionConfig {
 }
 
 impl RetentionConfig {
+    /// Returns the archive that replicas write, if the policy has one.
+    pub fn get_archive_url(&self) -> Option<&str> {
+        self.archive_url.as_deref().filter(|_| self.history == HistoryPolicy::Archive)
+    }
+
     pub fn get_log_retention(&self) -> Duration {
         Duration::from_secs_f64(self.log_retention_s)
     }

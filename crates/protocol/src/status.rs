@@ -54,6 +54,16 @@ pub struct AggregatorStatus {
     pub closed_rounds: Vec<Round>,
 }
 
+/// The archive as one replica sees it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveStatus {
+    /// The end of the last segment, if the replica knows of one.
+    pub end: Option<Checkpoint>,
+    pub is_writing: bool,
+    /// The replica's latest failure since the archive last worked.
+    pub failure: Option<String>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The end of what this replica has applied.
@@ -65,6 +75,8 @@ pub struct ReplicaStatus {
     pub state_digest: StateDigest,
     /// The result of [`crate::StateMachine::get_name`].
     pub state_machine: String,
+    /// Present if the cluster has an archive.
+    pub archive: Option<ArchiveStatus>,
     /// The peers whose latest compared hashes differed from this replica's.
     pub differing_peers: Vec<NodeId>,
     /// Why this replica has stopped applying and serving, if it has.

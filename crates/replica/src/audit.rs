@@ -152,7 +152,7 @@ mod tests {
         log.write_records().unwrap();
 
         let read_file = |name| fs::read(directory.path().join(name)).unwrap();
-        assert_eq!(read_file("trace-r-0.bin"), []);
+        assert_eq!(read_file("trace-r-0.bin"), b"");
         let id_fingerprint =
             hex::encode(xxh3_64_with_seed(b"k", xxh3_64(&[7, 0, 0, 0])).to_le_bytes());
         assert_eq!(

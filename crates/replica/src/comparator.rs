@@ -49,6 +49,7 @@ pub(crate) struct Comparator {
     peers: Vec<Peer>,
     comparison: Option<Comparison>,
     next_request: Timestamp,
+    undisputed_position: Position,
 }
 
 impl Comparator {
@@ -68,7 +69,19 @@ impl Comparator {
             })
             .collect();
         let history = SampleHistory::new(config.get_round_duration());
-        Comparator { history, peers, comparison: None, next_request: now }
+        Comparator {
+            history,
+            peers,
+            comparison: None,
+            next_request: now,
+            undisputed_position: Position(0),
+        }
+    }
+
+    /// Returns the position of the latest comparison in which more replicas agreed with this one,
+    /// itself included, than differed.
+    pub fn get_undisputed_position(&self) -> Position {
+        self.undisputed_position
     }
 
     pub fn list_differing_peers(&self) -> Vec<NodeId> {
@@ -124,6 +137,9 @@ impl Comparator {
             }
             if is_due && (pending_count == 0 || agreeing_count > differing_count + pending_count) {
                 self.comparison = None;
+                if agreeing_count > differing_count {
+                    self.undisputed_position = self.undisputed_position.max(sample.position);
+                }
             }
         }
         if is_due {

@@ -3,41 +3,79 @@
 //! Cursors are dense near the head and sparse in the past: what a reader must skip before its
 //! first position is a small fraction of what it reads afterwards.
 
-use lanecast_protocol::Position;
+use std::collections::BTreeMap;
+
+use lanecast_protocol::{LaneId, LogIndex, Position, Round};
 
 use crate::stream::StreamCursor;
 
-/// The size of the entries between two new cursors.
+/// A new cursor follows this size of entries or this number of rounds, whichever is first.
 const CURSOR_INTERVAL_BYTES: u64 = 4 << 20;
+const CURSOR_INTERVAL_ROUND_COUNT: u64 = 64;
 const CURSOR_COUNT_MAX: usize = 256;
 
 pub(crate) struct CursorTable {
-    /// Each cursor with the size of the entries before it, ascending. The first is never removed.
+    /// Each cursor with the size of the entries before it, ascending.
     cursors: Vec<(u64, StreamCursor)>,
     stream_bytes: u64,
+    /// The lanes that are known to have trimmed their logs, with their first retained index.
+    first_indexes: BTreeMap<LaneId, LogIndex>,
 }
 
 impl CursorTable {
     pub fn new(start: StreamCursor) -> CursorTable {
-        CursorTable { cursors: vec![(0, start)], stream_bytes: 0 }
+        CursorTable { cursors: vec![(0, start)], stream_bytes: 0, first_indexes: BTreeMap::new() }
     }
 
-    /// Records that `byte_count` more bytes were applied, and stores a cursor if one is due.
-    pub fn record_progress(&mut self, byte_count: usize, build: impl FnOnce() -> StreamCursor) {
+    /// Records that `byte_count` more bytes were applied, through `round`, and stores a cursor if
+    /// one is due.
+    pub fn record_progress(
+        &mut self,
+        byte_count: usize,
+        round: Round,
+        build_cursor: impl FnOnce() -> StreamCursor,
+    ) {
         self.stream_bytes += byte_count as u64;
-        let (last_offset, _) = self.cursors[self.cursors.len() - 1];
-        if self.stream_bytes >= last_offset + CURSOR_INTERVAL_BYTES {
-            self.cursors.push((self.stream_bytes, build()));
-            if self.cursors.len() > CURSOR_COUNT_MAX {
-                self.remove_least_useful_cursor();
-            }
+        let is_due = self.cursors.last().is_none_or(|(offset, last)| {
+            self.stream_bytes >= offset + CURSOR_INTERVAL_BYTES
+                || round.0 >= last.checkpoint.round.0 + CURSOR_INTERVAL_ROUND_COUNT
+        });
+        if is_due {
+            self.push_cursor(build_cursor());
+        }
+    }
+
+    /// Stores `cursor`, which must follow all others.
+    pub fn push_cursor(&mut self, cursor: StreamCursor) {
+        // Offsets must differ, since distances from the head are divisors.
+        self.stream_bytes += 1;
+        self.cursors.push((self.stream_bytes, cursor));
+        if self.cursors.len() > CURSOR_COUNT_MAX {
+            self.remove_least_useful_cursor();
         }
     }
 
     /// Returns the last cursor at or before `position`.
-    pub fn find_cursor(&self, position: Position) -> &StreamCursor {
+    pub fn find_cursor(&self, position: Position) -> Option<&StreamCursor> {
         let count = self.cursors.partition_point(|entry| entry.1.checkpoint.position <= position);
-        &self.cursors[count - 1].1
+        self.cursors[..count].last().map(|(_, cursor)| cursor)
+    }
+
+    pub fn get_oldest_cursor(&self) -> Option<&StreamCursor> {
+        self.cursors.first().map(|(_, cursor)| cursor)
+    }
+
+    /// Returns whether a stream from `cursor` is known to need a trimmed entry.
+    pub fn is_trimmed(&self, cursor: &StreamCursor) -> bool {
+        (self.first_indexes.iter())
+            .any(|(lane, &first_index)| cursor.entries[lane.to_index()].index.next() < first_index)
+    }
+
+    /// Records that the log of `lane` starts at `first_index`.
+    pub fn remove_trimmed_cursors(&mut self, lane: LaneId, first_index: LogIndex) {
+        self.first_indexes.insert(lane, first_index);
+        let count = self.cursors.partition_point(|(_, cursor)| self.is_trimmed(cursor));
+        self.cursors.drain(..count);
     }
 
     /// Removes the cursor that leaves the smallest gap relative to its distance from the head.
@@ -60,7 +98,7 @@ mod tests {
         let mut table = CursorTable::new(StreamCursor::new(1));
         let head = 20_000;
         for position in 1..=head {
-            table.record_progress(CURSOR_INTERVAL_BYTES as usize, || {
+            table.record_progress(CURSOR_INTERVAL_BYTES as usize, Round(0), || {
                 let mut cursor = StreamCursor::new(1);
                 cursor.checkpoint.position = Position(position);
                 cursor
@@ -68,7 +106,7 @@ mod tests {
         }
         assert_eq!(table.cursors.len(), CURSOR_COUNT_MAX);
         for position in 0..=head {
-            let start = table.find_cursor(Position(position)).checkpoint.position.0;
+            let start = table.find_cursor(Position(position)).unwrap().checkpoint.position.0;
             assert!(
                 position - start <= (head - position) / 10,
                 "position={position} start={start}"

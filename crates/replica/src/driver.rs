@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use lanecast_archive::ArchiveWorker;
 use lanecast_protocol::{
     Channel, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, ResultCode, Role, SessionId,
     StateMachine,
@@ -106,9 +107,19 @@ pub fn run_replica<S: StateMachine>(
         FrontierFile::new(Arc::new(SystemDisk), directory, config.cluster_id, config.lanes.len());
     replica.restore_frontiers(frontier_file.load_frontiers());
     let frontier_writer = FrontierWriter::spawn(frontier_file).map_err(ReplicaError::Thread)?;
+    let archive_worker = (config.retention.get_archive_url())
+        .map(|url| ArchiveWorker::spawn(url, config.cluster_id))
+        .transpose()
+        .map_err(ReplicaError::Runtime)?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(ReplicaError::Runtime)?.block_on(async {
-        let driver = Driver { bus: Bus::start(bus), audit_log, frontier_writer, result_path };
+        let driver = Driver {
+            bus: Bus::start(bus),
+            audit_log,
+            frontier_writer,
+            archive_worker,
+            result_path,
+        };
         driver.run_loop(&config, replica).await
     })
 }
@@ -139,6 +150,7 @@ struct Driver {
     bus: Bus,
     audit_log: AuditLog,
     frontier_writer: FrontierWriter,
+    archive_worker: Option<ArchiveWorker>,
     result_path: PathBuf,
 }
 
@@ -163,6 +175,11 @@ impl Driver {
                 .and_then(|()| replica.run_pass(now, &mut self, &mut outbox))
                 .map_err(ReplicaError::wrap_file_error(&self.result_path))?;
             self.audit_log.write_records()?;
+            if let Some(worker) = &self.archive_worker {
+                (worker.take_replies())
+                    .for_each(|reply| replica.handle_archive_reply(now, reply, &mut outbox));
+                replica.take_archive_requests().for_each(|it| worker.submit_request(it));
+            }
             self.bus.send(&mut outbox);
             self.frontier_writer.poll_write(now, || replica.build_frontiers());
             if has_work {

@@ -5,18 +5,21 @@
 //! [`Replica`] is its logic without I/O, for tests and simulation.
 
 mod applied_state;
+mod archiver;
 mod audit;
 mod comparator;
 mod cursor_table;
 mod driver;
 mod error;
 mod frontier_file;
+mod history;
 mod query_queue;
 mod replica;
 mod result_log;
 mod sample_history;
 mod stream;
 mod tail;
+mod tail_history;
 mod tail_set;
 
 pub use applied_state::AppliedBatch;

@@ -7,6 +7,8 @@
 //! A replica that finds that it has diverged *halts* until its next start: its state stays as it is,
 //! and it answers only status and evidence requests.
 
+mod history_service;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::RangeBounds;
@@ -21,6 +23,7 @@ use lanecast_protocol::{
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
+use crate::archiver::Archiver;
 use crate::comparator::Comparator;
 use crate::query_queue::{QueryContext, QueryQueue};
 use crate::result_log::ResultStorage;
@@ -89,6 +92,8 @@ pub struct Replica<S> {
     /// The sessions that have waiting queries.
     query_queues: BTreeMap<SessionId, QueryQueue>,
     tails: TailSet,
+    /// Present if the cluster has an archive.
+    archiver: Option<Archiver>,
     /// A buffer that is reused for each pass.
     batches: VecDeque<OrderedBatch>,
 }
@@ -139,7 +144,11 @@ impl<S: StateMachine> Replica<S> {
             halt_reason: None,
             sessions: BTreeMap::new(),
             query_queues: BTreeMap::new(),
-            tails: TailSet::new(config, node.clone(), start, first_stream_id),
+            archiver: config
+                .retention
+                .get_archive_url()
+                .map(|_| Archiver::new(now, config.clone(), node, first_stream_id, is_primary)),
+            tails: TailSet::new(config, node.clone(), first_stream_id, is_primary),
             batches: VecDeque::new(),
         }
     }
@@ -174,6 +183,7 @@ impl<S: StateMachine> Replica<S> {
             chain_hash,
             state_digest,
             state_machine: self.state.state_machine.get_name().to_owned(),
+            archive: self.build_archive_status(),
             differing_peers: self.comparator.list_differing_peers(),
             halt_reason: self.halt_reason.clone(),
         }
@@ -229,11 +239,8 @@ impl<S: StateMachine> Replica<S> {
             outbox.send_message(aggregator, NodeMessage::SummaryRequest { after_round });
         }
         self.answer_queries(now, .., outbox);
-        let get_queued_bytes = |session| host.get_queued_bytes(session);
-        let round = self.stream.get_checkpoint().round;
-        let has_tail_work =
-            self.tails.poll_tails(now, round, &mut self.state, &get_queued_bytes, outbox)?;
-        Ok(has_tail_work || self.stream.has_ready_batches())
+        let has_history_work = self.poll_history(now, host, outbox)?;
+        Ok(has_history_work || self.stream.has_ready_batches())
     }
 
     /// Returns the reason to halt if the state is damaged or the peers have outvoted this replica.
@@ -250,6 +257,7 @@ impl<S: StateMachine> Replica<S> {
     fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {
         tracing::error!(reason, "this replica has diverged, and serves nothing until it restarts");
         self.tails.end_all_tails(&format!("the replica has halted: {reason}"), outbox);
+        self.archiver.iter_mut().for_each(|archiver| archiver.stop_writer(outbox));
         self.halt_reason = Some(reason);
         self.answer_queries(now, .., outbox);
     }
@@ -264,12 +272,15 @@ impl<S: StateMachine> Replica<S> {
         let is_serving = self.halt_reason.is_none();
         match (source.role, message) {
             (Role::Lane, NodeMessage::Feed(feed)) => {
-                let mut streams =
-                    std::iter::once(&mut self.stream).chain(self.tails.iter_history_streams());
-                if let Some(stream) =
-                    streams.find(|stream| stream.get_stream_id() == feed.stream_id)
-                {
-                    stream.handle_feed(source.node, feed);
+                if feed.stream_id == self.stream.get_stream_id() {
+                    self.stream.handle_feed(source.node, feed);
+                } else if let Some(reader) = self.find_history_reader(feed.stream_id) {
+                    reader.stream.handle_feed(source.node, feed);
+                }
+            }
+            (Role::Lane, NodeMessage::FeedTrimmed { stream_id, lane, first_index }) => {
+                if let Some(reader) = self.find_history_reader(stream_id) {
+                    reader.handle_trim(now, source.node, lane, first_index);
                 }
             }
             (Role::Lane, NodeMessage::EvidenceRequest { nonce, .. }) => {
@@ -316,7 +327,7 @@ impl<S: StateMachine> Replica<S> {
             self.catch_up_position.get_or_insert(summary.end.position);
         }
         self.stream.handle_summary(summary);
-        self.tails.iter_history_streams().for_each(|stream| stream.handle_summary(summary));
+        self.iter_history_readers().for_each(|reader| reader.stream.handle_summary(summary));
     }
 
     fn look_up_results(
@@ -412,7 +423,8 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let entry_bytes = self.stream.take_rounds(APPLY_BYTES_MAX, &mut self.batches);
-        self.tails.cursor_table.record_progress(entry_bytes, || self.stream.build_cursor());
+        let round = self.stream.get_checkpoint().round;
+        self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
         let mut start = self.state.get_position();
         let mut refusals = Vec::new();
         while let Some(ordered) = self.batches.pop_front() {

@@ -58,6 +58,12 @@ impl SampleHistory {
         self.samples.back().copied()
     }
 
+    /// Returns the last sample at or before `position`.
+    pub fn find_last_sample(&self, position: Position) -> Option<StateSample> {
+        let count = self.samples.partition_point(|sample| sample.position <= position);
+        count.checked_sub(1).map(|index| self.samples[index])
+    }
+
     pub fn find_sample(&self, position: Position) -> Option<StateSample> {
         let index = self.samples.binary_search_by_key(&position, |sample| sample.position);
         index.ok().map(|index| self.samples[index])

@@ -3,21 +3,22 @@
 //! Invariants:
 //! - All visible transactions from the requested position and below `position` have been sent, in
 //!   order and once. Only applied transactions are sent.
-//! - A tail is a cursor, not a queue. It reads the replica's recent batches, or its own history
-//!   stream while it is behind them, and stops reading while its connection is backed up.
+//! - A tail is a cursor, not a queue. It reads the replica's recent batches, or its own
+//!   [`TailHistory`] while it is behind them, and stops reading while its connection is backed up.
 //! - Rounds advance even in an idle order, so a tail that passes none is stalled, not idle.
 
-use std::collections::VecDeque;
 use std::io;
 use std::time::Duration;
 
+use lanecast_archive::ArchivedBatch;
 use lanecast_protocol::{
-    BatchBuilder, ClientId, Outbox, Position, Response, ResultCode, Round, SessionId, StateMachine,
-    Timestamp,
+    Batch, BatchBuilder, ClientId, Outbox, Position, Response, ResultCode, Round, SessionId,
+    StateMachine, Timestamp,
 };
 
 use crate::applied_state::AppliedState;
-use crate::stream::{OrderedBatch, OrderedStream};
+use crate::stream::OrderedBatch;
+use crate::tail_history::TailHistory;
 
 /// A tail sends nothing while this much waits in its connection.
 const QUEUED_BYTES_MAX: usize = 1 << 20;
@@ -26,20 +27,17 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
 /// The shortest interval before a frame that only advances `end`.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 /// A tail that passes no round for this long ends, so that its client tries another replica.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-
-/// A stream that reads positions that are no longer in memory from the lanes.
-struct HistoryReader {
-    stream: OrderedStream,
-    /// Batches taken from `stream` and not yet scanned.
-    batches: VecDeque<OrderedBatch>,
-}
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a tail that waits for a block of the archive.
+const ARCHIVE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Tail {
     session: SessionId,
     client_id: ClientId,
     position: Position,
-    history: Option<HistoryReader>,
+    /// Whether the archive has the results of this replica's state machine.
+    has_archived_results: bool,
+    pub history: TailHistory,
     /// The time and the `end` of the last frame.
     last_frame: Option<(Timestamp, Position)>,
     /// The latest position and round that differed from those before, and the time of that change.
@@ -52,12 +50,13 @@ pub(crate) struct Tail {
 }
 
 impl Tail {
-    pub fn new(session: SessionId, client_id: ClientId, from: Position) -> Tail {
+    pub fn new(session: SessionId, client_id: ClientId, from: Position, is_primary: bool) -> Tail {
         Tail {
             session,
             client_id,
             position: from,
-            history: None,
+            has_archived_results: is_primary,
+            history: TailHistory::Closed,
             last_frame: None,
             last_progress: None,
             outcomes: Vec::new(),
@@ -70,49 +69,28 @@ impl Tail {
         self.client_id
     }
 
-    pub fn get_history_stream(&mut self) -> Option<&mut OrderedStream> {
-        self.history.as_mut().map(|history| &mut history.stream)
+    pub fn get_position(&self) -> Position {
+        self.position
     }
 
-    /// Opens a history stream if the next position is below `recent_start`, closes it otherwise,
-    /// and keeps its subscriptions alive. `open_stream` returns a stream that starts at or before
-    /// its argument.
-    pub fn poll_history(
-        &mut self,
-        now: Timestamp,
-        recent_start: Position,
-        open_stream: impl FnOnce(Position) -> OrderedStream,
-        outbox: &mut Outbox,
-    ) {
-        if self.position >= recent_start {
-            return self.close_history(outbox);
-        }
-        let history = self.history.get_or_insert_with(|| HistoryReader {
-            stream: open_stream(self.position),
-            batches: VecDeque::new(),
-        });
-        history.stream.poll_sources(now, outbox);
-    }
-
-    pub fn close_history(&mut self, outbox: &mut Outbox) {
-        if let Some(history) = self.history.take() {
-            history.stream.close(outbox);
-        }
-    }
-
-    /// Returns whether the tail has waited `STALL_TIMEOUT` for the lanes. Waiting for its own
-    /// connection, which has `queued_bytes`, does not count.
+    /// Returns the timeout for which the tail has waited for its source, if it has. Waiting for its
+    /// own connection, which has `queued_bytes`, does not count.
     pub fn poll_stall(
         &mut self,
         now: Timestamp,
         applied_round: Round,
         queued_bytes: usize,
-    ) -> bool {
-        let history_round = self.history.as_ref().map(|it| it.stream.get_checkpoint().round);
-        let progress = (self.position, history_round.unwrap_or(applied_round));
+        recent_start: Position,
+    ) -> Option<Duration> {
+        let (round, timeout) = match self.history.get_lane_reader() {
+            Some(reader) => (reader.stream.get_checkpoint().round, STALL_TIMEOUT),
+            None if self.position < recent_start => (Round(u64::MAX), ARCHIVE_STALL_TIMEOUT),
+            None => (applied_round, STALL_TIMEOUT),
+        };
+        let progress = (self.position, round);
         self.last_progress.take_if(|last| last.0 != progress || queued_bytes >= QUEUED_BYTES_MAX);
         let &mut (_, changed_at) = self.last_progress.get_or_insert((progress, now));
-        now >= changed_at + STALL_TIMEOUT
+        (now >= changed_at + timeout).then_some(timeout)
     }
 
     /// Scans batches until they reach `bytes_max` and sends at most one frame, unless the
@@ -130,12 +108,10 @@ impl Tail {
         }
         let mut scanned_bytes = 0;
         while scanned_bytes < bytes_max
-            && let Some(ordered) = self.take_next_batch(state, bytes_max)
+            && let Some((first_position, batch)) = self.take_next_batch(state, bytes_max)?
         {
-            scanned_bytes += ordered.batch.as_bytes().len();
-            if ordered.get_end_position() > self.position {
-                self.scan_batch(&ordered, state)?;
-            }
+            scanned_bytes += batch.as_bytes().len();
+            self.scan_batch(first_position, &batch, state);
         }
         let is_frame_due = self.last_frame.is_none_or(|(sent_at, end)| {
             now >= sent_at
@@ -150,36 +126,53 @@ impl Tail {
         Ok(scanned_bytes)
     }
 
-    /// Returns an applied batch that starts at or before `position`, if one is at hand.
+    /// Returns an applied batch that starts at or before `position`, if one is at hand, and puts its
+    /// results in `results`.
     fn take_next_batch(
         &mut self,
-        state: &AppliedState<impl StateMachine>,
+        state: &mut AppliedState<impl StateMachine>,
         bytes_max: usize,
-    ) -> Option<OrderedBatch> {
-        if self.position >= state.get_recent_start() {
-            return state.find_recent_batch(self.position).cloned();
+    ) -> io::Result<Option<(Position, Batch)>> {
+        let split_batch = |ordered: OrderedBatch| (ordered.first_position, ordered.batch);
+        let next = match &mut self.history {
+            _ if self.position >= state.get_recent_start() => {
+                state.find_recent_batch(self.position).cloned().map(split_batch)
+            }
+            TailHistory::Archive(reader) if self.has_archived_results => {
+                return Ok(reader.batches.pop_front().map(|archived| {
+                    let ArchivedBatch { first_position, batch, results, .. } = archived;
+                    self.results = results;
+                    (first_position, batch)
+                }));
+            }
+            TailHistory::Archive(reader) => {
+                reader.batches.pop_front().map(|it| (it.first_position, it.batch))
+            }
+            TailHistory::Lanes(reader) => reader.take_batch(bytes_max).map(split_batch),
+            TailHistory::Closed | TailHistory::Probe(..) => None,
+        };
+        if let Some((first_position, batch)) = &next {
+            let count = batch.get_count() as usize;
+            state.result_log.read_results(*first_position, count, &mut self.results)?;
         }
-        let history = self.history.as_mut()?;
-        if history.batches.is_empty() {
-            history.stream.take_rounds(bytes_max, &mut history.batches);
-        }
-        history.batches.pop_front()
+        Ok(next)
     }
 
     fn scan_batch(
         &mut self,
-        ordered: &OrderedBatch,
-        state: &mut AppliedState<impl StateMachine>,
-    ) -> io::Result<()> {
-        let OrderedBatch { first_position, ref batch, .. } = *ordered;
-        let end = ordered.get_end_position();
+        first_position: Position,
+        batch: &Batch,
+        state: &AppliedState<impl StateMachine>,
+    ) {
+        let end = Position(first_position.0 + u64::from(batch.get_count()));
+        if end <= self.position {
+            return;
+        }
         assert!(
             first_position <= self.position && end <= state.get_position(),
             "a tail at position={} cannot continue with positions {first_position}..{end}",
             self.position
         );
-        let count = batch.get_count() as usize;
-        state.result_log.read_results(first_position, count, &mut self.results)?;
         let positions = (first_position.0..).map(Position);
         for ((position, transaction), &result) in positions.zip(batch.iter()).zip(&self.results) {
             if position >= self.position
@@ -190,6 +183,5 @@ impl Tail {
             }
         }
         self.position = end;
-        Ok(())
     }
 }

@@ -4,53 +4,54 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
-use std::time::Duration;
 
+use lanecast_archive::{ArchiveError, BlockContents};
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, Round, SessionId,
     StateMachine, Timestamp,
 };
 
 use crate::applied_state::AppliedState;
+use crate::archiver::ArchiveLink;
 use crate::cursor_table::CursorTable;
-use crate::stream::{OrderedStream, StreamCursor, StreamOptions};
-use crate::tail::{STALL_TIMEOUT, Tail};
+use crate::history::{HistoryReader, HistorySource};
+use crate::stream::StreamCursor;
+use crate::tail::Tail;
+use crate::tail_history::{HistoryContext, MissingHistory};
 
 const TAIL_COUNT_MAX: usize = 64;
 const CLIENT_TAIL_COUNT_MAX: usize = 8;
 /// What all tails together scan between two apply passes, plus at most one batch.
 const SCAN_BYTES_MAX: usize = 1 << 20;
-/// The credit of one history stream over all lanes, and the least credit of a lane.
+/// The credit of one history stream over all lanes.
 const HISTORY_CREDIT_BYTES: usize = 16 << 20;
-const HISTORY_LANE_CREDIT_BYTES_MIN: usize = 64 << 10;
-/// History is served after live traffic, so its sources get longer to answer.
-const HISTORY_FAILURE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(crate) struct TailSet {
-    config: Arc<ClusterConfig>,
-    node: NodeConfig,
+    history_source: HistorySource,
+    lane_count: usize,
+    is_primary: bool,
     tails: BTreeMap<SessionId, Tail>,
     /// The first session that the next pass serves, so that all get a share.
     next_session: SessionId,
-    last_stream_id: u64,
     pub cursor_table: CursorTable,
 }
 
 impl TailSet {
-    /// Creates a set whose history starts at `start` and whose stream IDs follow `last_stream_id`.
+    /// Creates a set whose stream IDs follow `last_stream_id`.
     pub fn new(
         config: Arc<ClusterConfig>,
         node: NodeConfig,
-        start: StreamCursor,
         last_stream_id: u64,
+        is_primary: bool,
     ) -> TailSet {
+        let lane_count = config.lanes.len();
         TailSet {
-            config,
-            node,
+            history_source: HistorySource::new(config, node, last_stream_id, HISTORY_CREDIT_BYTES),
+            lane_count,
+            is_primary,
             tails: BTreeMap::new(),
             next_session: SessionId(0),
-            last_stream_id,
-            cursor_table: CursorTable::new(start),
+            cursor_table: CursorTable::new(StreamCursor::new(lane_count)),
         }
     }
 
@@ -75,7 +76,7 @@ impl TailSet {
                 format!("the replica is at its limit of {TAIL_COUNT_MAX} tails"),
             )
         } else {
-            self.tails.insert(session, Tail::new(session, client_id, from));
+            self.tails.insert(session, Tail::new(session, client_id, from, self.is_primary));
             return;
         };
         outbox.send_response(session, Response::Error { kind, message });
@@ -83,26 +84,32 @@ impl TailSet {
 
     pub fn close_tail(&mut self, session: SessionId, outbox: &mut Outbox) {
         if let Some(mut tail) = self.tails.remove(&session) {
-            tail.close_history(outbox);
+            tail.history.close_source(outbox);
         }
     }
 
     /// Ends every tail with `Unavailable` and `message`.
     pub fn end_all_tails(&mut self, message: &str, outbox: &mut Outbox) {
         for (session, tail) in std::mem::take(&mut self.tails) {
-            end_tail(session, tail, message.to_owned(), outbox);
+            end_tail(session, tail, ErrorKind::Unavailable, message.to_owned(), outbox);
         }
     }
 
-    pub fn iter_history_streams(&mut self) -> impl Iterator<Item = &mut OrderedStream> {
-        self.tails.values_mut().filter_map(Tail::get_history_stream)
+    pub fn iter_history_readers(&mut self) -> impl Iterator<Item = &mut HistoryReader> {
+        self.tails.values_mut().filter_map(|tail| tail.history.get_lane_reader())
+    }
+
+    pub fn handle_block(&mut self, request_id: u64, result: Result<BlockContents, ArchiveError>) {
+        let mut tails = self.tails.values_mut();
+        if let Some(reader) = tails.find_map(|it| it.history.find_archive_reader(request_id)) {
+            reader.handle_block(result);
+        }
     }
 
     /// Serves the tails in turn. Returns whether the pass ended at its limit of work.
     pub fn poll_tails(
         &mut self,
         now: Timestamp,
-        applied_round: Round,
         state: &mut AppliedState<impl StateMachine>,
         get_queued_bytes: &dyn Fn(SessionId) -> usize,
         outbox: &mut Outbox,
@@ -121,32 +128,53 @@ impl TailSet {
                 }
             }
         }
-        let stalled_tails = self.tails.extract_if(.., |&session, tail| {
-            tail.poll_stall(now, applied_round, get_queued_bytes(session))
-        });
-        for (session, tail) in stalled_tails {
-            let message = format!("the replica has received no new round for {STALL_TIMEOUT:?}");
-            end_tail(session, tail, message, outbox);
-        }
-        for tail in self.tails.values_mut() {
-            let open_stream = |position| {
-                self.last_stream_id = self.last_stream_id.wrapping_add(1);
-                let options = StreamOptions {
-                    stream_id: self.last_stream_id,
-                    lane_credit_bytes: (HISTORY_CREDIT_BYTES / self.config.lanes.len())
-                        .max(HISTORY_LANE_CREDIT_BYTES_MIN),
-                    failure_timeout: HISTORY_FAILURE_TIMEOUT.max(self.config.get_failure_timeout()),
-                };
-                let start = self.cursor_table.find_cursor(position);
-                OrderedStream::new(now, &self.config, &self.node, start, options)
-            };
-            tail.poll_history(now, state.get_recent_start(), open_stream, outbox);
-        }
         Ok(remaining_bytes == 0)
+    }
+
+    /// Gives each tail the source that it needs, and ends those that have none or are stalled.
+    pub fn poll_sources(
+        &mut self,
+        now: Timestamp,
+        (recent_start, applied_round): (Position, Round),
+        archive: Option<&mut ArchiveLink>,
+        get_queued_bytes: &dyn Fn(SessionId) -> usize,
+        outbox: &mut Outbox,
+    ) {
+        let (source, cursor_table) = (&mut self.history_source, &mut self.cursor_table);
+        let lane_count = self.lane_count;
+        let mut context =
+            HistoryContext { source, cursor_table, archive, recent_start, lane_count };
+        let mut failures = Vec::new();
+        for (&session, tail) in &mut self.tails {
+            let (position, queued_bytes) = (tail.get_position(), get_queued_bytes(session));
+            if let Err(missing) = tail.history.poll_source(now, position, &mut context, outbox) {
+                let MissingHistory { earliest_position, cause } = missing;
+                failures.push((
+                    session,
+                    ErrorKind::HistoryUnavailable { earliest_position },
+                    cause,
+                ));
+            } else if let Some(timeout) =
+                tail.poll_stall(now, applied_round, queued_bytes, recent_start)
+            {
+                let message = format!("the replica has received no new round for {timeout:?}");
+                failures.push((session, ErrorKind::Unavailable, message));
+            }
+        }
+        for (session, kind, message) in failures {
+            let tail = self.tails.remove(&session).expect("the session has a tail");
+            end_tail(session, tail, kind, message, outbox);
+        }
     }
 }
 
-fn end_tail(session: SessionId, mut tail: Tail, message: String, outbox: &mut Outbox) {
-    tail.close_history(outbox);
-    outbox.send_response(session, Response::Error { kind: ErrorKind::Unavailable, message });
+fn end_tail(
+    session: SessionId,
+    mut tail: Tail,
+    kind: ErrorKind,
+    message: String,
+    outbox: &mut Outbox,
+) {
+    tail.history.close_source(outbox);
+    outbox.send_response(session, Response::Error { kind, message });
 }

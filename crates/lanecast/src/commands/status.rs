@@ -6,7 +6,8 @@ use std::process::ExitCode;
 
 use lanecast_client::{ClientError, fetch_status};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, LaneId, MemberStatus, NodeId, Position, Role, RoleStatus, Round, Term,
+    ArchiveStatus, ClusterConfig, Endpoint, LaneId, MemberStatus, NodeId, Position, Role,
+    RoleStatus, Round, Term,
 };
 use lanecast_transport::Connector;
 use serde::Serialize;
@@ -85,6 +86,7 @@ enum RoleReport {
         chain_hash: String,
         state_digest: String,
         state_machine: String,
+        archive: Option<ArchiveStatus>,
         differing_peers: Vec<String>,
         halt_reason: Option<String>,
     },
@@ -234,11 +236,21 @@ fn build_role_report(
             chain_hash: hex::encode(status.chain_hash),
             state_digest: hex::encode(status.state_digest),
             state_machine: status.state_machine.clone(),
+            archive: status.archive.clone(),
             differing_peers: (status.differing_peers.iter())
                 .map(|&id| config.find_node(id).map_or(id.to_string(), |node| node.name.clone()))
                 .collect(),
             halt_reason: status.halt_reason.clone(),
         },
+    }
+}
+
+fn describe_archive(status: &ArchiveStatus) -> String {
+    let position = status.end.unwrap_or_default().position;
+    match &status.failure {
+        Some(cause) => format!(" archived={position} ARCHIVE FAILS: {}", escape_message(cause)),
+        None if status.is_writing => format!(" archived={position} (writer)"),
+        None => format!(" archived={position}"),
     }
 }
 
@@ -274,14 +286,16 @@ fn describe_role(report: &RoleReport) -> String {
             chain_hash,
             state_digest,
             state_machine,
+            archive,
             differing_peers,
             halt_reason: None,
         } => format!(
-            "position={position} lag={} chain_hash={} state_digest={} state_machine={}{}",
+            "position={position} lag={} chain_hash={} state_digest={} state_machine={}{}{}",
             head_position.0.saturating_sub(position.0),
             &chain_hash[..HASH_PREFIX_DIGITS],
             &state_digest[..HASH_PREFIX_DIGITS],
             escape_message(state_machine),
+            archive.as_ref().map(describe_archive).unwrap_or_default(),
             match differing_peers.is_empty() {
                 true => String::new(),
                 false => format!(" DIFFERS from {}", differing_peers.join(", ")),

@@ -212,7 +212,7 @@ impl LaneFeed {
     }
 
     /// Switches to the next member by distance that is not suspected, or else to the next one.
-    fn fail_over(&mut self, time: DetectorTime, reason: &str, sources: &mut Sources) {
+    pub fn fail_over(&mut self, time: DetectorTime, reason: &str, sources: &mut Sources) {
         let member_count = self.members.len();
         let rank = (1..member_count)
             .map(|offset| (self.source_rank + offset) % member_count)

@@ -17,7 +17,8 @@ use std::time::Duration;
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
     Batch, ChainHash, Checkpoint, ClusterConfig, DetectorClock, Endpoint, EntryId, FeedEntries,
-    LogEnd, NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round, Summary, Timestamp,
+    LaneId, LogEnd, NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round, Summary,
+    Timestamp,
 };
 
 use lane_feed::{Credit, LaneFeed, Sources};
@@ -165,6 +166,14 @@ impl OrderedStream {
         let time = self.detector_clock.get_time();
         source.record_message(time);
         lane.handle_feed(time, feed, &mut self.merger, &mut self.sources);
+    }
+
+    /// Makes `lane` try its next member, if it reads from `node`, which has trimmed its log.
+    pub fn leave_source(&mut self, node: NodeId, lane: LaneId) {
+        let lane = &mut self.lanes[lane.to_index()];
+        if lane.get_source_node() == node {
+            lane.fail_over(self.detector_clock.get_time(), "source_trimmed", &mut self.sources);
+        }
     }
 
     pub fn handle_summary(&mut self, summary: &Summary) {

@@ -13,11 +13,19 @@ pub(super) const CERTIFICATE_FILE: &str = "certificate.pem";
 pub(super) const PRIVATE_KEY_FILE: &str = "private-key.pem";
 pub(super) const ID_HASH_KEY_FILE: &str = "id-hash-key";
 
-/// Reads and validates a cluster file.
+/// Reads and validates a cluster file. A relative archive directory starts at the file's own.
 pub fn load_cluster_config(path: impl AsRef<Path>) -> Result<Arc<ClusterConfig>, SetupError> {
     let path = path.as_ref();
     let text = fs::read_to_string(path).map_err(|error| SetupError::for_file(path, error))?;
-    ClusterConfig::from_toml(&text).map(Arc::new).map_err(|error| SetupError::for_file(path, error))
+    let mut config =
+        ClusterConfig::from_toml(&text).map_err(|error| SetupError::for_file(path, error))?;
+    if let Some(url) = config.retention.archive_url.as_mut().filter(|url| !url.contains("://")) {
+        let directory = ClusterDirectory::from_config_path(path).get_path().join(&url);
+        *url = directory.into_os_string().into_string().map_err(|directory| {
+            SetupError::for_file(path, format!("the archive's path {directory:?} is not UTF-8"))
+        })?;
+    }
+    Ok(Arc::new(config))
 }
 
 /// The paths within a cluster's directory.

@@ -1,0 +1,60 @@
+//! What a replica knows of the archive, and its requests to it.
+
+use std::sync::Arc;
+
+use lanecast_archive::{ArchiveRequest, ArchivedBatch, Segment};
+use lanecast_protocol::Position;
+
+use crate::stream::StreamCursor;
+
+/// The most unanswered reads of all tails, including those of tails that have ended.
+const PENDING_READ_COUNT_MAX: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct ArchiveLink {
+    /// The last segment of the archive, as of the latest reply. It is durable.
+    pub head: Option<Arc<Segment>>,
+    /// Whether any reply has told the head, or that the archive is empty.
+    pub is_head_known: bool,
+    /// The latest failure since the last success.
+    pub failure: Option<String>,
+    /// The requests that the replica's caller has not taken yet.
+    pub requests: Vec<ArchiveRequest>,
+    last_request_id: u64,
+    pub pending_read_count: usize,
+    pub pending_write_count: usize,
+}
+
+impl ArchiveLink {
+    /// Returns the cursor at which the lanes' logs continue the archive.
+    pub fn build_end_cursor(&self, lane_count: usize) -> StreamCursor {
+        self.head.as_ref().map_or_else(
+            || StreamCursor::new(lane_count),
+            |head| StreamCursor {
+                checkpoint: head.contents.end.checkpoint,
+                entries: head.contents.end.entries.clone(),
+            },
+        )
+    }
+
+    /// Returns the ID of a new request that writes `batches` as a block.
+    pub fn request_write(&mut self, batches: Vec<ArchivedBatch>) -> u64 {
+        self.last_request_id += 1;
+        self.pending_write_count += 1;
+        let request_id = self.last_request_id;
+        self.requests.push(ArchiveRequest::WriteBlock { request_id, batches });
+        request_id
+    }
+
+    /// Returns the ID of a new request for the block at `position`, unless too many are unanswered.
+    /// `hint` is a segment near `position`.
+    pub fn request_read(&mut self, position: Position, hint: Option<Arc<Segment>>) -> Option<u64> {
+        let head =
+            self.head.clone().filter(|_| self.pending_read_count < PENDING_READ_COUNT_MAX)?;
+        self.last_request_id += 1;
+        self.pending_read_count += 1;
+        let (request_id, hint) = (self.last_request_id, hint.unwrap_or_else(|| head.clone()));
+        self.requests.push(ArchiveRequest::ReadBlock { request_id, position, head, hint });
+        Some(request_id)
+    }
+}

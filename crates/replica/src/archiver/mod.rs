@@ -1,0 +1,289 @@
+//! A replica's part in the archive: it follows the head, and writes when no other replica does.
+//!
+//! Timeouts only choose who writes. The store accepts one segment per sequence number, and a writer
+//! that finds another's segment at the head stops, so two writers waste uploads but nothing else.
+//! After any failure the writer is discarded, and a new one starts from the head.
+
+mod link;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_archive::{ArchiveError, ArchiveRequest, BlockReference, ObjectHash, Segment};
+use lanecast_protocol::{
+    ArchiveStatus, Checkpoint, ClusterConfig, LogIndex, NodeConfig, Outbox, Role, StateMachine,
+    Timestamp,
+};
+
+use crate::applied_state::AppliedState;
+use crate::comparator::Comparator;
+use crate::history::{HistoryReader, HistorySource};
+use crate::stream::OrderedStream;
+pub(crate) use link::ArchiveLink;
+use writer::Writer;
+
+/// The interval between segments, and between reads of the head, unless snapshots are more frequent.
+const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
+/// The first replica takes over from a writer that adds no segment for this long.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each further replica waits this much longer than the one before it.
+const TAKEOVER_STAGGER: Duration = Duration::from_secs(2);
+/// The timeout doubles this many times while another writer keeps winning.
+const BACKOFF_COUNT_MAX: u32 = 4;
+const HISTORY_CREDIT_BYTES: usize = 64 << 20;
+/// Separates the writer's stream IDs from the replica's others.
+const STREAM_ID_OFFSET: u64 = 1 << 62;
+/// The shortest interval between two log lines about failures.
+const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The parts of a replica that its writer reads.
+pub(crate) struct ArchiverContext<'a, S> {
+    pub state: &'a mut AppliedState<S>,
+    /// The stream that `state` has applied.
+    pub stream: &'a OrderedStream,
+    pub comparator: &'a Comparator,
+}
+
+struct Schedule {
+    segment_interval: Duration,
+    /// An idle order gets a segment after this many rounds, so that lanes can trim their skips.
+    idle_round_count: u64,
+}
+
+impl Schedule {
+    /// Returns whether the order from `start` to `end` justifies a segment.
+    fn is_segment_needed(&self, start: Checkpoint, end: Checkpoint) -> bool {
+        end.position > start.position || end.round.0 >= start.round.0 + self.idle_round_count
+    }
+}
+
+pub(crate) struct Archiver {
+    pub link: ArchiveLink,
+    config: Arc<ClusterConfig>,
+    schedule: Schedule,
+    /// This replica's turn in a takeover; `None` if its results are not the cluster's.
+    rank: Option<u32>,
+    history_source: HistorySource,
+    writer: Option<Writer>,
+    /// The head that shows no other writer: the one at the last takeover, or this replica's last
+    /// segment. `Some(None)` is the empty archive.
+    own_head: Option<Option<ObjectHash>>,
+    is_head_request_pending: bool,
+    next_head_request: Timestamp,
+    /// Whether the head was read since the last pass.
+    is_head_fresh: bool,
+    /// Since when this replica has had work for the archive, without a change of the head.
+    stalled_since: Option<Timestamp>,
+    lost_race_count: u32,
+    next_failure_log: Timestamp,
+}
+
+/// Ranks the replicas so that consecutive ones are in different regions.
+fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> u32 {
+    let mut region_counts = BTreeMap::new();
+    let mut replicas: Vec<_> = (config.nodes.iter().filter(|it| it.roles.contains(&Role::Replica)))
+        .map(|it| (*region_counts.entry(&it.region).and_modify(|n| *n += 1).or_insert(0), it.id))
+        .collect();
+    replicas.sort_unstable();
+    replicas.iter().position(|&(_, id)| id == node.id).expect("the node is a replica") as u32
+}
+
+impl Archiver {
+    pub fn new(
+        now: Timestamp,
+        config: Arc<ClusterConfig>,
+        node: &NodeConfig,
+        first_stream_id: u64,
+        is_primary: bool,
+    ) -> Archiver {
+        let rank = is_primary.then(|| compute_rank(&config, node));
+        let stream_id = first_stream_id.wrapping_add(STREAM_ID_OFFSET);
+        Archiver {
+            link: ArchiveLink::default(),
+            schedule: Schedule {
+                segment_interval: SEGMENT_INTERVAL.min(config.retention.get_snapshot_interval()),
+                idle_round_count: config.get_snapshot_round_count(),
+            },
+            rank,
+            history_source: HistorySource::new(
+                config.clone(),
+                node.clone(),
+                stream_id,
+                HISTORY_CREDIT_BYTES,
+            ),
+            config,
+            writer: None,
+            own_head: (rank == Some(0)).then_some(None),
+            is_head_request_pending: false,
+            next_head_request: now,
+            is_head_fresh: false,
+            stalled_since: None,
+            lost_race_count: 0,
+            next_failure_log: now,
+        }
+    }
+
+    pub fn build_status(&self) -> ArchiveStatus {
+        ArchiveStatus {
+            end: self.link.head.as_ref().map(|head| head.contents.end.checkpoint),
+            is_writing: self.writer.is_some(),
+            failure: self.link.failure.clone(),
+        }
+    }
+
+    /// Returns the last index of each lane that the archive durably holds, or nothing if unknown.
+    pub fn list_archived_indexes(&self) -> Vec<LogIndex> {
+        let entries = self.link.head.iter().flat_map(|head| &head.contents.end.entries);
+        entries.map(|entry| entry.index).collect()
+    }
+
+    pub fn get_history_reader(&mut self) -> Option<&mut HistoryReader> {
+        self.writer.as_mut()?.history.as_mut()
+    }
+
+    pub fn handle_head(
+        &mut self,
+        now: Timestamp,
+        result: Result<Option<Arc<Segment>>, ArchiveError>,
+        outbox: &mut Outbox,
+    ) {
+        self.is_head_request_pending = false;
+        self.next_head_request = now + self.schedule.segment_interval;
+        let head = match result.and_then(|head| self.check_lane_count(head)) {
+            Ok(head) => head,
+            Err(error) => return self.handle_failure(now, &error, outbox),
+        };
+        let hash = head.as_ref().map(|head| head.hash);
+        if head != self.link.head {
+            (self.stalled_since, self.link.failure) = (None, None);
+            if self.own_head == Some(hash) {
+                self.lost_race_count = 0;
+            } else if self.writer.is_some() {
+                tracing::info!("another replica writes the archive");
+                self.lost_race_count = BACKOFF_COUNT_MAX.min(self.lost_race_count + 1);
+                self.stop_writer(outbox);
+            }
+        } else if self.stalled_since.is_none() {
+            self.link.failure = None;
+        }
+        (self.link.head, self.link.is_head_known, self.is_head_fresh) = (head, true, true);
+    }
+
+    pub fn handle_written_block(
+        &mut self,
+        now: Timestamp,
+        request_id: u64,
+        result: Result<BlockReference, ArchiveError>,
+        outbox: &mut Outbox,
+    ) {
+        self.link.pending_write_count -= 1;
+        match (result, &mut self.writer) {
+            (Ok(reference), Some(writer)) => writer.handle_written_block(request_id, reference),
+            (Ok(_), None) => {}
+            (Err(error), _) => self.handle_failure(now, &error, outbox),
+        }
+    }
+
+    /// Advances the writer and reads the head. Returns whether work remains.
+    pub fn poll_archive(
+        &mut self,
+        now: Timestamp,
+        mut context: ArchiverContext<'_, impl StateMachine>,
+        outbox: &mut Outbox,
+    ) -> io::Result<bool> {
+        self.poll_takeover(now, context.stream.get_checkpoint());
+        let mut has_work = false;
+        if let Some(writer) = &mut self.writer {
+            has_work = writer.read_batches(now, &self.schedule, &mut context, &mut self.link)?;
+            let recent_start = context.state.get_recent_start();
+            writer.poll_history(now, recent_start, &mut self.history_source, outbox);
+            if !self.is_head_request_pending
+                && let Some(contents) = writer.take_segment(&context)
+            {
+                let segment =
+                    Segment::new(self.config.cluster_id, self.link.head.as_deref(), contents);
+                (self.own_head, self.is_head_request_pending) = (Some(Some(segment.hash)), true);
+                self.link.requests.push(ArchiveRequest::AppendSegment(Arc::new(segment)));
+            }
+        }
+        if !self.is_head_request_pending && now >= self.next_head_request {
+            self.is_head_request_pending = true;
+            self.link.requests.push(ArchiveRequest::ReadHead { known: self.link.head.clone() });
+            self.check_history(now);
+        }
+        Ok(has_work)
+    }
+
+    pub fn stop_writer(&mut self, outbox: &mut Outbox) {
+        if let Some(mut writer) = self.writer.take() {
+            writer.close_history(outbox);
+        }
+    }
+
+    fn poll_takeover(&mut self, now: Timestamp, applied: Checkpoint) {
+        let is_head_fresh = std::mem::take(&mut self.is_head_fresh);
+        let head = self.link.head.as_deref();
+        let end = head.map_or_else(Checkpoint::default, |head| head.contents.end.checkpoint);
+        if !self.link.is_head_known || !self.schedule.is_segment_needed(end, applied) {
+            return;
+        }
+        let stalled_since = *self.stalled_since.get_or_insert(now);
+        let Some(rank) = self.rank.filter(|_| self.writer.is_none() && is_head_fresh) else {
+            return;
+        };
+        let timeout = (TAKEOVER_TIMEOUT + TAKEOVER_STAGGER * rank) * (1 << self.lost_race_count);
+        let own_head = Some(head.map(|head| head.hash));
+        if self.link.pending_write_count == 0
+            && (self.own_head == own_head || now >= stalled_since + timeout)
+        {
+            if self.link.failure.is_none() {
+                tracing::info!(position = %end.position, "this replica writes the archive");
+            }
+            self.own_head = own_head;
+            self.writer =
+                Some(Writer::new(now, self.link.build_end_cursor(self.config.lanes.len())));
+        }
+    }
+
+    fn check_lane_count(
+        &self,
+        head: Option<Arc<Segment>>,
+    ) -> Result<Option<Arc<Segment>>, ArchiveError> {
+        let expected = self.config.lanes.len();
+        match head.as_ref().map(|head| (head.sequence, head.contents.end.entries.len())) {
+            Some((sequence, count)) if count != expected => Err(ArchiveError::InvalidSegment {
+                sequence,
+                cause: format!("the object has lane_count={count}; expected {expected}"),
+            }),
+            _ => Ok(head),
+        }
+    }
+
+    /// Reports a writer that cannot continue. It keeps asking: a member with a longer log may return.
+    fn check_history(&mut self, now: Timestamp) {
+        let trimmed_lanes = self.get_history_reader().map(|it| it.list_trimmed_lanes(now));
+        if let Some(&(lane, first_index)) = trimmed_lanes.unwrap_or_default().first() {
+            let cause = format!(
+                "the log of lane={lane} starts at index={first_index}, after the archive's end"
+            );
+            self.record_failure(now, cause);
+        }
+    }
+
+    fn handle_failure(&mut self, now: Timestamp, error: &ArchiveError, outbox: &mut Outbox) {
+        self.stop_writer(outbox);
+        self.is_head_fresh = false;
+        self.record_failure(now, error.to_string());
+    }
+
+    fn record_failure(&mut self, now: Timestamp, cause: String) {
+        if now >= self.next_failure_log {
+            self.next_failure_log = now + FAILURE_LOG_INTERVAL;
+            tracing::error!(cause, "archiving failed; lanes keep what the archive lacks");
+        }
+        self.link.failure = Some(cause);
+    }
+}

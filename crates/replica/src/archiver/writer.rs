@@ -1,0 +1,217 @@
+//! Turns the applied order into blocks and segments that continue the archive's head.
+//!
+//! Invariants:
+//! - A writer is a cursor, not a queue. It reads the replica's recent batches, or the lanes' logs
+//!   while it is behind them, and stops reading while `PENDING_WRITE_COUNT_MAX` blocks are unwritten.
+//! - `blocks` and then `open_batches` hold every position from the head's end and below `position`.
+//! - Blocks are uploaded at once, but a segment lists them only after the replica's peers had the
+//!   opportunity to dispute their results.
+
+use std::collections::VecDeque;
+use std::io;
+
+use lanecast_archive::{
+    ArchivedBatch, BlockReference, SEGMENT_BLOCK_COUNT_MAX, SegmentContents, SegmentEnd,
+};
+use lanecast_protocol::{Checkpoint, Outbox, Position, StateMachine, Timestamp};
+
+use super::{ArchiveLink, ArchiverContext, Schedule};
+use crate::history::{HistoryReader, HistorySource};
+use crate::stream::{OrderedBatch, StreamCursor};
+
+/// A block ends with the batch that brings it to this size.
+const BLOCK_BYTES: usize = 4 << 20;
+const PENDING_WRITE_COUNT_MAX: usize = 32;
+/// A boundary is due after this many blocks, even before the segment interval has passed.
+const BOUNDARY_BLOCK_COUNT: usize = 64;
+/// The most boundaries that wait for their blocks, their comparison or an earlier segment.
+const BOUNDARY_COUNT_MAX: usize = 8;
+/// What one pass reads, plus at most one batch. It exceeds what a pass applies.
+const READ_BYTES_MAX: usize = 4 << 20;
+
+struct PendingBlock {
+    request_id: u64,
+    end_position: Position,
+    /// Present once the block is durable.
+    reference: Option<BlockReference>,
+}
+
+pub(super) struct Writer {
+    position: Position,
+    pub history: Option<HistoryReader>,
+    open_batches: Vec<ArchivedBatch>,
+    open_bytes: usize,
+    blocks: VecDeque<PendingBlock>,
+    /// The round boundaries through `position` at which a segment can end, ascending.
+    boundaries: VecDeque<StreamCursor>,
+    /// The latest of them, or the end of the head. A history stream starts there.
+    last_boundary: StreamCursor,
+    /// A boundary that `position` has not reached yet.
+    next_boundary: Option<StreamCursor>,
+    next_boundary_at: Timestamp,
+}
+
+impl Writer {
+    pub fn new(now: Timestamp, start: StreamCursor) -> Writer {
+        Writer {
+            position: start.checkpoint.position,
+            history: None,
+            open_batches: Vec::new(),
+            open_bytes: 0,
+            blocks: VecDeque::new(),
+            boundaries: VecDeque::new(),
+            last_boundary: start,
+            next_boundary: None,
+            next_boundary_at: now,
+        }
+    }
+
+    pub fn handle_written_block(&mut self, request_id: u64, reference: BlockReference) {
+        if let Some(block) = self.blocks.iter_mut().find(|block| block.request_id == request_id) {
+            block.reference = Some(reference);
+        }
+    }
+
+    /// Opens a history stream while the next position is no longer in memory, and keeps it alive.
+    pub fn poll_history(
+        &mut self,
+        now: Timestamp,
+        recent_start: Position,
+        source: &mut HistorySource,
+        outbox: &mut Outbox,
+    ) {
+        if self.position >= recent_start {
+            return self.close_history(outbox);
+        }
+        let open_reader = || source.open_reader(now, &self.last_boundary);
+        self.history.get_or_insert_with(open_reader).stream.poll_sources(now, outbox);
+    }
+
+    pub fn close_history(&mut self, outbox: &mut Outbox) {
+        if let Some(history) = self.history.take() {
+            history.close(outbox);
+        }
+    }
+
+    /// Reads batches and requests the writes of their blocks. Returns whether it ended at its limit
+    /// of work.
+    pub fn read_batches(
+        &mut self,
+        now: Timestamp,
+        schedule: &Schedule,
+        context: &mut ArchiverContext<'_, impl StateMachine>,
+        link: &mut ArchiveLink,
+    ) -> io::Result<bool> {
+        let mut read_bytes = 0;
+        while link.pending_write_count < PENDING_WRITE_COUNT_MAX
+            && self.boundaries.len() < BOUNDARY_COUNT_MAX
+            && self.blocks.len() < SEGMENT_BLOCK_COUNT_MAX
+        {
+            if self.next_boundary.is_none() {
+                self.select_boundary(now, schedule, context);
+            }
+            let position = self.position;
+            if let Some(boundary) =
+                self.next_boundary.take_if(|it| it.checkpoint.position == position)
+            {
+                self.write_block(link);
+                self.boundaries.push_back(boundary.clone());
+                self.last_boundary = boundary;
+                continue;
+            }
+            if read_bytes >= READ_BYTES_MAX {
+                return Ok(true);
+            }
+            let Some(ordered) = self.take_next_batch(context) else { break };
+            read_bytes += ordered.batch.as_bytes().len();
+            if ordered.get_end_position() > position {
+                self.push_batch(ordered, context)?;
+            }
+            if self.open_bytes >= BLOCK_BYTES {
+                self.write_block(link);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Removes and returns the longest segment whose blocks are durable and undisputed.
+    pub fn take_segment(
+        &mut self,
+        context: &ArchiverContext<'_, impl StateMachine>,
+    ) -> Option<SegmentContents> {
+        let unwritten = self.blocks.iter().find(|block| block.reference.is_none());
+        let is_ready = |boundary: &mut StreamCursor| {
+            let position = boundary.checkpoint.position;
+            position <= context.comparator.get_undisputed_position()
+                && unwritten.is_none_or(|block| position < block.end_position)
+        };
+        let StreamCursor { checkpoint, entries } =
+            std::iter::from_fn(|| self.boundaries.pop_front_if(is_ready)).last()?;
+        let take_block = || self.blocks.pop_front_if(|it| it.end_position <= checkpoint.position);
+        let blocks: Vec<_> = std::iter::from_fn(take_block)
+            .map(|block| block.reference.expect("the block precedes the first unwritten one"))
+            .collect();
+        let sample = (context.comparator.history.find_last_sample(checkpoint.position))
+            .filter(|it| blocks.first().is_some_and(|block| it.position > block.first_position));
+        let state_machine = context.state.state_machine.get_name().to_owned();
+        let end = SegmentEnd { checkpoint, entries };
+        Some(SegmentContents { state_machine, blocks, end, sample })
+    }
+
+    /// Sets `next_boundary` to the end of the stream that is being read, if one is due.
+    fn select_boundary(
+        &mut self,
+        now: Timestamp,
+        schedule: &Schedule,
+        context: &ArchiverContext<'_, impl StateMachine>,
+    ) {
+        let stream = match &self.history {
+            _ if self.position >= context.state.get_recent_start() => context.stream,
+            Some(history) => &history.stream,
+            None => return,
+        };
+        let (last, end): (Checkpoint, _) = (self.last_boundary.checkpoint, stream.get_checkpoint());
+        let block_index = self.blocks.partition_point(|block| block.end_position <= last.position);
+        let is_due =
+            now >= self.next_boundary_at || self.blocks.len() - block_index >= BOUNDARY_BLOCK_COUNT;
+        if is_due && end.position >= self.position && schedule.is_segment_needed(last, end) {
+            self.next_boundary = Some(stream.build_cursor());
+            self.next_boundary_at = now + schedule.segment_interval;
+        }
+    }
+
+    /// Returns an applied batch that starts at or before `position`, if one is at hand.
+    fn take_next_batch(
+        &mut self,
+        context: &ArchiverContext<'_, impl StateMachine>,
+    ) -> Option<OrderedBatch> {
+        if self.position >= context.state.get_recent_start() {
+            return context.state.find_recent_batch(self.position).cloned();
+        }
+        self.history.as_mut()?.take_batch(READ_BYTES_MAX)
+    }
+
+    fn push_batch(
+        &mut self,
+        ordered: OrderedBatch,
+        context: &mut ArchiverContext<'_, impl StateMachine>,
+    ) -> io::Result<()> {
+        let OrderedBatch { round, first_position, entry_hash, batch } = ordered;
+        assert_eq!(first_position, self.position, "gap in the archived order");
+        let (count, mut results) = (batch.get_count() as usize, Vec::new());
+        context.state.result_log.read_results(first_position, count, &mut results)?;
+        let archived = ArchivedBatch { round, first_position, entry_hash, batch, results };
+        self.position = archived.get_end_position();
+        self.open_bytes += archived.get_encoded_bytes();
+        self.open_batches.push(archived);
+        Ok(())
+    }
+
+    fn write_block(&mut self, link: &mut ArchiveLink) {
+        if std::mem::take(&mut self.open_bytes) > 0 {
+            let request_id = link.request_write(std::mem::take(&mut self.open_batches));
+            let end_position = self.position;
+            self.blocks.push_back(PendingBlock { request_id, end_position, reference: None });
+        }
+    }
+}

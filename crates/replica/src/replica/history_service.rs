@@ -1,0 +1,76 @@
+//! The replica's readers of applied history: its tails, and the writer of the archive.
+
+use std::io;
+
+use lanecast_archive::{ArchiveReply, ArchiveRequest};
+use lanecast_protocol::{ArchiveStatus, LogIndex, Outbox, StateMachine, Timestamp};
+
+use super::{Replica, ReplicaHost};
+use crate::archiver::{Archiver, ArchiverContext};
+use crate::history::HistoryReader;
+
+impl<S: StateMachine> Replica<S> {
+    /// Returns the requests of the last pass. The caller executes them on other threads, and passes
+    /// the reply to each to [`Replica::handle_archive_reply`]. The unanswered ones are bounded.
+    pub fn take_archive_requests(&mut self) -> impl Iterator<Item = ArchiveRequest> {
+        self.archiver.iter_mut().flat_map(|archiver| archiver.link.requests.drain(..))
+    }
+
+    pub fn handle_archive_reply(
+        &mut self,
+        now: Timestamp,
+        reply: ArchiveReply,
+        outbox: &mut Outbox,
+    ) {
+        let archiver = self.archiver.as_mut().expect("a reply follows a request");
+        match reply {
+            ArchiveReply::Head(result) => archiver.handle_head(now, result, outbox),
+            ArchiveReply::BlockWritten { request_id, result } => {
+                archiver.handle_written_block(now, request_id, result, outbox);
+            }
+            ArchiveReply::BlockRead { request_id, result } => {
+                archiver.link.pending_read_count -= 1;
+                self.tails.handle_block(request_id, result);
+            }
+        }
+    }
+
+    /// Returns `RetentionReport::archived_indexes`.
+    pub fn list_archived_indexes(&self) -> Vec<LogIndex> {
+        self.archiver.as_ref().map(Archiver::list_archived_indexes).unwrap_or_default()
+    }
+
+    pub(super) fn build_archive_status(&self) -> Option<ArchiveStatus> {
+        self.archiver.as_ref().map(Archiver::build_status)
+    }
+
+    /// Serves the writer and the tails. Returns whether work remains.
+    pub(super) fn poll_history(
+        &mut self,
+        now: Timestamp,
+        host: &impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<bool> {
+        let Replica { stream, state, comparator, tails, archiver, .. } = self;
+        let mut has_work = false;
+        if let Some(archiver) = archiver {
+            let context = ArchiverContext { state, stream, comparator };
+            has_work = archiver.poll_archive(now, context, outbox)?;
+        }
+        let get_queued_bytes = |session| host.get_queued_bytes(session);
+        has_work |= tails.poll_tails(now, state, &get_queued_bytes, outbox)?;
+        let applied = (state.get_recent_start(), stream.get_checkpoint().round);
+        let link = archiver.as_mut().map(|archiver| &mut archiver.link);
+        tails.poll_sources(now, applied, link, &get_queued_bytes, outbox);
+        Ok(has_work)
+    }
+
+    pub(super) fn iter_history_readers(&mut self) -> impl Iterator<Item = &mut HistoryReader> {
+        let writer_reader = self.archiver.as_mut().and_then(Archiver::get_history_reader);
+        self.tails.iter_history_readers().chain(writer_reader)
+    }
+
+    pub(super) fn find_history_reader(&mut self, stream_id: u64) -> Option<&mut HistoryReader> {
+        self.iter_history_readers().find(|reader| reader.stream.get_stream_id() == stream_id)
+    }
+}
