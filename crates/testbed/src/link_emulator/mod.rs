@@ -27,13 +27,15 @@ use acceptor::Acceptor;
 pub use acceptor::check_connect_request;
 use anyhow::{Context, Result, ensure};
 pub use control::{Command, IsolationTarget, READY_LINE, Reply};
-use lanecast_protocol::ClusterConfig;
+use lanecast_protocol::{ClusterConfig, ProxyScope};
 use relay::RelayHandle;
 use tokio::sync::watch;
 use topology::{Topology, resolve_address};
 
 /// More threads shorten the wait behind other connections' copies, but wake up more often.
 const RELAY_THREAD_COUNT_MAX: usize = 3;
+/// Local connections carry four times the bytes and most of the messages.
+const ALL_LINKS_RELAY_THREAD_COUNT_MAX: usize = 8;
 const COMMAND_BYTES_MAX: u64 = 4096;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,7 +70,11 @@ impl LinkEmulator {
         let (topology, topology_receiver) =
             watch::channel(Arc::new(Topology::new(config, options.jitter)?));
         let core_count = thread::available_parallelism().map_or(1, NonZero::get);
-        let relays = (0..core_count.div_ceil(4).min(RELAY_THREAD_COUNT_MAX))
+        let thread_count_max = match proxy.scope {
+            ProxyScope::CrossRegion => RELAY_THREAD_COUNT_MAX,
+            ProxyScope::All => ALL_LINKS_RELAY_THREAD_COUNT_MAX,
+        };
+        let relays = (0..core_count.div_ceil(4).min(thread_count_max))
             .map(|_| RelayHandle::start(topology.borrow().clone(), &mut threads))
             .collect::<Result<Vec<_>, _>>()
             .context("cannot start a relay thread")?;
