@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, Request, Response, RoleStatus};
+use lanecast_protocol::{ClusterConfig, Endpoint, IdTime, Request, Response, RoleStatus};
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
 };
@@ -53,6 +53,25 @@ pub async fn fetch_status(
     connector: &Connector,
     endpoint: Endpoint,
 ) -> Result<RoleStatus, ClientError> {
+    fetch_status_after(connector, endpoint, None).await
+}
+
+/// Asks a lane node to raise the expiry horizon of the lanes that it leads, which requires the
+/// operator's credentials. Returns its status, which shows the horizons committed so far.
+pub async fn request_id_expiry(
+    connector: &Connector,
+    endpoint: Endpoint,
+    horizon: IdTime,
+) -> Result<RoleStatus, ClientError> {
+    fetch_status_after(connector, endpoint, Some(Request::ExpireIds { horizon })).await
+}
+
+/// Requires a `request` that has no response unless it fails.
+async fn fetch_status_after(
+    connector: &Connector,
+    endpoint: Endpoint,
+    request: Option<Request>,
+) -> Result<RoleStatus, ClientError> {
     let exchange = async {
         let mut connection =
             Connection::open(connector.clone(), endpoint).await.map_err(|error| {
@@ -63,6 +82,7 @@ pub async fn fetch_status(
                     ClientError::Unreachable(cause)
                 }
             })?;
+        request.into_iter().for_each(|request| connection.writer.queue_message(request));
         connection.writer.queue_message(Request::Status);
         match connection.flush_and_read().await.map_err(ClientError::Unreachable)? {
             Response::Status(status) => Ok(status),

@@ -75,6 +75,25 @@ pub fn build_message_seeds() -> Vec<Vec<u8>> {
     ]
 }
 
+/// An ID has a time exactly if its other form has the same one.
+pub fn check_uuid(input: &[u8]) -> bool {
+    let time = IdTime::from_id(input);
+    if let Ok(uuid) = <[u8; 16]>::try_from(input) {
+        let digits = format!("{:032x}", u128::from_be_bytes(uuid));
+        let text = [0..8, 8..12, 12..16, 16..20, 20..32].map(|range| &digits[range]).join("-");
+        assert_eq!(IdTime::from_id(text.as_bytes()), time);
+    } else if let Some(time) = time {
+        let digits = String::from_utf8_lossy(input).replace('-', "");
+        let uuid = u128::from_str_radix(&digits, 16).unwrap();
+        assert_eq!(IdTime::from_id(&uuid.to_be_bytes()), Some(time));
+    }
+    time.is_some()
+}
+
+pub fn build_uuid_seeds() -> Vec<Vec<u8>> {
+    vec![IdTime(1 << 40).build_uuid(7).into(), b"017F22E2-79B0-7CC3-98C4-DC0C0C07398F".into()]
+}
+
 /// A valid file round-trips, and routing and ranking work on it.
 pub fn check_cluster_file(input: &[u8]) -> bool {
     let Ok(config) = ClusterConfig::from_toml(&String::from_utf8_lossy(input)) else {

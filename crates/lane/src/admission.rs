@@ -4,6 +4,7 @@
 //! look-up that is answered from now on. It holds because ID commands complete in order: an ID
 //! leaves `pending` only when its insert has completed, and look-ups issued before the term began,
 //! or while the ID index had a gap, are refused. The state dies with the term, so an overwritten entry's IDs are forgotten.
+//! Expired IDs are the exception; `expiry` refuses them before they get here.
 
 use std::collections::VecDeque;
 

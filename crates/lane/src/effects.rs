@@ -67,6 +67,7 @@ pub enum Completion {
     DiskSpace {
         is_full: bool,
     },
+    Expired,
     LookedUp(LookUpReply),
     Skipped {
         lane: LaneId,

@@ -6,8 +6,8 @@ use std::time::Duration;
 use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
     Batch, ClusterConfig, ConsensusMessage, Endpoint, Entry, Evidence, IdHasher, Incarnation,
-    Input, LaneId, LogIndex, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal, Role,
-    RoleStatus, Round, SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict, WalRecord,
+    Input, LaneId, LogIndex, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal, Request,
+    Role, RoleStatus, Round, SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -18,6 +18,7 @@ use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
 use crate::disk_check::{DiskCheck, DiskOrigin};
 use crate::effects::{Completion, Consumer, DiskRead, Effects, WalWrite, WriteToken};
+use crate::expiry::OperatorSessions;
 use crate::feed::Feed;
 use crate::forward_filter::ForwardFilter;
 use crate::id_backfill::IdBackfill;
@@ -35,6 +36,7 @@ pub struct LaneHost {
     is_disk_full: bool,
     witness: Witness,
     forward_filter: ForwardFilter,
+    operator_sessions: OperatorSessions,
     lanes: Vec<(Lane, Feed)>,
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
@@ -91,6 +93,7 @@ impl LaneHost {
             is_disk_full: false,
             witness: Witness::default(),
             forward_filter: ForwardFilter::default(),
+            operator_sessions: OperatorSessions::default(),
             lanes,
             lane_indexes,
             catch_up: CatchUpScheduler::new(config.get_round_duration()),
@@ -136,10 +139,14 @@ impl LaneHost {
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input, effects: &mut Effects) {
+        if let Some(horizon) = self.operator_sessions.handle_input(&input, &mut effects.outbox) {
+            self.lanes.iter_mut().for_each(|(lane, _)| lane.request_expiry(horizon));
+        }
         match input {
             Input::Message { source, message } => {
                 self.handle_message(now, source, message, effects)
             }
+            Input::Request { request: Request::ExpireIds { .. }, .. } => {}
             Input::Request { session, request } => {
                 let get_status = || RoleStatus::Lane(self.iter_statuses().collect());
                 effects.outbox.answer_status_request(session, &request, get_status);
@@ -157,6 +164,7 @@ impl LaneHost {
         match completion {
             Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
             Completion::DiskSpace { is_full } => self.is_disk_full = is_full,
+            Completion::Expired => {}
             Completion::LookedUp(reply) => {
                 self.request_ticks(now, effects);
                 self.admit_transactions(now, reply);
@@ -463,6 +471,12 @@ impl LaneHost {
         let mut verdicts = Vec::with_capacity(records.len());
         for (index, transaction) in request.batch.iter().enumerate() {
             let lane = self.find_lane(request.lanes[index]);
+            if let Some(refusal) =
+                lane.as_ref().and_then(|it| it.0.find_expiry_refusal(transaction.id))
+            {
+                verdicts.push(Verdict::Refused(refusal));
+                continue;
+            }
             verdicts.push(match (records[index], lane.and_then(|lane| lane.0.get_admission())) {
                 (Some(record), _) => Verdict::Final {
                     relation: compare_payloads(record.payload_hash, hashes[index].1),

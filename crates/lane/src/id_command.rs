@@ -1,8 +1,8 @@
 //! Hashing and ID index access, which run off the consensus thread because they may wait for disk.
 
 use lanecast_protocol::{
-    Batch, IdGap, IdHasher, IdKey, IdRecord, LaneId, LogIndex, NodeId, PayloadHash, Position,
-    prefetch_value,
+    Batch, IdGap, IdHasher, IdKey, IdRecord, IdTime, LaneId, LogIndex, NodeId, PayloadHash,
+    Position, prefetch_value,
 };
 
 use crate::Completion;
@@ -26,6 +26,10 @@ pub trait IdStore {
     /// at the position `end`. Returns all gaps of `lane`, oldest first.
     fn skip_batches(&mut self, lane: LaneId, last_index: LogIndex, end: Position) -> Vec<IdGap>;
 
+    /// Lets the store drop, at any later time, the records of `lane` whose IDs carry an hour that ends
+    /// at or before `horizon`. The store may forget the call when it is opened again.
+    fn expire_records(&mut self, lane: LaneId, horizon: IdTime);
+
     /// Appends one element per key to `records`.
     fn look_up(
         &mut self,
@@ -37,6 +41,7 @@ pub trait IdStore {
 #[derive(Debug)]
 pub enum IdCommand {
     Insert { lane: LaneId, index: LogIndex, first_position: Position, batch: Batch },
+    Expire { lane: LaneId, horizon: IdTime },
     LookUp(LookUpRequest),
     Skip { lane: LaneId, last_index: LogIndex, end: Position },
 }
@@ -97,6 +102,10 @@ impl IdCommand {
             }
             IdCommand::Skip { lane, last_index, end } => {
                 Ok(Completion::Skipped { lane, gaps: store.skip_batches(lane, last_index, end) })
+            }
+            IdCommand::Expire { lane, horizon } => {
+                store.expire_records(lane, horizon);
+                Ok(Completion::Expired)
             }
             IdCommand::LookUp(request) => {
                 let mut hashes = Vec::with_capacity(request.lanes.len());

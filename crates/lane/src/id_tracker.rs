@@ -1,7 +1,7 @@
 //! Derives a lane's ID index from its committed log.
 //!
 //! A batch enters the index when a later committed entry states its position. The index therefore
-//! never has to forget anything, and holds the same records on every member. The batches of a
+//! never has to undo an insert, and holds the same records on every member. The batches of a
 //! checkpoint that the index lacks become one gap, once the log has stated all of their positions.
 
 use std::collections::VecDeque;

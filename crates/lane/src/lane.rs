@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    Checkpoint, ClusterConfig, ConsensusMessage, DiskStamp, Endpoint, Entry, IdHasher, Incarnation,
-    LogIndex, MarkReport, MemberId, MemberStatus, NodeId, NodeMessage, Progress, Role, Round, Term,
-    Timestamp, WalRecord,
+    Checkpoint, ClusterConfig, ConsensusMessage, DiskStamp, Endpoint, Entry, IdHasher, IdTime,
+    Incarnation, LogIndex, MarkReport, MemberId, MemberStatus, NodeId, NodeMessage, Progress,
+    Refusal, Role, Round, Term, Timestamp, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -17,6 +17,7 @@ use crate::clock_sync::ClockSync;
 use crate::consensus::{Member, MemberOutput, NewEntry};
 use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, DiskRead, Effects, WalWrite, WriteToken};
+use crate::expiry::{LeaderExpiry, find_expiry_refusal};
 use crate::id_backfill::IdBackfill;
 use crate::id_tracker::IdTracker;
 use crate::limits::{LaneLimits, MESSAGE_ENTRY_BYTES};
@@ -82,6 +83,7 @@ struct Leadership {
     admission: Admission,
     /// The last checkpoint in the log.
     checkpoint: Checkpoint,
+    expiry: LeaderExpiry,
     sync_times: SyncTimes,
     lookahead: Lookahead,
 }
@@ -91,6 +93,8 @@ pub struct Lane {
     output: MemberOutput,
     liveness: Liveness,
     id_tracker: IdTracker,
+    /// The last expiry horizon passed to the ID index.
+    issued_horizon: IdTime,
     pub backfill: IdBackfill,
     leadership: Option<Leadership>,
     /// The term and round of the last mark sent to the aggregators.
@@ -114,6 +118,7 @@ impl Lane {
             member,
             output: MemberOutput::default(),
             id_tracker,
+            issued_horizon: IdTime(0),
             leadership: None,
             reported_mark: Default::default(),
             unsynced_bytes: 0,
@@ -154,6 +159,18 @@ impl Lane {
         if self.member.is_leader() && !self.has_all_ids() {
             self.backfill.request_successor(&mut effects.outbox);
         }
+    }
+
+    /// Raises the expiry horizon with one of the next entries, if this member leads the lane.
+    pub fn request_expiry(&mut self, horizon: IdTime) {
+        self.leadership.iter_mut().for_each(|it| it.expiry.request_horizon(horizon));
+    }
+
+    /// Returns the refusal of `id` if it is below an expiry horizon.
+    #[inline]
+    pub fn find_expiry_refusal(&self, id: &[u8]) -> Option<Refusal> {
+        let leader = self.leadership.as_ref().map(|leadership| &leadership.expiry);
+        find_expiry_refusal(id, self.member.get_log(), leader)
     }
 
     /// Returns the admission state if this member leads the lane.
@@ -287,6 +304,7 @@ impl Lane {
         self.leadership = Some(Leadership {
             admission,
             checkpoint: log.find_last_checkpoint(),
+            expiry: LeaderExpiry::new(log),
             sync_times: SyncTimes::new(&shared.config, &self.member),
             lookahead: Lookahead::default(),
         });
@@ -385,6 +403,12 @@ impl Lane {
         while let Some(entry) = self.member.take_next_committed() {
             self.id_tracker.handle_committed(entry, commands);
         }
+        let (lane, log) = (self.member.get_lane(), self.member.get_log());
+        let horizon = log.get_totals().expiry_horizon;
+        if std::mem::replace(&mut self.issued_horizon, horizon) != horizon {
+            tracing::info!(%lane, horizon_ms = horizon.0, "expiry horizon committed");
+            commands.push(IdCommand::Expire { lane, horizon });
+        }
         self.backfill.observe_commands(commands, first_index);
     }
 
@@ -402,6 +426,7 @@ impl Lane {
             closed_round: log.get_last().round,
             transaction_count: log.get_totals().transaction_count,
             term_count: log.get_totals().term_count,
+            expiry_horizon: log.get_totals().expiry_horizon,
             false_suspicion_count: self.liveness.get_false_suspicion_count(),
         }
     }
@@ -409,9 +434,10 @@ impl Lane {
     /// Appends the open batch, or a skip if it is empty, as the entry that closes `round`.
     fn close_round(&mut self, now: Timestamp, round: Round, order: &OrderView) {
         let leadership = self.leadership.as_mut().expect("only a leader closes rounds");
-        let progress = build_progress(&self.member, leadership.checkpoint, order);
+        let progress = build_progress(&self.member, leadership, order);
         if let Some(progress) = &progress {
             leadership.checkpoint = progress.checkpoint;
+            leadership.expiry.record_logged_horizon(progress.expiry_horizon);
         }
         let batch =
             leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
@@ -421,8 +447,10 @@ impl Lane {
     }
 }
 
-/// Returns what the summaries have established since `checkpoint`, if it is worth recording.
-fn build_progress(member: &Member, checkpoint: Checkpoint, order: &OrderView) -> Option<Progress> {
+/// Returns what the summaries have established since the last checkpoint, if it is worth recording.
+fn build_progress(member: &Member, leadership: &Leadership, order: &OrderView) -> Option<Progress> {
+    let (checkpoint, new_horizon) =
+        (leadership.checkpoint, leadership.expiry.get_unlogged_horizon());
     let (floor, end) = (order.get_floor(), order.get_end());
     // A floor past this log's checkpoint means that a later leader exists.
     if floor.round > checkpoint.round || end.round <= checkpoint.round {
@@ -434,10 +462,11 @@ fn build_progress(member: &Member, checkpoint: Checkpoint, order: &OrderView) ->
     let positions: Vec<_> = new_slots.map(|slot| (slot.header.index, slot.position)).collect();
     let is_due = end.round.0 - checkpoint.round.0 >= CHECKPOINT_INTERVAL_ROUNDS;
     let commit_index = member.get_log().get_commit_index();
-    (is_due || !positions.is_empty()).then_some(Progress {
+    (is_due || new_horizon.is_some() || !positions.is_empty()).then_some(Progress {
         commit_index,
         checkpoint: end,
         floor,
         positions,
+        expiry_horizon: new_horizon.unwrap_or_default(),
     })
 }

@@ -9,6 +9,7 @@ mod clock_sync;
 pub mod consensus;
 mod disk_check;
 mod effects;
+mod expiry;
 mod feed;
 mod forward_filter;
 mod host;

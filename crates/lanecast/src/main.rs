@@ -37,6 +37,8 @@ enum Command {
     Balance(commands::balance::Arguments),
     /// Show the state of nodes and lanes.
     Status(commands::status::Arguments),
+    /// Refuse UUIDv7 transaction IDs from before a time, and reclaim their space.
+    ExpireIds(commands::expire_ids::Arguments),
     /// Run a workload on a local cluster, check the guarantees and write a report.
     Bench(commands::bench::Arguments),
     /// Plot several benchmark reports together, as SVG.
@@ -67,6 +69,7 @@ fn main() -> ExitCode {
         Command::Tail(arguments) => commands::tail::run_command(arguments),
         Command::Balance(arguments) => commands::balance::run_command(arguments),
         Command::Status(arguments) => commands::status::run_command(arguments),
+        Command::ExpireIds(arguments) => commands::expire_ids::run_command(arguments),
         Command::Bench(arguments) => commands::bench::run_command(arguments),
         Command::Plot(arguments) => commands::plot::run_command(arguments),
         Command::LinkEmulator(arguments) => commands::link_emulator::run_command(arguments),

@@ -65,7 +65,9 @@ impl SerialOrder {
                 }
             },
             Request::CutoffProbe { sent_at } => Response::Cutoff(sent_at),
-            Request::SelectStateMachine { .. } => panic!("unexpected request {request:?}"),
+            Request::SelectStateMachine { .. } | Request::ExpireIds { .. } => {
+                panic!("unexpected request {request:?}")
+            }
             Request::Tail { from } => {
                 let iter_suffix = || self.iter_transactions().skip(from.0 as usize);
                 let outcomes = iter_suffix().map(|(it, _)| (it, self.results[it.0 as usize]));

@@ -263,6 +263,7 @@ impl Node {
             checkpoint: Default::default(),
             floor: Default::default(),
             positions: Vec::new(),
+            expiry_horizon: Default::default(),
         });
         let round = Round(log.get_last().round.0 + 1);
         self.member.append_entry(NewEntry { round, progress, batch, promotable }, output);

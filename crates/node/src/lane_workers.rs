@@ -13,7 +13,8 @@ use lanecast_lane::{
     Completion, DiskRead, Effects, IdCommand, IdStore, IdTransferStore, TransferCommand, WalWrite,
 };
 use lanecast_protocol::{
-    ClusterId, IdChunk, IdGap, IdHasher, IdKey, IdRecord, ImportState, LaneId, LogIndex, Position,
+    ClusterId, IdChunk, IdGap, IdHasher, IdKey, IdRecord, IdTime, ImportState, LaneId, LogIndex,
+    Position,
 };
 use lanecast_storage::{
     DataDirectory, ID_INDEX_DIRECTORY_NAME, IdIndex, IdIndexError, IdIndexOptions, IdTransfer,
@@ -67,6 +68,10 @@ impl IdStore for DiskIdStore {
     fn skip_batches(&mut self, lane: LaneId, last_index: LogIndex, end: Position) -> Vec<IdGap> {
         self.0.skip_batches(lane, last_index, end);
         self.0.list_gaps(lane)
+    }
+
+    fn expire_records(&mut self, lane: LaneId, horizon: IdTime) {
+        self.0.expire_records(lane, horizon);
     }
 
     fn look_up(

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
-use crate::{Batch, Message, Position, ResultCode, RoleStatus, Timestamp};
+use crate::{Batch, IdTime, Message, Position, ResultCode, RoleStatus, Timestamp};
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
 pub type AttemptTag = u64;
@@ -30,6 +30,9 @@ pub enum Request {
     /// To a gateway, behind a `Submit`: `sent_at` is any time on the client's clock. A
     /// [`Response::Cutoff`] may accompany the next answers.
     CutoffProbe { sent_at: Timestamp },
+    /// From the operator to a lane node, without a response: raise the expiry horizon of the lanes
+    /// that it leads. [`crate::MemberStatus::expiry_horizon`] shows when that has committed.
+    ExpireIds { horizon: IdTime },
 }
 
 /// A frame from a node to a client.

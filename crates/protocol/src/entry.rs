@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Batch, ChainHash, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId, Message, Position,
-    Round, Term,
+    Batch, ChainHash, IdTime, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId, Message,
+    Position, Round, Term,
 };
 
 /// Identifies an entry and, through the chain hash, the whole log before it. The default value
@@ -47,6 +47,8 @@ pub struct Progress {
     pub floor: Checkpoint,
     /// The first position of each batch between the previous checkpoint and `checkpoint`.
     pub positions: Vec<(LogIndex, Position)>,
+    /// No later entry holds a UUIDv7 ID with an earlier time. 0 unless the operator has just raised it.
+    pub expiry_horizon: IdTime,
 }
 
 /// One log entry: a batch for `round`, or a skip if `batch` is empty. It closes the lane through

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
-use crate::{Position, Transaction};
+use crate::{IdHour, IdTime, Position, Transaction};
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
 /// and clients cannot predict them.
@@ -14,8 +14,39 @@ use crate::{Position, Transaction};
 pub struct IdKey(pub u128);
 
 /// Tells a retry (`duplicate`) from a reused ID (`conflict`).
+///
+/// The top bit marks an ID that can expire. Its hour then follows, and 43 bits of hash remain, so a
+/// record has the same size for every ID. Other IDs have 63 bits of hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayloadHash(pub u64);
+
+impl PayloadHash {
+    const EXPIRY_FLAG: u64 = 1 << 63;
+    const HOUR_SHIFT: u32 = 63 - IdHour::BIT_COUNT;
+
+    /// An `id_time` whose hour does not fit is left out, and its record is kept for ever.
+    #[inline]
+    pub fn new(hash: u64, id_time: Option<IdTime>) -> PayloadHash {
+        PayloadHash(match id_time.map(IdTime::to_hour) {
+            Some(IdHour(hour)) if hour < 1 << IdHour::BIT_COUNT => {
+                Self::EXPIRY_FLAG | hour << Self::HOUR_SHIFT | hash >> (64 - Self::HOUR_SHIFT)
+            }
+            _ => hash & !Self::EXPIRY_FLAG,
+        })
+    }
+
+    /// Returns the hour that the ID carries, if its record can expire.
+    #[inline]
+    pub fn get_id_hour(self) -> Option<IdHour> {
+        self.0.checked_sub(Self::EXPIRY_FLAG).map(|bits| IdHour(bits >> Self::HOUR_SHIFT))
+    }
+
+    /// Returns whether the ID carries an hour below `first_hour`.
+    #[inline]
+    pub fn is_expired(self, first_hour: IdHour) -> bool {
+        self.get_id_hour().is_some_and(|hour| hour < first_hour)
+    }
+}
 
 /// What the ID index stores about a transaction whose position is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +72,6 @@ impl IdHasher {
         let key = hasher.finish128().as_u128();
         // For a payload of 234 bytes this takes 23 ns, and the same function of `xxhash-rust` 40.
         let payload_hash = XxHash3_64::oneshot_with_seed(key as u64, transaction.payload);
-        (IdKey(key), PayloadHash(payload_hash))
+        (IdKey(key), PayloadHash::new(payload_hash, IdTime::from_id(transaction.id)))
     }
 }

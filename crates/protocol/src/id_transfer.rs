@@ -57,7 +57,7 @@ impl IdGap {
 }
 
 /// All records of `gap` with `first_key <= key < next_key`, in key order. A chunk depends on nothing
-/// but the lane's log, so consecutive chunks may come from different members.
+/// but the lane's log and may lack only expired IDs, so consecutive chunks may come from different members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdChunk {
     pub gap: IdGap,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchHeader, Checkpoint, LaneId, LogIndex, LogPoint, MemberId};
+use crate::{BatchHeader, Checkpoint, IdTime, LaneId, LogIndex, LogPoint, MemberId};
 
 /// Totals over a committed log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub struct CommittedTotals {
     pub term_count: u64,
     /// The last entry that holds a batch, or 0.
     pub last_batch_index: LogIndex,
+    /// The highest [`crate::Progress::expiry_horizon`].
+    pub expiry_horizon: IdTime,
 }
 
 /// All that replay needs to continue one lane after the committed entry `point`, given an ID index

@@ -7,6 +7,7 @@ mod codec;
 mod entry;
 mod failure_detector;
 mod id_key;
+mod id_time;
 mod id_transfer;
 mod identifiers;
 mod lane_checkpoint;
@@ -29,6 +30,7 @@ pub use codec::{DecodeError, Message, decode_message, encode_message, encode_to_
 pub use entry::*;
 pub use failure_detector::{AdaptiveTimeout, DetectorClock};
 pub use id_key::{IdHasher, IdKey, IdRecord, PayloadHash};
+pub use id_time::{IdHour, IdTime};
 pub use id_transfer::*;
 pub use identifiers::*;
 pub use lane_checkpoint::{CommittedTotals, LaneCheckpoint};

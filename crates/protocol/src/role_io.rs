@@ -60,6 +60,7 @@ impl Outbox {
             Request::Status => Response::Status(get_status()),
             Request::Submit { .. } => refuse("only a gateway accepts a Submit request"),
             Request::CutoffProbe { .. } => refuse("only a gateway accepts a CutoffProbe request"),
+            Request::ExpireIds { .. } => refuse("only a lane node accepts an ExpireIds request"),
             Request::Query { .. } => refuse("only a replica accepts a Query request"),
             Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
             Request::SelectStateMachine { .. } => {

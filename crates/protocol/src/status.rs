@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, LaneId, LogIndex, NodeId, Position, Round, StateDigest, Term};
+use crate::{Checkpoint, IdTime, LaneId, LogIndex, NodeId, Position, Round, StateDigest, Term};
 
 /// The answer to [`crate::Request::Status`]. It holds no client's data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct MemberStatus {
     pub transaction_count: u64,
     /// The terms in this member's committed log; each is one successful election.
     pub term_count: u64,
+    /// The expiry horizon of this member's committed log, or 0.
+    pub expiry_horizon: IdTime,
     /// How often this process suspected the lane's leader and then heard from it within 100 ms.
     pub false_suspicion_count: u64,
     /// Present while this member lacks IDs of trimmed entries: how much of them it has copied.

@@ -360,6 +360,11 @@ impl<S: StateMachine> Replica<S> {
                 outbox
                     .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
             }
+            Request::ExpireIds { .. } => {
+                let message = "only a lane node accepts an ExpireIds request".to_owned();
+                outbox
+                    .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
+            }
             Request::SelectStateMachine { name } => {
                 client.has_selected_state_machine = name == self.state.state_machine.get_name();
             }

@@ -71,6 +71,12 @@ define_rare_states! {
     BusyStatus,
     /// A gateway gave a full disk as the reason for a refusal.
     DiskFullStatus,
+    /// A gateway answered `too_old` for an ID that is in the order.
+    ExpiredRetry,
+    /// A gateway answered `too_old` for an ID that is not.
+    ExpiredNewId,
+    /// An expiry horizon committed only after a later term had begun.
+    HorizonSurvivedTakeover,
 }
 
 /// How often each [`RareState`] was reached.

@@ -5,7 +5,9 @@ use std::rc::Rc;
 
 use hashbrown::HashMap;
 use lanecast_lane::{IdStore, IdTransferStore};
-use lanecast_protocol::{IdChunk, IdGap, IdKey, IdRecord, ImportState, LaneId, LogIndex, Position};
+use lanecast_protocol::{
+    IdChunk, IdGap, IdKey, IdRecord, IdTime, ImportState, LaneId, LogIndex, Position,
+};
 use lanecast_storage::IdIndexError;
 use rand::RngExt;
 
@@ -64,6 +66,10 @@ impl MemoryIdStore {
         MemoryIdStore(Rc::new(RefCell::new(self.0.borrow().clone())))
     }
 
+    pub fn count_records(&self, lane: LaneId) -> usize {
+        self.0.borrow().records.keys().filter(|key| key.0 == lane).count()
+    }
+
     pub fn clear_records(&self) {
         self.0.take();
     }
@@ -117,6 +123,12 @@ impl IdStore for MemoryIdStore {
             contents.inserts.push((lane, last_index, Vec::new()));
         }
         contents.list_gaps(lane)
+    }
+
+    /// Drops the records at once and durably, which is the earliest that the index on disk could.
+    fn expire_records(&mut self, lane: LaneId, horizon: IdTime) {
+        let records = &mut self.0.borrow_mut().records;
+        records.retain(|key, it| key.0 != lane || !it.payload_hash.is_expired(horizon.to_hour()));
     }
 
     fn look_up(

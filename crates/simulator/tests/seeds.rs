@@ -18,6 +18,7 @@ fn sample_passes_and_reaches_common_states() {
         RareState::OldDiskDetected,
         RareState::InheritedPendingDuplicate,
         RareState::DiskRead,
+        RareState::ExpiredRetry,
     ] {
         assert!(coverage.get_count(state) > 0, "{SEED_COUNT} seeds never reach {state:?}");
     }

@@ -16,6 +16,7 @@ pub fn build_lane_status(is_voter: bool, closed_round: u64) -> Vec<Response> {
         closed_round: Round(closed_round),
         transaction_count: 0,
         term_count: 1,
+        expiry_horizon: IdTime(0),
         false_suspicion_count: 0,
     };
     vec![Response::Status(RoleStatus::Lane(vec![member]))]

@@ -226,6 +226,7 @@ impl Log {
             if let Some(progress) = &entry.progress {
                 totals.checkpoint = progress.checkpoint;
                 totals.floor = totals.floor.max(progress.floor);
+                totals.expiry_horizon = totals.expiry_horizon.max(progress.expiry_horizon);
             }
         }
         assert!(index <= self.last.id.index, "commit index={index} is past the end of the log");

@@ -72,7 +72,7 @@ impl ClientFlags {
     }
 }
 
-fn parse_timeout(text: &str) -> Result<Duration, String> {
+pub fn parse_timeout(text: &str) -> Result<Duration, String> {
     let timeout = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
     (timeout.filter(|timeout| !timeout.is_zero()))
         .ok_or_else(|| "expected a positive number of seconds".to_owned())

@@ -4,6 +4,7 @@ pub mod balance;
 pub mod bench;
 mod client_flags;
 pub mod demo;
+pub mod expire_ids;
 pub mod init;
 pub mod link_emulator;
 pub mod local;

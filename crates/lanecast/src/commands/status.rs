@@ -103,6 +103,8 @@ struct LaneReport<'a> {
     member_count: usize,
     reachable_member_count: usize,
     transaction_count: Option<u64>,
+    /// The expiry horizon in milliseconds since the Unix epoch; 0 if no ID has been expired.
+    expiry_horizon_ms: Option<u64>,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -195,6 +197,7 @@ fn build_lane_reports<'a>(config: &'a ClusterConfig, answers: &Answers) -> Vec<L
             member_count: lane_config.members.len(),
             reachable_member_count: members.len(),
             transaction_count: members.iter().map(|(_, member)| member.transaction_count).max(),
+            expiry_horizon_ms: members.iter().map(|(_, member)| member.expiry_horizon.0).max(),
         });
     }
     reports

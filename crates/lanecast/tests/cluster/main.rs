@@ -9,6 +9,7 @@ mod commands;
 mod corruption;
 mod deduplication;
 mod distributed_bench;
+mod expiry;
 mod failover;
 mod leader_crash;
 mod ledger;

@@ -10,7 +10,7 @@ use lanecast_protocol::{ClientId, LaneId, Timestamp};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
-use super::{CallId, ClientHandle, ClientSetup, Cluster};
+use super::{CallId, ClientHandle, ClientSetup, Cluster, ExpiryLoad};
 use crate::network::draw_us;
 use crate::scheduler::Event;
 
@@ -42,6 +42,7 @@ impl Default for Load {
 #[derive(Default)]
 pub(super) struct LoadGenerator {
     load: Option<Load>,
+    pub expiry: Option<ExpiryLoad>,
     timer: Option<Timestamp>,
     id_count: u64,
 }
@@ -127,7 +128,8 @@ impl Cluster {
         let choice: f64 = self.random.random();
         if choice >= load.retry_ratio + load.conflict_ratio {
             let client = self.draw_client(|client_id| client_id != ClientId::OPERATOR);
-            let (id, payload) = (self.generate_id(), self.generate_transfer(client, memo_bytes));
+            let id = self.generate_load_id(Duration::from_secs_f64(1.0 / load.rate));
+            let payload = self.generate_transfer(client, memo_bytes);
             self.submit_transaction(client, &id, &payload);
             return;
         }

@@ -3,6 +3,7 @@
 mod clients;
 mod connections;
 mod disk_faults;
+mod expiry;
 mod input_queue;
 mod inspection;
 mod load;
@@ -23,6 +24,7 @@ use crate::scheduler::{Event, Scheduler};
 use crate::{Random, Topology, trace};
 pub use clients::{Call, CallId, ClientHandle, ClientSetup};
 pub(crate) use connections::Direction;
+pub use expiry::ExpiryLoad;
 pub use load::Load;
 use processes::Node;
 pub use processes::NodeState;

@@ -140,6 +140,10 @@ impl Oracle {
                         Refusal::Unavailable => RareState::UnavailableStatus,
                         Refusal::Busy | Refusal::Stalled => RareState::BusyStatus,
                         Refusal::DiskFull => RareState::DiskFullStatus,
+                        Refusal::TooOld if self.find_position(key).is_some() => {
+                            RareState::ExpiredRetry
+                        }
+                        Refusal::TooOld => RareState::ExpiredNewId,
                         _ => continue,
                     }
                 }

@@ -104,6 +104,7 @@ impl Oracle {
         self.update_digest(id.hash.0);
         entry.batch.iter().for_each(|transaction| self.submissions.record_commit(transaction));
         let Entry { lane, term, index, round, .. } = entry;
+        self.check_expiry(&entry, term < self.lanes[lane.to_index()].latest_term);
         let history = &mut self.lanes[lane.to_index()];
         let (closed_round, is_skip) = (history.get_closed_round(), entry.batch.is_empty());
         require!(

@@ -17,6 +17,7 @@ macro_rules! require {
 
 mod answers;
 mod disks;
+mod expiry;
 mod logs;
 mod messages;
 mod order;
@@ -36,6 +37,7 @@ pub(crate) struct Oracle {
     order: order::GlobalOrder,
     submissions: answers::Submissions,
     elections: messages::Elections,
+    horizons: expiry::Horizons,
     digest: u64,
 }
 
@@ -49,6 +51,7 @@ impl Oracle {
             order: order::GlobalOrder::default(),
             submissions: answers::Submissions::default(),
             elections: messages::Elections::default(),
+            horizons: expiry::Horizons::new(lane_count),
             digest: 0,
         }
     }

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{NodeId, Role};
+use lanecast_protocol::{NodeId, Refusal, Role, SubmitStatus};
 use rand::RngExt;
 
 use super::{choose_item, draw_duration};
@@ -32,7 +32,7 @@ pub fn check_liveness(cluster: &mut Cluster, load: Load, random: &mut Random) ->
 }
 
 /// Stops one node. The banks' outstanding postings, and a new one to each lane, must then get their
-/// positions and be applied by every running replica.
+/// positions and be applied by every running replica, unless their IDs expire.
 fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
     let lanes = &cluster.get_config().lanes;
     let mut nodes: Vec<NodeId> = cluster.list_nodes();
@@ -57,12 +57,12 @@ fn check_resumption(cluster: &mut Cluster, random: &mut Random) -> Duration {
     let mut calls: Vec<_> = outstanding.map(|(call, _)| call).collect();
     calls.extend(cluster.list_lanes().into_iter().map(|lane| cluster.submit_to_lane(lane)));
     cluster.wait_until(RESUMPTION_TIME_MAX, "delivery resumes (P4)", |cluster| {
-        calls.iter().all(|&call| cluster.is_delivered(call))
+        calls.iter().all(|&call| cluster.is_delivered(call) || cluster.is_expired(call))
     })
 }
 
 /// Repeats each call that ended without a definite answer, and a few others. Each must now get its
-/// position, and its result unless it is a conflict.
+/// position, and its result unless it is a conflict, or `too_old` if its ID has expired.
 fn check_answers(cluster: &mut Cluster, random: &mut Random) {
     let calls = cluster.iter_calls().filter(|(_, call)| {
         let is_conflict =
@@ -75,8 +75,15 @@ fn check_answers(cluster: &mut Cluster, random: &mut Random) {
     let retries =
         calls.into_iter().map(|(call, id)| cluster.resubmit_call(call, clients[id.0 as usize]));
     let retries: Vec<_> = retries.collect();
+    let were_expired: Vec<_> = retries.iter().map(|&retry| cluster.is_expired(retry)).collect();
     cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
-    for call in retries.into_iter().map(|retry| cluster.get_call(retry)) {
+    for (retry, was_expired) in retries.into_iter().zip(were_expired) {
+        let call = cluster.get_call(retry);
+        if cluster.is_expired(retry) {
+            let is_too_old = call.status == Some(SubmitStatus::Refused(Refusal::TooOld));
+            assert!(is_too_old || !was_expired, "a healthy cluster does not refuse {call:?}");
+            continue;
+        }
         let status = call.status.filter(|status| status.get_position().is_some());
         let is_answered = status.is_some_and(|it| it.is_acknowledged() == call.result.is_some());
         assert!(is_answered, "a healthy cluster gives no definite answer to {call:?}");

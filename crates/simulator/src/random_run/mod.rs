@@ -33,6 +33,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     tracing::info!(seed, ?topology, ?load, "run");
     let mut cluster = Cluster::new(topology, random.random());
     setup::add_clients(&mut cluster, &mut random);
+    setup::add_expiry(&mut cluster, &mut Random::seed_from_u64(!seed));
     cluster.start_load(load);
     FaultInjector::new(&mut cluster, &mut random).inject_faults();
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);

@@ -8,7 +8,7 @@ use lanecast_protocol::{ClientId, Role, Settings};
 use rand::RngExt;
 
 use super::{choose_item, draw_duration};
-use crate::{ClientSetup, Cluster, Load, Random, Topology};
+use crate::{ClientSetup, Cluster, ExpiryLoad, Load, Random, Topology};
 
 pub fn draw_topology(random: &mut Random) -> Topology {
     let member_count = choose_item(random, &[1, 3, 3, 3, 3, 3, 3, 3, 5, 5]);
@@ -45,6 +45,18 @@ pub fn draw_load(random: &mut Random) -> Load {
         retry_ratio: choose_item(random, &[0.05, 0.4]),
         conflict_ratio: choose_item(random, &[0.02, 0.2]),
         memo_bytes_max: choose_item(random, &[10, 10, 300, 2000]),
+    }
+}
+
+/// In one run of four, makes the banks use UUIDv7 IDs and the operator expire them.
+pub fn add_expiry(cluster: &mut Cluster, random: &mut Random) {
+    if random.random_bool(0.25) {
+        cluster.set_expiry_load(ExpiryLoad {
+            uuid_ratio: choose_item(random, &[0.5, 1.0]),
+            skew_max: Duration::from_millis(choose_item(random, &[0, 50, 1000])),
+            request_interval: draw_duration(random, 10, 640),
+            id_lifetime: draw_duration(random, 25, 1600),
+        });
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod clocks;
 mod disks;
+mod expiry;
 mod gateway_failover;
 mod latency;
 mod links;

@@ -1,7 +1,7 @@
 //! The open runs of every lane: the manifest in memory, with files and filters.
 //!
 //! A lane's runs hold exactly its batches through `indexed_through`, except those of `gaps`, each
-//! record once.
+//! record once. The records of expired IDs may be missing.
 
 use std::collections::BTreeMap;
 

@@ -1,6 +1,6 @@
 //! The ID index: an on-disk map from (lane, ID key) to a transaction's position and payload hash.
 //!
-//! It is a log-structured merge tree for uniformly random keys that are never updated or deleted.
+//! It is a log-structured merge tree for uniformly random keys that are never updated.
 //! The owner thread inserts into a memtable. A worker thread writes full memtables as immutable
 //! sorted runs and merges them by level. Each run has a filter in memory, so a look-up of an absent
 //! key rarely reads the disk. `docs/id-index.md` has the formats and the measurements.
@@ -11,6 +11,7 @@
 //!   log of its own: the caller inserts the later batches again from the lane's log.
 //! - The exception is a gap: batches that the lane's log no longer holds. It is recorded in order with
 //!   the inserts, and closes in the same manifest write that adds the records copied from a peer.
+//! - A record is dropped only if `expire_records` has covered its hour.
 //! - No answer depends on bytes that failed a checksum.
 //! - `insert_batch` does no I/O, and waits only if the disk is two memtables behind.
 
@@ -25,6 +26,7 @@ mod manifest;
 mod memtable;
 mod options;
 mod page;
+mod purge;
 mod record;
 mod run;
 mod scan;
@@ -41,7 +43,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use lanecast_protocol::{ClusterId, IdGap, IdKey, IdRecord, LaneId, LogIndex, Position};
+use lanecast_protocol::{ClusterId, IdGap, IdKey, IdRecord, IdTime, LaneId, LogIndex, Position};
 
 use self::catalog::Catalog;
 use self::directory::Directory;
@@ -165,6 +167,13 @@ impl IdIndex {
             answers.truncate(first_index);
             self.shared.record_failure(error);
         })
+    }
+
+    /// Starts to drop the records of `lane` whose IDs carry an hour that ends at or before `horizon`.
+    /// A look-up may still find them. The horizon is not stored: repeat the call after each open.
+    pub fn expire_records(&mut self, lane: LaneId, horizon: IdTime) {
+        self.shared.lock_state().new_first_hours.insert(lane, horizon.to_hour());
+        self.shared.notify_change();
     }
 
     /// Blocks until every inserted batch is durable.

@@ -7,12 +7,13 @@
 
 use std::sync::Arc;
 
-use lanecast_protocol::{IdKey, IdRecord, Position};
+use lanecast_protocol::{IdHour, IdKey, IdRecord, Position};
 use serde::{Deserialize, Serialize};
 
 use super::error::Result;
 use super::filter::{Filter, FilterShape, FilterWriter};
 use super::page::{PAGE_BYTES, PAYLOAD_BYTES_MAX, PageFile, PageReader, PageWriter, get_payload};
+use super::purge::HourSample;
 use super::record::{KeyedRecord, RECORD_BYTES, compute_bucket, decode_record, encode_record};
 
 const PAGE_RECORD_COUNT_MAX: usize = PAYLOAD_BYTES_MAX / RECORD_BYTES;
@@ -34,6 +35,8 @@ pub(super) struct RunDescriptor {
     pub level: u32,
     /// Above the position of each record.
     pub end_position: Position,
+    /// The run is due for a purge once this hour has expired.
+    pub purge_hour: Option<IdHour>,
 }
 
 impl RunDescriptor {
@@ -119,6 +122,7 @@ pub(super) struct RunWriter {
     home_page_count: u64,
     appended_count: u64,
     previous_key: IdKey,
+    hour_sample: HourSample,
 }
 
 impl RunWriter {
@@ -137,6 +141,7 @@ impl RunWriter {
             digest,
             level,
             end_position: Position(0),
+            purge_hour: None,
         };
         let first_record_page_index = descriptor.get_first_record_page_index();
         let filter_pages = PageWriter::new(file.clone(), digest, first_page_index);
@@ -149,6 +154,7 @@ impl RunWriter {
             home_page_count: descriptor.get_home_page_count(),
             appended_count: 0,
             previous_key: IdKey(0),
+            hour_sample: HourSample::default(),
         }
     }
 
@@ -157,6 +163,7 @@ impl RunWriter {
         let (key, previous_key) = (record.0, self.previous_key);
         assert!(previous_key <= key, "{key:?} follows {previous_key:?}");
         self.previous_key = key;
+        self.hour_sample.add_record(self.appended_count, record.1);
         self.appended_count += 1;
         let end_position = Position(record.1.position.0.saturating_add(1));
         self.descriptor.end_position = self.descriptor.end_position.max(end_position);
@@ -168,6 +175,7 @@ impl RunWriter {
     /// Writes the remaining pages. The caller syncs the file.
     pub fn finish_run(mut self) -> Result<Run> {
         assert_eq!(self.appended_count, self.descriptor.record_count, "{:?}", self.descriptor);
+        self.descriptor.purge_hour = self.hour_sample.compute_purge_hour(self.appended_count);
         self.filter.finish_filter()?;
         let home_end_index = self.first_record_page_index + self.home_page_count;
         self.descriptor.end_page_index = self.record_pages.finish_pages(home_end_index)?;

@@ -3,11 +3,11 @@
 //! Every inserted record is in `active`, in an unflushed element of `frozen`, or in `catalog`. The
 //! worker holds the lock only to exchange pointers, never for I/O.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
-use lanecast_protocol::{IdGap, LaneId, LogIndex, Position};
+use lanecast_protocol::{IdGap, IdHour, LaneId, LogIndex, Position};
 
 use super::catalog::Catalog;
 use super::directory::Directory;
@@ -31,6 +31,8 @@ pub(super) struct State {
     pub catalog: Arc<Catalog>,
     /// The fully received gaps that wait for the worker.
     pub received_gaps: VecDeque<Staging>,
+    /// The first unexpired hour of each lane, until the worker takes it.
+    pub new_first_hours: BTreeMap<LaneId, IdHour>,
     /// The insert rate over the lifetime of the last frozen memtable.
     pub insert_records_per_second: f64,
     /// The inserts that had to wait for a flush.
@@ -113,6 +115,7 @@ impl Shared {
             flush_count: 0,
             catalog,
             received_gaps: VecDeque::new(),
+            new_first_hours: BTreeMap::new(),
             insert_records_per_second: 0.0,
             stall_count: 0,
             failure: None,

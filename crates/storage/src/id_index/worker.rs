@@ -4,10 +4,14 @@
 //! does not delay a flush, and a saturated disk is shared equally among them. Each level receives
 //! records at the insert rate, so a job that runs at a multiple of that rate keeps up, and the disk
 //! sees a steady stream in place of bursts.
+//!
+//! A purge counts as the merge of its input's level, so no two jobs read the same run.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use lanecast_protocol::{IdHour, LaneId};
 
 use super::catalog::Catalog;
 use super::error::Result;
@@ -15,6 +19,8 @@ use super::job::{FlushJob, Job, MergeJob};
 use super::memtable::Memtable;
 use super::options::IdIndexOptions;
 use super::page::PageFile;
+use super::purge::PurgeJob;
+use super::run::Run;
 use super::staging::{ImportJob, Staging};
 use super::state::Shared;
 
@@ -47,6 +53,8 @@ pub(super) struct Worker {
     catalog: Arc<Catalog>,
     jobs: BTreeMap<JobKind, ScheduledJob>,
     next_file_number: u64,
+    /// The first unexpired hour of each lane that has an expiry horizon.
+    first_hours: BTreeMap<LaneId, IdHour>,
 }
 
 impl Worker {
@@ -54,7 +62,14 @@ impl Worker {
         let catalog = shared.lock_state().catalog.clone();
         let file_numbers = catalog.iterate_runs().map(|(_, run)| run.descriptor.file_number);
         let next_file_number = file_numbers.max().map_or(0, |number| number + 1);
-        Worker { shared, options, catalog, jobs: BTreeMap::new(), next_file_number }
+        Worker {
+            shared,
+            options,
+            catalog,
+            jobs: BTreeMap::new(),
+            next_file_number,
+            first_hours: BTreeMap::new(),
+        }
     }
 
     /// Runs until the index is dropped or fails. The next open deletes unfinished files.
@@ -71,6 +86,12 @@ impl Worker {
             let mut state = shared.lock_state();
             if state.is_stopping || state.failure.is_some() {
                 return Ok(());
+            }
+            if !state.new_first_hours.is_empty() {
+                self.first_hours.append(&mut state.new_first_hours);
+                drop(state);
+                self.start_due_purges()?;
+                continue;
             }
             let age = state.active.first_batch_time.map_or(Duration::ZERO, |time| time.elapsed());
             let time_until_freeze = self.options.memtable_age_max.saturating_sub(age);
@@ -135,7 +156,29 @@ impl Worker {
                 Ok(Box::new(MergeJob::new(lane, &runs, file, compute_level)?))
             })?;
         }
+        self.start_due_purges()
+    }
+
+    fn start_due_purges(&mut self) -> Result<()> {
+        while let Some((lane, run, first_hour)) = self.find_due_purge() {
+            let compute_level = self.build_level_function();
+            self.start_job(JobKind::Merge { input_level: run.descriptor.level }, |file| {
+                Ok(Box::new(PurgeJob::new(lane, run, first_hour, file, compute_level)?))
+            })?;
+        }
         Ok(())
+    }
+
+    /// Returns the run that has been due the longest among the levels without a job.
+    fn find_due_purge(&self) -> Option<(LaneId, Run, IdHour)> {
+        let due_runs = self.catalog.iterate_runs().filter_map(|(lane, run)| {
+            let first_hour = *self.first_hours.get(&lane)?;
+            let kind = JobKind::Merge { input_level: run.descriptor.level };
+            (run.descriptor.purge_hour? < first_hour && !self.jobs.contains_key(&kind))
+                .then_some((lane, run, first_hour))
+        });
+        let (lane, run, first_hour) = due_runs.min_by_key(|due| due.1.descriptor.purge_hour)?;
+        Some((lane, run.clone(), first_hour))
     }
 
     fn start_job(
@@ -188,7 +231,8 @@ impl Worker {
         self.shared.notify_change();
 
         let mut file_numbers = old_catalog.build_manifest().list_file_numbers();
-        // The flush of a memtable that has only empty batches leaves its file unused.
+        // The flush of a memtable that has only empty batches leaves its file unused, as does a
+        // purge that keeps no record.
         file_numbers.insert(file_number);
         for &number in file_numbers.difference(&manifest.list_file_numbers()) {
             self.shared.directory.remove_run_file(number)?;

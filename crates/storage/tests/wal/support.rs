@@ -135,6 +135,7 @@ impl Model {
                     checkpoint: Checkpoint { round, position: Position(rng.random()) },
                     floor: Checkpoint::default(),
                     positions: vec![(previous.index, Position(rng.random()))],
+                    expiry_horizon: Default::default(),
                 };
                 let entry =
                     Entry::new(lane, term, previous, round, Some(progress), Batch::default());

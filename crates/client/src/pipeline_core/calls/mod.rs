@@ -289,8 +289,9 @@ impl CallTable {
             SubmitStatus::Refused(refusal) if is_in_flight => {
                 call.latest_refusal = Some(refusal);
                 call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
-                // An acknowledged call is resent only to obtain its result.
-                if call.is_acknowledged || (retry.retry_refusals && refusal.is_transient()) {
+                // An acknowledged call is resent only to obtain its result, until its ID expires.
+                let needs_result = call.is_acknowledged && refusal != Refusal::TooOld;
+                if needs_result || (retry.retry_refusals && refusal.is_transient()) {
                     let delay = (BACKOFF_INITIAL * (1 << call.refusal_count.min(8)))
                         .min(BACKOFF_MAX)
                         .mul_f32(retry.jitter_factor);

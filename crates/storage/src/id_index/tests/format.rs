@@ -23,7 +23,7 @@ fn decode_hex(text: &str) -> Vec<u8> {
 fn build_fixture() -> DirectoryImage {
     let manifest = decode_hex(
         "4c43494d 0100 30313233343536373839616263646566 \
-         02 00 00 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 a244 a244 00 c589d222d05a77d4",
+         02 00 00 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 a244 00 a244 00 1dc1cd79708e8d06",
     );
     let filter_page = build_page(
         "0100000000000000 1000000000000000 0000000001000000 0100000000000000 \

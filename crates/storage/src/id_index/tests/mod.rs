@@ -2,6 +2,7 @@
 
 mod corruption;
 mod crash;
+mod expiry;
 mod format;
 mod model;
 mod operation;

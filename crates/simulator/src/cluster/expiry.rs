@@ -1,0 +1,114 @@
+//! UUIDv7 IDs, and an operator who expires them.
+//!
+//! The time in an ID runs at one hour per [`HOUR_DURATION`] of virtual time, so that a run of a few
+//! seconds drops the records of many hours.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ClientId, ClientIdentity, Endpoint, IdTime, Input, LaneId, NodeId, Request, Role, SessionId,
+};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use super::{CallId, Cluster, to_index};
+
+const HOUR_DURATION: Duration = Duration::from_millis(20);
+const HOUR_MS: u64 = 3_600_000;
+/// The time in the IDs at the start of a run: 2026-01-01.
+const START_TIME: IdTime = IdTime(1_767_225_600_000);
+/// Above the index of any connection.
+const OPERATOR_SESSION: SessionId = SessionId(u64::MAX);
+
+/// What a [`Load`](super::Load) does about expiry.
+#[derive(Clone, Copy, Debug)]
+pub struct ExpiryLoad {
+    /// The share of new IDs that are UUIDv7.
+    pub uuid_ratio: f64,
+    /// The most that a bank's clock is ahead or behind, in virtual time.
+    pub skew_max: Duration,
+    /// The mean time between two requests of the operator, each to one random lane node.
+    pub request_interval: Duration,
+    /// The age of a requested horizon is between this and twice this, so some are below earlier ones.
+    pub id_lifetime: Duration,
+}
+
+fn convert_time(virtual_time: Duration) -> u64 {
+    virtual_time.as_micros() as u64 * HOUR_MS / HOUR_DURATION.as_micros() as u64
+}
+
+impl Cluster {
+    /// Returns the time in an ID that is generated now.
+    pub fn get_id_time(&self) -> IdTime {
+        IdTime(START_TIME.0 + convert_time(self.get_time()))
+    }
+
+    /// Makes the load, now and after each later start, include `expiry`.
+    pub fn set_expiry_load(&mut self, expiry: ExpiryLoad) {
+        self.load.expiry = Some(expiry);
+    }
+
+    /// Submits a transfer to `lane` under a new UUIDv7 that carries `time`.
+    pub fn submit_uuid_to_lane(&mut self, lane: LaneId, time: IdTime) -> CallId {
+        let client = self.get_bank(lane);
+        let id = loop {
+            let id = time.build_uuid(self.random.random());
+            if self.select_lane(client, &id) == lane {
+                break id;
+            }
+        };
+        let payload = self.generate_transfer(client, 0);
+        self.submit_transaction(client, &id, &payload)
+    }
+
+    /// Delivers one request of `lanecast expire-ids` to `node`, if that has a process.
+    pub fn request_expiry(&mut self, node: NodeId, horizon: IdTime) {
+        let (session, home_region) = (OPERATOR_SESSION, self.config.regions[0].clone());
+        let identity = ClientIdentity { client_id: ClientId::OPERATOR, home_region };
+        self.oracle.observe_expiry_request(horizon);
+        for input in [
+            Input::SessionOpened { session, identity },
+            Input::Request { session, request: Request::ExpireIds { horizon } },
+            Input::SessionClosed { session },
+        ] {
+            self.deliver_input(Endpoint { node, role: Role::Lane }, input);
+        }
+    }
+
+    /// Returns the horizon of the committed log of `lane`.
+    pub fn get_expiry_horizon(&self, lane: LaneId) -> IdTime {
+        self.oracle.get_expiry_horizon(lane)
+    }
+
+    /// Returns whether the lane of `call` has committed a horizon above the time of its ID.
+    pub fn is_expired(&self, call: CallId) -> bool {
+        let call = self.get_call(call);
+        self.oracle.is_expired(self.select_lane(call.client, &call.id), &call.id)
+    }
+
+    /// Returns the number of records of `lane` in the ID index of `node`.
+    pub fn count_id_records(&self, node: NodeId, lane: LaneId) -> usize {
+        self.nodes[to_index(node)].disk.id_store.count_records(lane)
+    }
+
+    /// Returns a new ID for the load, whose calls are `call_interval` apart on average. At times the
+    /// operator requests a horizon first.
+    pub(super) fn generate_load_id(&mut self, call_interval: Duration) -> Vec<u8> {
+        let Some(expiry) = self.load.expiry else { return self.generate_id() };
+        let now_ms = self.get_id_time().0;
+        if self.random.random_bool(call_interval.div_duration_f64(expiry.request_interval).min(1.0))
+        {
+            let nodes = self.list_nodes_with_role(Role::Lane);
+            let node = *nodes.choose(&mut self.random).expect("a node has the role lane");
+            let lifetime_ms = convert_time(expiry.id_lifetime);
+            let age_ms = self.random.random_range(lifetime_ms..=2 * lifetime_ms);
+            self.request_expiry(node, IdTime(now_ms - age_ms));
+        }
+        if !self.random.random_bool(expiry.uuid_ratio) {
+            return self.generate_id();
+        }
+        let skew_ms = convert_time(expiry.skew_max);
+        let time = IdTime(self.random.random_range(now_ms - skew_ms..=now_ms + skew_ms));
+        time.build_uuid(self.random.random()).to_vec()
+    }
+}

@@ -1,0 +1,92 @@
+//! The expiry horizons: only the operator sets one, and it divides a lane's IDs for good.
+
+use hashbrown::HashMap;
+use lanecast_protocol::{
+    Batch, Endpoint, Entry, IdTime, LaneId, NodeId, NodeMessage, Refusal, Verdict,
+};
+
+use super::Oracle;
+use crate::RareState;
+
+pub(super) struct Horizons {
+    /// Indexed by lane.
+    committed: Vec<IdTime>,
+    requested: Vec<IdTime>,
+    /// The unanswered requests since the first of `requested`, by gateway and request ID.
+    forwards: HashMap<(NodeId, u64), (Vec<LaneId>, Batch)>,
+}
+
+impl Horizons {
+    pub fn new(lane_count: usize) -> Horizons {
+        Horizons {
+            committed: vec![IdTime(0); lane_count],
+            requested: Vec::new(),
+            forwards: HashMap::new(),
+        }
+    }
+}
+
+impl Oracle {
+    pub fn observe_expiry_request(&mut self, horizon: IdTime) {
+        self.horizons.requested.push(horizon);
+    }
+
+    pub fn get_expiry_horizon(&self, lane: LaneId) -> IdTime {
+        self.horizons.committed[lane.to_index()]
+    }
+
+    pub fn is_expired(&self, lane: LaneId, id: &[u8]) -> bool {
+        IdTime::from_id(id).is_some_and(|time| time < self.get_expiry_horizon(lane))
+    }
+
+    /// Checks the next committed entry of a lane. `is_inherited` if a later term has begun.
+    pub(super) fn check_expiry(&mut self, entry: &Entry, is_inherited: bool) {
+        let Entry { lane, index, .. } = *entry;
+        let expired = entry.batch.iter().find(|transaction| self.is_expired(lane, transaction.id));
+        require!(expired.is_none(), "expiry", "lane={lane} index={index} has expired {expired:?}");
+        let horizon = entry.progress.as_ref().map_or(IdTime(0), |it| it.expiry_horizon);
+        if horizon == IdTime(0) {
+            return;
+        }
+        let Horizons { committed, requested, .. } = &mut self.horizons;
+        let previous = std::mem::replace(&mut committed[lane.to_index()], horizon);
+        require!(
+            horizon > previous && requested.contains(&horizon),
+            "expiry",
+            "lane={lane} index={index} has {horizon:?}, which is not requested or not above {previous:?}"
+        );
+        self.coverage.record_if(RareState::HorizonSurvivedTakeover, is_inherited);
+    }
+
+    /// Checks the verdicts of a lane node against the request that they answer.
+    pub(super) fn check_expiry_verdicts(
+        &mut self,
+        source: Endpoint,
+        destination: Endpoint,
+        message: &NodeMessage,
+    ) {
+        match message {
+            NodeMessage::Forward { request_id, lanes, batch }
+                if !self.horizons.requested.is_empty() =>
+            {
+                let request = (lanes.clone(), batch.clone());
+                self.horizons.forwards.insert((source.node, *request_id), request);
+            }
+            NodeMessage::Verdicts { request_id, verdicts, .. } => {
+                let key = (destination.node, *request_id);
+                let Some((lanes, batch)) = self.horizons.forwards.remove(&key) else { return };
+                for ((lane, transaction), verdict) in
+                    lanes.into_iter().zip(batch.iter()).zip(verdicts)
+                {
+                    require!(
+                        *verdict != Verdict::Refused(Refusal::TooOld)
+                            || self.is_expired(lane, transaction.id),
+                        "expiry",
+                        "lane={lane} refuses {transaction:?} as `too_old` above its committed horizon"
+                    );
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The expiry of UUIDv7 IDs, across takeovers, restarts and replaced members.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ConsensusMessage, IdTime, NodeId, NodeMessage, Refusal, SubmitStatus, Verdict,
+};
+use lanecast_simulator::{CallId, Cluster, Delivery};
+
+use crate::support::*;
+
+const TOO_OLD: SubmitStatus = SubmitStatus::Refused(Refusal::TooOld);
+const DAY_MS: u64 = 86_400_000;
+
+/// Returns a cluster that has indexed a UUIDv7, its call, and a horizon one day after its time.
+fn start_with_old_id() -> (Cluster, CallId, IdTime) {
+    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    let horizon = cluster.get_id_time();
+    let call = cluster.submit_uuid_to_lane(LANE, IdTime(horizon.0 - DAY_MS));
+    cluster.wait_for_result(call, TIMEOUT);
+    cluster.run_for(Duration::from_millis(500));
+    (cluster, call, horizon)
+}
+
+/// Repeats a retry that ends as `unknown`, as one does that met a crash or a change of leader.
+fn fetch_retry_status(cluster: &mut Cluster, call: CallId) -> SubmitStatus {
+    let mut statuses = (0..3).map(|_| {
+        let retry = cluster.resubmit_call(call, cluster.get_call(call).client);
+        cluster.wait_for_status(retry, TIMEOUT)
+    });
+    statuses.find(|&status| status != SubmitStatus::Unknown).expect("a retry has a definite status")
+}
+
+fn get_horizon(cluster: &Cluster, node: NodeId) -> IdTime {
+    cluster.find_member(node, LANE).unwrap().get_log().get_totals().expiry_horizon
+}
+
+fn has_uncommitted_horizon(cluster: &Cluster, node: NodeId) -> bool {
+    let log = cluster.find_member(node, LANE).unwrap().get_log();
+    let mut entries = log.iter_after(log.get_commit_index());
+    entries.any(|entry| entry.progress.as_ref().is_some_and(|it| it.expiry_horizon > IdTime(0)))
+}
+
+fn commit_horizon(cluster: &mut Cluster, horizon: IdTime) {
+    cluster.request_expiry(cluster.get_leader(LANE), horizon);
+    cluster.wait_until(TIMEOUT, "every member commits the horizon", |cluster| {
+        get_members(cluster).iter().all(|&node| get_horizon(cluster, node) == horizon)
+    });
+}
+
+#[test]
+fn horizon_refuses_exactly_the_earlier_uuids_and_drops_their_records() {
+    let (mut cluster, old_call, horizon) = start_with_old_id();
+    let kept_calls = [cluster.submit_uuid_to_lane(LANE, horizon), cluster.submit_to_lane(LANE)];
+    cluster.run_for(Duration::from_secs(1));
+    let count_records = |it: &Cluster| get_members(it).map(|node| it.count_id_records(node, LANE));
+    let record_counts = count_records(&cluster);
+
+    commit_horizon(&mut cluster, horizon);
+    assert_eq!(fetch_retry_status(&mut cluster, old_call), TOO_OLD);
+    let new_call = cluster.submit_uuid_to_lane(LANE, IdTime(horizon.0 - 1));
+    assert_eq!(cluster.wait_for_status(new_call, TIMEOUT), TOO_OLD);
+    for call in kept_calls {
+        let expected = SubmitStatus::Duplicate(cluster.find_position(call).unwrap());
+        assert_eq!(fetch_retry_status(&mut cluster, call), expected);
+    }
+    assert_eq!(count_records(&cluster), record_counts.map(|count| count - 1));
+}
+
+#[test]
+fn horizon_outlives_a_lower_request_the_replacement_of_every_member_and_a_power_loss() {
+    let (mut cluster, call, horizon) = start_with_old_id();
+    commit_horizon(&mut cluster, horizon);
+    cluster.request_expiry(cluster.get_leader(LANE), IdTime(1));
+    for node in get_members(&cluster) {
+        cluster.crash_node(node);
+        cluster.wipe_disk(node);
+        cluster.start_node(node);
+        assert_eq!(fetch_retry_status(&mut cluster, call), TOO_OLD);
+        cluster.wait_until_converged(TIMEOUT);
+    }
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.heal_all();
+    assert_eq!(fetch_retry_status(&mut cluster, call), TOO_OLD);
+    assert_eq!(cluster.get_expiry_horizon(LANE), horizon);
+}
+
+/// The leader commits a horizon and drops the record, restarts without knowing of that commit, and
+/// leads again while it cannot commit anything.
+#[test]
+fn leader_that_forgot_the_commit_of_a_horizon_does_not_admit_a_dropped_id() {
+    let (mut cluster, call, horizon) = start_with_old_id();
+    let [leader, successor, follower] = get_members(&cluster);
+    let client = add_client_at(&mut cluster, leader, Default::default());
+    cluster.run_for(Duration::from_millis(500));
+    cluster.crash_node(successor);
+    let record_count = cluster.count_id_records(leader, LANE);
+    cluster.request_expiry(leader, horizon);
+    cluster.wait_until(TIMEOUT, "the drop", |it| it.count_id_records(leader, LANE) < record_count);
+    cluster.crash_node(leader);
+    cluster.add_filter(move |envelope| match &envelope.message {
+        NodeMessage::Consensus { message: ConsensusMessage::Synced { .. }, .. }
+            if envelope.source.node == follower =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.restart_node(follower);
+    cluster.start_node(leader);
+    let retry = cluster.resubmit_call(call, client);
+    let verdicts = record_messages(&mut cluster, move |envelope| match &envelope.message {
+        NodeMessage::Verdicts { verdicts, .. } if envelope.source.node == leader => {
+            Some(verdicts[0])
+        }
+        _ => None,
+    });
+    cluster.wait_until(TIMEOUT, "the leader answers the retry", |it| {
+        it.find_leader(LANE) == Some(leader) && !verdicts.borrow().is_empty()
+    });
+    assert!(has_uncommitted_horizon(&cluster, leader));
+    assert_eq!(verdicts.borrow()[0], Verdict::Refused(Refusal::Unavailable));
+
+    cluster.heal_all();
+    assert_eq!(fetch_retry_status(&mut cluster, retry), TOO_OLD);
+}
+
+#[test]
+fn overwritten_horizon_expires_nothing() {
+    let (mut cluster, call, horizon) = start_with_old_id();
+    let leader = cluster.get_leader(LANE);
+    let client = add_client_at(&mut cluster, leader, Default::default());
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Consensus { .. } if envelope.source.node == leader => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.request_expiry(leader, horizon);
+    cluster.wait_until(TIMEOUT, "the leader appends", |it| has_uncommitted_horizon(it, leader));
+    let retry = cluster.resubmit_call(call, client);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.heal_all();
+
+    let expected = SubmitStatus::Duplicate(cluster.find_position(call).unwrap());
+    assert_eq!(cluster.wait_for_status(retry, TIMEOUT), expected);
+    assert_recovery(&mut cluster);
+    assert_eq!(cluster.get_expiry_horizon(LANE), IdTime(0));
+}
+
+#[test]
+fn clock_that_jumps_a_day_ahead_does_not_move_the_horizon() {
+    let (mut cluster, _, horizon) = start_with_old_id();
+    commit_horizon(&mut cluster, horizon);
+    cluster.step_clock(cluster.get_leader(LANE), Duration::from_millis(DAY_MS));
+    cluster.run_for(Duration::from_secs(1));
+    let call = cluster.submit_uuid_to_lane(LANE, horizon);
+    assert!(cluster.wait_for_status(call, TIMEOUT).is_acknowledged());
+    assert_eq!(cluster.get_expiry_horizon(LANE), horizon);
+}
