@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use hdrhistogram::Histogram;
-use lanecast_protocol::{ClusterId, IdKey, IdRecord, LaneId, LogIndex, PayloadHash, Position};
+use lanecast_protocol::{
+    ClusterId, IdKey, IdRecord, IdTime, LaneId, LogIndex, PayloadHash, Position,
+};
 use lanecast_storage::{IdIndex, IdIndexOptions};
 use rustix::fs::{Advice, fadvise};
 use rustix::time::{ClockId, clock_gettime};
@@ -44,6 +46,9 @@ struct Arguments {
     /// Drops the index's files from the page cache four times a second.
     #[arg(long)]
     evict_page_cache: bool,
+    /// Ends by expiring half of the records, and measures their purge.
+    #[arg(long, conflicts_with = "directory")]
+    expire_half: bool,
     /// Inserts per second; unlimited by default.
     #[arg(long)]
     rate: Option<f64>,
@@ -69,6 +74,7 @@ fn compute_lane(batch_number: u64) -> LaneId {
     LaneId((batch_number % LANE_COUNT) as u16)
 }
 
+/// Half of the payload hashes have the bit that marks a UUIDv7.
 fn generate_record(number: u64) -> (IdKey, IdRecord) {
     let key = xxh3_128(&number.to_le_bytes());
     (IdKey(key), IdRecord { position: Position(number), payload_hash: PayloadHash(!key as u64) })
@@ -184,6 +190,28 @@ fn measure_run(benchmark: &mut Benchmark, arguments: &Arguments) -> Result<()> {
     Ok(())
 }
 
+fn measure_purge(index: &mut IdIndex, directory: &Path) -> Result<()> {
+    let measure_disk_mib = || {
+        let entries = std::fs::read_dir(directory)?.flatten();
+        let lengths = entries.filter_map(|entry| Some(entry.metadata().ok()?.len()));
+        anyhow::Ok(lengths.sum::<u64>() >> 20)
+    };
+    let record_count = index.get_statistics().durable_record_count;
+    println!("before the purge: {} MiB on disk", measure_disk_mib()?);
+    let (start, start_seconds) = (Instant::now(), read_cpu_seconds(ClockId::ProcessCPUTime));
+    (0..LANE_COUNT).for_each(|lane| index.expire_records(compute_lane(lane), IdTime(u64::MAX)));
+    // The share of marked records is only close to a half.
+    while index.get_statistics().durable_record_count > record_count / 2 + 2 * record_count.isqrt()
+    {
+        index.flush_batches()?;
+        std::thread::sleep(EVICTION_INTERVAL);
+    }
+    let cpu_seconds = read_cpu_seconds(ClockId::ProcessCPUTime) - start_seconds;
+    println!("purged in {:.1?} with {cpu_seconds:.2} s of CPU", start.elapsed());
+    println!("after the purge: {} MiB on disk, {:?}", measure_disk_mib()?, index.get_statistics());
+    Ok(())
+}
+
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let temporary_directory = tempfile::tempdir_in(".")?;
@@ -209,6 +237,9 @@ fn main() -> Result<()> {
         let evictor =
             arguments.evict_page_cache.then(|| scope.spawn(|| evict_files_until(directory, stop)));
         measure_run(&mut benchmark, &arguments)?;
+        if arguments.expire_half {
+            measure_purge(&mut benchmark.index, directory)?;
+        }
         drop(stop_sender);
         evictor.map_or(Ok(()), |thread| thread.join().expect("the eviction thread panicked"))
     })
