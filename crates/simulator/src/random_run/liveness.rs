@@ -7,7 +7,7 @@ use lanecast_protocol::{NodeId, Refusal, Role, SubmitStatus};
 use rand::RngExt;
 
 use super::{choose_item, draw_duration};
-use crate::{Cluster, Load, NodeState, Random};
+use crate::{CallId, Cluster, Load, NodeState, Random};
 
 /// A healed cluster finishes all calls and all recoveries within this time.
 pub const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -75,18 +75,29 @@ fn check_answers(cluster: &mut Cluster, random: &mut Random) {
     let retries =
         calls.into_iter().map(|(call, id)| cluster.resubmit_call(call, clients[id.0 as usize]));
     let retries: Vec<_> = retries.collect();
-    let were_expired: Vec<_> = retries.iter().map(|&retry| cluster.is_expired(retry)).collect();
     cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
-    for (retry, was_expired) in retries.into_iter().zip(were_expired) {
-        let call = cluster.get_call(retry);
-        if cluster.is_expired(retry) {
-            let is_too_old = call.status == Some(SubmitStatus::Refused(Refusal::TooOld));
-            assert!(is_too_old || !was_expired, "a healthy cluster does not refuse {call:?}");
-            continue;
-        }
+    let (expired, retries): (Vec<_>, _) =
+        retries.into_iter().partition(|&it| cluster.is_expired(it));
+    check_expired_answers(cluster, expired);
+    for call in retries.into_iter().map(|retry| cluster.get_call(retry)) {
         let status = call.status.filter(|status| status.get_position().is_some());
         let is_answered = status.is_some_and(|it| it.is_acknowledged() == call.result.is_some());
         assert!(is_answered, "a healthy cluster gives no definite answer to {call:?}");
+    }
+}
+
+/// Repeats `calls`, whose IDs have expired, until each is `too_old`. A call is `unknown` instead if an
+/// attempt before the refused one met a closed connection or a transfer of leadership.
+fn check_expired_answers(cluster: &mut Cluster, mut calls: Vec<CallId>) {
+    for retry_count in 0.. {
+        let too_old = Some(SubmitStatus::Refused(Refusal::TooOld));
+        calls.retain(|&call| cluster.get_call(call).status != too_old);
+        let Some(call) = calls.first().map(|&call| cluster.get_call(call)) else { return };
+        assert!(retry_count < 3, "a healthy cluster does not refuse {call:?}");
+        for call in &mut calls {
+            *call = cluster.resubmit_call(*call, cluster.get_call(*call).client);
+        }
+        cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
     }
 }
 
