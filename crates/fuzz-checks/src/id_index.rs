@@ -41,7 +41,8 @@ pub fn check_files(input: &[u8]) -> bool {
 
 pub fn build_seeds() -> Vec<Vec<u8>> {
     let (file_number, page_indexes, record_count, level) = (0_u64, (0_u64, 2_u64), 1_u64, 0_u32);
-    let runs = vec![(file_number, page_indexes, record_count, DIGEST, level, u64::MAX)];
+    let runs =
+        vec![(file_number, page_indexes, record_count, DIGEST, level, u64::MAX, None::<u64>)];
     let manifest = postcard::to_vec(&vec![(1_u64, runs, u64::MAX, Vec::<u8>::new())]).unwrap();
     let filter_page = [&64_u16.to_le_bytes()[..], &[0xff; 64]].concat();
     let record_page = [&32_u16.to_le_bytes()[..], &SEED_KEY.0.to_le_bytes(), &[1; 16]].concat();
