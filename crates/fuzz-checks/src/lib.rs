@@ -62,6 +62,7 @@ define_targets! {
     result_log: result_log::check_round_trip, result_log::build_seeds;
     trace: checker::check_trace, checker::build_trace_seeds;
     uuid: protocol::check_uuid, protocol::build_uuid_seeds;
+    wal_cold_files: wal::check_cold_files, wal::build_cold_file_seeds;
     wal_damage: wal::check_damage, wal::build_damage_seeds;
     wal_records: wal::check_records, wal::build_record_seeds;
     workload: testbed::check_workload, testbed::build_workload_seeds;

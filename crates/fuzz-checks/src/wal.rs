@@ -19,8 +19,12 @@ const DATA_PATH: &str = "/data";
 const IDENTITY_PATH: &str = "/data/identity.toml";
 const GROUP_HEADER_BYTES: usize = 24;
 const SEGMENT_SEQUENCE_OFFSET: usize = 38;
-const OPTIONS: WalOptions =
-    WalOptions { segment_bytes: 2048, segment_entry_count: 100, use_background_thread: false };
+const OPTIONS: WalOptions = WalOptions {
+    segment_bytes: 2048,
+    segment_entry_count: 100,
+    sparse_segment_bytes: 2048,
+    use_background_thread: false,
+};
 
 /// A file that is accepted states the expected identity.
 pub fn check_identity_file(input: &[u8]) -> bool {
@@ -82,31 +86,14 @@ pub fn build_record_seeds() -> Vec<Vec<u8>> {
     vec![join_chunks(&chunks)]
 }
 
-/// Damages the segment and location files of an open log. Each chunk is a file index, an offset,
-/// and a mask, or no mask to truncate. Reads and recovery fail or return only what was written.
+/// Damages the files of an open log. Each chunk is a file index, an offset, and a mask, or no mask
+/// to truncate. Reads and recovery fail or return only what was written.
 pub fn check_damage(input: &[u8]) -> bool {
     let (disk, records) = (create_disk(), build_records());
     let (mut wal, reader, _) = open_log(&disk).unwrap();
-    for group in records.chunks(3) {
-        group.iter().for_each(|record| wal.append(record.clone()));
-        wal.sync().unwrap();
-    }
+    write_records(&mut wal, &records, 3);
     drop(wal);
-    let directory = Path::new(DATA_PATH).join("wal");
-    let mut names = disk.list_directory(&directory).unwrap();
-    names.sort();
-    assert!(names.iter().any(|name| name.ends_with(".index")), "names={names:?}");
-    for (tag, body) in split_tagged_chunks(input) {
-        let Some((offset, mask)) = body.split_first_chunk() else { continue };
-        let modify = |bytes: &mut Vec<u8>| {
-            let offset = usize::from(u16::from_le_bytes(*offset)) % (bytes.len() + 1);
-            match mask {
-                [] => bytes.truncate(offset),
-                _ => apply_mask(&mut bytes[offset..], mask),
-            }
-        };
-        disk.modify_file(&directory.join(&names[usize::from(tag) % names.len()]), modify).unwrap();
-    }
+    damage_files(&disk, input, |_, _| {});
     check_reads(&reader, &records);
     let Ok((wal, reader, replayed)) = open_log(&disk) else { return false };
     drop(wal);
@@ -115,23 +102,112 @@ pub fn check_damage(input: &[u8]) -> bool {
     true
 }
 
-/// The seed damages a location file, which recovery rewrites, and has a neutral mask for a segment.
+/// The seed has a neutral mask for a segment.
 pub fn build_damage_seeds() -> Vec<Vec<u8>> {
-    vec![join_chunks(&[vec![0, 3, 0, 0xff], vec![1, 0, 2, 0, 0, 0, 0]])]
+    vec![join_chunks(&[vec![1, 0, 2, 0, 0, 0, 0]])]
+}
+
+/// Damages a log with a manifest, index files and packed segments, as [`check_damage`] does: a read
+/// fails or returns what was written. With the checksums then corrected, nothing may panic.
+pub fn check_cold_files(input: &[u8]) -> bool {
+    [false, true].into_iter().all(|are_checksums_corrected| {
+        let (disk, records) = (create_disk(), build_records());
+        let (mut wal, ..) = open_log(&disk).unwrap();
+        write_records(&mut wal, &records[..10], 1);
+        // The segment of this entry gets an index file.
+        let payload = &[0; 3000];
+        let batch =
+            [Transaction { client_id: ClientId(1), id: b"id", payload }].into_iter().collect();
+        let large = Entry::new(LaneId(1), Term(1), EntryId::default(), Round(1), None, batch);
+        let records = [&records[..10], &[WalRecord::Entry(large)], &records[10..]].concat();
+        write_records(&mut wal, &records[10..], 1);
+        let checkpoint = NodeCheckpoint { record_count: records.len() as u64, records: Vec::new() };
+        wal.take_maintainer().store_checkpoint(checkpoint).unwrap();
+        drop(wal);
+        damage_files(&disk, input, |name, bytes| {
+            if are_checksums_corrected && !name.ends_with(".wal") {
+                correct_checksums(bytes, name.ends_with(".pack"));
+            }
+        });
+        let Ok((mut wal, reader, replayed)) = open_log(&disk) else { return false };
+        // Without its manifest, the log may end early.
+        let records = if replayed.is_empty() { records } else { replayed };
+        if !are_checksums_corrected {
+            check_reads(&reader, &records[..wal.get_record_count() as usize]);
+            return true;
+        }
+        let _ = reader.read_entries(LaneId(0), LogIndex(1), LogIndex(u64::MAX), 1 << 16);
+        let last_indexes = vec![LogIndex(u64::MAX); 2];
+        let limits = TrimLimits { last_indexes, last_round: Round(99), retained_round_count: 0 };
+        let mut maintainer = wal.take_maintainer();
+        maintainer.scrub_segments(1 << 20).is_ok() && maintainer.trim_segments(&limits).is_ok()
+    })
+}
+
+/// The seeds have neutral masks for the head and the body of each file.
+pub fn build_cold_file_seeds() -> Vec<Vec<u8>> {
+    let build_seed = |tag| join_chunks(&[vec![tag, 8, 2, 0, 0, 0], vec![tag, 40, 2, 0, 0, 0]]);
+    (0..8).map(build_seed).collect()
+}
+
+fn write_records(wal: &mut Wal, records: &[WalRecord], group_record_count: usize) {
+    for group in records.chunks(group_record_count) {
+        group.iter().for_each(|record| wal.append(record.clone()));
+        wal.sync().unwrap();
+    }
+}
+
+/// Applies each chunk of `input` to a file of the log, and then calls `finish` with that file.
+fn damage_files(disk: &MemoryDisk, input: &[u8], finish: impl Fn(&str, &mut [u8])) {
+    let directory = Path::new(DATA_PATH).join("wal");
+    let mut names = disk.list_directory(&directory).unwrap();
+    names.sort();
+    for (tag, body) in split_tagged_chunks(input) {
+        let Some((offset, mask)) = body.split_first_chunk() else { continue };
+        let name = &names[usize::from(tag) % names.len()];
+        let modify = |bytes: &mut Vec<u8>| {
+            let offset = usize::from(u16::from_le_bytes(*offset)) % (bytes.len() + 1);
+            match mask {
+                [] => bytes.truncate(offset),
+                _ => apply_mask(&mut bytes[offset..], mask),
+            }
+            finish(name, bytes);
+        };
+        disk.modify_file(&directory.join(name), modify).unwrap();
+    }
+}
+
+/// Corrects the checksum of the head, and that of the only block if the file `is_packed`.
+fn correct_checksums(file: &mut [u8], is_packed: bool) -> Option<()> {
+    let (length, rest) = file.get_mut(SECTOR_BYTES..)?.split_first_chunk_mut()?;
+    let (checksum, rest) = rest.split_first_chunk_mut()?;
+    let (head, body) = rest.split_at_mut_checked(u32::from_le_bytes(*length) as usize)?;
+    *checksum = crc32_iscsi(head).to_le_bytes();
+    let (block, _run) = body.split_last_chunk_mut::<16>().filter(|_| is_packed)?;
+    let (checksum, block) = block.split_first_chunk_mut()?;
+    *checksum = crc32_iscsi(block).to_le_bytes();
+    Some(())
 }
 
 /// Returns whether every lane was readable. Panics if a read differs from `records`.
 fn check_reads(reader: &WalReader, records: &[WalRecord]) -> bool {
-    let mut logs = BTreeMap::<LaneId, Vec<Entry>>::new();
+    // The index after which each lane continues, and its entries from there.
+    let mut logs = BTreeMap::<LaneId, (LogIndex, Vec<Entry>)>::new();
     for record in records {
         if let WalRecord::Entry(entry) = record {
-            let log = logs.entry(entry.lane).or_default();
-            log.truncate(entry.index.0 as usize - 1);
+            let (_, log) = logs.entry(entry.lane).or_default();
+            log.retain(|earlier| earlier.index < entry.index);
             log.push(entry.clone());
+        } else if let WalRecord::Checkpoint(checkpoint) = record {
+            let (base_index, log) = logs.entry(checkpoint.lane).or_default();
+            *base_index = checkpoint.point.id.index.max(*base_index);
+            log.clear();
         }
     }
-    logs.into_iter().all(|(lane, expected)| {
-        let result = reader.read_entries(lane, LogIndex(1), LogIndex(u64::MAX), usize::MAX);
+    logs.into_iter().all(|(lane, (base_index, mut expected))| {
+        expected.retain(|entry| entry.index > base_index);
+        let Some(first) = expected.first() else { return true };
+        let result = reader.read_entries(lane, first.index, LogIndex(u64::MAX), usize::MAX);
         result.inspect(|actual| assert_eq!(*actual, expected)).is_ok()
     })
 }

@@ -1,12 +1,12 @@
 //! The work that a [`crate::LaneHost`] hands to its caller, and the completions that come back.
 
 use lanecast_protocol::{
-    Entry, IdChunk, IdGap, ImportState, LaneId, LogIndex, NodeId, Outbox, WalRecord,
+    Entry, IdChunk, IdGap, ImportState, LaneCheckpoint, LaneId, LogIndex, NodeId, Outbox, WalRecord,
 };
 
 use crate::consensus::SyncToken;
 use crate::id_command::LookUpReply;
-use crate::{IdCommand, TransferCommand};
+use crate::{IdCommand, Maintenance, TransferCommand};
 
 #[derive(Debug, Default)]
 pub struct Effects {
@@ -16,6 +16,8 @@ pub struct Effects {
     pub id_commands: Vec<IdCommand>,
     pub disk_reads: Vec<DiskRead>,
     pub transfer_commands: Vec<TransferCommand>,
+    /// At most one is outstanding.
+    pub maintenance: Option<Maintenance>,
 }
 
 /// Append and sync `records`, then return `tokens` in [`Completion::Synced`]. Writes complete in
@@ -63,11 +65,26 @@ pub enum Completion {
         read: DiskRead,
         entries: Vec<Entry>,
     },
+    /// The first entry of `read` is trimmed. The log starts after `base`.
+    ReadTrimmed {
+        read: DiskRead,
+        base: Box<LaneCheckpoint>,
+    },
     /// The write-ahead log has started or stopped waiting for free space.
     DiskSpace {
         is_full: bool,
     },
     Expired,
+    /// The write-ahead log no longer holds the entries of `lane` below `first_index`.
+    Trimmed {
+        lane: LaneId,
+        first_index: LogIndex,
+    },
+    Maintained {
+        is_scrubbed: bool,
+    },
+    /// The result of [`IdCommand::ListDurable`].
+    DurableIndexes(Vec<(LaneId, LogIndex)>),
     LookedUp(LookUpReply),
     Skipped {
         lane: LaneId,

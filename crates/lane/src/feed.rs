@@ -101,6 +101,10 @@ impl Feed {
             if !is_due && !cursor.is_reply_due && cursor.next_index > log.get_commit_index() {
                 continue;
             }
+            if cursor.next_index < log.get_first_index() {
+                cursor.report_trimmed(lane, stream, log, &mut effects.outbox);
+                continue;
+            }
             while cursor.next_index <= log.get_last().id.index
                 && cursor.sent_bytes < cursor.credit_end_bytes
                 && !cursor.is_waiting_for_disk
@@ -133,6 +137,21 @@ impl Feed {
 }
 
 impl Cursor {
+    /// Answers each request of a cursor below the log once.
+    fn report_trimmed(
+        &mut self,
+        lane: LaneId,
+        (node, stream_id): StreamKey,
+        log: &Log,
+        outbox: &mut Outbox,
+    ) {
+        if std::mem::take(&mut self.is_reply_due) {
+            let first_index = log.get_first_index();
+            let message = NodeMessage::FeedTrimmed { stream_id, lane, first_index };
+            outbox.send_message(Endpoint { node, role: Role::Replica }, message);
+        }
+    }
+
     fn send_entries(
         &mut self,
         lane: LaneId,

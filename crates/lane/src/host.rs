@@ -25,6 +25,7 @@ use crate::id_backfill::IdBackfill;
 use crate::id_command::{IdCommand, LookUpReply, LookUpRequest};
 use crate::lane::{Lane, Shared};
 use crate::limits::{DEFERRED_MESSAGE_COUNT_MAX, ID_QUEUE_BYTES_MAX};
+use crate::maintenance::{MaintenanceScheduler, NodeState};
 use crate::peer_monitor::PeerMonitor;
 use crate::recovery::LaneRecovery;
 use crate::tick_schedule::TickSchedule;
@@ -35,6 +36,7 @@ pub struct LaneHost {
     directory_fingerprint: u64,
     is_disk_full: bool,
     witness: Witness,
+    maintenance: MaintenanceScheduler,
     forward_filter: ForwardFilter,
     operator_sessions: OperatorSessions,
     lanes: Vec<(Lane, Feed)>,
@@ -92,6 +94,7 @@ impl LaneHost {
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
             witness: Witness::default(),
+            maintenance: MaintenanceScheduler::new(&config, now),
             forward_filter: ForwardFilter::default(),
             operator_sessions: OperatorSessions::default(),
             lanes,
@@ -130,6 +133,11 @@ impl LaneHost {
         self.next_poll
     }
 
+    /// Returns whether the part of the log that recovery skipped has been verified since.
+    pub fn is_scrubbed(&self) -> bool {
+        self.maintenance.is_scrubbed
+    }
+
     pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
         self.lanes.iter().map(|(lane, _)| lane.get_member())
     }
@@ -165,6 +173,23 @@ impl LaneHost {
             Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
             Completion::DiskSpace { is_full } => self.is_disk_full = is_full,
             Completion::Expired => {}
+            Completion::Trimmed { lane, first_index } => {
+                self.find_lane(lane)
+                    .expect("the log is of a hosted lane")
+                    .0
+                    .handle_trimmed(first_index);
+            }
+            Completion::ReadTrimmed { read, base } => {
+                let (lane, _) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+                lane.handle_trimmed_read(read.consumer, &base);
+                self.finish_read(read, Vec::new(), effects);
+            }
+            Completion::Maintained { is_scrubbed } => {
+                self.maintenance.handle_maintained(is_scrubbed)
+            }
+            Completion::DurableIndexes(indexes) => {
+                self.maintenance.handle_durable_indexes(&indexes)
+            }
             Completion::LookedUp(reply) => {
                 self.request_ticks(now, effects);
                 self.admit_transactions(now, reply);
@@ -253,6 +278,7 @@ impl LaneHost {
             );
             self.shared.clock_sync.poll(now, &mut effects.outbox);
             self.shared.order.poll(now, &mut effects.outbox);
+            self.poll_maintenance(now, effects);
         }
         if is_tick_due || self.shared.deferred_messages.len() > DEFERRED_MESSAGE_COUNT_MAX {
             effects.outbox.messages.append(&mut self.shared.deferred_messages);
@@ -291,6 +317,20 @@ impl LaneHost {
                 let log = lane.get_member().get_log();
                 feed.handle_disk_read(stream, entries, log, &mut effects.outbox);
             }
+        }
+    }
+
+    fn poll_maintenance(&mut self, now: Timestamp, effects: &mut Effects) {
+        if self.disk_check.is_none() {
+            let Shared { stamp, record_count, .. } = self.shared;
+            let directory_fingerprint = self.directory_fingerprint;
+            let node = NodeState { stamp, record_count, directory_fingerprint };
+            self.maintenance.poll(
+                now,
+                node,
+                self.lanes.iter().map(|it| it.0.get_member()),
+                effects,
+            );
         }
     }
 
@@ -405,6 +445,10 @@ impl LaneHost {
             }
             NodeMessage::SuccessorRequest { lane } => {
                 self.find_lane(lane).into_iter().for_each(|(lane, _)| lane.request_transfer());
+            }
+            NodeMessage::RetentionReport { snapshot_indexes, archived_indexes } => {
+                let retention = &mut self.maintenance.retention;
+                retention.handle_report(source.node, snapshot_indexes, &archived_indexes);
             }
             NodeMessage::FeedRequest { stream_id, cursors } => {
                 for (lane, feed) in &mut self.lanes {

@@ -14,6 +14,12 @@ pub trait IdStore {
     /// Returns the index through which all batches of `lane` have been added.
     fn get_indexed_through(&self, lane: LaneId) -> LogIndex;
 
+    /// Returns the index through which the batches of `lane` survive a crash.
+    fn get_durable_through(&self, lane: LaneId) -> LogIndex;
+
+    /// Blocks until all batches are durable.
+    fn flush_batches(&mut self) -> Result<(), Self::Error>;
+
     /// Adds the IDs of the batch at `index` of `lane`.
     fn insert_batch(
         &mut self,
@@ -40,10 +46,24 @@ pub trait IdStore {
 
 #[derive(Debug)]
 pub enum IdCommand {
-    Insert { lane: LaneId, index: LogIndex, first_position: Position, batch: Batch },
-    Expire { lane: LaneId, horizon: IdTime },
+    Insert {
+        lane: LaneId,
+        index: LogIndex,
+        first_position: Position,
+        batch: Batch,
+    },
+    Expire {
+        lane: LaneId,
+        horizon: IdTime,
+    },
     LookUp(LookUpRequest),
-    Skip { lane: LaneId, last_index: LogIndex, end: Position },
+    Skip {
+        lane: LaneId,
+        last_index: LogIndex,
+        end: Position,
+    },
+    /// Asks how far each of these lanes is durable.
+    ListDurable(Vec<LaneId>),
 }
 
 /// Transactions that a gateway forwarded.
@@ -106,6 +126,10 @@ impl IdCommand {
             IdCommand::Expire { lane, horizon } => {
                 store.expire_records(lane, horizon);
                 Ok(Completion::Expired)
+            }
+            IdCommand::ListDurable(lanes) => {
+                let indexes = lanes.into_iter().map(|lane| (lane, store.get_durable_through(lane)));
+                Ok(Completion::DurableIndexes(indexes.collect()))
             }
             IdCommand::LookUp(request) => {
                 let mut hashes = Vec::with_capacity(request.lanes.len());

@@ -47,6 +47,10 @@ impl IdTracker {
         self.last_skipped.is_some()
     }
 
+    pub fn get_recovered_index(&self) -> LogIndex {
+        self.recovered_index
+    }
+
     /// Requires each committed entry once, in order.
     pub fn handle_committed(&mut self, entry: &Entry, commands: &mut Vec<IdCommand>) {
         let lane = entry.lane;

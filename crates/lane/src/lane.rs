@@ -6,8 +6,8 @@ use std::time::Duration;
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
     Checkpoint, ClusterConfig, ConsensusMessage, DiskStamp, Endpoint, Entry, IdHasher, IdTime,
-    Incarnation, LogIndex, MarkReport, MemberId, MemberStatus, NodeId, NodeMessage, Progress,
-    Refusal, Role, Round, Term, Timestamp, WalRecord,
+    Incarnation, LaneCheckpoint, LogIndex, MarkReport, MemberId, MemberStatus, NodeId, NodeMessage,
+    Progress, Refusal, Role, Round, Term, Timestamp, WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -264,6 +264,17 @@ impl Lane {
         self.member.handle_synced(token.token, &mut self.output);
     }
 
+    pub fn handle_trimmed(&mut self, first_index: LogIndex) {
+        self.member.set_first_index(first_index.max(self.member.get_log().get_first_index()));
+    }
+
+    pub fn handle_trimmed_read(&mut self, consumer: Consumer, base: &LaneCheckpoint) {
+        self.handle_trimmed(base.point.id.index.next());
+        if let Consumer::Follower(node) = consumer {
+            self.member.handle_trimmed_read(node, base, &mut self.output);
+        }
+    }
+
     pub fn handle_follower_read(&mut self, follower: NodeId, entries: Vec<Entry>) {
         self.member.handle_disk_read(follower, entries, &mut self.output);
     }
@@ -421,6 +432,7 @@ impl Lane {
             is_voter: is_disk_checked && self.member.is_voter(),
             is_admitting: self.member.is_leader() && self.has_all_ids(),
             id_copy_percent: (!self.has_all_ids()).then(|| self.backfill.get_percent()),
+            first_index: log.get_first_index(),
             last_index: log.get_last().id.index,
             commit_index: log.get_commit_index(),
             closed_round: log.get_last().round,

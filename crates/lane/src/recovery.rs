@@ -1,6 +1,11 @@
 //! Rebuilds a node's members from its write-ahead log.
 
-use lanecast_protocol::{ClusterConfig, DiskStamp, LaneId, LogIndex, NodeId, WalRecord};
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
+
+use lanecast_protocol::{
+    ClusterConfig, DiskStamp, Entry, LaneCheckpoint, LaneId, LogIndex, NodeId, WalRecord,
+};
 
 use crate::consensus::Member;
 use crate::disk_check::DiskOrigin;
@@ -24,6 +29,8 @@ pub struct LaneRecovery {
     pub(crate) stamp: DiskStamp,
     pub(crate) directory: DirectoryState,
     recorded_fingerprint: Option<u64>,
+    /// The lanes whose ID index ends before their checkpoint.
+    unindexed_lanes: BTreeSet<LaneId>,
 }
 
 impl LaneRecovery {
@@ -44,13 +51,19 @@ impl LaneRecovery {
             .collect();
         let limits = LaneLimits::new(config, lanes.iter().flatten().count());
         let stamp = DiskStamp::default();
-        LaneRecovery { lanes, limits, stamp, directory, recorded_fingerprint: None }
+        LaneRecovery {
+            lanes,
+            limits,
+            stamp,
+            directory,
+            recorded_fingerprint: None,
+            unindexed_lanes: BTreeSet::new(),
+        }
     }
 
     /// Replays the next record. Execute `id_commands` before [`crate::LaneHost::new`], and discard
     /// their completions.
     pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
-        self.stamp.record_count += 1;
         let lane = match record {
             WalRecord::Term { lane, .. } | WalRecord::ForgottenTerm { lane, .. } => lane,
             WalRecord::Entry(ref entry) => entry.lane,
@@ -65,14 +78,51 @@ impl LaneRecovery {
         let Some(Some((member, id_tracker))) = self.lanes.get_mut(lane.to_index()) else {
             panic!("the write-ahead log holds lane={lane}, of which this node is not a member");
         };
-        if let WalRecord::Checkpoint(checkpoint) = &record {
-            id_tracker.handle_checkpoint(checkpoint, id_commands);
+        if let WalRecord::Checkpoint(checkpoint) = &record
+            && id_tracker.get_recovered_index() < checkpoint.totals.last_batch_index
+        {
+            self.unindexed_lanes.insert(lane);
         }
         member.restore_record(record);
         while let Some(entry) = member.take_next_committed() {
-            id_tracker.handle_committed(entry, id_commands);
+            if !self.unindexed_lanes.contains(&lane) {
+                id_tracker.handle_committed(entry, id_commands);
+            }
         }
         member.evict_entries(self.limits.cache_bytes);
+    }
+
+    /// States the number of records that the log has ever had.
+    pub fn set_record_count(&mut self, record_count: u64) {
+        self.stamp.record_count = record_count;
+    }
+
+    /// Ends the replay of a hosted `lane`, whose log starts after `base`, and whose ID index is now
+    /// at `indexed_through`. Treat `id_commands` as those of [`LaneRecovery::restore_record`].
+    ///
+    /// If the index ends before a replayed checkpoint, as after damage, it returns the entries to pass
+    /// to [`LaneRecovery::restore_ids`]. The IDs before `base` are then copied from a peer.
+    pub fn finish_lane(
+        &mut self,
+        lane: LaneId,
+        base: Option<&LaneCheckpoint>,
+        indexed_through: LogIndex,
+        id_commands: &mut Vec<IdCommand>,
+    ) -> Option<RangeInclusive<LogIndex>> {
+        let (member, id_tracker) = self.lanes[lane.to_index()].as_mut().expect("a hosted lane");
+        let first_index = base.map_or(LogIndex(0), |base| base.point.id.index).next();
+        member.set_first_index(first_index);
+        self.unindexed_lanes.take(&lane)?;
+        *id_tracker = IdTracker::new(indexed_through);
+        base.inspect(|base| id_tracker.handle_checkpoint(base, id_commands));
+        Some(first_index.max(indexed_through.next())..=member.get_log().get_commit_index())
+    }
+
+    /// Treat `id_commands` as those of [`LaneRecovery::restore_record`].
+    pub fn restore_ids(&mut self, entry: &Entry, id_commands: &mut Vec<IdCommand>) {
+        let lane =
+            self.lanes[entry.lane.to_index()].as_mut().expect("the entry is of a hosted lane");
+        lane.1.handle_committed(entry, id_commands);
     }
 
     pub(crate) fn get_disk_origin(&self) -> DiskOrigin {

@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use lanecast_protocol::LaneId;
+use lanecast_protocol::{LaneId, LogIndex};
 use lanecast_replica::ReplicaError;
 use lanecast_storage::{DataDirectoryError, IdIndexError, WalError};
 use lanecast_transport::SetupError;
@@ -19,6 +19,8 @@ pub enum NodeError {
         #[source]
         cause: Box<NodeError>,
     },
+    #[error("the ID index lacks the IDs of lane {lane} through index={index}, which is trimmed")]
+    IdsLost { lane: LaneId, index: LogIndex },
     #[error("thread {0:?} panicked")]
     ThreadPanicked(&'static str),
     #[error("cannot create a thread, runtime or timer")]
@@ -58,7 +60,7 @@ impl NodeError {
     /// Returns whether the data directory is empty, or lacks data that it had synced.
     pub(crate) fn is_data_loss(&self) -> bool {
         match self {
-            NodeError::Wal(WalError::Missing { .. } | WalError::Damaged { .. }) => true,
+            NodeError::Wal(error) => error.is_data_loss(),
             NodeError::DataDirectory(error) => error.is_data_loss(),
             _ => false,
         }

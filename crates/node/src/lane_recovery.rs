@@ -1,14 +1,18 @@
 //! Opens a lane node's data directory and replays it, replacing one that is empty or damaged.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanecast_lane::{DirectoryState, IdStore, LaneRecovery};
-use lanecast_protocol::{ClusterConfig, IdHasher, NodeId};
+use lanecast_lane::{DirectoryState, IdCommand, IdStore, LaneRecovery};
+use lanecast_protocol::{ClusterConfig, IdHasher, LaneConfig, LaneId, NodeId};
 use lanecast_storage::disk::Disk;
-use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalOptions, WalReader};
+use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalMaintainer, WalOptions, WalReader};
 
 use crate::NodeError;
+
+/// The size of each read while the ID index is rebuilt.
+const REBUILD_READ_BYTES: usize = 8 << 20;
 
 /// Where and how a lane node stores its data.
 pub struct StorageOptions<'a> {
@@ -25,14 +29,15 @@ pub struct LaneStorage<S> {
     pub directory: DataDirectory,
     pub wal: Wal,
     pub wal_reader: WalReader,
+    pub wal_maintainer: WalMaintainer,
     pub id_store: S,
 }
 
 /// Replays the write-ahead log into the members, and into the ID store what that lacks.
 ///
-/// If the directory is empty or its synced data is damaged, it is replaced by an empty one, and the
-/// node rejoins as a new incarnation that copies its lanes from its peers. `open_id_store` is then
-/// called with `true`, and must return an empty store.
+/// If the directory is empty or its log lacks data that it had synced, it is replaced by
+/// an empty one, and the node rejoins as a new incarnation that copies its lanes from its peers.
+/// `open_id_store` is then called with `true`, and must return an empty store.
 pub fn recover_lanes<S: IdStore>(
     config: &ClusterConfig,
     node: NodeId,
@@ -46,20 +51,16 @@ where
     let mut replay_directory = |is_replacement| {
         let directory = DataDirectory::open_on_disk(options.disk.clone(), options.path, identity)?;
         let state = DirectoryState { fingerprint: directory.get_fingerprint()?, is_replacement };
-        let mut id_store = open_id_store(is_replacement)?;
+        let id_store = open_id_store(is_replacement)?;
         let mut recovery =
             LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
-        let (mut commands, mut index_result) = (Vec::new(), Ok(()));
-        let (wal, wal_reader) = Wal::open_with_options(&directory, options.wal, &mut |record| {
-            if index_result.is_ok() {
-                recovery.restore_record(record, &mut commands);
-                index_result = (commands.drain(..)).try_for_each(|command| {
-                    command.execute(&options.hasher, &mut id_store).map(drop)
-                });
+        let mut storage = replay_log(directory, options, id_store, &mut recovery)?;
+        for (lane, LaneConfig { members, .. }) in config.iter_lanes() {
+            if members.contains(&node) {
+                finish_lane(lane, members.len() > 1, &mut storage, &options.hasher, &mut recovery)?;
             }
-        })?;
-        index_result?;
-        Ok::<_, NodeError>((LaneStorage { directory, wal, wal_reader, id_store }, recovery))
+        }
+        Ok::<_, NodeError>((storage, recovery))
     };
     match replay_directory(false) {
         Err(error) if error.is_data_loss() => {
@@ -73,4 +74,68 @@ where
         }
         result => result,
     }
+}
+
+fn replay_log<S: IdStore>(
+    directory: DataDirectory,
+    options: &StorageOptions<'_>,
+    mut id_store: S,
+    recovery: &mut LaneRecovery,
+) -> Result<LaneStorage<S>, NodeError>
+where
+    NodeError: From<S::Error>,
+{
+    let (mut commands, mut index_result) = (Vec::new(), Ok(()));
+    let (mut wal, wal_reader) = Wal::open_with_options(&directory, options.wal, &mut |record| {
+        if index_result.is_ok() {
+            recovery.restore_record(record, &mut commands);
+            index_result = execute_commands(&mut commands, &options.hasher, &mut id_store);
+        }
+    })?;
+    index_result?;
+    recovery.set_record_count(wal.get_record_count());
+    let wal_maintainer = wal.take_maintainer();
+    Ok(LaneStorage { directory, wal, wal_reader, wal_maintainer, id_store })
+}
+
+/// Adds to the ID store what it lacks of the entries of `lane` that replay has skipped.
+fn finish_lane<S: IdStore>(
+    lane: LaneId,
+    has_peers: bool,
+    LaneStorage { wal_reader, id_store, .. }: &mut LaneStorage<S>,
+    hasher: &IdHasher,
+    recovery: &mut LaneRecovery,
+) -> Result<(), NodeError>
+where
+    NodeError: From<S::Error>,
+{
+    let (base, indexed_through) = (wal_reader.get_base(lane), id_store.get_indexed_through(lane));
+    let index = base.as_ref().map(|base| base.totals.last_batch_index).unwrap_or_default();
+    if indexed_through < index && !has_peers {
+        let cause = Box::new(NodeError::IdsLost { lane, index });
+        return Err(NodeError::OnlyCopyLost { lane, cause });
+    }
+    let mut commands = Vec::new();
+    let indexes = recovery.finish_lane(lane, base.as_deref(), indexed_through, &mut commands);
+    let Some((mut index, last_index)) = indexes.map(RangeInclusive::into_inner) else {
+        return Ok(());
+    };
+    while index <= last_index {
+        for entry in wal_reader.read_entries(lane, index, last_index, REBUILD_READ_BYTES)? {
+            recovery.restore_ids(&entry, &mut commands);
+            index = entry.index.next();
+        }
+        execute_commands(&mut commands, hasher, id_store)?;
+    }
+    execute_commands(&mut commands, hasher, id_store)?;
+    // Trimming relies on the IDs of the stored checkpoint being durable.
+    Ok(id_store.flush_batches()?)
+}
+
+fn execute_commands<S: IdStore>(
+    commands: &mut Vec<IdCommand>,
+    hasher: &IdHasher,
+    id_store: &mut S,
+) -> Result<(), S::Error> {
+    commands.drain(..).try_for_each(|command| command.execute(hasher, id_store).map(drop))
 }

@@ -1,5 +1,6 @@
 //! The disk side of the lane role: one thread each for the write-ahead log, the ID index, the
-//! copying of IDs and historical reads, so that the consensus thread never waits for the disk.
+//! copying of IDs, historical reads and maintenance, so that the consensus thread never waits for
+//! the disk.
 //!
 //! The channels here have no limit of their own: [`lanecast_lane::LaneHost`] bounds the bytes that
 //! it has outstanding on each.
@@ -10,7 +11,8 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use lanecast_lane::{
-    Completion, DiskRead, Effects, IdCommand, IdStore, IdTransferStore, TransferCommand, WalWrite,
+    Completion, DiskRead, Effects, IdCommand, IdStore, IdTransferStore, Maintenance,
+    TransferCommand, WalWrite,
 };
 use lanecast_protocol::{
     ClusterId, IdChunk, IdGap, IdHasher, IdKey, IdRecord, IdTime, ImportState, LaneId, LogIndex,
@@ -22,7 +24,7 @@ use lanecast_storage::{
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::process::Threads;
-use crate::{LaneStorage, NodeError};
+use crate::{LaneStorage, NodeError, execute_maintenance, execute_read};
 
 /// The write-ahead log waits while less than this is free, which leaves room for the ID index and
 /// for a restart.
@@ -54,6 +56,14 @@ impl IdStore for DiskIdStore {
 
     fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
         self.0.get_indexed_through(lane)
+    }
+
+    fn get_durable_through(&self, lane: LaneId) -> LogIndex {
+        self.0.get_durable_through(lane)
+    }
+
+    fn flush_batches(&mut self) -> Result<(), IdIndexError> {
+        self.0.flush_batches()
     }
 
     fn insert_batch(
@@ -111,6 +121,7 @@ pub struct StorageWorkers {
     id_commands: mpsc::Sender<Vec<IdCommand>>,
     transfer_commands: mpsc::Sender<TransferCommand>,
     disk_reads: mpsc::Sender<DiskRead>,
+    maintenance: mpsc::Sender<Maintenance>,
     pub completions: UnboundedReceiver<Vec<Completion>>,
 }
 
@@ -120,7 +131,8 @@ impl StorageWorkers {
         hasher: IdHasher,
         threads: &Threads,
     ) -> Result<StorageWorkers, NodeError> {
-        let LaneStorage { directory, mut wal, wal_reader, mut id_store } = storage;
+        let LaneStorage { directory, mut wal, wal_reader, mut wal_maintainer, mut id_store } =
+            storage;
         let (completion_sender, completions) = unbounded_channel();
         // A failed send means that the consensus thread has stopped, which ends the node.
         let send_completions = move |completions| drop(completion_sender.send(completions));
@@ -164,16 +176,30 @@ impl StorageWorkers {
             Ok(())
         })?;
 
-        let (disk_reads, receiver) = mpsc::channel::<DiskRead>();
-        threads.spawn_thread("wal-reader", move || {
-            for read in receiver {
-                let DiskRead { lane, first_index, last_index, bytes_max, .. } = read;
-                let entries = wal_reader.read_entries(lane, first_index, last_index, bytes_max)?;
-                send_completions(vec![Completion::Read { read, entries }]);
+        let (maintenance, receiver) = mpsc::channel::<Maintenance>();
+        let complete = send_completions.clone();
+        threads.spawn_thread("wal-maintainer", move || {
+            for work in receiver {
+                complete(execute_maintenance(&mut wal_maintainer, work)?);
             }
             Ok(())
         })?;
-        Ok(StorageWorkers { wal_writes, id_commands, transfer_commands, disk_reads, completions })
+
+        let (disk_reads, receiver) = mpsc::channel::<DiskRead>();
+        threads.spawn_thread("wal-reader", move || {
+            for read in receiver {
+                send_completions(vec![execute_read(&wal_reader, read)?]);
+            }
+            Ok(())
+        })?;
+        Ok(StorageWorkers {
+            wal_writes,
+            id_commands,
+            transfer_commands,
+            disk_reads,
+            maintenance,
+            completions,
+        })
     }
 
     /// Hands the disk work in `effects` to its threads. A thread that has failed ends the node, so
@@ -187,6 +213,9 @@ impl StorageWorkers {
         }
         for command in effects.transfer_commands.drain(..) {
             let _ = self.transfer_commands.send(command);
+        }
+        if let Some(work) = effects.maintenance.take() {
+            let _ = self.maintenance.send(work);
         }
         for read in effects.disk_reads.drain(..) {
             let _ = self.disk_reads.send(read);

@@ -3,6 +3,7 @@
 mod error;
 mod event_loop;
 mod gateway;
+mod lane_disk_work;
 mod lane_recovery;
 mod lane_workers;
 mod process;
@@ -10,5 +11,6 @@ mod timer;
 
 pub use error::NodeError;
 pub use gateway::Gateway;
+pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes};
 pub use process::{NodeOptions, run_node};

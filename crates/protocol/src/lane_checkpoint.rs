@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchHeader, Checkpoint, IdTime, LaneId, LogIndex, LogPoint, MemberId};
+use crate::{BatchHeader, Checkpoint, IdTime, LaneId, LogIndex, LogPoint, MemberId, WalRecord};
 
 /// Totals over a committed log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -30,4 +30,22 @@ pub struct LaneCheckpoint {
     pub totals: CommittedTotals,
     /// The batches through `point` whose round is after `totals.floor.round`.
     pub headers: Vec<BatchHeader>,
+}
+
+/// What stands in for the first `record_count` records of a node's write-ahead log, together with
+/// their entries that follow each lane's checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeCheckpoint {
+    pub record_count: u64,
+    /// The node's identity, and the terms and one checkpoint of each of its lanes. No entries.
+    pub records: Vec<WalRecord>,
+}
+
+impl NodeCheckpoint {
+    pub fn iter_lane_checkpoints(&self) -> impl Iterator<Item = &LaneCheckpoint> {
+        self.records.iter().filter_map(|record| match record {
+            WalRecord::Checkpoint(checkpoint) => Some(&**checkpoint),
+            _ => None,
+        })
+    }
 }

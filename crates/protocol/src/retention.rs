@@ -1,4 +1,4 @@
-//! The `[retention]` table of cluster and workload files.
+//! The `[retention]` table of cluster and workload files, and the limits that follow from it.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
-use crate::ConfigError;
+use crate::{ConfigError, LogIndex, Round};
 
 /// The limit on each duration: 10 years.
 const DURATION_S_MAX: f64 = 315_360_000.0;
@@ -95,4 +95,15 @@ impl RetentionConfig {
         }
         Ok(())
     }
+}
+
+/// How far a node may trim its write-ahead log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrimLimits {
+    /// The last entry that may be removed, indexed by lane.
+    pub last_indexes: Vec<LogIndex>,
+    /// No entry of a later round may be removed.
+    pub last_round: Round,
+    /// The entries of this many rounds stay behind the point that the other fields allow.
+    pub retained_round_count: u64,
 }

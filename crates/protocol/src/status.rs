@@ -24,6 +24,8 @@ pub struct MemberStatus {
     pub is_voter: bool,
     /// Whether this member leads the lane and has loaded its IDs.
     pub is_admitting: bool,
+    /// The lowest index that is not trimmed.
+    pub first_index: LogIndex,
     pub last_index: LogIndex,
     pub commit_index: LogIndex,
     pub closed_round: Round,

@@ -57,6 +57,10 @@ define_rare_states! {
     InheritedPendingDuplicate,
     /// A lane read evicted entries from its disk.
     DiskRead,
+    /// A process died in the middle of a checkpoint or of trimming.
+    InterruptedMaintenance,
+    /// Recovery started after a packed segment.
+    RecoveryAfterPackedSegment,
     /// A gateway looked up a result that was older than its window.
     ResultLookup,
     /// A gateway answered `duplicate`.

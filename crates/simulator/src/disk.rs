@@ -8,16 +8,18 @@ use std::mem;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lanecast_lane::{Completion, DiskRead, Effects, IdCommand, TransferCommand, WalWrite};
-use lanecast_node::{LaneStorage, NodeError};
+use lanecast_lane::{
+    Completion, DiskRead, Effects, IdCommand, Maintenance, TransferCommand, WalWrite,
+};
+use lanecast_node::{LaneStorage, NodeError, execute_maintenance, execute_read};
 use lanecast_protocol::{IdHasher, LogEnd, NodeId, Timestamp};
 use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
 use rand::RngExt;
 
-use crate::Random;
 use crate::id_store::MemoryIdStore;
 use crate::oracle::{DiskLogs, Oracle};
 use crate::scheduler::{Event, Scheduler};
+use crate::{Random, RareState};
 
 /// The data directory on each node's [`MemoryDisk`].
 pub const DATA_PATH: &str = "/data";
@@ -114,6 +116,7 @@ pub(crate) struct DiskWorkers {
     id_commands: Worker<IdCommand>,
     transfers: Worker<TransferCommand>,
     reads: Worker<DiskRead>,
+    maintenance: Worker<Maintenance>,
     is_waiting_for_space: bool,
     pub has_synced: bool,
     pub completions: Vec<Completion>,
@@ -129,6 +132,7 @@ impl DiskWorkers {
             id_commands: Worker::new(),
             transfers: Worker::new(),
             reads: Worker::new(),
+            maintenance: Worker::new(),
             is_waiting_for_space: false,
             has_synced: false,
             completions: Vec::new(),
@@ -146,6 +150,7 @@ impl DiskWorkers {
         self.id_commands.waiting.append(&mut effects.id_commands);
         self.transfers.waiting.append(&mut effects.transfer_commands);
         self.reads.waiting.append(&mut effects.disk_reads);
+        self.maintenance.waiting.extend(effects.maintenance.take());
     }
 
     /// Starts each idle worker that has work.
@@ -162,7 +167,13 @@ impl DiskWorkers {
                 schedule_end(self.writes.start_work(now, disk.latency, random));
             }
         }
+        if self.maintenance.can_start() {
+            schedule_end(self.maintenance.start_work(now, 4 * disk.latency, random));
+        }
         if self.id_commands.can_start() {
+            if self.id_commands.waiting.iter().any(|it| matches!(it, IdCommand::ListDurable(_))) {
+                disk.id_store.flush_inserts(random);
+            }
             schedule_end(self.id_commands.start_work(now, disk.id_latency, random));
         }
         if self.transfers.can_start() {
@@ -195,11 +206,32 @@ impl DiskWorkers {
         }
         if self.reads.is_finished(now) && !disk.is_stalled {
             for read in self.reads.running.drain(..) {
-                let (DiskRead { lane, first_index, last_index, bytes_max, .. }, reader) =
-                    (read, &self.storage.wal_reader);
-                let entries = reader.read_entries(lane, first_index, last_index, bytes_max)?;
-                self.completions.push(Completion::Read { read, entries });
+                self.completions.push(execute_read(&self.storage.wal_reader, read)?);
             }
+        }
+        if self.maintenance.is_finished(now) && !disk.is_stalled {
+            self.maintain_log()?;
+        }
+        Ok(())
+    }
+
+    /// Lets the maintenance in progress run for some disk operations, as its process dies.
+    pub fn interrupt_maintenance(
+        &mut self,
+        disk: &NodeDisk,
+        random: &mut Random,
+        oracle: &mut Oracle,
+    ) {
+        if !self.maintenance.running.is_empty() && !disk.is_exhausted {
+            disk.files.inject_failure(random.random_range(0..24), ErrorKind::Interrupted);
+            let is_interrupted = self.maintain_log().is_err();
+            oracle.coverage.record_if(RareState::InterruptedMaintenance, is_interrupted);
+        }
+    }
+
+    fn maintain_log(&mut self) -> Result<(), NodeError> {
+        for work in self.maintenance.running.drain(..) {
+            self.completions.extend(execute_maintenance(&mut self.storage.wal_maintainer, work)?);
         }
         Ok(())
     }

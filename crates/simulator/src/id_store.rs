@@ -74,7 +74,14 @@ impl MemoryIdStore {
         self.0.take();
     }
 
-    /// Keeps all inserts, or a random prefix of them.
+    /// Makes a random part of the inserts durable.
+    pub fn flush_inserts(&self, random: &mut Random) {
+        let Contents { inserts, durable_count, .. } = &mut *self.0.borrow_mut();
+        let count = random.random_range(*durable_count..=2 * inserts.len() - *durable_count);
+        *durable_count = count.min(inserts.len());
+    }
+
+    /// Keeps all inserts, or a random prefix of them that includes the durable ones.
     pub fn lose_recent_inserts(&self, random: &mut Random) {
         let Contents { records, inserts, durable_count, imports } = &mut *self.0.borrow_mut();
         let kept_count = inserts.len().min(random.random_range(0..=inserts.len() * 3 / 2));
@@ -96,6 +103,18 @@ impl IdStore for MemoryIdStore {
     fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
         let contents = self.0.borrow();
         contents.inserts.iter().rfind(|insert| insert.0 == lane).map_or(LogIndex(0), |it| it.1)
+    }
+
+    fn get_durable_through(&self, lane: LaneId) -> LogIndex {
+        let contents = self.0.borrow();
+        let mut inserts = contents.inserts[..contents.durable_count].iter();
+        inserts.rfind(|insert| insert.0 == lane).map_or(LogIndex(0), |it| it.1)
+    }
+
+    fn flush_batches(&mut self) -> Result<(), IdIndexError> {
+        let contents = &mut *self.0.borrow_mut();
+        contents.durable_count = contents.inserts.len();
+        Ok(())
     }
 
     fn insert_batch(

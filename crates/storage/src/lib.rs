@@ -9,4 +9,4 @@ pub use data_directory::{
     DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
 };
 pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer};
-pub use wal::{Wal, WalError, WalOptions, WalReader};
+pub use wal::{Wal, WalError, WalMaintainer, WalOptions, WalReader};

@@ -11,6 +11,7 @@ pub fn build_lane_status(is_voter: bool, closed_round: u64) -> Vec<Response> {
         is_voter,
         is_admitting: false,
         id_copy_percent: None,
+        first_index: LogIndex(1),
         last_index: LogIndex(closed_round),
         commit_index: LogIndex(0),
         closed_round: Round(closed_round),

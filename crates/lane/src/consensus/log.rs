@@ -30,6 +30,8 @@ pub enum LogRead {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Log {
+    /// The last entry that is no longer on disk, or 0.
+    trimmed_index: LogIndex,
     /// The entry that precedes `entries`.
     base: LogPoint,
     entries: VecDeque<Entry>,
@@ -55,6 +57,7 @@ impl Log {
     pub(super) fn from_checkpoint(checkpoint: LaneCheckpoint) -> Log {
         let LaneCheckpoint { point, voters, voters_index, totals, headers, .. } = checkpoint;
         Log {
+            trimmed_index: point.id.index,
             base: point,
             last: point,
             commit_index: point.id.index,
@@ -86,6 +89,15 @@ impl Log {
     /// Returns the voters of the last membership change, whether or not it is committed.
     pub fn get_voters(&self) -> &[MemberId] {
         self.get_membership_at(self.last.id.index).1
+    }
+
+    /// Returns the lowest index that is not trimmed from the disk.
+    pub fn get_first_index(&self) -> LogIndex {
+        self.trimmed_index.next()
+    }
+
+    pub(super) fn set_first_index(&mut self, index: LogIndex) {
+        self.trimmed_index = LogIndex(index.0 - 1);
     }
 
     pub fn get_last(&self) -> LogPoint {

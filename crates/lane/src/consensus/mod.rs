@@ -132,6 +132,20 @@ impl Member {
         }
     }
 
+    /// Returns the records that restore this member, but for its identity and uncommitted entries.
+    pub fn build_checkpoint_records(&self) -> impl Iterator<Item = WalRecord> + use<> {
+        let lane = self.lane;
+        let checkpoint = WalRecord::Checkpoint(self.log.build_checkpoint(lane).into());
+        let forgotten_term =
+            self.forgotten_term.map(|term| WalRecord::ForgottenTerm { lane, term });
+        [WalRecord::Term { lane, term: self.term }, checkpoint].into_iter().chain(forgotten_term)
+    }
+
+    /// States that the write-ahead log holds this lane's entries from `index` on, which is above 0.
+    pub fn set_first_index(&mut self, index: LogIndex) {
+        self.log.set_first_index(index);
+    }
+
     pub fn get_lane(&self) -> LaneId {
         self.lane
     }

@@ -110,6 +110,13 @@ impl Cluster {
         disk.files.modify_file(path, modify).expect("the file exists");
     }
 
+    /// Returns whether files of `node` were damaged, and its process has yet to verify all of them.
+    pub fn has_unverified_damage(&self, node: NodeId) -> bool {
+        let machine = &self.nodes[to_index(node)];
+        let lane = machine.process.as_ref().and_then(|process| process.lane.as_ref());
+        machine.disk.is_damaged && !lane.is_some_and(|lane| lane.host.is_scrubbed())
+    }
+
     /// Flips one random bit in the write-ahead log of `node`, if it has one.
     pub fn flip_random_bit(&mut self, node: NodeId) {
         let mut files = self.list_wal_files(node);

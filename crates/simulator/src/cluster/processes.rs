@@ -207,6 +207,8 @@ impl Cluster {
             machine.state = state;
         }
         if let Some(mut lane) = machine.process.take().and_then(|process| process.lane) {
+            lane.workers.interrupt_maintenance(&machine.disk, &mut self.random, &mut self.oracle);
+            machine.disk.reset_failure();
             if let Some(operation_count) = operation_count {
                 lane.workers.interrupt_sync(operation_count, &machine.disk, &mut self.oracle);
             }
@@ -260,7 +262,13 @@ impl Cluster {
         let options = StorageOptions {
             disk: Arc::new(disk.files.clone()),
             path: Path::new(DATA_PATH),
-            wal: WalOptions { segment_bytes, use_background_thread: false, ..Default::default() },
+            wal: WalOptions {
+                segment_bytes,
+                sparse_segment_bytes: (segment_bytes / 2)
+                    .min(WalOptions::default().sparse_segment_bytes),
+                use_background_thread: false,
+                ..Default::default()
+            },
             hasher,
             new_directory_id: self.random.random(),
         };
@@ -281,6 +289,8 @@ impl Cluster {
         let log_ends: Vec<_> = log_ends.collect();
         self.oracle.check_recovery(node.id, &log_ends);
 
+        let is_packed = old_files.iter().any(|file| file.0.extension() == Some("pack".as_ref()));
+        self.oracle.coverage.record_if(RareState::RecoveryAfterPackedSegment, is_packed);
         let mut files = old_files.iter().zip(disk.list_wal_files());
         let is_torn = log_ends.iter().any(|(_, end)| end.index.0 > 0)
             && files.any(|(old, new)| old.0 == new.0 && old.1 > new.1);

@@ -100,7 +100,9 @@ impl<'a> FaultInjector<'a> {
 
     pub fn update_lost_nodes(&mut self) {
         (self.lost_nodes).retain(|&node| {
-            self.damaged_nodes.contains(&node) || !self.cluster.is_full_voter(node)
+            self.damaged_nodes.contains(&node)
+                || self.cluster.has_unverified_damage(node)
+                || !self.cluster.is_full_voter(node)
         });
     }
 

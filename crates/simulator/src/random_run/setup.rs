@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ClientId, Role, Settings};
+use lanecast_protocol::{ClientId, RetentionConfig, Role, Settings};
 use rand::RngExt;
 
 use super::{choose_item, draw_duration};
@@ -25,7 +25,10 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         replica_count: choose_item(random, &[2, 2, 2, 3]),
         gateway_count: choose_item(random, &[0, 0, 2]),
         aggregator_count: choose_item(random, &[0, 0, 2]),
-        retention: defaults.retention,
+        retention: RetentionConfig {
+            checkpoint_interval_s: choose_item(random, &[0.05, 0.05, 0.3, 5.0]),
+            ..defaults.retention
+        },
         settings: Settings {
             round_ms,
             failure_timeout_ms: defaults.settings.failure_timeout_ms.max(3 * round_ms),

@@ -127,6 +127,11 @@ impl IdIndex {
         self.shared.lock_state().get_indexed_through(lane)
     }
 
+    /// Returns the log index through which all batches of `lane` survive a crash, or 0.
+    pub fn get_durable_through(&self, lane: LaneId) -> LogIndex {
+        self.shared.lock_state().catalog.get_indexed_through(lane)
+    }
+
     /// Inserts the records of the entry at `log_index`, which must be above
     /// `get_indexed_through(lane)`. `records` may be empty; they are in order of position, and their
     /// keys must be new to `lane`.

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use lanecast_protocol::{LaneId, LogIndex};
+use lanecast_protocol::{LaneCheckpoint, LaneId, LogIndex};
 
 /// The reason why the write-ahead log cannot be opened, written or read.
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +26,15 @@ pub enum WalError {
     IndexGap { lane: LaneId, index: LogIndex, last_index: LogIndex },
     #[error("entries {first}..={last} of lane={lane} are not within the synced 1..={last_index}")]
     OutOfRange { lane: LaneId, first: LogIndex, last: LogIndex, last_index: LogIndex },
+    #[error("entry index={index} of lane={} is trimmed, through {}", base.lane, base.point.id.index)]
+    Trimmed { index: LogIndex, base: Box<LaneCheckpoint> },
+}
+
+impl WalError {
+    /// Returns whether data that was synced is missing or damaged.
+    pub fn is_data_loss(&self) -> bool {
+        matches!(self, WalError::Missing { .. } | WalError::Damaged { .. })
+    }
 }
 
 /// Adds the operation and the path to an I/O error.

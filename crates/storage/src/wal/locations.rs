@@ -1,238 +1,219 @@
 //! The map from a lane and an index to the latest synced version of that entry.
 //!
-//! A lane's log is a sequence of spans, one per segment. A span is a sequence of runs: one stored
-//! entry and the implied skips after it. Each span and run ends where the next one starts.
-//!
-//! The runs of a sealed segment move to an index file, so memory grows with the number of segments
-//! and not of entries. Index files are a cache: they are never synced, their checksums stay in
-//! memory, and recovery rewrites them.
+//! A lane's log is a sequence of spans, at most one per segment, each of which ends where the next
+//! one starts. The runs of the segments that recovery would replay are in memory. Of a cold segment
+//! only the start of each span is, and after a restart only once a read has reached back to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::{Buf, BufMut};
-use crc_fast::crc32_iscsi;
-use lanecast_protocol::{LaneId, LogIndex};
+use lanecast_protocol::{LaneCheckpoint, LaneId, LogIndex};
 
-use super::error::{IoContext, WalError};
-use super::record::EntryLocation;
-use super::segment::SegmentDirectory;
-use crate::disk::OpenMode;
+use super::cold_segment::SegmentSummary;
+use super::error::WalError;
+use super::manifest::{LaneBounds, Manifest, SegmentStart};
+use super::record::{EntryLocation, LogChange};
+use super::segment_index::{SegmentIndex, Span};
 
-const ENCODED_RUN_BYTES: usize = 16;
-
-/// A stored entry at `first_index`, and the implied skips after it.
-#[derive(Clone, Copy)]
-pub(super) struct Run {
-    pub first_index: LogIndex,
-    pub offset: u32,
-    pub stored_bytes: u32,
+/// Where the start of a range of entries is.
+pub(super) enum Location {
+    Resident {
+        sequence: u64,
+        span: Span,
+    },
+    Cold {
+        sequence: u64,
+        indexes: RangeInclusive<LogIndex>,
+    },
+    /// Unknown until [`LocationIndex::add_cold_segment`] has been called for `sequence`.
+    Unloaded {
+        sequence: u64,
+    },
 }
 
-/// Consecutive runs of one segment.
-pub(super) struct RunSelection {
-    pub sequence: u64,
-    pub runs: Vec<Run>,
-    /// The last selected index of the last run.
-    pub last_index: LogIndex,
-}
-
-/// The runs of one lane in an index file.
-#[derive(Clone, Copy)]
-struct IndexBlock {
-    offset: u32,
-    byte_count: u32,
-    checksum: u32,
-}
-
-enum Runs {
-    Resident(Vec<Run>),
-    Evicted(IndexBlock),
-}
-
-struct Span {
+struct SpanStart {
     first_index: LogIndex,
     sequence: u64,
-    runs: Runs,
 }
 
 #[derive(Default)]
 struct LaneLocations {
-    last_index: LogIndex,
-    spans: Vec<Span>,
+    bounds: LaneBounds,
+    spans: VecDeque<SpanStart>,
 }
 
 impl LaneLocations {
-    fn insert_entry(&mut self, sequence: u64, location: EntryLocation) {
-        let EntryLocation { index: first_index, offset, stored_bytes, .. } = location;
-        self.last_index = first_index;
-        let Some(stored_bytes) = stored_bytes else { return };
-        let run = Run { first_index, offset, stored_bytes };
-        while self.spans.pop_if(|span| span.first_index >= first_index).is_some() {}
-        match self.spans.last_mut() {
-            Some(Span { sequence: last_sequence, runs: Runs::Resident(runs), .. })
-                if *last_sequence == sequence =>
-            {
-                while runs.pop_if(|run| run.first_index >= first_index).is_some() {}
-                runs.push(run);
+    fn apply_change(&mut self, sequence: u64, change: &LogChange) {
+        match *change {
+            LogChange::Restart(ref checkpoint) => {
+                self.bounds.advance_base(checkpoint);
+                self.bounds.last_index = checkpoint.point.id.index;
+                self.spans.clear();
             }
-            _ => self.spans.push(Span { first_index, sequence, runs: Runs::Resident(vec![run]) }),
+            LogChange::Entry(EntryLocation { index: first_index, .. }) => {
+                self.bounds.last_index = first_index;
+                while self.spans.pop_back_if(|span| span.first_index >= first_index).is_some() {}
+                if self.spans.back().is_none_or(|span| span.sequence != sequence) {
+                    self.spans.push_back(SpanStart { first_index, sequence });
+                }
+            }
         }
-    }
-
-    fn find_span(&mut self, sequence: u64) -> Option<&mut Span> {
-        let position = self.spans.binary_search_by_key(&sequence, |span| span.sequence).ok()?;
-        Some(&mut self.spans[position])
     }
 }
 
-/// Shared by the writer and the readers. Its lock is never held during I/O.
-#[derive(Default)]
+/// A segment that recovery would replay.
+#[derive(Clone)]
+pub(super) struct ResidentSegment {
+    pub start: SegmentStart,
+    pub index: Arc<SegmentIndex>,
+}
+
+struct State {
+    lanes: BTreeMap<LaneId, LaneLocations>,
+    /// Consecutive segments, ending with the open one.
+    resident: VecDeque<ResidentSegment>,
+    /// `lanes` has the spans of the segments from this one on.
+    loaded_sequence: u64,
+    first_sequence: u64,
+    record_count: u64,
+}
+
+/// Shared by the writer, the readers and the maintainer. Its lock is never held during I/O.
 pub(super) struct LocationIndex {
-    lanes: Mutex<BTreeMap<LaneId, LaneLocations>>,
+    state: Mutex<State>,
 }
 
 impl LocationIndex {
-    pub fn get_last_index(&self, lane: LaneId) -> LogIndex {
-        self.lock_lanes().get(&lane).map_or(LogIndex(0), |lane| lane.last_index)
+    /// Creates the index of a log that ends where the replay of `manifest` starts.
+    pub fn new(manifest: &Manifest) -> LocationIndex {
+        let start = manifest.replay_start.clone();
+        let lanes = (start.bounds.iter()).map(|(&lane, it)| {
+            (lane, LaneLocations { bounds: it.clone(), spans: VecDeque::new() })
+        });
+        let state = State {
+            lanes: lanes.collect(),
+            loaded_sequence: start.sequence,
+            first_sequence: manifest.first_sequence,
+            record_count: start.record_count,
+            resident: [ResidentSegment { start, index: Arc::default() }].into(),
+        };
+        LocationIndex { state: Mutex::new(state) }
     }
 
-    /// Adds the entries of a synced group. Requires that none of them leaves a gap.
-    pub fn insert_entries(&self, sequence: u64, locations: &[EntryLocation]) {
-        let mut lanes = self.lock_lanes();
-        for &location in locations {
-            lanes.entry(location.lane).or_default().insert_entry(sequence, location);
+    pub fn get_last_index(&self, lane: LaneId) -> LogIndex {
+        self.lock_state().lanes.get(&lane).map_or(LogIndex(0), |lane| lane.bounds.last_index)
+    }
+
+    pub fn get_base(&self, lane: LaneId) -> Option<Box<LaneCheckpoint>> {
+        self.lock_state().lanes.get(&lane)?.bounds.base.clone()
+    }
+
+    pub fn get_record_count(&self) -> u64 {
+        self.lock_state().record_count
+    }
+
+    /// Adds `record_count` synced records of the open segment. None of `changes` may leave a gap.
+    pub fn add_records(&self, record_count: u64, changes: &[LogChange]) {
+        let state = &mut *self.lock_state();
+        state.record_count += record_count;
+        let ResidentSegment { start, index } = state.resident.back_mut().expect("an open segment");
+        let index = Arc::make_mut(index);
+        for change in changes {
+            index.apply_change(change);
+            state.lanes.entry(change.get_lane()).or_default().apply_change(start.sequence, change);
         }
     }
 
-    /// Returns the run that holds the start of `indexes`, which must be a synced entry, and the
-    /// later runs of its segment, until `indexes` ends or their records exceed `bytes_max`.
-    pub fn select_runs(
+    /// Seals the open segment, and opens its successor `sequence`.
+    pub fn start_segment(&self, sequence: u64) {
+        let mut state = self.lock_state();
+        let bounds = state.lanes.iter().map(|(&lane, it)| (lane, it.bounds.clone())).collect();
+        let start = SegmentStart { sequence, record_count: state.record_count, bounds };
+        state.resident.push_back(ResidentSegment { start, index: Arc::default() });
+    }
+
+    /// Returns the resident segments that hold none of the records after the first `record_count`,
+    /// and the start of the next one.
+    pub fn find_segments_before(&self, record_count: u64) -> (Vec<ResidentSegment>, SegmentStart) {
+        let state = self.lock_state();
+        let is_before = |segment: &ResidentSegment| segment.start.record_count <= record_count;
+        let count = state.resident.partition_point(is_before).saturating_sub(1);
+        (state.resident.range(..count).cloned().collect(), state.resident[count].start.clone())
+    }
+
+    /// Forgets what the durable `manifest` has made cold or trimmed.
+    pub fn apply_manifest(&self, manifest: &Manifest) {
+        let Manifest { first_sequence, replay_start, .. } = manifest;
+        let mut state = self.lock_state();
+        state.first_sequence = *first_sequence;
+        while state.resident.pop_front_if(|it| it.start.sequence < replay_start.sequence).is_some()
+        {
+        }
+        for base in replay_start.iter_bases() {
+            let locations = state.lanes.entry(base.lane).or_default();
+            locations.bounds.advance_base(base);
+            while locations.spans.pop_front_if(|span| span.sequence < *first_sequence).is_some() {}
+        }
+    }
+
+    /// Adds those spans of the cold segment `sequence` that later segments have not replaced.
+    pub fn add_cold_segment(&self, sequence: u64, summary: &SegmentSummary) {
+        let mut state = self.lock_state();
+        if state.loaded_sequence != sequence + 1 {
+            return;
+        }
+        state.loaded_sequence = sequence;
+        for (lane, span) in summary {
+            let first_index = span.first_index;
+            if let Some(LaneLocations { bounds, spans }) = state.lanes.get_mut(lane)
+                && first_index <= bounds.last_index
+                && spans.front().is_none_or(|next| first_index < next.first_index)
+            {
+                spans.push_front(SpanStart { first_index, sequence });
+            }
+        }
+    }
+
+    /// Locates the entries from the start of `indexes` to the end of their span. Resident runs are
+    /// selected until their records exceed `bytes_max`.
+    pub fn locate_entries(
         &self,
-        directory: &SegmentDirectory,
         lane: LaneId,
         indexes: RangeInclusive<LogIndex>,
         bytes_max: usize,
-    ) -> Result<RunSelection, WalError> {
+    ) -> Result<Location, WalError> {
         let (first, last) = indexes.into_inner();
-        let lanes = self.lock_lanes();
-        let (last_index, spans) = match lanes.get(&lane) {
-            Some(locations) => (locations.last_index, &locations.spans[..]),
-            None => (LogIndex(0), &[][..]),
+        let (state, empty) = (self.lock_state(), LaneLocations::default());
+        let LaneLocations { bounds, spans } = state.lanes.get(&lane).unwrap_or(&empty);
+        let out_of_range =
+            WalError::OutOfRange { lane, first, last, last_index: bounds.last_index };
+        if !(LogIndex(1)..=last.min(bounds.last_index)).contains(&first) {
+            return Err(out_of_range);
+        }
+        if let Some(base) = bounds.base.as_ref().filter(|base| first <= base.point.id.index) {
+            return Err(WalError::Trimmed { index: first, base: base.clone() });
+        }
+        let next_position = spans.partition_point(|span| span.first_index <= first);
+        let Some(position) = next_position.checked_sub(1) else {
+            let sequence = state.loaded_sequence.checked_sub(1);
+            let sequence = sequence.filter(|&sequence| sequence >= state.first_sequence);
+            return sequence.map(|sequence| Location::Unloaded { sequence }).ok_or(out_of_range);
         };
-        if !(LogIndex(1)..=last.min(last_index)).contains(&first) {
-            return Err(WalError::OutOfRange { lane, first, last, last_index });
-        }
-        let position = spans.partition_point(|span| span.first_index <= first) - 1;
-        let span_last_index =
-            spans.get(position + 1).map_or(last_index, |next| LogIndex(next.first_index.0 - 1));
-        let indexes = first..=last.min(span_last_index);
-        let sequence = spans[position].sequence;
-        match spans[position].runs {
-            Runs::Resident(ref runs) => Ok(select_from_span(sequence, runs, indexes, bytes_max)),
-            Runs::Evicted(block) => {
-                drop(lanes);
-                let runs = read_index_block(directory, sequence, block)?;
-                Ok(select_from_span(sequence, &runs, indexes, bytes_max))
+        let span_last_index = spans
+            .get(next_position)
+            .map_or(bounds.last_index, |next| LogIndex(next.first_index.0 - 1));
+        let (sequence, indexes) = (spans[position].sequence, first..=last.min(span_last_index));
+        Ok(match sequence.checked_sub(state.resident[0].start.sequence) {
+            Some(offset) => {
+                let span = &state.resident[offset as usize].index.spans[&lane];
+                Location::Resident { sequence, span: span.select_runs(indexes, bytes_max) }
             }
-        }
+            None => Location::Cold { sequence, indexes },
+        })
     }
 
-    /// Moves the runs of the sealed segment `sequence` to its index file, unless they are there.
-    pub fn evict_runs(&self, directory: &SegmentDirectory, sequence: u64) -> Result<(), WalError> {
-        let (mut bytes, mut blocks) = (Vec::new(), Vec::new());
-        for (&lane, locations) in self.lock_lanes().iter_mut() {
-            if let Some(Span { runs: Runs::Resident(runs), .. }) = locations.find_span(sequence) {
-                blocks.push((lane, encode_index_block(runs, &mut bytes)));
-            }
-        }
-        if blocks.is_empty() {
-            return Ok(());
-        }
-        let path = directory.get_index_path(sequence);
-        (directory.disk.open_file(&path, OpenMode::Create))
-            .and_then(|file| file.write_at(&bytes, 0))
-            .add_context("write", &path)?;
-
-        let mut lanes = self.lock_lanes();
-        for (lane, block) in blocks {
-            // The writer may have replaced the whole span in the meantime.
-            if let Some(span) = lanes.get_mut(&lane).and_then(|lane| lane.find_span(sequence)) {
-                span.runs = Runs::Evicted(block);
-            }
-        }
-        Ok(())
+    fn lock_state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no thread panics while it holds the location index")
     }
-
-    fn lock_lanes(&self) -> MutexGuard<'_, BTreeMap<LaneId, LaneLocations>> {
-        self.lanes.lock().expect("no thread panics while it holds the location index")
-    }
-}
-
-/// Checks that an entry at `index` may follow a log that ends at `last_index`.
-pub(super) fn check_continuity(
-    lane: LaneId,
-    index: LogIndex,
-    last_index: LogIndex,
-) -> Result<(), WalError> {
-    if (1..=last_index.next().0).contains(&index.0) {
-        return Ok(());
-    }
-    Err(WalError::IndexGap { lane, index, last_index })
-}
-
-fn select_from_span(
-    sequence: u64,
-    runs: &[Run],
-    indexes: RangeInclusive<LogIndex>,
-    bytes_max: usize,
-) -> RunSelection {
-    let (first, mut last_index) = indexes.into_inner();
-    let start = runs.partition_point(|run| run.first_index <= first) - 1;
-    let mut end = start + 1;
-    let mut selected_bytes = runs[start].stored_bytes as usize;
-    while let Some(run) = runs.get(end).filter(|run| run.first_index <= last_index) {
-        if selected_bytes > bytes_max {
-            last_index = LogIndex(run.first_index.0 - 1);
-            break;
-        }
-        selected_bytes += run.stored_bytes as usize;
-        end += 1;
-    }
-    RunSelection { sequence, runs: runs[start..end].to_vec(), last_index }
-}
-
-fn encode_index_block(runs: &[Run], output: &mut Vec<u8>) -> IndexBlock {
-    let offset = output.len();
-    for run in runs {
-        output.put_u64_le(run.first_index.0);
-        output.put_u32_le(run.offset);
-        output.put_u32_le(run.stored_bytes);
-    }
-    let block = &output[offset..];
-    let checksum = crc32_iscsi(block);
-    IndexBlock { offset: offset as u32, byte_count: block.len() as u32, checksum }
-}
-
-fn read_index_block(
-    directory: &SegmentDirectory,
-    sequence: u64,
-    block: IndexBlock,
-) -> Result<Vec<Run>, WalError> {
-    let (path, offset) = (directory.get_index_path(sequence), u64::from(block.offset));
-    let mut bytes = vec![0; block.byte_count as usize];
-    (directory.disk.open_file(&path, OpenMode::Read))
-        .and_then(|file| file.read_at(&mut bytes, offset))
-        .add_context("read", &path)?;
-    if crc32_iscsi(&bytes) != block.checksum {
-        let reason = "the index block has a wrong checksum; a restart rebuilds it".to_owned();
-        return Err(WalError::Damaged { path, offset, reason });
-    }
-    let runs = bytes.chunks(ENCODED_RUN_BYTES).map(|mut fields| Run {
-        first_index: LogIndex(fields.get_u64_le()),
-        offset: fields.get_u32_le(),
-        stored_bytes: fields.get_u32_le(),
-    });
-    Ok(runs.collect())
 }

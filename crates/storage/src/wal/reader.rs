@@ -1,17 +1,16 @@
-//! Reads of one lane's synced entries, concurrent with the writer.
+//! Reads of one lane's synced entries, concurrent with the writer and the maintainer.
 
 use std::sync::Arc;
 
-use lanecast_protocol::{Entry, LaneId, LogIndex, WalRecord};
+use lanecast_protocol::{Entry, LaneCheckpoint, LaneId, LogIndex};
 
-use super::error::{IoContext, WalError};
-use super::locations::{LocationIndex, Run, RunSelection};
-use super::record::{build_next_skip, decode_stored_record};
-use super::segment::{Segment, SegmentDirectory};
-use crate::disk::OpenMode;
-
-/// Records that are at most this far apart are fetched from the device in one request.
-const PREFETCH_GAP_BYTES_MAX: u32 = 16 << 10;
+use super::cold_segment::{open_span, read_summary};
+use super::damage_marker::mark_if_damaged;
+use super::error::WalError;
+use super::locations::{Location, LocationIndex};
+use super::run_reader::RunReader;
+use super::segment::SegmentDirectory;
+use super::segment_index::Span;
 
 /// A handle for reading entries back from the log, from any thread.
 #[derive(Clone)]
@@ -21,11 +20,17 @@ pub struct WalReader {
 }
 
 impl WalReader {
+    /// Returns the checkpoint after which the log of `lane` starts, unless it starts at index 1.
+    pub fn get_base(&self, lane: LaneId) -> Option<Box<LaneCheckpoint>> {
+        self.locations.get_base(lane)
+    }
+
     /// Returns the latest version of the entries of `lane` from `first` on. It stops at `last`, at
     /// the last synced entry, or before their [`Entry::estimate_bytes`] would exceed `bytes_max`.
     ///
-    /// It returns at least one entry, or [`WalError::OutOfRange`] if `first` is not synced. Request
-    /// only committed entries: others may be replaced while they are read.
+    /// It returns at least one entry, or [`WalError::OutOfRange`] if `first` is not synced, or
+    /// [`WalError::Trimmed`]. Request only committed entries: others may be replaced while they are
+    /// read. Damage that a read finds also fails the next recovery.
     pub fn read_entries(
         &self,
         lane: LaneId,
@@ -33,54 +38,57 @@ impl WalReader {
         last: LogIndex,
         bytes_max: usize,
     ) -> Result<Vec<Entry>, WalError> {
-        let mut output = EntryOutput { entries: Vec::new(), free_bytes: bytes_max };
-        let mut next = first;
+        let directory = &*self.directory;
+        let _guard = directory.defer_removals();
+        let mut output = EntryOutput { entries: Vec::new(), next: first, free_bytes: bytes_max };
         loop {
-            let selection = self.locations.select_runs(
-                &self.directory,
-                lane,
-                next..=last,
-                output.free_bytes,
-            )?;
-            let is_complete = self.read_runs(lane, next, &selection, &mut output)?;
-            next = selection.last_index.next();
-            if !is_complete || next > last.min(self.locations.get_last_index(lane)) {
+            let free_bytes = output.free_bytes;
+            let location = self.locations.locate_entries(lane, output.next..=last, free_bytes)?;
+            let (sequence, result) = match location {
+                Location::Unloaded { sequence } => {
+                    let summary = read_summary(directory, sequence);
+                    let summary = mark_if_damaged(directory, sequence, summary)?;
+                    self.locations.add_cold_segment(sequence, &summary);
+                    continue;
+                }
+                Location::Resident { sequence, span } => {
+                    let reader = RunReader::open_groups(directory, sequence);
+                    (sequence, reader.and_then(|reader| output.add_span(&reader, lane, &span)))
+                }
+                Location::Cold { sequence, indexes } => {
+                    let result = open_span(directory, sequence, lane, &indexes).and_then(
+                        |(span, reader)| {
+                            output.add_span(&reader, lane, &span.select_runs(indexes, free_bytes))
+                        },
+                    );
+                    (sequence, result)
+                }
+            };
+            let is_complete = mark_if_damaged(directory, sequence, result)?;
+            if !is_complete || output.next > last.min(self.locations.get_last_index(lane)) {
                 return Ok(output.entries);
             }
         }
-    }
-
-    /// Adds the selected entries from `first` on to `output`, and returns whether all of them fit.
-    fn read_runs(
-        &self,
-        lane: LaneId,
-        first: LogIndex,
-        selection: &RunSelection,
-        output: &mut EntryOutput,
-    ) -> Result<bool, WalError> {
-        let segment = self.directory.open_segment(selection.sequence, OpenMode::Read)?;
-        prefetch_runs(&segment, &selection.runs);
-        let end_indexes = selection.runs[1..].iter().map(|run| run.first_index);
-        let end_indexes = end_indexes.chain([selection.last_index.next()]);
-        for (run, end_index) in selection.runs.iter().zip(end_indexes) {
-            let (stored_entry, round_step) = read_stored_entry(&segment, lane, run)?;
-            let entries = std::iter::successors(Some(stored_entry), |entry| {
-                (entry.index.next() < end_index).then(|| build_next_skip(entry, round_step))
-            });
-            if !entries.filter(|entry| entry.index >= first).all(|entry| output.try_push(entry)) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 }
 
 struct EntryOutput {
     entries: Vec<Entry>,
+    next: LogIndex,
     free_bytes: usize,
 }
 
 impl EntryOutput {
+    /// Adds the entries of `span` from `next` on, and returns whether all of them fit.
+    fn add_span(
+        &mut self,
+        reader: &RunReader,
+        lane: LaneId,
+        span: &Span,
+    ) -> Result<bool, WalError> {
+        reader.visit_entries(lane, span, |entry| entry.index < self.next || self.try_push(entry))
+    }
+
     /// Adds `entry` if it fits or is the first, and returns whether it did.
     fn try_push(&mut self, entry: Entry) -> bool {
         let entry_bytes = entry.estimate_bytes();
@@ -88,34 +96,8 @@ impl EntryOutput {
             return false;
         }
         self.free_bytes = self.free_bytes.saturating_sub(entry_bytes);
+        self.next = entry.index.next();
         self.entries.push(entry);
         true
-    }
-}
-
-/// A lane's records are scattered between those of other lanes. Requesting them all at once keeps
-/// the device's queue full without reading the other lanes.
-fn prefetch_runs(segment: &Segment, runs: &[Run]) {
-    let get_end = |run: &Run| run.offset + run.stored_bytes;
-    for range in runs.chunk_by(|run, next| next.offset - get_end(run) <= PREFETCH_GAP_BYTES_MAX) {
-        let (start, end) = (range[0].offset, get_end(&range[range.len() - 1]));
-        segment.file.prefetch_range(start.into(), (end - start).into());
-    }
-}
-
-/// Returns the first entry of `run` and the round step of its implied skips.
-fn read_stored_entry(segment: &Segment, lane: LaneId, run: &Run) -> Result<(Entry, u64), WalError> {
-    let (offset, index) = (u64::from(run.offset), run.first_index);
-    let mut bytes = vec![0; run.stored_bytes as usize];
-    segment.file.read_at(&mut bytes, offset).add_context("read", &segment.path)?;
-    match decode_stored_record(bytes.into()) {
-        Ok((WalRecord::Entry(entry), round_step)) if (entry.lane, entry.index) == (lane, index) => {
-            Ok((entry, round_step))
-        }
-        Ok(_) => {
-            let reason = format!("the record is not entry index={index} of lane={lane}");
-            Err(segment.build_damage_error(offset, reason))
-        }
-        Err(error) => Err(segment.build_damage_error(offset, error)),
     }
 }

@@ -10,9 +10,11 @@ use std::collections::BTreeMap;
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
 use lanecast_protocol::{
-    Batch, DecodeError, Entry, LaneId, LogIndex, Round, WalRecord, decode_message, encode_message,
+    Batch, DecodeError, Entry, LaneCheckpoint, LaneId, LogIndex, Round, WalRecord, decode_message,
+    encode_message,
 };
 
+use super::error::WalError;
 use super::group::GroupBuffer;
 
 const RECORD_HEADER_BYTES: usize = 8;
@@ -49,13 +51,45 @@ pub(super) struct EntryLocation {
     pub stored_bytes: Option<u32>,
 }
 
-impl EntryLocation {
-    /// Returns the location of `record` if it is an entry.
-    pub fn new(record: &WalRecord, offset: u64, record_bytes: usize) -> Option<EntryLocation> {
-        let WalRecord::Entry(Entry { lane, index, .. }) = *record else { return None };
-        let offset = u32::try_from(offset).expect("a segment is smaller than 4 GiB");
-        let stored_bytes = (record_bytes >= RECORD_HEADER_BYTES).then_some(record_bytes as u32);
-        Some(EntryLocation { lane, index, offset, stored_bytes })
+/// The effect of a record on the entries of its lane.
+pub(super) enum LogChange {
+    Entry(EntryLocation),
+    /// The lane has no entries, and continues after this checkpoint.
+    Restart(Box<LaneCheckpoint>),
+}
+
+impl LogChange {
+    pub fn new(record: &WalRecord, offset: u64, record_bytes: usize) -> Option<LogChange> {
+        match record {
+            &WalRecord::Entry(Entry { lane, index, .. }) => {
+                let offset = u32::try_from(offset).expect("a segment is smaller than 4 GiB");
+                let stored_bytes =
+                    (record_bytes >= RECORD_HEADER_BYTES).then_some(record_bytes as u32);
+                Some(LogChange::Entry(EntryLocation { lane, index, offset, stored_bytes }))
+            }
+            WalRecord::Checkpoint(checkpoint) => Some(LogChange::Restart(checkpoint.clone())),
+            _ => None,
+        }
+    }
+
+    pub fn get_lane(&self) -> LaneId {
+        match self {
+            LogChange::Entry(location) => location.lane,
+            LogChange::Restart(checkpoint) => checkpoint.lane,
+        }
+    }
+
+    /// Checks that this change may follow a log that ends at `last_index`, and returns the new end.
+    pub fn check_continuity(&self, last_index: LogIndex) -> Result<LogIndex, WalError> {
+        match *self {
+            LogChange::Restart(ref checkpoint) => Ok(checkpoint.point.id.index),
+            LogChange::Entry(EntryLocation { lane, index, .. }) => {
+                match index.0.checked_sub(1).filter(|&previous| previous <= last_index.0) {
+                    Some(_) => Ok(index),
+                    None => Err(WalError::IndexGap { lane, index, last_index }),
+                }
+            }
+        }
     }
 }
 
@@ -156,6 +190,8 @@ impl RecordCodec {
             let has_next_skip = entry.batch.is_empty() && entry.index.0 < u64::MAX;
             let next_skip = has_next_skip.then(|| build_next_skip(entry, round_step));
             self.tails.insert(entry.lane, LaneTail { round: entry.round, round_step, next_skip });
+        } else if let WalRecord::Checkpoint(checkpoint) = record {
+            self.tails.remove(&checkpoint.lane);
         }
     }
 

@@ -1,8 +1,9 @@
 //! The names and headers of segment files.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use bytes::{Buf, BufMut};
 use crc_fast::crc32_iscsi;
@@ -16,9 +17,35 @@ use crate::{DataDirectory, NodeIdentity};
 
 const MAGIC: &[u8; 8] = b"LANE-WAL";
 const FORMAT_VERSION: u32 = 1;
+const UNCHECKED_READ_BYTES_MAX: u32 = 256 << 10;
 
 /// The offset of a segment's first group.
 pub(super) const SEGMENT_HEADER_BYTES: u64 = SECTOR_BYTES as u64;
+
+/// The files that a segment can have.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum FileKind {
+    Groups,
+    Index,
+    Packed,
+    /// A checkpoint that ends in the segment, to which the log can be trimmed.
+    TrimPoint,
+    DamageMarker,
+}
+
+impl FileKind {
+    const ALL: [FileKind; 5] = [
+        FileKind::Groups,
+        FileKind::Index,
+        FileKind::Packed,
+        FileKind::TrimPoint,
+        FileKind::DamageMarker,
+    ];
+
+    fn get_extension(self) -> &'static str {
+        ["wal", "index", "pack", "checkpoint", "damaged"][self as usize]
+    }
+}
 
 /// An open segment file.
 pub(super) struct Segment {
@@ -32,6 +59,36 @@ impl Segment {
         self.file.get_length().add_context("read the length of", &self.path)
     }
 
+    /// Reads a range, which is damage if it extends past the end of the file.
+    pub fn read_range(&self, offset: u64, byte_count: u32) -> Result<Vec<u8>, WalError> {
+        let build_error = || {
+            self.build_damage_error(offset, format!("the file lacks byte_count={byte_count} here"))
+        };
+        // A length from a damaged file must not cause a large allocation.
+        if byte_count > UNCHECKED_READ_BYTES_MAX && u64::from(byte_count) > self.get_length()? {
+            return Err(build_error());
+        }
+        let mut bytes = vec![0; byte_count as usize];
+        match self.file.read_at(&mut bytes, offset) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(build_error()),
+            result => result.add_context("read", &self.path).map(|()| bytes),
+        }
+    }
+
+    /// Reads a range whose CRC-32C must be `checksum`.
+    pub fn read_checked_range(
+        &self,
+        offset: u64,
+        byte_count: u32,
+        checksum: u32,
+    ) -> Result<Vec<u8>, WalError> {
+        let bytes = self.read_range(offset, byte_count)?;
+        if crc32_iscsi(&bytes) != checksum {
+            return Err(self.build_damage_error(offset, "the block has a wrong checksum"));
+        }
+        Ok(bytes)
+    }
+
     pub fn build_damage_error(&self, offset: u64, reason: impl ToString) -> WalError {
         WalError::Damaged { path: self.path.clone(), offset, reason: reason.to_string() }
     }
@@ -41,8 +98,11 @@ impl Segment {
 pub(super) struct SegmentDirectory {
     pub disk: Arc<dyn Disk>,
     pub directory_id: u64,
+    pub path: PathBuf,
     identity: NodeIdentity,
-    path: PathBuf,
+    /// Each read of entries holds it for reading.
+    removal_lock: RwLock<()>,
+    repair_lock: Mutex<()>,
 }
 
 impl SegmentDirectory {
@@ -52,6 +112,8 @@ impl SegmentDirectory {
             directory_id: directory.directory_id,
             identity: directory.identity,
             path: directory.get_path().join(super::DIRECTORY_NAME),
+            removal_lock: RwLock::default(),
+            repair_lock: Mutex::default(),
         }
     }
 
@@ -70,26 +132,59 @@ impl SegmentDirectory {
         }
     }
 
-    pub fn get_index_path(&self, sequence: u64) -> PathBuf {
-        self.get_segment_path(sequence).with_extension("index")
+    pub fn get_file_path(&self, sequence: u64, kind: FileKind) -> PathBuf {
+        self.path.join(format!("{sequence:012}.{}", kind.get_extension()))
     }
 
-    /// Returns the highest sequence number among the segment files.
-    pub fn find_last_sequence(&self) -> Result<Option<u64>, WalError> {
+    pub fn list_files(&self) -> Result<BTreeSet<(u64, FileKind)>, WalError> {
         let names = self.disk.list_directory(&self.path).add_context("list", &self.path)?;
-        Ok(names.iter().filter_map(|name| name.strip_suffix(".wal")?.parse().ok()).max())
+        let parse_name = |name: &String| {
+            let (sequence, extension) = name.split_once('.')?;
+            let kind = FileKind::ALL.into_iter().find(|kind| kind.get_extension() == extension)?;
+            Some((sequence.parse().ok()?, kind))
+        };
+        Ok(names.iter().filter_map(parse_name).collect())
+    }
+
+    /// Makes the creates, renames and removals in the directory durable.
+    pub fn sync_names(&self) -> Result<(), WalError> {
+        self.disk.sync_directory(&self.path).add_context("sync", &self.path)
+    }
+
+    /// Removes a file if it exists.
+    pub fn remove_file(&self, sequence: u64, kind: FileKind) -> Result<(), WalError> {
+        let path = self.get_file_path(sequence, kind);
+        match self.disk.remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.add_context("remove", &path),
+        }
+    }
+
+    /// Keeps [`SegmentDirectory::wait_for_readers`] from returning while the guard exists.
+    pub fn defer_removals(&self) -> RwLockReadGuard<'_, ()> {
+        self.removal_lock.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Waits for the reads that may still use outdated locations.
+    pub fn wait_for_readers(&self) {
+        drop(self.removal_lock.write());
+    }
+
+    /// Keeps two threads from rebuilding the same file.
+    pub fn lock_repair(&self) -> MutexGuard<'_, ()> {
+        self.repair_lock.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Durably creates a segment without groups, and opens it for appending.
     pub fn create_segment(&self, sequence: u64) -> Result<Segment, WalError> {
-        let path = self.get_segment_path(sequence);
+        let path = self.get_file_path(sequence, FileKind::Groups);
         write_file_atomically(&*self.disk, &path, &self.encode_header(sequence))
             .add_context("create", &path)?;
         self.open_segment(sequence, OpenMode::Append)
     }
 
     pub fn open_segment(&self, sequence: u64, mode: OpenMode) -> Result<Segment, WalError> {
-        let path = self.get_segment_path(sequence);
+        let path = self.get_file_path(sequence, FileKind::Groups);
         let file = self.disk.open_file(&path, mode).add_context("open", &path)?;
         Ok(Segment { sequence, path, file })
     }
@@ -116,11 +211,7 @@ impl SegmentDirectory {
         check_field(segment, "sequence", segment.sequence, fields.get_u64_le())
     }
 
-    fn get_segment_path(&self, sequence: u64) -> PathBuf {
-        self.path.join(format!("{sequence:012}.wal"))
-    }
-
-    fn encode_header(&self, sequence: u64) -> Vec<u8> {
+    pub fn encode_header(&self, sequence: u64) -> Vec<u8> {
         let mut header = MAGIC.to_vec();
         header.put_u32_le(FORMAT_VERSION);
         header.put_slice(&self.identity.cluster_id.0);

@@ -8,9 +8,11 @@ use lanecast_protocol::{LaneId, LogIndex, WalRecord};
 
 use super::error::{IoContext, WalError};
 use super::group::{GROUP_BYTES_MAX, GROUP_HEADER_BYTES, GroupAddress, GroupBuffer};
-use super::locations::{LocationIndex, check_continuity};
+use super::locations::LocationIndex;
+use super::maintainer::{WalMaintainer, is_sparse};
+use super::manifest::Manifest;
 use super::reader::WalReader;
-use super::record::EntryLocation;
+use super::record::LogChange;
 use super::recovery::{OpenSegment, recover_log};
 use super::segment::{Segment, SegmentDirectory};
 use crate::DataDirectory;
@@ -18,6 +20,10 @@ use crate::disk::DirectoryLock;
 
 /// Keeps offsets within a segment in 32 bits.
 const SEGMENT_BYTES_MAX: u64 = 1 << 30;
+/// The size at which a mostly empty segment is sealed rises by `sparse_segment_bytes` after each
+/// such number of segments, up to `SPARSE_FACTOR_MAX` times that.
+const SPARSE_GROWTH_SEGMENT_COUNT: u64 = 32;
+const SPARSE_FACTOR_MAX: u64 = 16;
 
 /// Settings that do not affect the format: a log can be reopened with other values.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +32,9 @@ pub struct WalOptions {
     pub segment_bytes: u64,
     /// A segment is also sealed at this many stored entries, each of which takes 16 bytes of memory.
     pub segment_entry_count: usize,
+    /// A mostly empty segment is sealed at this size, so that it can be packed. The size rises with
+    /// the length of the history, up to 16 times, which keeps the number of files down.
+    pub sparse_segment_bytes: u64,
     /// Prepares the next segment on another thread. Turn it off for deterministic simulation.
     pub use_background_thread: bool,
 }
@@ -35,6 +44,7 @@ impl Default for WalOptions {
         WalOptions {
             segment_bytes: 256 << 20,
             segment_entry_count: 128 << 10,
+            sparse_segment_bytes: 1 << 20,
             use_background_thread: true,
         }
     }
@@ -48,6 +58,10 @@ enum NextSegment {
 }
 
 impl NextSegment {
+    fn is_ready(&self) -> bool {
+        !matches!(self, NextSegment::Preparing(thread) if !thread.is_finished())
+    }
+
     fn wait_until_ready(self) -> Result<Segment, WalError> {
         match self {
             NextSegment::Preparing(thread) => thread.join().expect("preparing does not panic"),
@@ -67,15 +81,17 @@ pub struct Wal {
     /// The last index of each lane written since opening, including the group under construction.
     last_indexes: BTreeMap<LaneId, LogIndex>,
     group: GroupBuffer,
-    group_locations: Vec<EntryLocation>,
+    group_changes: Vec<LogChange>,
+    maintainer: Option<WalMaintainer>,
     /// The first error. After a failed write or sync, the state of the file is unknown.
     failure: Option<String>,
     _lock: DirectoryLock,
 }
 
 impl Wal {
-    /// Passes every record of the log to `on_record`, in order. Each is durable when it is passed.
-    /// After an error, the caller must discard the records that it received.
+    /// Passes the records of the log to `on_record`, in order, with the stored checkpoint in place of
+    /// those that it covers. Each is durable when it is passed. After an error, the caller must
+    /// discard the records that it received.
     pub fn open(
         directory: &DataDirectory,
         on_record: &mut dyn FnMut(WalRecord),
@@ -93,23 +109,38 @@ impl Wal {
         assert!(segment_bytes <= SEGMENT_BYTES_MAX, "segment_bytes={segment_bytes} exceeds 1 GiB");
         let directory = Arc::new(SegmentDirectory::new(directory));
         let lock = directory.lock()?;
-        let locations = Arc::new(LocationIndex::default());
-        let open = recover_log(&directory, &locations, on_record)?;
+        let manifest = Manifest::read(&directory)?;
+        let locations = Arc::new(LocationIndex::new(&manifest));
+        let reader = WalReader { directory: directory.clone(), locations: locations.clone() };
+        let files = directory.list_files()?;
+        let open = recover_log(&reader, &manifest, &files, on_record)?;
+        let maintainer = WalMaintainer::new(directory.clone(), locations.clone(), manifest, &files);
         let group = GroupBuffer::new(directory.allocate_buffer(GROUP_BYTES_MAX)?);
         let wal = Wal {
             options,
-            directory: Arc::clone(&directory),
-            locations: Arc::clone(&locations),
+            directory,
+            locations,
             open,
             next_segment: None,
             pending_records: VecDeque::new(),
             last_indexes: BTreeMap::new(),
             group,
-            group_locations: Vec::new(),
+            group_changes: Vec::new(),
+            maintainer: Some(maintainer),
             failure: None,
             _lock: lock,
         };
-        Ok((wal, WalReader { directory, locations }))
+        Ok((wal, reader))
+    }
+
+    /// Returns the log's maintainer, once. It must not be used after the [`Wal`] is dropped.
+    pub fn take_maintainer(&mut self) -> WalMaintainer {
+        self.maintainer.take().expect("the maintainer is taken only once")
+    }
+
+    /// Returns the number of records ever synced, including those that are trimmed.
+    pub fn get_record_count(&self) -> u64 {
+        self.locations.get_record_count()
     }
 
     /// Queues `record` for the next [`Wal::sync`], without copying its batch. The caller limits
@@ -133,12 +164,13 @@ impl Wal {
     }
 
     fn commit_group(&mut self) -> Result<(), WalError> {
-        self.fill_group()?;
-        if self.next_segment.is_none() && self.has_reached_fraction(2) {
+        let record_count = self.fill_group()?;
+        let is_sparse = self.has_reached_sparse_limit();
+        if self.next_segment.is_none() && (is_sparse || self.has_reached_fraction(2)) {
             self.next_segment = Some(self.prepare_segment()?);
         }
         let is_full = self.has_reached_fraction(1);
-        let successor = self.next_segment.take_if(|_| is_full);
+        let successor = self.next_segment.take_if(|next| is_full || (is_sparse && next.is_ready()));
         let successor = successor.map(NextSegment::wait_until_ready).transpose()?;
 
         let Segment { sequence, ref path, ref file } = self.open.segment;
@@ -148,34 +180,44 @@ impl Wal {
         file.write_at(group, offset).add_context("write", path)?;
         file.sync().add_context("sync", path)?;
         self.open.end_offset += group.len() as u64;
-        self.locations.insert_entries(sequence, &self.group_locations);
+        self.locations.add_records(record_count, &self.group_changes);
 
         if let Some(segment) = successor {
+            self.locations.start_segment(segment.sequence);
             self.open = OpenSegment::new(segment);
         }
         Ok(())
     }
 
-    /// Moves as many pending records as fit into the group buffer.
-    fn fill_group(&mut self) -> Result<(), WalError> {
-        self.group_locations.clear();
+    /// Moves as many pending records as fit into the group buffer, and returns their number.
+    fn fill_group(&mut self) -> Result<u64, WalError> {
+        self.group_changes.clear();
+        let pending_count = self.pending_records.len();
         while let Some(record) = self.pending_records.front() {
             let offset = self.open.end_offset + self.group.get_length() as u64;
             let Some(record_bytes) = self.open.codec.encode_record(record, &mut self.group) else {
                 assert!(self.group.get_length() > GROUP_HEADER_BYTES, "{record:?} exceeds a group");
                 break;
             };
-            if let Some(location) = EntryLocation::new(record, offset, record_bytes) {
-                let EntryLocation { lane, index, .. } = location;
-                let last_index = (self.last_indexes.insert(lane, index))
-                    .unwrap_or_else(|| self.locations.get_last_index(lane));
-                check_continuity(lane, index, last_index)?;
-                self.open.run_count += usize::from(location.stored_bytes.is_some());
-                self.group_locations.push(location);
+            if let Some(change) = LogChange::new(record, offset, record_bytes) {
+                let lane = change.get_lane();
+                let last_index = (self.last_indexes.entry(lane))
+                    .or_insert_with(|| self.locations.get_last_index(lane));
+                *last_index = change.check_continuity(*last_index)?;
+                self.open.count_change(&change);
+                self.group_changes.push(change);
             }
             self.pending_records.pop_front();
         }
-        Ok(())
+        Ok((pending_count - self.pending_records.len()) as u64)
+    }
+
+    fn has_reached_sparse_limit(&self) -> bool {
+        let factor =
+            (1 + self.open.segment.sequence / SPARSE_GROWTH_SEGMENT_COUNT).min(SPARSE_FACTOR_MAX);
+        let OpenSegment { end_offset, stored_bytes, .. } = self.open;
+        end_offset / factor >= self.options.sparse_segment_bytes
+            && is_sparse(end_offset, stored_bytes)
     }
 
     /// Returns whether the open segment, with the buffered group, is at `1 / divisor` of a limit.
@@ -185,16 +227,10 @@ impl Wal {
             || self.open.run_count >= self.options.segment_entry_count / usize::from(divisor)
     }
 
-    /// Starts to write the previous segment's index file and to create the next segment.
+    /// Starts to create the next segment.
     fn prepare_segment(&self) -> Result<NextSegment, WalError> {
-        let (directory, locations) = (Arc::clone(&self.directory), Arc::clone(&self.locations));
-        let sequence = self.open.segment.sequence;
-        let prepare = move || {
-            if let Some(previous) = sequence.checked_sub(1) {
-                locations.evict_runs(&directory, previous)?;
-            }
-            directory.create_segment(sequence + 1)
-        };
+        let (directory, sequence) = (Arc::clone(&self.directory), self.open.segment.sequence);
+        let prepare = move || directory.create_segment(sequence + 1);
         if !self.options.use_background_thread {
             return prepare().map(NextSegment::Ready);
         }

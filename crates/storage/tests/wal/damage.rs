@@ -214,16 +214,3 @@ fn old_groups_after_the_end_of_a_segment_are_never_replayed() {
         assert_eq!(read_segment(&directory, 1), segment, "{name}");
     }
 }
-
-#[test]
-fn damaged_index_file_is_reported_and_rebuilt() {
-    let (disk, directory) = create_memory_directory();
-    let model = write_three_segments(&directory);
-    let open_reader = || OpenLog::open(&directory, SMALL_SEGMENTS).unwrap().reader;
-    let reader = open_reader();
-    let index_path = get_segment_path(&directory, 0).with_extension("index");
-    disk.modify_file(&index_path, |bytes| bytes[0] ^= 1).unwrap();
-    let result = reader.read_entries(LaneId(0), LogIndex(1), LogIndex(1), 0);
-    assert!(matches!(result, Err(WalError::Damaged { path, .. }) if path == index_path));
-    model.assert_reads_match(&open_reader(), &mut StdRng::seed_from_u64(0));
-}

@@ -4,5 +4,6 @@ mod crash;
 mod damage;
 mod data_directory;
 mod format;
+mod maintenance;
 mod read;
 mod support;

@@ -16,8 +16,12 @@ pub const IDENTITY: NodeIdentity =
     NodeIdentity { cluster_id: ClusterId([0xc1; 16]), node_id: NodeId(3), layout_hash: u64::MAX };
 pub const LANE_COUNT: u16 = 3;
 pub const DATA_PATH: &str = "/data";
-pub const SMALL_SEGMENTS: WalOptions =
-    WalOptions { segment_bytes: 12 << 10, segment_entry_count: 40, use_background_thread: false };
+pub const SMALL_SEGMENTS: WalOptions = WalOptions {
+    segment_bytes: 12 << 10,
+    segment_entry_count: 40,
+    sparse_segment_bytes: 12 << 10,
+    use_background_thread: false,
+};
 
 pub struct OpenLog {
     pub wal: Wal,
@@ -65,6 +69,8 @@ pub fn build_batch(payload: &[u8], transaction_count: usize) -> Batch {
 pub struct Model {
     pub records: Vec<WalRecord>,
     pub logs: [Vec<Entry>; LANE_COUNT as usize],
+    /// The entries of each lane that no generated record replaces.
+    pub committed_counts: [usize; LANE_COUNT as usize],
 }
 
 impl Model {
@@ -123,6 +129,7 @@ impl Model {
             0 => self.apply_record(WalRecord::Term { lane, term: Term(rng.random()) }),
             1 => {
                 let kept_count = log.len().saturating_sub(rng.random_range(0..30));
+                let kept_count = kept_count.max(self.committed_counts[lane.to_index()]);
                 let (previous, term, round) = get_tail(&log[..kept_count]);
                 let term = term.advance_to_owner(NodeId(rng.random()));
                 let entry = Entry::new(lane, term, previous, round, None, Batch::default());

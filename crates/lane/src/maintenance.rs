@@ -1,0 +1,135 @@
+//! Schedules a node's checkpoints, trimming and scrubbing.
+//!
+//! A checkpoint is taken in memory at once, but stored only when the records that it covers are
+//! synced and the ID index durably holds its batches. The log is trimmed only below a stored
+//! checkpoint, so a member always has each committed ID either in its log or in its ID index.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ClusterConfig, DiskStamp, LaneId, LogIndex, NodeCheckpoint, Timestamp, TrimLimits, WalRecord,
+};
+
+use crate::consensus::Member;
+use crate::retention::Retention;
+use crate::{Effects, IdCommand};
+
+const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
+/// The rate at which the log that recovery has skipped is verified.
+const SCRUB_BYTES_PER_SECOND: f64 = (16 << 20) as f64;
+
+/// Store `checkpoint`, trim within `trim_limits`, verify about `scrub_bytes`, and then return
+/// [`crate::Completion::Maintained`].
+#[derive(Debug)]
+pub struct Maintenance {
+    pub checkpoint: Option<NodeCheckpoint>,
+    pub trim_limits: Option<TrimLimits>,
+    pub scrub_bytes: usize,
+}
+
+struct PendingCheckpoint {
+    checkpoint: NodeCheckpoint,
+    are_ids_durable: bool,
+}
+
+/// What a checkpoint records besides the members.
+pub struct NodeState {
+    /// The incarnation, and the number of synced records.
+    pub stamp: DiskStamp,
+    /// The number of records that the members' state results from.
+    pub record_count: u64,
+    pub directory_fingerprint: u64,
+}
+
+pub struct MaintenanceScheduler {
+    pub retention: Retention,
+    checkpoint_interval: Duration,
+    next_checkpoint: Timestamp,
+    next_poll: Timestamp,
+    pending: Option<PendingCheckpoint>,
+    is_waiting_for_ids: bool,
+    is_waiting_for_disk: bool,
+    pub is_scrubbed: bool,
+    last_trim_limits: Option<TrimLimits>,
+}
+
+impl MaintenanceScheduler {
+    pub fn new(config: &ClusterConfig, now: Timestamp) -> MaintenanceScheduler {
+        MaintenanceScheduler {
+            retention: Retention::new(config),
+            checkpoint_interval: config.retention.get_checkpoint_interval(),
+            // A node that restarts often must still move its checkpoint.
+            next_checkpoint: now,
+            next_poll: now,
+            pending: None,
+            is_waiting_for_ids: false,
+            is_waiting_for_disk: false,
+            is_scrubbed: false,
+            last_trim_limits: None,
+        }
+    }
+
+    /// Requires that the disk check has finished, and that `members` have no undrained output.
+    pub fn poll<'a>(
+        &mut self,
+        now: Timestamp,
+        node: NodeState,
+        members: impl Iterator<Item = &'a Member> + Clone,
+        effects: &mut Effects,
+    ) {
+        if now < self.next_poll {
+            return;
+        }
+        let poll_interval = POLL_INTERVAL_MAX.min(self.checkpoint_interval / 2);
+        self.next_poll = now + poll_interval;
+        if !self.is_waiting_for_disk {
+            let floors = members.clone().map(|member| member.get_log().get_totals().floor.round);
+            let trim_limits = self.retention.compute_limits(floors.max().unwrap_or_default());
+            let pending = self.pending.take_if(|pending| {
+                pending.are_ids_durable
+                    && pending.checkpoint.record_count <= node.stamp.record_count
+            });
+            if pending.is_some() || trim_limits != self.last_trim_limits || !self.is_scrubbed {
+                self.is_waiting_for_disk = true;
+                self.last_trim_limits.clone_from(&trim_limits);
+                let checkpoint = pending.map(|pending| pending.checkpoint);
+                let scrub_bytes = (SCRUB_BYTES_PER_SECOND * poll_interval.as_secs_f64()) as usize;
+                effects.maintenance = Some(Maintenance { checkpoint, trim_limits, scrub_bytes });
+            }
+        }
+        if self.pending.is_none() && now >= self.next_checkpoint {
+            self.next_checkpoint = now + self.checkpoint_interval;
+            let checkpoint = build_checkpoint(&node, members.clone());
+            self.pending = Some(PendingCheckpoint { checkpoint, are_ids_durable: false });
+        }
+        if !self.is_waiting_for_ids && self.pending.as_ref().is_some_and(|it| !it.are_ids_durable) {
+            self.is_waiting_for_ids = true;
+            effects
+                .id_commands
+                .push(IdCommand::ListDurable(members.map(Member::get_lane).collect()));
+        }
+    }
+
+    /// Handles the index through which the ID index durably holds each lane, in the members' order.
+    pub fn handle_durable_indexes(&mut self, indexes: &[(LaneId, LogIndex)]) {
+        self.is_waiting_for_ids = false;
+        if let Some(PendingCheckpoint { checkpoint, are_ids_durable }) = &mut self.pending {
+            let mut lanes = checkpoint.iter_lane_checkpoints().zip(indexes);
+            *are_ids_durable =
+                lanes.all(|(lane, durable)| lane.totals.last_batch_index <= durable.1);
+        }
+    }
+
+    pub fn handle_maintained(&mut self, is_scrubbed: bool) {
+        (self.is_waiting_for_disk, self.is_scrubbed) = (false, is_scrubbed);
+    }
+}
+
+fn build_checkpoint<'a>(
+    &NodeState { stamp, record_count, directory_fingerprint }: &NodeState,
+    members: impl Iterator<Item = &'a Member>,
+) -> NodeCheckpoint {
+    let identity = WalRecord::Identity { incarnation: stamp.incarnation, directory_fingerprint };
+    let records = members.flat_map(Member::build_checkpoint_records).chain([identity]).collect();
+    NodeCheckpoint { record_count, records }
+}

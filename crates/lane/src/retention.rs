@@ -1,0 +1,139 @@
+//! Decides from the replicas' reports how far this node may trim.
+//!
+//! An entry may go once snapshots in two regions cover it, and the archive holds it if there is one.
+//! Each region counts with its most advanced replica, so one that has stopped holds nothing back.
+
+use std::collections::BTreeMap;
+
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, LogIndex, NodeId, Role, Round, TrimLimits};
+
+const SNAPSHOT_REGION_COUNT: usize = 2;
+
+pub struct Retention {
+    history: HistoryPolicy,
+    retained_round_count: u64,
+    /// For each region with replicas, the latest report of each: empty, or one index per lane.
+    snapshot_indexes: Vec<BTreeMap<NodeId, Vec<LogIndex>>>,
+    archived_indexes: Vec<LogIndex>,
+}
+
+impl Retention {
+    pub fn new(config: &ClusterConfig) -> Retention {
+        let mut regions = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica)) {
+            regions.entry(&node.region).or_default().insert(node.id, Vec::new());
+        }
+        let retention_us = config.retention.get_log_retention().as_micros();
+        let round_us = config.get_round_duration().as_micros();
+        Retention {
+            history: config.retention.history,
+            retained_round_count: retention_us.div_ceil(round_us) as u64,
+            snapshot_indexes: regions.into_values().collect(),
+            archived_indexes: vec![LogIndex(0); config.lanes.len()],
+        }
+    }
+
+    /// A report replaces the last one of `replica`, which may have lost its snapshots since.
+    pub fn handle_report(
+        &mut self,
+        replica: NodeId,
+        mut snapshot_indexes: Vec<LogIndex>,
+        archived_indexes: &[LogIndex],
+    ) {
+        let mut regions = self.snapshot_indexes.iter_mut();
+        let Some(latest) = regions.find_map(|region| region.get_mut(&replica)) else { return };
+        snapshot_indexes.truncate(self.archived_indexes.len());
+        *latest = snapshot_indexes;
+        for (known, &index) in self.archived_indexes.iter_mut().zip(archived_indexes) {
+            *known = index.max(*known);
+        }
+    }
+
+    /// Returns the limits, unless nothing may ever be trimmed. Every lane must have committed a
+    /// position checkpoint at or after `floor_round`.
+    pub fn compute_limits(&self, floor_round: Round) -> Option<TrimLimits> {
+        if self.history == HistoryPolicy::Keep || self.snapshot_indexes.is_empty() {
+            return None;
+        }
+        let last_indexes = self.archived_indexes.iter().enumerate().map(|(lane, &archived)| {
+            let covered = self.find_covered_index(lane);
+            if self.history == HistoryPolicy::Archive { covered.min(archived) } else { covered }
+        });
+        Some(TrimLimits {
+            last_indexes: last_indexes.collect(),
+            last_round: floor_round,
+            retained_round_count: self.retained_round_count,
+        })
+    }
+
+    /// Returns the last index of the lane that snapshots in enough regions cover.
+    fn find_covered_index(&self, lane_index: usize) -> LogIndex {
+        let regions = self.snapshot_indexes.iter().map(|region| {
+            let indexes = region.values().filter_map(|indexes| indexes.get(lane_index));
+            indexes.copied().max().unwrap_or_default()
+        });
+        let mut indexes: Vec<LogIndex> = regions.collect();
+        indexes.sort_unstable();
+        indexes[indexes.len().saturating_sub(SNAPSHOT_REGION_COUNT)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Creates the state for one lane, with replicas 0 and 1 in the first region, 2 and 3 in the
+    /// second, and so on.
+    fn create_retention(history: HistoryPolicy, region_count: u16) -> Retention {
+        let build_region = |index| [0, 1].map(|it| (NodeId(2 * index + it), Vec::new())).into();
+        Retention {
+            history,
+            retained_round_count: 0,
+            snapshot_indexes: (0..region_count).map(build_region).collect(),
+            archived_indexes: vec![LogIndex(0)],
+        }
+    }
+
+    fn report_indexes(
+        retention: &mut Retention,
+        replica: u16,
+        snapshot: Option<u64>,
+        archived: Option<u64>,
+    ) -> Option<u64> {
+        let snapshot_indexes = Vec::from_iter(snapshot.map(LogIndex));
+        retention.handle_report(
+            NodeId(replica),
+            snapshot_indexes,
+            archived.map(LogIndex).as_slice(),
+        );
+        retention.compute_limits(Round(0)).map(|limits| limits.last_indexes[0].0)
+    }
+
+    #[test]
+    fn limit_follows_the_second_region_and_falls_when_a_snapshot_is_lost() {
+        let retention = &mut create_retention(HistoryPolicy::Discard, 3);
+        assert_eq!(report_indexes(retention, 0, Some(50), None), Some(0));
+        assert_eq!(report_indexes(retention, 1, Some(60), None), Some(0));
+        assert_eq!(report_indexes(retention, 2, Some(10), None), Some(10));
+        assert_eq!(report_indexes(retention, 4, Some(70), None), Some(60));
+        assert_eq!(report_indexes(retention, 4, None, None), Some(10));
+        assert_eq!(report_indexes(retention, 9, Some(99), None), Some(10));
+    }
+
+    #[test]
+    fn archive_limits_trimming() {
+        let retention = &mut create_retention(HistoryPolicy::Archive, 1);
+        assert_eq!(report_indexes(retention, 0, Some(50), None), Some(0));
+        assert_eq!(report_indexes(retention, 1, None, Some(30)), Some(30));
+        assert_eq!(report_indexes(retention, 1, None, None), Some(30));
+        assert_eq!(report_indexes(retention, 1, None, Some(80)), Some(50));
+    }
+
+    #[test]
+    fn nothing_is_trimmed_by_default_or_without_replicas() {
+        for (history, region_count) in [(HistoryPolicy::Keep, 1), (HistoryPolicy::Discard, 0)] {
+            let retention = &mut create_retention(history, region_count);
+            assert_eq!(report_indexes(retention, 0, Some(50), Some(50)), None);
+        }
+    }
+}
