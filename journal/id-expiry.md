@@ -41,3 +41,16 @@ therefore rewrites one run at a time, and merges are unchanged.
 
 To decide when, each run stores one hour: the one by which a quarter of its records have expired. Keys are hashes, so the
 first 1,024 records of a run are a uniform sample, and the estimate costs one comparison for each further record.
+
+Purging half of 20 million records took 2.6 to 3.7 s of CPU in three runs, and left 37 bytes of disk and 3 of filter per
+remaining record.
+
+## Tests
+
+A quarter of the simulator's runs expire IDs, and its ID store drops a record the moment that it may. Of 3,000 seeds, 619
+answered `too_old` for an ordered ID and 141 committed a horizon across a takeover. With the rule for uncommitted horizons
+removed, 81 of 1,000 seeds fail; that change is the planted bug `uncommitted-horizon-ignored`.
+
+Four seeds first failed a check that a healthy cluster answers each expired retry `too_old`. A change of leader was the wrong
+guess: in the two that were traced, the client had sent the retry on a connection to a restarted gateway, and a refusal after an
+attempt in doubt is rightly `unknown`. The check now repeats such a call.
