@@ -94,7 +94,7 @@ impl LaneHost {
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
             witness: Witness::default(),
-            maintenance: MaintenanceScheduler::new(&config, now),
+            maintenance: MaintenanceScheduler::new(&config, node.id, now),
             forward_filter: ForwardFilter::default(),
             operator_sessions: OperatorSessions::default(),
             lanes,
@@ -325,12 +325,7 @@ impl LaneHost {
             let Shared { stamp, record_count, .. } = self.shared;
             let directory_fingerprint = self.directory_fingerprint;
             let node = NodeState { stamp, record_count, directory_fingerprint };
-            self.maintenance.poll(
-                now,
-                node,
-                self.lanes.iter().map(|it| it.0.get_member()),
-                effects,
-            );
+            self.maintenance.poll(now, node, self.lanes.iter().map(|it| &it.0), effects);
         }
     }
 
@@ -449,6 +444,9 @@ impl LaneHost {
             NodeMessage::RetentionReport { snapshot_indexes, archived_indexes } => {
                 let retention = &mut self.maintenance.retention;
                 retention.handle_report(source.node, snapshot_indexes, &archived_indexes);
+            }
+            NodeMessage::IdIndexReport(indexes) => {
+                self.maintenance.id_quorum.handle_report(source.node, &indexes);
             }
             NodeMessage::FeedRequest { stream_id, cursors } => {
                 for (lane, feed) in &mut self.lanes {

@@ -7,10 +7,13 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, DiskStamp, LaneId, LogIndex, NodeCheckpoint, Timestamp, TrimLimits, WalRecord,
+    ClusterConfig, DiskStamp, LaneId, LogIndex, NodeCheckpoint, NodeId, Timestamp, TrimLimits,
+    WalRecord,
 };
 
 use crate::consensus::Member;
+use crate::id_quorum::IdQuorum;
+use crate::lane::Lane;
 use crate::retention::Retention;
 use crate::{Effects, IdCommand};
 
@@ -43,6 +46,9 @@ pub struct NodeState {
 
 pub struct MaintenanceScheduler {
     pub retention: Retention,
+    pub id_quorum: IdQuorum,
+    /// The index of each lane's last checkpoint whose batches are durably in the ID index or in a gap.
+    durable_indexes: Vec<LogIndex>,
     checkpoint_interval: Duration,
     next_checkpoint: Timestamp,
     next_poll: Timestamp,
@@ -54,9 +60,11 @@ pub struct MaintenanceScheduler {
 }
 
 impl MaintenanceScheduler {
-    pub fn new(config: &ClusterConfig, now: Timestamp) -> MaintenanceScheduler {
+    pub fn new(config: &ClusterConfig, node: NodeId, now: Timestamp) -> MaintenanceScheduler {
         MaintenanceScheduler {
             retention: Retention::new(config),
+            id_quorum: IdQuorum::new(config, node),
+            durable_indexes: Vec::new(),
             checkpoint_interval: config.retention.get_checkpoint_interval(),
             // A node that restarts often must still move its checkpoint.
             next_checkpoint: now,
@@ -69,12 +77,12 @@ impl MaintenanceScheduler {
         }
     }
 
-    /// Requires that the disk check has finished, and that `members` have no undrained output.
+    /// Requires that the disk check has finished, and that `lanes` have no undrained output.
     pub fn poll<'a>(
         &mut self,
         now: Timestamp,
         node: NodeState,
-        members: impl Iterator<Item = &'a Member> + Clone,
+        lanes: impl Iterator<Item = &'a Lane> + Clone,
         effects: &mut Effects,
     ) {
         if now < self.next_poll {
@@ -82,9 +90,14 @@ impl MaintenanceScheduler {
         }
         let poll_interval = POLL_INTERVAL_MAX.min(self.checkpoint_interval / 2);
         self.next_poll = now + poll_interval;
+        let members = lanes.clone().map(Lane::get_member);
         if !self.is_waiting_for_disk {
             let floors = members.clone().map(|member| member.get_log().get_totals().floor.round);
-            let trim_limits = self.retention.compute_limits(floors.max().unwrap_or_default());
+            let mut trim_limits = self.retention.compute_limits(floors.max().unwrap_or_default());
+            if let Some(limits) = &mut trim_limits {
+                self.id_quorum.publish_report(&self.build_id_report(lanes), &mut effects.outbox);
+                self.id_quorum.lower_limits(limits);
+            }
             let pending = self.pending.take_if(|pending| {
                 pending.are_ids_durable
                     && pending.checkpoint.record_count <= node.stamp.record_count
@@ -117,11 +130,26 @@ impl MaintenanceScheduler {
             let mut lanes = checkpoint.iter_lane_checkpoints().zip(indexes);
             *are_ids_durable =
                 lanes.all(|(lane, durable)| lane.totals.last_batch_index <= durable.1);
+            if *are_ids_durable {
+                self.durable_indexes =
+                    checkpoint.iter_lane_checkpoints().map(|it| it.point.id.index).collect();
+            }
         }
     }
 
     pub fn handle_maintained(&mut self, is_scrubbed: bool) {
         (self.is_waiting_for_disk, self.is_scrubbed) = (false, is_scrubbed);
+    }
+
+    fn build_id_report<'a>(
+        &self,
+        lanes: impl Iterator<Item = &'a Lane>,
+    ) -> Vec<(LaneId, LogIndex)> {
+        let report = lanes.enumerate().map(|(lane_index, lane)| {
+            let index = self.durable_indexes.get(lane_index).filter(|_| lane.has_all_ids());
+            (lane.get_member().get_lane(), index.copied().unwrap_or_default())
+        });
+        report.collect()
     }
 }
 

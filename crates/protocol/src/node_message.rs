@@ -103,6 +103,9 @@ pub enum NodeMessage {
     IdChunkReply { lane: LaneId, chunk: Option<Box<IdChunk>> },
     /// From a leader that lacks IDs to its followers. One that has them all sends a `TransferRequest`.
     SuccessorRequest { lane: LaneId },
+    /// Lane to lane, periodically unless history is kept: for each lane that both hold, the index
+    /// through which the sender durably has all IDs, or 0.
+    IdIndexReport(Vec<(LaneId, LogIndex)>),
 }
 
 /// An aggregator's round clock, and its distance from the lane nodes.
