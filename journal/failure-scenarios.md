@@ -51,3 +51,33 @@ A follower restored from a copy becomes a full voter within 240 ms. At each 20 m
 in turn gets an empty disk or its own older copy. In all 72 runs, an acknowledged posting kept its
 position or the lane stopped. It stopped in the 32 runs in which another member was hit in the first 120
 to 160 ms, also when the leader's disk was intact. A second fault of the same member never stopped it.
+
+## Review of changes to existing tests
+
+Every change to an existing test from `f79fc74` to `5471186` was reviewed independently of its author.
+
+| Change | Verdict | Consequence |
+|---|---|---|
+| `be330b5`: the simulator's default topology had no idle ticks | **Loosened**: no fault scenario ran with the product's default | The default is the product's again. CI also runs the scenarios with the feature `no-idle-ticks`. |
+| `6278b61`: overload limited by bandwidth instead of one CPU | **Loosened**: the new tests have tighter bounds, but another bottleneck, and the old ones still failed | `capacity_benchmark.rs` is back with its bounds, next to the new tests |
+| `9a0285c`: a half-speed clock was left out of a new test | **Hid a fault** | Clocks are [calibrated](round-timing.md). The case is in, and the tolerance for drift fell from 8 to 1 ms. |
+| `077a90c`, `4743f96`: pauses of 29 instead of 33 ms, growing in pairs | **Loosened**: "just under the timeout" moved with the timeout, and nothing tested the old pauses | Both old sequences run again with their 200 ms bound. They may cause takeovers, as the shorter timeout intends. |
+| `077a90c`: a regression test sets `failure_timeout_ms = 40` | As strict: that was its value before | |
+| `161279b`: 30 power losses instead of 12 | As strict: the first 12 are the same. The failed assertion was of coverage, not of the product. | |
+| `4ce54aa`: pending transactions instead of batches, in the same range | As strict: transactions are what the limit admits | |
+| `7e10aa0`: `Stalled` instead of `Busy` in three tests | As strict: each still demands one exact refusal | |
+| `9aca5dd`: the client's expected timeouts; `f0aa23e`: its send times | As strict: exact values of a changed rule | |
+| `4120582`: one sector per tick, from the second tick and for three steps | Slightly looser: the second tick's size is no longer checked. It is no fault test. | |
+| `2439cf6`, `2cfd22a`, `e3ad8d4`, `e5c5a0b`, `86b429f`, `ce7d60d`, `71d8272`, `add072f` | As strict or stricter: renamed interfaces, added cases, a changed thread count | |
+| `6cd2007`: the model follows the new check of a copied disk | As strict: no property changed, and a second disk fault was added | |
+
+With idle ticks, two scenarios failed, and in both the test was wrong. The drift test compared the first second,
+in which no cluster is idle, with later ones. It now compares with the same seconds of a run without the fault,
+and keeps its 20 ms. The test of a returning leader allowed a 25 ms stall, while an idle tick lasts 24 ms. It now
+allows one tick plus 17 ms, which is the same bound without idle ticks.
+
+The CPU-limited runs have not passed reliably, and have not been run on an idle machine:
+
+```sh
+cargo test -p lanecast --test cluster -- --ignored capacity_benchmark --nocapture
+```

@@ -91,3 +91,19 @@ have not closed, and waits for their next skip. That is the same as a longer rou
 **Not built: rewriting the log's last sector.** Most of the remaining growth is the padding of each sync to 512 bytes.
 Packing groups into one sector would remove it, but a lost write could then restore an older valid version of a
 sector, which recovery must tell from a clean end. The log's rule that synced bytes are never overwritten was kept.
+
+## Clocks with a wrong rate
+
+With one monotonic clock at 0.1 or 0.5 of its rate, delivery stayed at 260 to 390 ms. Its node ticked rarely,
+but often enough for its peers' adaptive timeouts. A fast clock pulled every round clock along.
+
+| Option | Judgement |
+|---|---|
+| Tick when a peer's message shows the end of the round | Not built: it corrects neither timeouts, leases nor a fast clock |
+| Give up leadership and gateway work | Not built: it needs the same measurement, and costs as much as a dead node |
+| Measure the rate from one-way timestamps | Not built: a growing queue makes all peers look slow |
+| Scale each role's clock by round-trip probes of two peers | Chosen: no timer had to change |
+
+At rates of 0.03, 0.1, 0.3, 0.5, 2 and 10, and after each repair, the longest simulated delivery settles at 72.3 to 72.5 ms
+(healthy, with idle ticks: 72.4). At 10% fast, the p99 of other lanes fell from 50 / 47 / 67 to 45 / 43 / 63.
+The cost is 8 probes and 8 replies per second and role. No test changes the rate of a real process's clock.

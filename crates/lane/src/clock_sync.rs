@@ -81,6 +81,12 @@ impl ClockSync {
         }
     }
 
+    /// Restarts the measurement of round trips, after the clock's rate has changed.
+    pub fn discard_round_trips(&mut self, now: Timestamp) {
+        self.peers.iter_mut().for_each(|peer| peer.shortest_round_trip_us = None);
+        self.started_at = now;
+    }
+
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if now < self.next_request {
             return;

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use lanecast_merge::{OrderView, Witness};
 use lanecast_protocol::{
-    Batch, ClusterConfig, ConsensusMessage, Endpoint, Entry, Evidence, IdHasher, Incarnation,
-    Input, LaneId, LogIndex, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal, Request,
-    Role, RoleStatus, Round, SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict, WalRecord,
+    Batch, CalibratedClock, ClusterConfig, ConsensusMessage, Endpoint, Entry, Evidence, IdHasher,
+    Incarnation, Input, LaneId, LogIndex, MemberId, MemberStatus, NodeConfig, NodeMessage, Refusal,
+    Request, Role, RoleStatus, Round, SUBSCRIPTION_RENEWAL, Standing, Timestamp, Verdict,
+    WalRecord,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -31,6 +32,8 @@ use crate::recovery::LaneRecovery;
 use crate::tick_schedule::TickSchedule;
 
 pub struct LaneHost {
+    /// Converts the raw times of the public methods. All other times are calibrated.
+    clock: CalibratedClock,
     /// Present until the node may vote.
     disk_check: Option<DiskCheck>,
     directory_fingerprint: u64,
@@ -90,6 +93,7 @@ impl LaneHost {
                     && config.get_region_index(peer.node) == config.get_region_index(node.id)
             });
         LaneHost {
+            clock: CalibratedClock::new(&config, node, now),
             disk_check: Some(disk_check),
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
@@ -130,7 +134,7 @@ impl LaneHost {
 
     /// Returns when [`LaneHost::poll`] must next be called, if nothing arrives before.
     pub fn get_next_tick(&self) -> Timestamp {
-        self.next_poll
+        self.clock.convert_deadline(self.next_poll)
     }
 
     /// Returns whether the part of the log that recovery skipped has been verified since.
@@ -147,6 +151,12 @@ impl LaneHost {
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input, effects: &mut Effects) {
+        let has_rate_changed = self.clock.handle_input(now, &input, &mut effects.outbox);
+        let now = self.clock.read_time(now);
+        if has_rate_changed {
+            tracing::warn!("monotonic clock changed its rate relative to its peers");
+            self.shared.clock_sync.discard_round_trips(now);
+        }
         if let Some(horizon) = self.operator_sessions.handle_input(&input, &mut effects.outbox) {
             self.lanes.iter_mut().for_each(|(lane, _)| lane.request_expiry(horizon));
         }
@@ -169,6 +179,7 @@ impl LaneHost {
         completion: Completion,
         effects: &mut Effects,
     ) {
+        let now = self.clock.read_time(now);
         match completion {
             Completion::Synced(tokens) => self.handle_synced(&tokens, effects),
             Completion::DiskSpace { is_full } => self.is_disk_full = is_full,
@@ -222,6 +233,7 @@ impl LaneHost {
     /// Runs the timers that are due and outputs all pending work. Call it after each group of
     /// inputs and completions, and at [`LaneHost::get_next_tick`].
     pub fn poll(&mut self, now: Timestamp, effects: &mut Effects) {
+        let now = self.clock.poll(now, &mut effects.outbox);
         let new_identity = self.poll_disk_check(now, effects);
         let Shared { peers, ticks, .. } = &mut self.shared;
         peers.advance_clock(now, ticks.get_interval());

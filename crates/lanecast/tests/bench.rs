@@ -127,7 +127,7 @@ fn assert_plots(directory: &Path) {
 }
 
 #[test]
-fn bench_runs_every_action_and_writes_a_complete_history() {
+fn workload_with_every_action_writes_a_complete_history() {
     let (directory, mut command) = prepare_bench(
         r#"phases = [{ duration_s = 8, rate = 500, arrival = "uniform" }]
         events = [

@@ -9,9 +9,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AggregatorStatus, BatchHeader, Checkpoint, ClockReply, ClusterConfig, Endpoint, Evidence,
-    Input, LaneId, MarkReport, MemberId, NodeMessage, Outbox, Role, RoleStatus, Round, Slot,
-    Summary, Timestamp,
+    AggregatorStatus, BatchHeader, CalibratedClock, Checkpoint, ClockReply, ClusterConfig,
+    Endpoint, Evidence, Input, LaneId, MarkReport, MemberId, NodeConfig, NodeMessage, Outbox, Role,
+    RoleStatus, Round, Slot, Summary, Timestamp,
 };
 
 use crate::round_trip_table::RoundTripTable;
@@ -28,6 +28,8 @@ struct LaneState {
 }
 
 pub struct Aggregator {
+    /// Converts the raw times of the public methods. All other times are calibrated.
+    calibrated_clock: CalibratedClock,
     lanes: Vec<LaneState>,
     merger: Merger<BatchHeader>,
     /// The merged batches of the rounds after `retained_after`.
@@ -42,13 +44,14 @@ pub struct Aggregator {
 }
 
 impl Aggregator {
-    pub fn new(config: &ClusterConfig, now: Timestamp) -> Aggregator {
+    pub fn new(config: &ClusterConfig, node: &NodeConfig, now: Timestamp) -> Aggregator {
         let lanes = config.lanes.iter().map(|_| LaneState {
             learner: CommitLearner::default(),
             checkpoint: Checkpoint::default(),
             next_header_request: now,
         });
         Aggregator {
+            calibrated_clock: CalibratedClock::new(config, node, now),
             lanes: lanes.collect(),
             merger: Merger::new(config.lanes.len(), Checkpoint::default()),
             slots: VecDeque::new(),
@@ -62,6 +65,8 @@ impl Aggregator {
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input, outbox: &mut Outbox) {
+        self.calibrated_clock.handle_input(now, &input, outbox);
+        let now = self.calibrated_clock.read_time(now);
         match input {
             Input::Message { source, message } => self.handle_message(now, source, message, outbox),
             Input::Request { session, request } => {
@@ -73,6 +78,7 @@ impl Aggregator {
 
     /// Sends the summary of the rounds that the inputs since the last call have completed.
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let now = self.calibrated_clock.poll(now, outbox);
         let after_round = self.merger.get_checkpoint().round;
         let has_advanced = self.merger.merge_complete_rounds(|merged| {
             let (lane, header, position) = (merged.lane, merged.batch, merged.position);

@@ -93,10 +93,14 @@ pub fn run_gateway(
     })
 }
 
-pub fn run_aggregator(config: &ClusterConfig, bus: BusHandle) -> Result<(), NodeError> {
+pub fn run_aggregator(
+    config: &ClusterConfig,
+    node: &NodeConfig,
+    bus: BusHandle,
+) -> Result<(), NodeError> {
     run_on_this_thread(async {
         let mut bus = Bus::start(bus);
-        let mut aggregator = Aggregator::new(config, read_clock());
+        let mut aggregator = Aggregator::new(config, node, read_clock());
         let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
         loop {
             bus.receive(&mut inputs).await;

@@ -98,8 +98,9 @@ pub fn run_node<S: StateMachine>(
         })?;
     }
     if node.roles.contains(&Role::Aggregator) {
-        let (config, bus) = (config.clone(), network.take_bus_handle(Role::Aggregator));
-        threads.spawn_thread("aggregator", move || run_aggregator(&config, bus))?;
+        let (config, node, bus) =
+            (config.clone(), node.clone(), network.take_bus_handle(Role::Aggregator));
+        threads.spawn_thread("aggregator", move || run_aggregator(&config, &node, bus))?;
     }
     if node.roles.contains(&Role::Gateway) {
         let (config, node, bus) =

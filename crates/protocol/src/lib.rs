@@ -1,6 +1,7 @@
 //! The types, limits and codecs that all Lanecast processes share. This crate does no I/O.
 
 mod batch;
+mod calibrated_clock;
 mod client_message;
 mod cluster;
 mod codec;
@@ -24,6 +25,7 @@ mod status;
 mod time;
 
 pub use batch::{Batch, BatchBuilder, Transaction};
+pub use calibrated_clock::CalibratedClock;
 pub use client_message::*;
 pub use cluster::*;
 pub use codec::{DecodeError, Message, decode_message, encode_message, encode_to_vec};

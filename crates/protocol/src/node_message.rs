@@ -106,6 +106,11 @@ pub enum NodeMessage {
     /// Lane to lane, periodically unless history is kept: for each lane that both hold, the index
     /// through which the sender durably has all IDs, or 0.
     IdIndexReport(Vec<(LaneId, LogIndex)>),
+
+    /// Any role to lane: asks for its machine's monotonic clock. `sent_at` is on the sender's.
+    RateProbe { sent_at: Timestamp },
+    /// Lane to any role. `sent_at` echoes the probe.
+    RateReply { sent_at: Timestamp, time: Timestamp },
 }
 
 /// An aggregator's round clock, and its distance from the lane nodes.

@@ -52,8 +52,11 @@ impl Default for Topology {
             replica_count: 3,
             gateway_count: 0,
             aggregator_count: 0,
-            // Scenarios stand for a loaded cluster with few transactions, so they have no idle ticks.
-            settings: Settings { idle_tick_ms: 1, ..Settings::default() },
+            settings: if cfg!(feature = "no-idle-ticks") {
+                Settings { idle_tick_ms: 1, ..Settings::default() }
+            } else {
+                Settings::default()
+            },
             retention: RetentionConfig::default(),
             wal_segment_bytes: WalOptions::default().segment_bytes,
             disk_latency: Duration::from_millis(1),

@@ -5,6 +5,7 @@
 
 mod bad_input;
 mod capacity;
+mod capacity_benchmark;
 mod commands;
 mod corruption;
 mod deduplication;

@@ -16,10 +16,10 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    AttemptTag, Batch, ClusterConfig, Endpoint, ErrorKind, GatewayStatus, Input, LaneId, LogIndex,
-    NodeConfig, NodeMessage, Outbox, Position, Refusal, Relation, Request, Response, Role,
-    RoleStatus, RoundCutoff, SUBSCRIPTION_RENEWAL, SessionId, SubmitStatus, Summary, Term,
-    Timestamp, Verdict,
+    AttemptTag, Batch, CalibratedClock, ClusterConfig, Endpoint, ErrorKind, GatewayStatus, Input,
+    LaneId, LogIndex, NodeConfig, NodeMessage, Outbox, Position, Refusal, Relation, Request,
+    Response, Role, RoleStatus, RoundCutoff, SUBSCRIPTION_RENEWAL, SessionId, SubmitStatus,
+    Summary, Term, Timestamp, Verdict,
 };
 
 use forwarder::Forwarder;
@@ -50,6 +50,8 @@ struct EntryWaiters {
 }
 
 pub struct Gateway {
+    /// Converts the raw times of the public methods. All other times are calibrated.
+    clock: CalibratedClock,
     config: Arc<ClusterConfig>,
     sessions: Sessions,
     forwarder: Forwarder,
@@ -79,6 +81,7 @@ impl Gateway {
         now: Timestamp,
     ) -> Gateway {
         Gateway {
+            clock: CalibratedClock::new(&config, node, now),
             sessions: Sessions::default(),
             forwarder: Forwarder::new(config.lanes.len(), first_request_id),
             cutoff: RoundCutoff::new(config.get_round_duration()),
@@ -98,10 +101,12 @@ impl Gateway {
 
     /// Returns when [`Gateway::poll`] must next be called, if nothing arrives before.
     pub fn get_next_poll(&self) -> Timestamp {
-        self.next_flush
+        self.clock.convert_deadline(self.next_flush)
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input, outbox: &mut Outbox) {
+        self.clock.handle_input(now, &input, outbox);
+        let now = self.clock.read_time(now);
         match input {
             Input::Message { source, message } => self.handle_message(now, source, message),
             Input::SessionOpened { session, identity } => {
@@ -126,6 +131,7 @@ impl Gateway {
 
     /// Sends what is due. Call it after each group of inputs, and at [`Gateway::get_next_poll`].
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let now = self.clock.poll(now, outbox);
         self.forwarder.flush_requests(now, outbox);
         if now < self.next_flush {
             return;

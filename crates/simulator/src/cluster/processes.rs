@@ -235,7 +235,9 @@ impl Cluster {
                     process.gateway =
                         Some(Gateway::new(config.clone(), node_config, seed >> 1, now));
                 }
-                Role::Aggregator => process.aggregator = Some(Aggregator::new(&config, now)),
+                Role::Aggregator => {
+                    process.aggregator = Some(Aggregator::new(&config, node_config, now))
+                }
                 Role::Replica => {
                     let (ledger, results) = (Ledger::default(), Box::new(Vec::new()));
                     let (config, stream_id) = (config.clone(), seed >> 32 << 16);

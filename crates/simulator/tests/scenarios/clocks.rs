@@ -12,23 +12,23 @@ const DURATION: Duration = Duration::from_secs(4);
 const PHASE_TOLERANCE: Duration = Duration::from_millis(10);
 
 /// Applies `fault` to a node that leads one lane and follows two, and is a gateway and an
-/// aggregator. Returns the longest delivery times before and after it.
-fn apply_clock_fault(fault: impl FnOnce(&mut Cluster, NodeId)) -> (Duration, Duration) {
+/// aggregator. Returns the longest delivery time after it.
+fn apply_clock_fault(fault: impl FnOnce(&mut Cluster, NodeId)) -> Duration {
     let mut cluster = Cluster::start(Topology::default(), 1);
     cluster.start_load(Load::default());
-    let healthy_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(1));
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(1));
     let leader = cluster.get_leader(LANE);
     fault(&mut cluster, leader);
     let delivery_time = assert_continuous_delivery(&mut cluster, DURATION);
     assert_recovery(&mut cluster);
-    (healthy_time, delivery_time)
+    delivery_time
 }
 
 #[test]
 fn drift_of_a_tenth_adds_at_most_a_few_rounds() {
+    let healthy_time = apply_clock_fault(|_, _| {});
     for rate in [0.9, 0.999, 1.001, 1.1] {
-        let (healthy_time, delivery_time) =
-            apply_clock_fault(|cluster, node| cluster.set_clock_rate(node, rate));
+        let delivery_time = apply_clock_fault(|cluster, node| cluster.set_clock_rate(node, rate));
         let delivery_time_max = healthy_time + Duration::from_millis(20);
         assert!(delivery_time <= delivery_time_max, "rate={rate} delivery_time={delivery_time:?}");
     }
@@ -58,9 +58,9 @@ fn stopped_clock_costs_one_takeover_and_no_more_than_a_paused_node() {
 
 #[test]
 fn clock_step_of_up_to_a_day_delays_only_until_the_other_clocks_follow() {
+    let healthy_time = apply_clock_fault(|_, _| {});
     for step in [1, 3600, 86_400].map(Duration::from_secs) {
-        let (healthy_time, delivery_time) =
-            apply_clock_fault(|cluster, node| cluster.step_clock(node, step));
+        let delivery_time = apply_clock_fault(|cluster, node| cluster.step_clock(node, step));
         // Each node asks one of the three aggregators every 20 ms; the longest round trip is 80 ms.
         let delivery_time_max = healthy_time + Duration::from_millis(3 * 20 + 80);
         assert!(delivery_time <= delivery_time_max, "step={step:?} time={delivery_time:?}");
@@ -72,6 +72,45 @@ fn stopped_slow_or_fast_clock_keeps_the_bound() {
     for rate in [0.0, 0.01, 0.1, 0.5, 2.0, 10.0] {
         println!("rate={rate}");
         apply_clock_fault(|cluster, node| cluster.set_clock_rate(node, rate));
+    }
+}
+
+/// Returns the longest delivery time after `settling_time`, from when no lane may change its term.
+fn measure_settled_delivery(cluster: &mut Cluster, settling_time: Duration) -> Duration {
+    let list_terms = |cluster: &Cluster| -> Vec<_> {
+        let lanes = cluster.list_lanes().into_iter();
+        lanes.map(|lane| cluster.get_committed_entries(lane).last().unwrap().term).collect()
+    };
+    assert_continuous_delivery(cluster, settling_time);
+    let (terms, round) = (list_terms(cluster), cluster.get_complete_round());
+    let delivery_time = assert_continuous_delivery(cluster, DURATION);
+    assert_eq!(list_terms(cluster), terms);
+    let round_count = (cluster.get_complete_round().0 - round.0) as u32;
+    let round_time = cluster.get_config().get_round_duration() * round_count;
+    assert!(round_time <= DURATION.mul_f64(1.05), "round_time={round_time:?}");
+    delivery_time
+}
+
+/// Calibration takes three probes on the wrong clock; leadership returns 3 s later.
+#[test]
+fn slow_or_fast_clock_settles_at_the_healthy_latency_and_so_does_its_repair() {
+    let start_cluster = || {
+        let mut cluster = Cluster::start(Topology::default(), 1);
+        cluster.start_load(Load::default());
+        cluster
+    };
+    let healthy_time = measure_settled_delivery(&mut start_cluster(), DURATION);
+    for (member_index, rate) in [(0, 0.1), (1, 0.5), (2, 2.0), (0, 10.0), (1, 0.03), (2, 0.3)] {
+        let mut cluster = start_cluster();
+        let node = get_members(&cluster)[member_index];
+        let times = [rate, 1.0].map(|rate| {
+            cluster.set_clock_rate(node, rate);
+            let settling_time = Duration::from_secs_f64(0.8 / f64::min(rate, 1.0) + 5.0);
+            measure_settled_delivery(&mut cluster, settling_time)
+        });
+        println!("rate={rate} times={times:?} healthy_time={healthy_time:?}");
+        assert!(times.iter().all(|&time| time <= healthy_time + PHASE_TOLERANCE));
+        assert_recovery(&mut cluster);
     }
 }
 

@@ -219,10 +219,10 @@ fn slow_disk_delays_only_its_lanes() {
 
 #[test]
 fn stopped_or_drifting_clock_delays_no_other_lane() {
-    for (rate, excess_ms) in [(0.0, 1.0), (0.9, 8.0), (0.999, 1.0), (1.001, 1.0), (1.1, 8.0)] {
+    for rate in [0.0, 0.5, 0.9, 0.999, 1.001, 1.1, 2.0, 10.0] {
         println!("rate={rate}");
         let node = NodeId(2);
-        Bench::start(BUSY_INTERVAL).assert_isolation(node, excess_ms, |bench| {
+        Bench::start(BUSY_INTERVAL).assert_isolation(node, 1.0, |bench| {
             bench.cluster.set_clock_rate(node, rate);
         });
     }

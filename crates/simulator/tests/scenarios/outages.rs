@@ -14,15 +14,16 @@ const MINUTE: Duration = Duration::from_secs(60);
 const PENDING_COUNT_RANGE: Range<usize> = 180..240;
 
 /// Cuts the power of a node in the client's or the nearest region for two minutes. After the first
-/// seconds, delivery may take at most `detour` and two rounds longer than before.
-fn cut_power_for_minutes(select_node: fn(&Cluster) -> NodeId, detour: Duration) {
+/// seconds, delivery may take at most `added_latency` and two rounds longer than before.
+fn cut_power_for_minutes(select_node: fn(&Cluster) -> NodeId, added_latency: Duration) {
     let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
     let healthy_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(2));
     cluster.cut_power(select_node(&cluster));
     assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
     let settled_time = assert_continuous_delivery(&mut cluster, 2 * MINUTE);
     assert!(
-        settled_time <= healthy_time + detour + 2 * cluster.get_config().get_round_duration(),
+        settled_time
+            <= healthy_time + added_latency + 2 * cluster.get_config().get_round_duration(),
         "healthy_time={healthy_time:?} settled_time={settled_time:?}"
     );
     assert_recovery(&mut cluster);
@@ -46,8 +47,11 @@ fn latency_settles_while_the_home_gateway_is_down() {
 /// Summaries come from the next region, 15 ms away.
 #[test]
 fn latency_settles_while_the_home_aggregator_is_down() {
-    let detour = Duration::from_millis(15);
-    cut_power_for_minutes(|cluster| cluster.list_nodes_with_role(Role::Aggregator)[0], detour);
+    let added_latency = Duration::from_millis(15);
+    cut_power_for_minutes(
+        |cluster| cluster.list_nodes_with_role(Role::Aggregator)[0],
+        added_latency,
+    );
 }
 
 /// Returns how many committed transactions of `lane` have no position.

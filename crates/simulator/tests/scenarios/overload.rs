@@ -109,7 +109,7 @@ fn get_latency(call: &Call) -> Duration {
 fn check_overload(options: ClientOptions, second_count: u32, refusal_latency_max: Duration) {
     let mut scenario = Scenario::start(options);
     let gateway = scenario.cluster.get_leader(LANE);
-    let detours = record_messages(&mut scenario.cluster, move |it| match &it.message {
+    let rerouted_batches = record_messages(&mut scenario.cluster, move |it| match &it.message {
         NodeMessage::Forward { batch, .. } if it.source.node != gateway => Some(batch.clone()),
         _ => None,
     });
@@ -131,7 +131,7 @@ fn check_overload(options: ClientOptions, second_count: u32, refusal_latency_max
     assert!(latency <= refusal_latency_max, "a refusal has latency={latency:?}");
     // Only an attempt that the gateway gave up, after 1 s, is resent through another gateway. A
     // spurious failover would move younger calls too.
-    for transaction in detours.borrow().iter().flat_map(Batch::iter) {
+    for transaction in rerouted_batches.borrow().iter().flat_map(Batch::iter) {
         let call = calls.iter().find(|call| call.id == transaction.id).unwrap();
         assert!(get_latency(call) >= SECOND, "a failover at {:?}", call.start_time);
     }

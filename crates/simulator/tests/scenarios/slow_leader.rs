@@ -7,9 +7,9 @@ use lanecast_simulator::{Cluster, Host, Load, Topology};
 
 use crate::support::*;
 
-/// Pauses the leader of [`LANE`] for each of `pauses`, while only that lane of 64 has load. Nobody
-/// may take over, and no posting may wait much longer than a pause.
-fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) {
+/// Pauses the leader of [`LANE`] for each of `pauses`, while only that lane of 64 has load. No
+/// posting may wait much longer than a pause. Returns whether the leader kept its term throughout.
+fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) -> bool {
     let topology = Topology { lane_count: 64, replica_count: 1, ..Topology::default() };
     let mut cluster = Cluster::start(separate_roles(topology), 1);
     let leader = cluster.get_leader(LANE);
@@ -31,9 +31,10 @@ fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) {
         cluster.wait_until(Duration::from_millis(200), "the postings are delivered", |cluster| {
             calls.iter().rev().all(|&call| cluster.is_delivered(call))
         });
-        assert_eq!(get_term(&cluster, leader), term, "pause={pause:?}");
     }
+    let has_kept_term = get_term(&cluster, leader) == term;
     assert_recovery(&mut cluster);
+    has_kept_term
 }
 
 fn get_longest_tolerated_pause() -> Duration {
@@ -42,7 +43,7 @@ fn get_longest_tolerated_pause() -> Duration {
 
 #[test]
 fn repeated_pauses_just_under_the_timeout_delay_delivery_by_one_pause() {
-    pause_leader_repeatedly(std::iter::repeat_n(get_longest_tolerated_pause(), 15));
+    assert!(pause_leader_repeatedly(std::iter::repeat_n(get_longest_tolerated_pause(), 15)));
 }
 
 /// Each pair of pauses raises the adaptive timeout, and the next one stays under it, up to its limit.
@@ -50,7 +51,14 @@ fn repeated_pauses_just_under_the_timeout_delay_delivery_by_one_pause() {
 fn growing_pauses_just_under_the_adaptive_timeout_keep_the_bound() {
     let pauses = (0..).map(|step| get_longest_tolerated_pause().mul_f64(1.2_f64.powi(step)));
     let pauses = pauses.take_while(|&pause| pause < Duration::from_millis(800));
-    pause_leader_repeatedly(pauses.flat_map(|pause| [pause; 2]));
+    assert!(pause_leader_repeatedly(pauses.flat_map(|pause| [pause; 2])));
+}
+
+#[test]
+fn pauses_just_over_the_adaptive_timeout_keep_the_bound() {
+    for pauses_ms in [vec![33; 15], vec![33, 50, 75, 110, 160, 230, 330, 470, 660, 750]] {
+        pause_leader_repeatedly(pauses_ms.into_iter().map(Duration::from_millis));
+    }
 }
 
 #[test]

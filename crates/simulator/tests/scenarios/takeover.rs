@@ -179,7 +179,9 @@ fn pause_stalls_the_order_for_one_takeover_and_the_return_does_not() {
         assert!(stall <= Duration::from_millis(100), "lane={lane} stall={stall:?}");
         cluster.resume_node(leader);
         let stall = measure_longest_stall(&mut cluster, Duration::from_secs(4));
-        assert!(stall <= Duration::from_millis(25), "lane={lane} stall={stall:?}");
+        let config = cluster.get_config();
+        let tick_interval = config.get_round_duration() * config.get_idle_round_count() as u32;
+        assert!(stall <= tick_interval + Duration::from_millis(17), "lane={lane} stall={stall:?}");
         assert_eq!(cluster.get_leader(lane), leader);
     }
 }

@@ -1,0 +1,139 @@
+//! Benchmarks of a cluster on one CPU, at loads relative to its measured capacity. Their criteria
+//! depend on that CPU's speed staying constant, so they need an idle machine and CI skips them.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{Refusal, SubmitStatus};
+use lanecast_testbed::workload::Topology;
+use rustix::process::Pid;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::overload::LANE_NODES;
+use crate::support::*;
+
+/// The nodes fault in their memory and adapt their timeouts during this time.
+const WARM_UP: Duration = Duration::from_secs(15);
+/// Large postings let one test process offer several times the capacity of a one-CPU cluster.
+const MEMO_BYTES: usize = 4000;
+
+/// Restricts all threads of all nodes to one of the CPUs that this process may use.
+fn restrict_nodes_to_one_cpu(cluster: &TestCluster) {
+    let (allowed_cpus, mut cpus) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    cpus.set((0..CpuSet::MAX_CPU).rfind(|&cpu| allowed_cpus.is_set(cpu)).unwrap());
+    let process_list = fs::read(cluster.get_process_list_path()).unwrap();
+    for process in serde_json::from_slice::<Vec<Value>>(&process_list).unwrap() {
+        for task in fs::read_dir(format!("/proc/{}/task", process["pid"])).unwrap() {
+            let thread_id = task.unwrap().file_name().to_str().unwrap().parse().unwrap();
+            sched_setaffinity(Pid::from_raw(thread_id), &cpus).unwrap();
+        }
+    }
+}
+
+/// Starts a cluster whose nodes share one CPU. No other cluster runs, since it would take a varying
+/// share of that CPU.
+async fn start_on_one_cpu() -> TestCluster {
+    let topology = Topology { replica_count: 6, ..Topology::build_small() };
+    let cluster = TestCluster::start_alone(|options| options.topology = Some(topology)).await;
+    restrict_nodes_to_one_cpu(&cluster);
+    cluster
+}
+
+/// Returns the acknowledgements per second of `load` during the next `duration`.
+async fn measure_throughput(load: &Load, duration: Duration) -> f64 {
+    let (start, initial_count) = (Instant::now(), load.get_acknowledged_count());
+    sleep(duration).await;
+    (load.get_acknowledged_count() - initial_count) as f64 / start.elapsed().as_secs_f64()
+}
+
+/// Returns the postings per second of a closed-loop load, and its calls. Each bank keeps 2 MiB in
+/// flight, which saturates one CPU with a queueing delay near the gateways' admission target.
+async fn measure_capacity(cluster: &TestCluster) -> (f64, Vec<Call>) {
+    let client = ClientOptions { memory_bytes_max: 2 << 20, ..build_client_options() };
+    let options =
+        LoadOptions { rate: usize::MAX, memo_bytes: MEMO_BYTES, client, ..LoadOptions::default() };
+    let load = Load::start(cluster, "calibration", options);
+    sleep(WARM_UP).await;
+    let capacity = measure_throughput(&load, Duration::from_secs(4)).await;
+    let calls = load.finish_calls().await;
+    assert_all_acknowledged(&calls);
+    (capacity, calls)
+}
+
+/// Returns an open-loop load of `rate` postings per second, which the clients' memory does not limit.
+fn build_open_loop_options(rate: f64, client: ClientOptions) -> LoadOptions {
+    let client = ClientOptions { memory_bytes_max: 256 << 20, ..client };
+    LoadOptions { rate: rate as usize, memo_bytes: MEMO_BYTES, client, ..LoadOptions::default() }
+}
+
+/// All lane nodes stall for 2 s at 80% of the measured capacity. The backlog and its retries drain
+/// while the load continues, and latency returns below the bound.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "benchmark"]
+async fn backlog_of_a_stall_drains_at_80_percent_of_capacity() {
+    const STALL_DURATION: Duration = Duration::from_secs(2);
+    /// Twice the 8 s in which the spare 20% of the capacity drains the backlog of the stall.
+    const DRAIN_DURATION_MAX: Duration = Duration::from_secs(16);
+    let mut cluster = start_on_one_cpu().await;
+    let (capacity, mut calls) = measure_capacity(&cluster).await;
+    let options = build_open_loop_options(0.8 * capacity, build_client_options());
+    let load = Load::start(&cluster, "load", options);
+    load.wait_for_acknowledgements(capacity as usize).await;
+    LANE_NODES.iter().for_each(|name| cluster.pause_node(name).unwrap());
+    sleep(STALL_DURATION).await;
+    LANE_NODES.iter().for_each(|name| cluster.resume_node(name).unwrap());
+    let recovered_at = Instant::now() + DRAIN_DURATION_MAX;
+    sleep(DRAIN_DURATION_MAX + RESUME_BOUND).await;
+    calls.extend(load.finish_calls().await);
+    eprintln!("capacity={capacity:.0} statuses={:?}", count_statuses(&calls));
+    assert_all_acknowledged(&calls);
+    assert_prompt_answers(calls.iter().filter(|call| call.submitted_at > recovered_at));
+    cluster.verify_order(&calls).await;
+}
+
+/// The banks offer at least three times the measured capacity for 30 s. Half of the capacity is
+/// acknowledged in every interval, the excess is promptly refused as `busy`, and a normal load is
+/// served promptly afterwards, without a restart.
+///
+/// If a refusal costs `r` times the CPU of an ordered posting, the acknowledged share of the capacity
+/// is `(1 - 3r) / (1 - r)`. Half therefore allows `r = 0.2`. A refused posting is read once, while an
+/// ordered one is also sent to two followers and six replicas.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "benchmark"]
+async fn overload_is_refused_as_busy_and_ends_without_a_restart() {
+    const INTERVAL: Duration = Duration::from_secs(5);
+    const INTERVAL_COUNT: u32 = 6;
+    let mut cluster = start_on_one_cpu().await;
+    let (capacity, calibration_calls) = measure_capacity(&cluster).await;
+    let deadline = Duration::from_secs(10);
+    let client = ClientOptions { deadline, retry_refusals: false, ..ClientOptions::default() };
+    let load = Load::start(&cluster, "overload", build_open_loop_options(3.1 * capacity, client));
+    let mut shares = Vec::new();
+    for _ in 0..INTERVAL_COUNT {
+        shares.push(measure_throughput(&load, INTERVAL).await / capacity);
+    }
+    let mut calls = load.finish_calls().await;
+    eprintln!("capacity={capacity:.0} shares={shares:.2?} statuses={:?}", count_statuses(&calls));
+    let offered_rate = calls.len() as f64 / (INTERVAL_COUNT * INTERVAL).as_secs_f64();
+    assert!(offered_rate >= 3.0 * capacity, "offered_rate={offered_rate:.0}");
+    assert!(shares.iter().all(|&share| share >= 0.5), "shares={shares:.2?}");
+    let acknowledged_count = calls.iter().filter(|call| call.status.is_acknowledged()).count();
+    let unknown_count = calls.iter().filter(|call| call.status == SubmitStatus::Unknown).count();
+    assert!(acknowledged_count > 2 * unknown_count, "unknown_count={unknown_count}");
+    let is_busy = |call: &&Call| call.status == SubmitStatus::Refused(Refusal::Busy);
+    assert!(calls.iter().filter(is_busy).count() > calls.len() / 2);
+    assert_prompt_answers(calls.iter().filter(is_busy));
+    calls.extend(calibration_calls);
+
+    cluster.wait_until_ready().await.unwrap();
+    let load = Load::start(&cluster, "normal", LoadOptions::default());
+    load.wait_for_acknowledgements(6000).await;
+    let normal_calls = load.finish_calls().await;
+    assert_all_acknowledged(&normal_calls);
+    assert_prompt_answers(&normal_calls);
+    calls.extend(normal_calls);
+    cluster.verify_order(&calls).await;
+}
