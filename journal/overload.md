@@ -61,6 +61,21 @@ Without the last change, clients sent the whole backlog at once, and most of it 
 - Wrong guess: spurious gateway failovers. None occurs in the simulated overload. A few attempts use the
   standby in second 2, after the gateway's request timeout of 1 s.
 
+## The gain overshot
+
+With idle ticks and clock probes, the stall test had a second at 0.78 of the capacity, and failed for 4 of 8 seeds. When one
+client's backlog ended, refusals paused and another's gain rose to 3. Its excess queued in front of the gateway,
+and took 0.8 s to read and refuse. The tables above were measured with a largest gain of 4.
+
+| Largest gain; time and power of its rise | Worst share from the third second, seeds 1 to 8 | Failed seeds |
+|---|---|---|
+| 4; 500 ms, 3 | 0.71 | 4 |
+| 2; 500 ms, 3 | 0.67 | 1 |
+| 2; 700 ms, 2 | 0.86 | 0 |
+| 4; 700 ms, 3 | 0.88 | 0 |
+| 4; 1 s, 2 | 0.87 | 0 |
+| 1.5; 500 ms, 3 (chosen: it bounds the overshoot at any latency) | 0.88 | 0 |
+
 ## On one CPU
 
 The removed benchmark was run again with the throttle, while the machine had a load average of 28 to 39.

@@ -11,8 +11,11 @@ use lanecast_protocol::{Refusal, Timestamp};
 
 /// The credit per position while refusals continue: one attempt in 33 is refused.
 const GAIN_MIN: f64 = 1.0 + 1.0 / 32.0;
-/// The most credit per position. The rate grows by this factor with each acknowledgement latency.
-const GAIN_MAX: f64 = 4.0;
+/// The most credit per position. The rate grows by this factor with each acknowledgement latency,
+/// and a refusal arrives over a latency late. A higher factor overshoots by more than a gateway admits.
+const GAIN_MAX: f64 = 1.5;
+/// The credit per position after a stall, until a `busy`.
+const GAIN_AFTER_STALL: f64 = 4.0;
 /// The gain rises with the cube of the time since the last refusal, by 1 after this long.
 const GAIN_RISE_TIME: Duration = Duration::from_millis(500);
 /// After each such interval without a position, credit is raised to [`PROBE_CREDIT`].
@@ -67,8 +70,12 @@ impl Throttle {
         let Some(limit) = &mut self.0 else { return };
         let rise = now.duration_since(limit.refused_at).div_duration_f64(GAIN_RISE_TIME).powi(3);
         // A position after a stall shows that the stall has ended.
-        let gain = if limit.covers_first_attempts { GAIN_MIN + rise } else { GAIN_MAX };
-        limit.credit += gain.min(GAIN_MAX) * count_positions() as f64;
+        let gain = if limit.covers_first_attempts {
+            (GAIN_MIN + rise).min(GAIN_MAX)
+        } else {
+            GAIN_AFTER_STALL
+        };
+        limit.credit += gain * count_positions() as f64;
         limit.probe_time = now + PROBE_INTERVAL;
     }
 

@@ -47,8 +47,9 @@ fn gain_rises_without_refusals_and_the_limit_ends_with_the_backlog() {
     let mut harness = start_throttled(build_options(), BUSY);
     harness.submit_calls(3000);
     harness.advance_time_with_frames(1000);
-    assert_eq!(harness.deliver_statuses(1..101, ORDERED), 400);
+    assert_eq!(harness.deliver_statuses(1..101, ORDERED), 150);
     harness.deliver_statuses(101..1000, ORDERED);
+    harness.deliver_statuses(1000..2100, ORDERED);
     assert_eq!(harness.submit_calls(50_000), 50_000);
 }
 
