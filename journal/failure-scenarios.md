@@ -68,13 +68,15 @@ Every change to an existing test from `f79fc74` to `5471186` was reviewed indepe
 | `7e10aa0`: `Stalled` instead of `Busy` in three tests | As strict: each still demands one exact refusal | |
 | `9aca5dd`: the client's expected timeouts; `f0aa23e`: its send times | As strict: exact values of a changed rule | |
 | `4120582`: one sector per tick, from the second tick and for three steps | Slightly looser: the second tick's size is no longer checked. It is no fault test. | |
-| `2439cf6`, `2cfd22a`, `e3ad8d4`, `e5c5a0b`, `86b429f`, `ce7d60d`, `71d8272`, `add072f` | As strict or stricter: renamed interfaces, added cases, a changed thread count | |
+| `2439cf6`, `2cfd22a`, `e3ad8d4`, `e5c5a0b`, `86b429f`, `ce7d60d`, `71d8272`, `add072f` | As strict or stricter: renamed interfaces, added cases | |
 | `6cd2007`: the model follows the new check of a copied disk | As strict: no property changed, and a second disk fault was added | |
 
 With idle ticks, two scenarios failed, and in both the test was wrong. The drift test compared the first second,
 in which no cluster is idle, with later ones. It now compares with the same seconds of a run without the fault,
 and keeps its 20 ms. The test of a returning leader allowed a 25 ms stall, while an idle tick lasts 24 ms. It now
 allows one tick plus 17 ms, which is the same bound without idle ticks.
+
+With the default restored, the stall test then exposed an [overshoot of the client's throttle](overload.md), which was fixed.
 
 The CPU-limited runs have not passed reliably, and have not been run on an idle machine:
 

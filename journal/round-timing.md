@@ -44,9 +44,10 @@ the threshold moved to the members. A healthy lane's lag is then exactly zero, a
 **A leader's own pauses looked like lag.** Repeated pauses filled three windows, and the lane's transactions then waited
 for the lookahead; an existing scenario caught it. Measurements now restart after a pause.
 
-Not built: moving a lane away from a leader that is slow but never silent. The leader cannot tell that from two slow
-followers or from overload, where handing over would only add elections. Only the return to the preferred leader is
-conditional on its speed.
+**A leader that is slow but never silent** first kept its lanes, because reply times do not tell it from two slow followers.
+The round trips to the aggregators do: the excess that all of them share is the leader's own. With links or a disk at 250 ms,
+the longest simulated delivery falls from 360 and 456 ms to 121 ms (healthy: 72), and peaks at 491 ms around the handover.
+The thresholds of 100 ms and 5 s were not tuned, and the handover has not been run on real processes.
 
 ## Round offset
 

@@ -32,6 +32,10 @@ use crate::tick_schedule::TickSchedule;
 const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
 /// The lag beyond this leader's own that the preferred leader may have when it gets the lane back.
 const RETURN_LAG_TOLERANCE: Duration = Duration::from_millis(30);
+/// A leader hands its lane to a member that has been faster by this much for `HANDOVER_DELAY`. It
+/// exceeds the usual lookahead plus `RETURN_LAG_TOLERANCE`, so the lane does not return at once.
+const HANDOVER_GAIN_MIN: Duration = Duration::from_millis(100);
+const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 
 /// What all lanes of a node share.
 pub struct Shared {
@@ -86,6 +90,8 @@ struct Leadership {
     expiry: LeaderExpiry,
     sync_times: SyncTimes,
     lookahead: Lookahead,
+    /// The last tick at which no member was faster than this leader.
+    fastest_at: Timestamp,
 }
 
 pub struct Lane {
@@ -233,6 +239,24 @@ impl Lane {
         })
     }
 
+    /// Plans a transfer if this member leads, and its own disk or link has been slow for long.
+    fn plan_handover_if_slow(&mut self, now: Timestamp, clock: &ClockSync) {
+        let Some(Leadership { sync_times, fastest_at, .. }) = &mut self.leadership else { return };
+        let (node, link_excess) = (self.member.get_id().node, clock.get_link_excess(now));
+        match sync_times.find_faster_member(
+            node,
+            link_excess,
+            HANDOVER_GAIN_MIN,
+            clock.get_delays(),
+        ) {
+            None => *fastest_at = now,
+            Some(successor) if now >= *fastest_at + HANDOVER_DELAY => {
+                self.liveness.plan_handover(now, successor, &self.member);
+            }
+            Some(_) => {}
+        }
+    }
+
     /// Measures the commits since the last call. Requires that `update_leadership` has just run.
     pub fn update_lookahead(&mut self, now: Timestamp, was_paused: bool, shared: &Shared) {
         let Some(Leadership { sync_times, lookahead, .. }) = &mut self.leadership else { return };
@@ -318,6 +342,7 @@ impl Lane {
             expiry: LeaderExpiry::new(log),
             sync_times: SyncTimes::new(&shared.config, &self.member),
             lookahead: Lookahead::default(),
+            fastest_at: now,
         });
         self.liveness.handle_elected(now, &self.member);
         // The first entry of the term commits the inherited ones and skips the missed rounds.
@@ -337,6 +362,7 @@ impl Lane {
         if was_paused {
             self.liveness.restart_timeouts(now);
         }
+        self.plan_handover_if_slow(now, &shared.clock_sync);
         if let Some(Leadership { lookahead, .. }) = &self.leadership {
             let round_duration = shared.config.get_round_duration();
             let change = self.liveness.start_term_change(now, &self.member);

@@ -112,6 +112,24 @@ impl SyncTimes {
         Some(self.members.iter().find(|member| member.node == node)?.get_excess(delays))
     }
 
+    /// Returns the nearest member whose own delay is at least `gain_min` below that of `leader`.
+    /// `link_excess` is the leader's: it is part of each reply time, but not that member's fault.
+    pub fn find_faster_member(
+        &self,
+        leader: NodeId,
+        link_excess: Duration,
+        gain_min: Duration,
+        delays: &RegionDelays,
+    ) -> Option<NodeId> {
+        let leader_delay = self.find_excess(leader, delays)?.saturating_add(link_excess);
+        let delay_max = leader_delay.checked_sub(gain_min)?;
+        let faster_members = self.members.iter().filter(|member| {
+            member.node != leader
+                && member.get_excess(delays).saturating_sub(link_excess) <= delay_max
+        });
+        faster_members.min_by_key(|member| member.reply_time).map(|member| member.node)
+    }
+
     /// Returns zero for an entry that does not exist yet, and `Duration::MAX` for a forgotten one.
     fn get_entry_age(&self, now: Timestamp, index: LogIndex) -> Duration {
         let later_count = self.next_index.0.saturating_sub(index.0) as usize;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ConsensusMessage, NodeMessage, Settings};
+use lanecast_protocol::{ConsensusMessage, NodeId, NodeMessage, Settings};
 use lanecast_simulator::{Cluster, Host, Load, Topology};
 
 use crate::support::*;
@@ -108,5 +108,63 @@ fn leader_with_slow_links_keeps_the_bound() {
         let delivery_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(8));
         assert!(delivery_time > healthy_time);
         assert_recovery(&mut cluster);
+    }
+}
+
+/// Delays the links of `nodes` in steps that no failure detector takes for a silence.
+fn slow_links_gradually(cluster: &mut Cluster, nodes: &[NodeId], delay: Duration) {
+    let step = Duration::from_millis(5);
+    for current_delay in (1..).map(|count| step * count).take_while(|&it| it <= delay) {
+        for &node in nodes {
+            for host in cluster.list_hosts().into_iter().filter(|&it| it != Host::Node(node)) {
+                cluster.set_link_delay(node, host, current_delay);
+            }
+        }
+        cluster.run_for(4 * step);
+    }
+}
+
+fn slow_disks(cluster: &mut Cluster, nodes: &[NodeId], latency: Duration) {
+    for &node in nodes {
+        cluster.set_disk_latency(node, latency);
+        cluster.set_id_latency(node, latency);
+    }
+}
+
+type SlowNodes = fn(&mut Cluster, &[NodeId], Duration);
+const LASTING_FAULTS: [SlowNodes; 2] = [slow_links_gradually, slow_disks];
+const LASTING_DELAY: Duration = Duration::from_millis(250);
+
+#[test]
+fn leader_that_stays_slow_hands_over_once_and_returns_after_the_repair() {
+    for slow_nodes in LASTING_FAULTS {
+        let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+        let [leader, ..] = get_members(&cluster);
+        let healthy_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(2));
+        slow_nodes(&mut cluster, &[leader], LASTING_DELAY);
+        let slow_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
+        assert_eq!(cluster.get_leader(LANE), leader);
+        let handover_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(5));
+        let successor = cluster.get_leader(LANE);
+        let term = get_term(&cluster, successor);
+        let settled_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(15));
+        println!("times={:?}", [healthy_time, slow_time, handover_time, settled_time]);
+        assert_ne!(successor, leader);
+        assert_eq!(get_term(&cluster, successor), term);
+        assert!(settled_time < slow_time, "settled_time={settled_time:?}");
+        assert_recovery(&mut cluster);
+        cluster.wait_until(TIMEOUT, "the lane returns", |it| it.find_leader(LANE) == Some(leader));
+    }
+}
+
+#[test]
+fn leader_keeps_its_lane_if_no_member_is_faster() {
+    for (slow_nodes, first_index) in LASTING_FAULTS.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+        let members = get_members(&cluster);
+        let term = get_term(&cluster, members[0]);
+        slow_nodes(&mut cluster, &members[first_index..], LASTING_DELAY);
+        assert_continuous_delivery(&mut cluster, Duration::from_secs(12));
+        assert_eq!(get_term(&cluster, members[0]), term, "first_index={first_index}");
     }
 }
