@@ -71,10 +71,12 @@ Every change to an existing test from `f79fc74` to `5471186` was reviewed indepe
 | `2439cf6`, `2cfd22a`, `e3ad8d4`, `e5c5a0b`, `86b429f`, `ce7d60d`, `71d8272`, `add072f` | As strict or stricter: renamed interfaces, added cases | |
 | `6cd2007`: the model follows the new check of a copied disk | As strict: no property changed, and a second disk fault was added | |
 
-With idle ticks, two scenarios failed, and in both the test was wrong. The drift test compared the first second,
+With idle ticks, two scenarios failed. The drift test compared the first second,
 in which no cluster is idle, with later ones. It now compares with the same seconds of a run without the fault,
-and keeps its 20 ms. The test of a returning leader allowed a 25 ms stall, while an idle tick lasts 24 ms. It now
-allows one tick plus 17 ms, which is the same bound without idle ticks.
+and keeps its 20 ms. It then still found 96 ms against 72: a planned idle tick did not move when the round clock
+jumped forward. It moves now, and 8 seeds give at most 83 ms. The test of a returning leader allowed a 25 ms stall, while an idle tick lasts 24 ms. It now
+allows one tick plus 17 ms, which is the same bound without idle ticks. These two replacements, and the new gain
+in a unit test of the throttle, have had no independent review.
 
 With the default restored, the stall test then exposed an [overshoot of the client's throttle](overload.md), which was fixed.
 

@@ -427,6 +427,7 @@ impl LaneHost {
             }
             NodeMessage::ClockReply(reply) => {
                 self.shared.clock_sync.handle_reply(now, source, &reply);
+                self.shared.ticks.follow_clock(now, &self.shared.clock_sync);
             }
             NodeMessage::TickRequest { round } => {
                 self.shared.ticks.request_tick(now, round, &self.shared.clock_sync);

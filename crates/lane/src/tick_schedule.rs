@@ -24,6 +24,8 @@ pub struct TickSchedule {
     idle_round_count: u64,
     round_count: u64,
     next_tick: Timestamp,
+    /// The round at whose end the last tick planned the next.
+    planned_round: Round,
     /// The round that had ended at the last tick.
     ticked_round: Round,
     /// The highest round at whose end this node must tick even if it is idle.
@@ -42,6 +44,7 @@ impl TickSchedule {
             idle_round_count: config.get_idle_round_count(),
             round_count: 1,
             next_tick: now,
+            planned_round: Round(0),
             ticked_round: Round(0),
             requested_round: Round(0),
             position: Position(0),
@@ -82,7 +85,12 @@ impl TickSchedule {
         if self.requested_round > self.ticked_round {
             round = round.min(self.requested_round);
         }
-        self.next_tick = clock.get_round_end(now, round);
+        (self.planned_round, self.next_tick) = (round, clock.get_round_end(now, round));
+    }
+
+    /// Moves the next tick forward if `clock` has jumped since it was planned.
+    pub fn follow_clock(&mut self, now: Timestamp, clock: &ClockSync) {
+        self.next_tick = self.next_tick.min(clock.get_round_end(now, self.planned_round));
     }
 
     /// Makes this node tick by the end of `round`. Returns false if that was already planned.
