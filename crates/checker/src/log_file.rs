@@ -5,8 +5,8 @@ use std::{fmt, fs};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::CheckError;
 use crate::attempt::PAYLOAD_FINGERPRINT_MASK;
+use crate::{CheckError, TimelinePoint};
 
 /// Positions are below this limit, so that no sum of a position and a count overflows.
 pub(crate) const POSITION_LIMIT: u64 = 1 << 62;
@@ -73,6 +73,17 @@ pub(crate) struct LogFile {
     pub replica: String,
     pub incarnation: u32,
     pub path: PathBuf,
+}
+
+impl LogFile {
+    /// Returns the position and the time of the snapshot that this log continues, if it has a whole
+    /// `.start` file.
+    pub fn read_start(&self) -> Option<TimelinePoint> {
+        let text = fs::read_to_string(self.path.with_extension("start")).ok()?;
+        let (position, time) = text.strip_suffix('\n')?.split_once(' ')?;
+        let end_position = position.parse().ok().filter(|&position| position < POSITION_LIMIT)?;
+        Some(TimelinePoint { end_position, applied_us: time.parse().ok()? })
+    }
 }
 
 impl fmt::Display for LogFile {

@@ -39,8 +39,9 @@ fn scan_log<'a>(
     file: &'a LogFile,
 ) -> Result<(ScannedLog<'a>, ViolationSet), CheckError> {
     let mut violations = ViolationSet::default();
-    let mut points: Vec<TimelinePoint> = Vec::new();
-    let (mut consecutive_range, mut has_gap) = (0..0, false);
+    let mut points = Vec::from_iter(file.read_start());
+    let start = points.first().map_or(0, |point| point.end_position);
+    let (mut consecutive_range, mut has_gap) = (start..start, false);
     format.read_blocks(&file.path, &mut |block| {
         let position = block.first_position;
         let end_position = position + block.records.len() as u64;

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, IdTime, Request, Response, RoleStatus};
+use lanecast_protocol::{
+    ClusterConfig, Endpoint, IdTime, Request, Response, RoleStatus, Round, SnapshotManifest,
+};
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
 };
+use tokio::time::timeout;
 
 use crate::ClientError;
 use crate::error::describe_error;
@@ -72,30 +75,56 @@ async fn fetch_status_after(
     endpoint: Endpoint,
     request: Option<Request>,
 ) -> Result<RoleStatus, ClientError> {
-    let exchange = async {
-        let mut connection =
-            Connection::open(connector.clone(), endpoint).await.map_err(|error| {
-                let cause = describe_error(&error);
-                if error.is_permanent() {
-                    ClientError::Rejected(cause)
-                } else {
-                    ClientError::Unreachable(cause)
-                }
-            })?;
-        request.into_iter().for_each(|request| connection.writer.queue_message(request));
-        connection.writer.queue_message(Request::Status);
-        match connection.flush_and_read().await.map_err(ClientError::Unreachable)? {
-            Response::Status(status) => Ok(status),
-            Response::Error { kind, message } => Err(ClientError::Request { kind, message }),
-            Response::Answers { .. }
-            | Response::Query { .. }
-            | Response::Transactions { .. }
-            | Response::Cutoff(_) => {
-                Err(ClientError::Unreachable("the answer is not a status frame".to_owned()))
-            }
+    match timeout(
+        STATUS_TIMEOUT,
+        exchange_frames(connector, endpoint, request.into_iter().chain([Request::Status])),
+    )
+    .await
+    {
+        Ok(Ok(Response::Status(status))) => Ok(status),
+        Ok(Ok(_)) => Err(ClientError::Unreachable("the answer is not a status frame".to_owned())),
+        Ok(Err(error)) => Err(error),
+        Err(_) => Err(ClientError::Unreachable(format!("no status within {STATUS_TIMEOUT:?}"))),
+    }
+}
+
+/// Makes one replica take a snapshot at `round`, or as soon as it can after that, and waits until it
+/// is durable. Requires the operator's credentials, and a `round` less than 2 s ahead.
+pub async fn request_snapshot(
+    connector: &Connector,
+    endpoint: Endpoint,
+    round: Round,
+    time_limit: Duration,
+) -> Result<SnapshotManifest, ClientError> {
+    // A replica that is down or paused fails here, long before `time_limit`.
+    fetch_status(connector, endpoint).await?;
+    match timeout(time_limit, exchange_frames(connector, endpoint, [Request::Snapshot { round }]))
+        .await
+    {
+        Ok(Ok(Response::Snapshot(manifest))) => Ok(*manifest),
+        Ok(Ok(_)) => Err(ClientError::Unreachable("the answer is not a snapshot frame".to_owned())),
+        Ok(Err(error)) => Err(error),
+        Err(_) => Err(ClientError::Unreachable(format!("no snapshot within {time_limit:?}"))),
+    }
+}
+
+/// Sends `requests` over a new connection, and returns the first frame unless it is an error.
+async fn exchange_frames(
+    connector: &Connector,
+    endpoint: Endpoint,
+    requests: impl IntoIterator<Item = Request>,
+) -> Result<Response, ClientError> {
+    let mut connection = Connection::open(connector.clone(), endpoint).await.map_err(|error| {
+        let cause = describe_error(&error);
+        if error.is_permanent() {
+            ClientError::Rejected(cause)
+        } else {
+            ClientError::Unreachable(cause)
         }
-    };
-    tokio::time::timeout(STATUS_TIMEOUT, exchange).await.unwrap_or_else(|_| {
-        Err(ClientError::Unreachable(format!("no status within {STATUS_TIMEOUT:?}")))
-    })
+    })?;
+    requests.into_iter().for_each(|request| connection.writer.queue_message(request));
+    match connection.flush_and_read().await.map_err(ClientError::Unreachable)? {
+        Response::Error { kind, message } => Err(ClientError::Request { kind, message }),
+        response => Ok(response),
+    }
 }

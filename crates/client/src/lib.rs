@@ -35,7 +35,7 @@ mod reader;
 mod replica_link;
 
 pub use client::{Client, Outcome, Submission};
-pub use connection::{fetch_status, request_id_expiry};
+pub use connection::{fetch_status, request_id_expiry, request_snapshot};
 pub use error::{ClientError, TrySubmitError};
 pub use options::ClientOptions;
 pub use pipeline::{EventReceiver, Submitter, open_pipeline};

@@ -11,6 +11,7 @@ mod postings;
 mod protocol;
 mod replica;
 mod result_log;
+mod snapshot;
 mod testbed;
 mod transport;
 mod wal;
@@ -60,6 +61,7 @@ define_targets! {
     postings: postings::check_lines, postings::build_seeds;
     replica: replica::check_requests, replica::build_seeds;
     result_log: result_log::check_round_trip, result_log::build_seeds;
+    snapshot: snapshot::check_files, snapshot::build_seeds;
     trace: checker::check_trace, checker::build_trace_seeds;
     uuid: protocol::check_uuid, protocol::build_uuid_seeds;
     wal_cold_files: wal::check_cold_files, wal::build_cold_file_seeds;

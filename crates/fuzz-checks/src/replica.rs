@@ -8,12 +8,15 @@
 mod source;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanecast_ledger::{AccountId, Ledger, encode_balance_query};
 use lanecast_protocol::*;
-use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
+use lanecast_replica::{AppliedBatch, Replica, ReplicaHost, SnapshotStore};
+use lanecast_storage::disk::MemoryDisk;
 use source::ScriptedSource;
 
 use crate::input::{CONFIG, build_tagged_chunk, join_chunks, split_tagged_chunks};
@@ -43,6 +46,7 @@ struct Session {
 
 struct Harness {
     replica: Replica<Ledger>,
+    store: SnapshotStore,
     now: Timestamp,
     source: ScriptedSource,
     /// One entry per round.
@@ -54,9 +58,13 @@ struct Harness {
 
 /// A chunk's tag is `action * CLIENT_COUNT + client_id`.
 pub fn check_requests(input: &[u8]) -> bool {
-    let (now, storage) = (Timestamp(0), Box::new(Vec::new()));
+    let (now, disk) = (Timestamp(0), Arc::new(MemoryDisk::default()));
+    let store =
+        SnapshotStore::open(disk, Path::new("/replica"), &CONFIG, Default::default()).unwrap();
     let mut harness = Harness {
-        replica: Replica::new(now, CONFIG.clone(), &CONFIG.nodes[1], 1, Ledger::default(), storage),
+        replica: Replica::open(now, CONFIG.clone(), &CONFIG.nodes[1], 1, Ledger::default(), &store)
+            .unwrap(),
+        store,
         now,
         source: ScriptedSource::new(1),
         log: Vec::new(),
@@ -92,6 +100,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         Request::Status,
     ];
     chunks.splice(4..4, requests.map(|request| build_tagged_chunk(5, &encode_to_vec(request))));
+    chunks.push(build_tagged_chunk(3, &encode_to_vec(Request::Snapshot { round: Round(2) })));
     chunks.insert(3, vec![6, 10]);
     vec![join_chunks(&chunks)]
 }
@@ -168,6 +177,11 @@ impl Harness {
             self.deliver_input(Input::Message { source, message });
             let mut outbox = Outbox::default();
             self.replica.run_pass(self.now, &mut Host, &mut outbox).unwrap();
+            for task in Vec::from_iter(self.replica.take_disk_tasks()) {
+                if let Some(completion) = self.store.execute_task(task) {
+                    self.replica.handle_completion(self.now, completion, &mut outbox).unwrap();
+                }
+            }
             self.route_outbox(outbox);
             let feeds = self.source.poll_feeds().into_iter();
             messages.extend(feeds.map(|feed| (Role::Lane, NodeMessage::Feed(feed))));

@@ -1,15 +1,19 @@
-//! The replica's result log. It reads only what the same process wrote, so the input chooses the
+//! The replica's result log. Its blocks have checksums, so the input chooses the
 //! results and not the file's bytes. The module is private and self-contained, so it is included.
 
 #[path = "../../replica/src/result_log.rs"]
+#[allow(dead_code, reason = "the backfill is not part of this check")]
 mod implementation;
 
+pub(crate) use implementation::BLOCK_RECORD_COUNT;
 use implementation::ResultLog;
 use lanecast_protocol::{Position, ResultCode};
 
+use crate::snapshot::create_file;
+
 /// Each pair of bytes is a result and the number of consecutive positions that have it.
 pub fn check_round_trip(input: &[u8]) -> bool {
-    let mut log = ResultLog::new(Box::new(Vec::new()));
+    let mut log = ResultLog::new(create_file().into());
     let (mut expected, mut actual) = (Vec::new(), Vec::new());
     for &[code, count] in input.as_chunks().0.iter().take(64) {
         let result = ResultCode(u16::from(code / 64) * 0x1ff);
@@ -21,7 +25,7 @@ pub fn check_round_trip(input: &[u8]) -> bool {
         }
         let first = expected.len() * usize::from(code % 64) / 64;
         let count = (expected.len() - first).min(4 * usize::from(count));
-        log.read_results(Position(first as u64), count, &mut actual).unwrap();
+        assert!(log.read_results(Position(first as u64), count, &mut actual).unwrap());
         assert_eq!(actual, expected[first..][..count]);
     }
     true

@@ -454,6 +454,9 @@ impl LaneHost {
             NodeMessage::SuccessorRequest { lane } => {
                 self.find_lane(lane).into_iter().for_each(|(lane, _)| lane.request_transfer());
             }
+            NodeMessage::RetentionHold { last_indexes } => {
+                self.maintenance.retention.handle_hold(now, source.node, last_indexes);
+            }
             NodeMessage::RetentionReport { snapshot_indexes, archived_indexes } => {
                 let retention = &mut self.maintenance.retention;
                 retention.handle_report(source.node, snapshot_indexes, &archived_indexes);

@@ -93,6 +93,7 @@ impl MaintenanceScheduler {
         let members = lanes.clone().map(Lane::get_member);
         if !self.is_waiting_for_disk {
             let floors = members.clone().map(|member| member.get_log().get_totals().floor.round);
+            self.retention.remove_expired_holds(now);
             let mut trim_limits = self.retention.compute_limits(floors.max().unwrap_or_default());
             if let Some(limits) = &mut trim_limits {
                 self.id_quorum.publish_report(&self.build_id_report(lanes), &mut effects.outbox);

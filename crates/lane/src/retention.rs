@@ -2,12 +2,18 @@
 //!
 //! An entry may go once snapshots in two regions cover it, and the archive holds it if there is one.
 //! Each region counts with its most advanced replica, so one that has stopped holds nothing back.
+//! Only a replica that catches up from a snapshot does, for as long as it renews its hold.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, HistoryPolicy, LogIndex, NodeId, Role, Round, TrimLimits};
+use lanecast_protocol::{
+    ClusterConfig, HistoryPolicy, LogIndex, NodeId, Role, Round, Timestamp, TrimLimits,
+};
 
 const SNAPSHOT_REGION_COUNT: usize = 2;
+/// A hold ends this long after its last renewal. A replica renews none while it restores a state.
+const HOLD_DURATION: Duration = Duration::from_secs(15);
 
 pub struct Retention {
     history: HistoryPolicy,
@@ -15,6 +21,8 @@ pub struct Retention {
     /// For each region with replicas, the latest report of each: empty, or one index per lane.
     snapshot_indexes: Vec<BTreeMap<NodeId, Vec<LogIndex>>>,
     archived_indexes: Vec<LogIndex>,
+    /// For each replica with a hold: its end, and the last index of each lane that may go.
+    holds: BTreeMap<NodeId, (Timestamp, Vec<LogIndex>)>,
 }
 
 impl Retention {
@@ -30,6 +38,7 @@ impl Retention {
             retained_round_count: retention_us.div_ceil(round_us) as u64,
             snapshot_indexes: regions.into_values().collect(),
             archived_indexes: vec![LogIndex(0); config.lanes.len()],
+            holds: BTreeMap::new(),
         }
     }
 
@@ -49,6 +58,21 @@ impl Retention {
         }
     }
 
+    /// Replaces the hold of `replica`. Empty `last_indexes` release it.
+    pub fn handle_hold(
+        &mut self,
+        now: Timestamp,
+        replica: NodeId,
+        mut last_indexes: Vec<LogIndex>,
+    ) {
+        last_indexes.truncate(self.archived_indexes.len());
+        self.holds.insert(replica, (now + HOLD_DURATION, last_indexes));
+    }
+
+    pub fn remove_expired_holds(&mut self, now: Timestamp) {
+        self.holds.retain(|_, hold| now < hold.0);
+    }
+
     /// Returns the limits, unless nothing may ever be trimmed. Every lane must have committed a
     /// position checkpoint at or after `floor_round`.
     pub fn compute_limits(&self, floor_round: Round) -> Option<TrimLimits> {
@@ -56,7 +80,8 @@ impl Retention {
             return None;
         }
         let last_indexes = self.archived_indexes.iter().enumerate().map(|(lane, &archived)| {
-            let covered = self.find_covered_index(lane);
+            let held = self.holds.values().filter_map(|hold| hold.1.get(lane).copied());
+            let covered = held.fold(self.find_covered_index(lane), LogIndex::min);
             if self.history == HistoryPolicy::Archive { covered.min(archived) } else { covered }
         });
         Some(TrimLimits {
@@ -91,6 +116,7 @@ mod tests {
             retained_round_count: 0,
             snapshot_indexes: (0..region_count).map(build_region).collect(),
             archived_indexes: vec![LogIndex(0)],
+            holds: BTreeMap::new(),
         }
     }
 
@@ -118,6 +144,18 @@ mod tests {
         assert_eq!(report_indexes(retention, 4, Some(70), None), Some(60));
         assert_eq!(report_indexes(retention, 4, None, None), Some(10));
         assert_eq!(report_indexes(retention, 9, Some(99), None), Some(10));
+    }
+
+    #[test]
+    fn hold_limits_trimming_until_it_is_released_or_expires() {
+        let retention = &mut create_retention(HistoryPolicy::Discard, 1);
+        retention.handle_hold(Timestamp(0), NodeId(1), vec![LogIndex(20)]);
+        retention.handle_hold(Timestamp(1), NodeId(2), vec![LogIndex(30)]);
+        assert_eq!(report_indexes(retention, 0, Some(50), None), Some(20));
+        retention.remove_expired_holds(Timestamp(0) + HOLD_DURATION);
+        assert_eq!(report_indexes(retention, 0, Some(50), None), Some(30));
+        retention.handle_hold(Timestamp(2), NodeId(2), Vec::new());
+        assert_eq!(report_indexes(retention, 0, Some(50), None), Some(50));
     }
 
     #[test]

@@ -39,6 +39,8 @@ enum Command {
     Status(commands::status::Arguments),
     /// Refuse UUIDv7 transaction IDs from before a time, and reclaim their space.
     ExpireIds(commands::expire_ids::Arguments),
+    /// Make the replicas take a snapshot at one position.
+    Snapshot(commands::snapshot::Arguments),
     /// Run a workload on a local cluster, check the guarantees and write a report.
     Bench(commands::bench::Arguments),
     /// Plot several benchmark reports together, as SVG.
@@ -70,6 +72,7 @@ fn main() -> ExitCode {
         Command::Balance(arguments) => commands::balance::run_command(arguments),
         Command::Status(arguments) => commands::status::run_command(arguments),
         Command::ExpireIds(arguments) => commands::expire_ids::run_command(arguments),
+        Command::Snapshot(arguments) => commands::snapshot::run_command(arguments),
         Command::Bench(arguments) => commands::bench::run_command(arguments),
         Command::Plot(arguments) => commands::plot::run_command(arguments),
         Command::LinkEmulator(arguments) => commands::link_emulator::run_command(arguments),

@@ -64,6 +64,7 @@ impl SerialOrder {
                     Response::Error { kind: ErrorKind::Invalid, message: error.to_string() }
                 }
             },
+            Request::Snapshot { .. } => panic!("no test requests a snapshot"),
             Request::CutoffProbe { sent_at } => Response::Cutoff(sent_at),
             Request::SelectStateMachine { .. } | Request::ExpireIds { .. } => {
                 panic!("unexpected request {request:?}")

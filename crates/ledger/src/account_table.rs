@@ -4,10 +4,14 @@
 //! through this module, which keeps [`Totals`] equal to the sums over the current rows. The totals
 //! therefore depend on the set of accounts only, not on the history or the row order.
 
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+
 use lanecast_protocol::{ClientId, prefetch_value};
 
 use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
 use crate::block_checksums::BlockChecksums;
+use crate::frozen_rows::FrozenRows;
 use crate::interest::InterestRate;
 use crate::interest_kernel::PassSums;
 use crate::interest_pass::add_interest_to_rows;
@@ -70,9 +74,12 @@ pub(crate) struct AccountTable {
     rows: Vec<Account>,
     /// In row order: each range holds the `count` rows after those of the previous one.
     ranges: Vec<StoredRange>,
+    /// The index in `ranges` of each range, by its first ID.
+    range_indexes: BTreeMap<AccountId, u32>,
     index: AccountIndex,
     totals: Totals,
     block_checksums: BlockChecksums,
+    frozen_rows: FrozenRows,
 }
 
 impl AccountTable {
@@ -109,11 +116,39 @@ impl AccountTable {
         self.index.overlaps_range(range)
     }
 
-    /// Returns every range with its accounts, in opening order.
-    pub fn iter_ranges(&self) -> impl Iterator<Item = (AccountRange, &[Account])> {
-        self.ranges.iter().map(|&StoredRange { range, first_row_index }| {
-            (range, &self.rows[first_row_index as usize..][..range.count as usize])
+    /// Returns all accounts, in opening order.
+    pub fn get_rows(&self) -> &[Account] {
+        &self.rows
+    }
+
+    /// Returns the accounts from the ID `start` on, in ascending ranges.
+    pub fn iter_ranges_from(&self, start: AccountId) -> impl Iterator<Item = StoredRange> {
+        let preceding = self.range_indexes.range(..=start).next_back();
+        let following = self.range_indexes.range((Bound::Excluded(start), Bound::Unbounded));
+        let ranges = preceding.into_iter().chain(following);
+        let ranges = ranges.map(|(_, &index)| self.ranges[index as usize]);
+        ranges.filter(move |stored| stored.range.get_last() >= start).map(move |mut stored| {
+            let offset = start.0.saturating_sub(stored.range.first.0);
+            stored.range.first.0 += offset;
+            stored.range.count -= offset as u32;
+            stored.first_row_index += offset as u32;
+            stored
         })
+    }
+
+    /// Keeps the current value of each row until `read_frozen_rows` has read it.
+    pub fn freeze_rows(&mut self) {
+        self.frozen_rows = FrozenRows::new(&self.rows);
+    }
+
+    /// Ends the cost that `freeze_rows` adds to each write.
+    pub fn release_frozen_rows(&mut self) {
+        self.frozen_rows = FrozenRows::default();
+    }
+
+    /// Visits the rows in `range` as they were at `freeze_rows`. Each may be read only once.
+    pub fn read_frozen_rows(&mut self, range: Range<usize>, visit: impl FnMut(&[Account])) {
+        self.frozen_rows.read_rows(&self.rows, range, visit);
     }
 
     /// Adds `range`, which must not overlap the table, with one of `accounts` per ID.
@@ -125,6 +160,7 @@ impl AccountTable {
         self.rows.extend(accounts);
         assert_eq!(self.rows.len() - first_row_index, range.count as usize, "range={range:?}");
         self.index.insert_range(range, first_row_index as u32);
+        self.range_indexes.insert(range.first, self.ranges.len() as u32);
         self.ranges.push(StoredRange { range, first_row_index: first_row_index as u32 });
         self.block_checksums.extend_to(self.rows.len());
         for (row_index, row) in (first_row_index..).zip(&self.rows[first_row_index..]) {
@@ -141,6 +177,7 @@ impl AccountTable {
 
     /// Requires `overdraft_limit <= AMOUNT_MAX`.
     pub fn set_limit(&mut self, handle: AccountHandle, overdraft_limit: u64) {
+        self.frozen_rows.preserve_row(&self.rows, handle.row_index as usize);
         let account = &mut self.rows[handle.row_index as usize];
         let change = overdraft_limit as i64 - account.overdraft_limit as i64;
         add_to_checksum(&mut self.totals.limit_checksum, handle.id, change);
@@ -151,6 +188,7 @@ impl AccountTable {
     /// Requires that the new absolute balance is at most `AMOUNT_MAX`.
     #[inline]
     pub fn add_to_balance(&mut self, handle: AccountHandle, change: i64) {
+        self.frozen_rows.preserve_row(&self.rows, handle.row_index as usize);
         let balance = &mut self.rows[handle.row_index as usize].balance;
         self.totals.gross_balance += i128::from((*balance + change).abs() - balance.abs());
         add_to_checksum(&mut self.totals.balance_checksum, handle.id, change);
@@ -161,6 +199,7 @@ impl AccountTable {
     /// Adds interest to every balance, and returns its wrapping sum. Requires that no new absolute
     /// balance exceeds `AMOUNT_MAX`.
     pub fn add_interest_to_all(&mut self, rate: InterestRate) -> i64 {
+        self.frozen_rows.preserve_all_rows(&self.rows);
         let AccountTable { rows, ranges, block_checksums, .. } = self;
         let PassSums { interest_sum, gross_balance, balance_checksum } =
             add_interest_to_rows(rows, ranges, block_checksums, rate);

@@ -96,7 +96,7 @@ fn check_overflow(
         require_condition(balance.abs() <= AMOUNT_MAX.into(), Rejection::BalanceOverflow)
     };
     let mut other_balance_sum = 0;
-    for (row_index, account) in accounts.iter_ranges().flat_map(|(_, rows)| rows).enumerate() {
+    for (row_index, account) in accounts.get_rows().iter().enumerate() {
         if row_index != funding.row_index as usize {
             let interest = rate.compute_interest(account.balance);
             let new_balance = i128::from(account.balance) + i128::from(interest);

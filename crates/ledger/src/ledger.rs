@@ -17,6 +17,7 @@ use crate::codec::decode_transfer;
 use crate::interest::{InterestRate, post_interest};
 use crate::query::answer_balance_query;
 use crate::rejection::require_condition;
+use crate::snapshot::SnapshotEncoder;
 use crate::{
     ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, BusinessDate, LEG_COUNT_MAX, Leg, OPEN_COUNT_MAX,
     Operation, Rejection, snapshot,
@@ -31,6 +32,8 @@ const VERIFIED_BLOCK_COUNT: usize = 4;
 #[derive(Clone, Default)]
 pub struct Ledger {
     state: LedgerState,
+    /// The snapshot in progress.
+    encoder: Option<SnapshotEncoder>,
     // Reused allocations. Their contents are not part of the state.
     leg_buffer: Vec<Leg>,
     prefetched_transfers: Vec<Option<PrefetchedTransfer>>,
@@ -260,9 +263,24 @@ impl StateMachine for Ledger {
         snapshot::write_snapshot(&self.state, output)
     }
 
+    fn begin_snapshot(&mut self) -> bool {
+        self.state.accounts.freeze_rows();
+        self.encoder = Some(SnapshotEncoder::new(&self.state));
+        true
+    }
+
+    fn write_snapshot_part(&mut self, output: &mut Vec<u8>) -> bool {
+        let accounts = &mut self.state.accounts;
+        if self.encoder.take_if(|encoder| !encoder.write_frozen_part(accounts, output)).is_some() {
+            accounts.release_frozen_rows();
+        }
+        self.encoder.is_some()
+    }
+
     /// Leaves the state unchanged if it returns an error.
     fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()> {
         self.state = snapshot::read_snapshot(input)?;
+        self.encoder = None;
         Ok(())
     }
 

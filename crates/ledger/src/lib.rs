@@ -27,6 +27,7 @@ mod account_table;
 mod block_checksums;
 mod business_date;
 mod codec;
+mod frozen_rows;
 mod interest;
 mod interest_kernel;
 mod interest_pass;

@@ -47,11 +47,7 @@ impl NodeError {
             | NodeError::DataDirectory(DataDirectoryError::Wal(WalError::OutOfSpace { .. }))
             | NodeError::IdIndex(IdIndexError::Corrupt { .. }) => true,
             NodeError::IdIndex(IdIndexError::Io { cause, .. }) => is_full(cause.kind()),
-            // A replay rebuilds a result log that is damaged or truncated.
-            NodeError::Replica(ReplicaError::File { source, .. }) => {
-                is_full(source.kind())
-                    || matches!(source.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
-            }
+            NodeError::Replica(ReplicaError::File { source, .. }) => is_full(source.kind()),
             NodeError::DataDirectory(DataDirectoryError::Io { error, .. }) => is_full(error.kind()),
             _ => self.is_data_loss(),
         }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
-use crate::{Batch, IdTime, Message, Position, ResultCode, RoleStatus, Timestamp};
+use crate::{
+    Batch, IdTime, Message, Position, ResultCode, RoleStatus, Round, SnapshotManifest, Timestamp,
+};
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
 pub type AttemptTag = u64;
@@ -33,6 +35,8 @@ pub enum Request {
     /// From the operator to a lane node, without a response: raise the expiry horizon of the lanes
     /// that it leads. [`crate::MemberStatus::expiry_horizon`] shows when that has committed.
     ExpireIds { horizon: IdTime },
+    /// To a replica, from the operator: take a snapshot at `round`, or as soon as possible after it.
+    Snapshot { round: Round },
 }
 
 /// A frame from a node to a client.
@@ -65,6 +69,8 @@ pub enum Response {
     },
     /// The latest `sent_at` with which the last probe would have joined the same round.
     Cutoff(Timestamp),
+    /// The requested snapshot is durable.
+    Snapshot(Box<SnapshotManifest>),
 }
 
 /// The class of a failed request.

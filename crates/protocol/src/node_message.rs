@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Checkpoint, Entry, EntryId, IdChunk, IdGap, IdKey, Incarnation, LaneCheckpoint, LaneId,
-    LogEnd, LogIndex, MemberId, Message, Position, Refusal, ResultCode, Round, StateDigest, Term,
-    Timestamp,
+    LogEnd, LogIndex, MemberId, Message, Position, Refusal, ResultCode, Round, SnapshotMessage,
+    StateDigest, Term, Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -111,6 +111,12 @@ pub enum NodeMessage {
     RateProbe { sent_at: Timestamp },
     /// Lane to any role. `sent_at` echoes the probe.
     RateReply { sent_at: Timestamp, time: Timestamp },
+
+    /// Replica to replica.
+    Snapshot(SnapshotMessage),
+    /// Replica to every lane node, repeatedly while it catches up from a snapshot: trim each lane no
+    /// further than through this index. An empty list ends the hold.
+    RetentionHold { last_indexes: Vec<LogIndex> },
 }
 
 /// An aggregator's round clock, and its distance from the lane nodes.
@@ -334,6 +340,9 @@ impl NodeMessage {
             }
             | NodeMessage::IdChunkReply { .. }
             | NodeMessage::Forward { .. }
+            | NodeMessage::Snapshot(
+                SnapshotMessage::Chunk { .. } | SnapshotMessage::ResultBlocks { .. },
+            )
             | NodeMessage::Feed(_) => Channel::Bulk,
             _ => Channel::Control,
         }

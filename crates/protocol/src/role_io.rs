@@ -63,6 +63,7 @@ impl Outbox {
             Request::ExpireIds { .. } => refuse("only a lane node accepts an ExpireIds request"),
             Request::Query { .. } => refuse("only a replica accepts a Query request"),
             Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
+            Request::Snapshot { .. } => refuse("only a replica accepts a Snapshot request"),
             Request::SelectStateMachine { .. } => {
                 refuse("only a replica accepts a SelectStateMachine request")
             }

@@ -49,6 +49,18 @@ pub trait StateMachine: Send + 'static {
     /// Writes the whole state. Equal states write equal bytes.
     fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()>;
 
+    /// Freezes the current state for `write_snapshot_part`, and returns true. By default it returns
+    /// false, and the replica calls `write_snapshot`, which delays the next batch until it ends.
+    fn begin_snapshot(&mut self) -> bool {
+        false
+    }
+
+    /// Appends about 1 MiB of what `write_snapshot` would have written at the last `begin_snapshot`,
+    /// and returns whether more remains. Batches are applied between the calls.
+    fn write_snapshot_part(&mut self, _output: &mut Vec<u8>) -> bool {
+        false
+    }
+
     /// Replaces the state with one that `write_snapshot` wrote.
     fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()>;
 

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, IdTime, LaneId, LogIndex, NodeId, Position, Round, StateDigest, Term};
+use crate::{
+    Checkpoint, IdTime, LaneId, LogIndex, NodeId, Position, Round, SnapshotStatus, StateDigest,
+    Term,
+};
 
 /// The answer to [`crate::Request::Status`]. It holds no client's data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,4 +88,5 @@ pub struct ReplicaStatus {
     pub differing_peers: Vec<NodeId>,
     /// Why this replica has stopped applying and serving, if it has.
     pub halt_reason: Option<String>,
+    pub snapshots: Box<SnapshotStatus>,
 }

@@ -6,15 +6,22 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 
-use lanecast_protocol::{Batch, Position, ResultCode, Round, StateMachine, StateSample};
+use lanecast_protocol::{
+    Batch, Position, ResultCode, Round, SnapshotManifest, StateMachine, StateSample,
+};
+use lanecast_storage::disk::DiskFile;
 
-use crate::result_log::{ResultLog, ResultStorage};
-use crate::stream::OrderedBatch;
+use crate::result_log::ResultLog;
+use crate::snapshot::format::{StateReader, StoredSnapshot};
+use crate::stream::{OrderedBatch, StreamCursor};
 
 const RECENT_BYTES_MAX: usize = 32 << 20;
 /// A batch shares the receive buffer that it arrived in, so small batches are also limited by age.
 const RECENT_ROUND_COUNT_MAX: u64 = 1000;
+/// The size of a transaction that is assumed while there is no recent one.
+const TYPICAL_TRANSACTION_BYTES: u64 = 256;
 
 /// A batch that the state machine has just applied.
 #[derive(Clone, Copy, Debug)]
@@ -38,10 +45,10 @@ pub(crate) struct AppliedState<S> {
 }
 
 impl<S: StateMachine> AppliedState<S> {
-    pub fn new(state_machine: S, result_storage: Box<dyn ResultStorage>) -> AppliedState<S> {
+    pub fn new(state_machine: S, result_file: Arc<dyn DiskFile>) -> AppliedState<S> {
         AppliedState {
             state_machine,
-            result_log: ResultLog::new(result_storage),
+            result_log: ResultLog::new(result_file),
             position: Position(0),
             chain_hash: [0; 32],
             recent: VecDeque::new(),
@@ -70,6 +77,56 @@ impl<S: StateMachine> AppliedState<S> {
     pub fn find_recent_batch(&self, position: Position) -> Option<&OrderedBatch> {
         let index = self.recent.partition_point(|batch| batch.get_end_position() <= position);
         self.recent.get(index).filter(|batch| batch.first_position <= position)
+    }
+
+    /// Returns the average size of a recent transaction.
+    pub fn estimate_transaction_bytes(&self) -> u64 {
+        let count = self.position.0 - self.get_recent_start().0;
+        (self.recent_bytes as u64).checked_div(count).unwrap_or(TYPICAL_TRANSACTION_BYTES)
+    }
+
+    /// Describes this state, which is at `cursor`, as a snapshot that has no chunks yet.
+    pub fn build_manifest(&self, cursor: StreamCursor, chunk_bytes: u32) -> SnapshotManifest {
+        let StateSample { position, chain_hash, state_digest } = self.build_sample();
+        assert_eq!(cursor.checkpoint.position, position, "the stream is ahead of the state");
+        SnapshotManifest {
+            state_machine: self.state_machine.get_name().to_owned(),
+            checkpoint: cursor.checkpoint,
+            entries: cursor.entries,
+            chain_hash,
+            state_digest,
+            result_block_count: self.result_log.get_block_count(),
+            last_refusals: self.result_log.list_last_refusals(),
+            state_bytes: 0,
+            chunk_bytes,
+            content_checksum: 0,
+        }
+    }
+
+    /// Adds to `manifest` how much of its result log this replica has.
+    pub fn describe_snapshot(&self, manifest: SnapshotManifest) -> StoredSnapshot {
+        let complete_block_count =
+            self.result_log.get_complete_block_count().min(manifest.result_block_count);
+        StoredSnapshot { manifest, complete_block_count }
+    }
+
+    /// Continues from `snapshot`, whose chunks are in `file`. After an error, only the state machine
+    /// may have changed.
+    pub fn restore_snapshot(
+        &mut self,
+        snapshot: &StoredSnapshot,
+        file: &dyn DiskFile,
+    ) -> io::Result<()> {
+        let StoredSnapshot { manifest, complete_block_count } = snapshot;
+        self.state_machine.restore_snapshot(&mut StateReader::new(file, manifest))?;
+        if self.state_machine.compute_digest() != manifest.state_digest {
+            return Err(io::Error::other("the restored state does not have the snapshot's digest"));
+        }
+        (self.position, self.chain_hash) = (manifest.checkpoint.position, manifest.chain_hash);
+        (self.recent, self.recent_bytes) = Default::default();
+        let missing_blocks = *complete_block_count..manifest.result_block_count;
+        self.result_log.restore_end(self.position, missing_blocks, &manifest.last_refusals);
+        Ok(())
     }
 
     /// Applies the next batch and appends its refusals to `refusals`.

@@ -2,12 +2,15 @@
 //!
 //! Each file gets one write per apply pass, before the results of that pass are published. The
 //! files are not synced, and a killed replica may leave a partial last block or line.
+//!
+//! A restore starts new files. Each file that continues a snapshot has a companion `.start` with its
+//! first position and the time of the restore, which covers a replica that applies nothing more.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use lanecast_protocol::{ResultCode, Timestamp};
+use lanecast_protocol::{Position, ResultCode, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{AppliedBatch, ReplicaError, ReplicaOptions};
@@ -66,6 +69,16 @@ impl AuditLog {
             history.write_buffer()?;
         }
         Ok(AuditLog { trace, history, get_result_name: options.get_result_name })
+    }
+
+    /// Records that the new files continue a snapshot at `position`.
+    pub fn record_start(&self, position: Position, now: Timestamp) -> Result<(), ReplicaError> {
+        for file in self.trace.iter().chain(&self.history) {
+            let path = file.path.with_extension("start");
+            fs::write(&path, format!("{position} {}\n", now.0))
+                .map_err(ReplicaError::wrap_file_error(&path))?;
+        }
+        Ok(())
     }
 
     /// Buffers the records of `applied`, which must follow the previous batch.
@@ -127,7 +140,7 @@ fn append_hex(bytes: &[u8], output: &mut Vec<u8>) {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{Batch, ClientId, Position, Transaction};
+    use lanecast_protocol::{Batch, ClientId, Transaction};
 
     use super::*;
 

@@ -10,7 +10,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, NodeId, NodeMessage, Outbox, Position, Role, StateSample, Timestamp,
+    ClusterConfig, Endpoint, NodeId, NodeMessage, Outbox, Position, Role, Round, StateSample,
+    Timestamp,
 };
 
 use crate::sample_history::SampleHistory;
@@ -50,6 +51,7 @@ pub(crate) struct Comparator {
     comparison: Option<Comparison>,
     next_request: Timestamp,
     undisputed_position: Position,
+    is_disputed: bool,
 }
 
 impl Comparator {
@@ -75,6 +77,7 @@ impl Comparator {
             comparison: None,
             next_request: now,
             undisputed_position: Position(0),
+            is_disputed: false,
         }
     }
 
@@ -82,6 +85,18 @@ impl Comparator {
     /// itself included, than differed.
     pub fn get_undisputed_position(&self) -> Position {
         self.undisputed_position
+    }
+
+    /// Returns whether as many replicas differed from this one as agreed with it, itself included, in
+    /// the latest comparison.
+    pub fn is_disputed(&self) -> bool {
+        self.is_disputed
+    }
+
+    /// Ends the comparisons of a state that a snapshot at `round` has replaced.
+    pub fn restart_at(&mut self, round: Round) {
+        self.history.restart_at(round);
+        (self.comparison, self.is_disputed) = (None, false);
     }
 
     pub fn list_differing_peers(&self) -> Vec<NodeId> {
@@ -137,7 +152,8 @@ impl Comparator {
             }
             if is_due && (pending_count == 0 || agreeing_count > differing_count + pending_count) {
                 self.comparison = None;
-                if agreeing_count > differing_count {
+                self.is_disputed = differing_count >= agreeing_count;
+                if !self.is_disputed {
                     self.undisputed_position = self.undisputed_position.max(sample.position);
                 }
             }

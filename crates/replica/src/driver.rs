@@ -1,15 +1,15 @@
 //! Runs a [`Replica`] on the network and the file system.
 
-use std::fs::{self, File, TryLockError};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lanecast_archive::ArchiveWorker;
 use lanecast_protocol::{
-    Channel, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, ResultCode, Role, SessionId,
-    StateMachine,
+    Channel, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, Position, ResultCode, Role,
+    SessionId, StateMachine,
 };
-use lanecast_storage::disk::SystemDisk;
+use lanecast_storage::disk::{DirectoryLock, Disk, SystemDisk};
 use lanecast_storage::{DataDirectory, DataDirectoryError, NodeIdentity};
 use lanecast_transport::{
     Bus, BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, load_cluster_config, read_clock,
@@ -18,7 +18,8 @@ use tokio::time::MissedTickBehavior;
 
 use crate::audit::AuditLog;
 use crate::frontier_file::{FrontierFile, FrontierWriter};
-use crate::{AppliedBatch, Replica, ReplicaError, ReplicaHost};
+use crate::snapshot::worker::SnapshotWorker;
+use crate::{AppliedBatch, Replica, ReplicaError, ReplicaHost, SnapshotStore};
 
 /// Where a replica keeps its files.
 #[derive(Clone, Debug)]
@@ -97,14 +98,25 @@ pub fn run_replica<S: StateMachine>(
 ) -> Result<(), ReplicaError> {
     let node = require_replica(config.find_node(node), || format!("id={node}"))?;
     let directory = options.data_directory.join("replica");
-    let (result_path, result_file) = create_result_file(&directory)?;
-    let audit_log = AuditLog::create(&node.name, &options)?;
+    let _lock = lock_directory(&directory)?;
+    let store = SnapshotStore::open(Arc::new(SystemDisk), &directory, &config, Default::default())
+        .map_err(ReplicaError::wrap_file_error(&directory))?;
     let first_stream_id = u64::from(rand::random::<u32>()) << 16;
-    let storage = Box::new(result_file);
     let mut replica =
-        Replica::new(read_clock(), config.clone(), node, first_stream_id, state_machine, storage);
-    let frontier_file =
-        FrontierFile::new(Arc::new(SystemDisk), directory, config.cluster_id, config.lanes.len());
+        Replica::open(read_clock(), config.clone(), node, first_stream_id, state_machine, &store)
+            .map_err(ReplicaError::wrap_file_error(&directory))?;
+    let snapshot_worker = SnapshotWorker::spawn(store).map_err(ReplicaError::Thread)?;
+    let audit_log = AuditLog::create(&node.name, &options)?;
+    if let Some(checkpoint) = replica.build_status().snapshots.latest {
+        tracing::info!(position = %checkpoint.position, "restored the local snapshot");
+        audit_log.record_start(checkpoint.position, read_clock())?;
+    }
+    let frontier_file = FrontierFile::new(
+        Arc::new(SystemDisk),
+        directory.clone(),
+        config.cluster_id,
+        config.lanes.len(),
+    );
     replica.restore_frontiers(frontier_file.load_frontiers());
     let frontier_writer = FrontierWriter::spawn(frontier_file).map_err(ReplicaError::Thread)?;
     let archive_worker = (config.retention.get_archive_url())
@@ -118,7 +130,11 @@ pub fn run_replica<S: StateMachine>(
             audit_log,
             frontier_writer,
             archive_worker,
-            result_path,
+            snapshot_worker,
+            restored_position: None,
+            name: node.name.clone(),
+            options,
+            directory,
         };
         driver.run_loop(&config, replica).await
     })
@@ -132,18 +148,14 @@ fn require_replica(
         .ok_or_else(|| ReplicaError::UnknownReplica(describe_node()))
 }
 
-/// Locks and empties the result log.
-fn create_result_file(directory: &Path) -> Result<(PathBuf, File), ReplicaError> {
-    fs::create_dir_all(directory).map_err(ReplicaError::wrap_file_error(directory))?;
-    let path = directory.join("results");
-    let file = (File::options().read(true).write(true).create(true).truncate(false).open(&path))
-        .map_err(ReplicaError::wrap_file_error(&path))?;
-    match file.try_lock() {
-        Ok(()) => file.set_len(0).map_err(ReplicaError::wrap_file_error(&path))?,
-        Err(TryLockError::WouldBlock) => return Err(ReplicaError::Locked(path)),
-        Err(TryLockError::Error(source)) => return Err(ReplicaError::File { path, source }),
-    }
-    Ok((path, file))
+/// Creates and locks the replica's own directory.
+fn lock_directory(directory: &Path) -> Result<DirectoryLock, ReplicaError> {
+    let lock =
+        SystemDisk.create_directory(directory).and_then(|()| SystemDisk.lock_directory(directory));
+    lock.map_err(|source| match source.kind() {
+        io::ErrorKind::WouldBlock => ReplicaError::Locked(directory.to_owned()),
+        _ => ReplicaError::File { path: directory.to_owned(), source },
+    })
 }
 
 struct Driver {
@@ -151,7 +163,12 @@ struct Driver {
     audit_log: AuditLog,
     frontier_writer: FrontierWriter,
     archive_worker: Option<ArchiveWorker>,
-    result_path: PathBuf,
+    snapshot_worker: SnapshotWorker,
+    /// The position of a restore for which the audit log has no files yet.
+    restored_position: Option<Position>,
+    name: String,
+    options: ReplicaOptions,
+    directory: PathBuf,
 }
 
 impl Driver {
@@ -168,13 +185,20 @@ impl Driver {
         let mut timer = tokio::time::interval(config.get_round_duration());
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
+        let mut completions = Vec::new();
         loop {
             let now = read_clock();
             let has_work = (inputs.drain(..))
                 .try_for_each(|input| replica.handle_input(now, input, &mut outbox))
+                .and_then(|()| {
+                    completions
+                        .drain(..)
+                        .try_for_each(|it| replica.handle_completion(now, it, &mut outbox))
+                })
                 .and_then(|()| replica.run_pass(now, &mut self, &mut outbox))
-                .map_err(ReplicaError::wrap_file_error(&self.result_path))?;
-            self.audit_log.write_records()?;
+                .map_err(ReplicaError::wrap_file_error(&self.directory))?;
+            self.write_audit_log()?;
+            replica.take_disk_tasks().for_each(|task| self.snapshot_worker.submit_task(task));
             if let Some(worker) = &self.archive_worker {
                 (worker.take_replies())
                     .for_each(|reply| replica.handle_archive_reply(now, reply, &mut outbox));
@@ -186,13 +210,25 @@ impl Driver {
                 // Lets the connections of this thread read and write between two passes.
                 tokio::task::yield_now().await;
             }
+            completions
+                .extend(std::iter::from_fn(|| self.snapshot_worker.completions.try_recv().ok()));
             tokio::select! {
                 biased;
                 () = self.bus.receive(&mut inputs) => {}
-                () = std::future::ready(()), if has_work => {}
+                () = std::future::ready(()), if has_work || !completions.is_empty() => {}
+                Some(completion) = self.snapshot_worker.completions.recv() => completions.push(completion),
                 _ = timer.tick() => {}
             }
         }
+    }
+
+    fn write_audit_log(&mut self) -> Result<(), ReplicaError> {
+        self.audit_log.write_records()?;
+        if let Some(position) = self.restored_position.take() {
+            self.audit_log = AuditLog::create(&self.name, &self.options)?;
+            self.audit_log.record_start(position, read_clock())?;
+        }
+        Ok(())
     }
 }
 
@@ -203,5 +239,9 @@ impl ReplicaHost for Driver {
 
     fn record_batch(&mut self, applied: AppliedBatch<'_>) {
         self.audit_log.record_batch(applied, read_clock);
+    }
+
+    fn record_restore(&mut self, position: Position) {
+        self.restored_position = Some(position);
     }
 }

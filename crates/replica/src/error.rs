@@ -17,7 +17,7 @@ pub enum ReplicaError {
     File { path: PathBuf, source: io::Error },
     #[error("cannot start the replica's async runtime")]
     Runtime(#[source] io::Error),
-    #[error("cannot start the thread that writes the replica's frontiers")]
+    #[error("cannot start a thread of the replica")]
     Thread(#[source] io::Error),
     #[error(transparent)]
     Setup(#[from] SetupError),

@@ -17,6 +17,7 @@ mod query_queue;
 mod replica;
 mod result_log;
 mod sample_history;
+mod snapshot;
 mod stream;
 mod tail;
 mod tail_history;
@@ -29,4 +30,4 @@ pub use lanecast_protocol::{
     Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
 };
 pub use replica::{Replica, ReplicaHost};
-pub use result_log::ResultStorage;
+pub use snapshot::{DiskCompletion, DiskTask, SnapshotOptions, SnapshotStore};

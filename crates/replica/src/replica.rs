@@ -8,6 +8,7 @@
 //! and it answers only status and evidence requests.
 
 mod history_service;
+mod snapshot_service;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -26,9 +27,11 @@ use crate::applied_state::{AppliedBatch, AppliedState};
 use crate::archiver::Archiver;
 use crate::comparator::Comparator;
 use crate::query_queue::{QueryContext, QueryQueue};
-use crate::result_log::ResultStorage;
+use crate::snapshot::catalog::Catalog;
+use crate::snapshot::{DiskTask, SnapshotStore};
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamOptions};
 use crate::tail_set::TailSet;
+use snapshot_service::Snapshots;
 
 /// A pass applies whole rounds until their batches reach this size.
 const APPLY_BYTES_MAX: usize = 1 << 20;
@@ -48,6 +51,10 @@ pub trait ReplicaHost {
 
     /// Observes each batch right after it is applied.
     fn record_batch(&mut self, applied: AppliedBatch<'_>);
+
+    /// Observes that a peer's snapshot has replaced the state. The next batch is at `position`, and
+    /// in a later pass.
+    fn record_restore(&mut self, _position: Position) {}
 }
 
 struct Session {
@@ -72,6 +79,8 @@ impl Session {
 /// The protocol logic of one replica. After any `Err`, which comes from the result log, the
 /// replica must be discarded.
 pub struct Replica<S> {
+    config: Arc<ClusterConfig>,
+    node: NodeConfig,
     stream: OrderedStream,
     state: AppliedState<S>,
     aggregators: Subscription,
@@ -94,33 +103,33 @@ pub struct Replica<S> {
     tails: TailSet,
     /// Present if the cluster has an archive.
     archiver: Option<Archiver>,
+    snapshots: Snapshots,
     /// A buffer that is reused for each pass.
     batches: VecDeque<OrderedBatch>,
 }
 
 impl<S: StateMachine> Replica<S> {
-    /// Creates a replica that replays the order from position 0 into the initial `state_machine`.
+    /// Creates a replica that continues from the newest usable snapshot in `store`, or else from
+    /// position 0 and the initial `state_machine`.
     ///
-    /// Its streams take consecutive IDs from `first_stream_id`. They must differ from those that
+    /// Its streams take IDs around `first_stream_id`. They must differ from those that
     /// `node` used before a restart, which a lane may still remember.
-    pub fn new(
+    pub fn open(
         now: Timestamp,
         config: Arc<ClusterConfig>,
         node: &NodeConfig,
         first_stream_id: u64,
         state_machine: S,
-        result_storage: Box<dyn ResultStorage>,
-    ) -> Replica<S> {
-        let start = StreamCursor::new(config.lanes.len());
-        let options = StreamOptions {
-            stream_id: first_stream_id,
-            lane_credit_bytes: (CREDIT_BYTES / config.lanes.len())
-                .clamp(LANE_CREDIT_BYTES_MIN, LANE_CREDIT_BYTES_MAX),
-            failure_timeout: config.get_failure_timeout(),
-        };
+        store: &SnapshotStore,
+    ) -> io::Result<Replica<S>> {
+        let mut state = AppliedState::new(state_machine, store.result_file.clone());
+        let catalog = Catalog::load(store, &mut state)?;
+        let start = catalog.get_latest().map_or(StreamCursor::new(config.lanes.len()), Into::into);
         let ranked_aggregators = config.rank_endpoints_for_node(Role::Aggregator, node);
-        let (name, primary_name) = (state_machine.get_name(), &config.settings.state_machine);
+        let (name, primary_name) = (state.state_machine.get_name(), &config.settings.state_machine);
         let is_primary = name == primary_name;
+        let mut tails = TailSet::new(config.clone(), node.clone(), first_stream_id, is_primary);
+        catalog.iter_manifests().for_each(|it| tails.cursor_table.push_cursor(it.into()));
         if !is_primary {
             tracing::warn!(
                 state_machine = name,
@@ -129,16 +138,19 @@ impl<S: StateMachine> Replica<S> {
                  its state machine"
             );
         }
-        Replica {
-            stream: OrderedStream::new(now, &config, node, &start, options),
-            state: AppliedState::new(state_machine, result_storage),
+        let mut comparator = Comparator::new(now, &config, node.id);
+        comparator.restart_at(start.checkpoint.round);
+        Ok(Replica {
+            stream: open_applied_stream(now, &config, node, &start, first_stream_id),
+            snapshots: Snapshots::new(&config, node, name, catalog, store.options),
+            state,
             aggregators: Subscription::new(ranked_aggregators, now),
             head: None,
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
             gateways: Subscribers::default(),
             is_primary,
-            comparator: Comparator::new(now, &config, node.id),
+            comparator,
             round_duration: config.get_round_duration(),
             next_verification: now,
             halt_reason: None,
@@ -148,9 +160,11 @@ impl<S: StateMachine> Replica<S> {
                 .retention
                 .get_archive_url()
                 .map(|_| Archiver::new(now, config.clone(), node, first_stream_id, is_primary)),
-            tails: TailSet::new(config, node.clone(), first_stream_id, is_primary),
+            tails,
             batches: VecDeque::new(),
-        }
+            node: node.clone(),
+            config,
+        })
     }
 
     pub fn get_state_machine(&self) -> &S {
@@ -186,6 +200,7 @@ impl<S: StateMachine> Replica<S> {
             archive: self.build_archive_status(),
             differing_peers: self.comparator.list_differing_peers(),
             halt_reason: self.halt_reason.clone(),
+            snapshots: Box::new(self.build_snapshot_status()),
         }
     }
 
@@ -209,6 +224,7 @@ impl<S: StateMachine> Replica<S> {
             Input::SessionClosed { session } => {
                 self.sessions.remove(&session);
                 self.query_queues.remove(&session);
+                self.snapshots.producer.close_session(session);
                 self.tails.close_tail(session, outbox);
             }
         }
@@ -227,12 +243,16 @@ impl<S: StateMachine> Replica<S> {
         if self.halt_reason.is_some() {
             return Ok(false);
         }
-        if let Err(reason) = self.check_divergence(now, outbox) {
+        let checks = self.check_divergence(now, outbox);
+        if let Err(reason) = checks.and_then(|()| self.poll_snapshots(now, host, outbox)) {
             self.halt_service(now, reason, outbox);
             return Ok(false);
         }
-        self.apply_rounds(now, host, outbox)?;
-        self.stream.poll_sources(now, outbox);
+        let is_applying = !self.snapshots.fetcher.is_replay_suspended(now);
+        if is_applying {
+            self.apply_rounds(now, host, outbox)?;
+            self.stream.poll_sources(now, outbox);
+        }
         for aggregator in self.aggregators.poll_renewals(now) {
             // Only the frontiers and the end of a summary are used, never its slots.
             let after_round = self.head.map_or(Round(u64::MAX), |head| head.round);
@@ -240,7 +260,7 @@ impl<S: StateMachine> Replica<S> {
         }
         self.answer_queries(now, .., outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
-        Ok(has_history_work || self.stream.has_ready_batches())
+        Ok(has_history_work || (is_applying && self.stream.has_ready_batches()))
     }
 
     /// Returns the reason to halt if the state is damaged or the peers have outvoted this replica.
@@ -251,13 +271,17 @@ impl<S: StateMachine> Replica<S> {
             (self.state.state_machine.verify_next_part())
                 .map_err(|cause| format!("its state at position={position} is damaged: {cause}"))?;
         }
-        self.comparator.poll_comparison(now, self.state.state_machine.get_name(), outbox)
+        let name = self.state.state_machine.get_name();
+        // A restart must not bring the diverged state back.
+        (self.comparator.poll_comparison(now, name, outbox))
+            .inspect_err(|_| self.snapshots.tasks.push(DiskTask::RejectAll))
     }
 
     fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {
         tracing::error!(reason, "this replica has diverged, and serves nothing until it restarts");
         self.tails.end_all_tails(&format!("the replica has halted: {reason}"), outbox);
         self.archiver.iter_mut().for_each(|archiver| archiver.stop_writer(outbox));
+        self.withdraw_snapshots(&format!("the replica has halted: {reason}"), outbox);
         self.halt_reason = Some(reason);
         self.answer_queries(now, .., outbox);
     }
@@ -272,15 +296,13 @@ impl<S: StateMachine> Replica<S> {
         let is_serving = self.halt_reason.is_none();
         match (source.role, message) {
             (Role::Lane, NodeMessage::Feed(feed)) => {
-                if feed.stream_id == self.stream.get_stream_id() {
-                    self.stream.handle_feed(source.node, feed);
-                } else if let Some(reader) = self.find_history_reader(feed.stream_id) {
-                    reader.stream.handle_feed(source.node, feed);
+                if let Some(stream) = self.find_stream(feed.stream_id) {
+                    stream.handle_feed(source.node, feed);
                 }
             }
             (Role::Lane, NodeMessage::FeedTrimmed { stream_id, lane, first_index }) => {
-                if let Some(reader) = self.find_history_reader(stream_id) {
-                    reader.handle_trim(now, source.node, lane, first_index);
+                if let Some(stream) = self.find_stream(stream_id) {
+                    stream.handle_trim(now, source.node, lane, first_index);
                 }
             }
             (Role::Lane, NodeMessage::EvidenceRequest { nonce, .. }) => {
@@ -304,7 +326,9 @@ impl<S: StateMachine> Replica<S> {
                 outbox.send_message(source, NodeMessage::ResultLookupReply(results));
             }
             (Role::Replica, NodeMessage::SampleRequest { state_machine, position }) => {
-                let has_vote = is_serving && state_machine == self.state.state_machine.get_name();
+                let has_vote = is_serving
+                    && !self.snapshots.fetcher.is_replay_suspended(now)
+                    && state_machine == self.state.state_machine.get_name();
                 let history = has_vote.then_some(&self.comparator.history);
                 let sample = history.and_then(|history| history.find_sample(position));
                 let latest = history.and_then(|history| history.get_latest_sample());
@@ -313,6 +337,9 @@ impl<S: StateMachine> Replica<S> {
             }
             (Role::Replica, NodeMessage::SampleReply { sample, latest_position }) if is_serving => {
                 self.comparator.handle_reply(source.node, sample, latest_position);
+            }
+            (Role::Replica, NodeMessage::Snapshot(message)) if is_serving => {
+                self.handle_snapshot_message(now, source.node, message, outbox);
             }
             _ => tracing::debug!(?source, "ignored a message that this replica does not serve"),
         }
@@ -335,14 +362,13 @@ impl<S: StateMachine> Replica<S> {
         positions: &[Position],
     ) -> io::Result<Vec<(Position, ResultCode)>> {
         let end = self.state.get_position();
-        let mut results = Vec::new();
-        (positions.iter().filter(|&&position| position < end))
-            .take(LOOKUP_POSITION_COUNT_MAX)
-            .map(|&position| {
-                self.state.result_log.read_results(position, 1, &mut results)?;
-                Ok((position, results[0]))
-            })
-            .collect()
+        let (mut answers, mut results) = (Vec::new(), Vec::new());
+        for &position in positions.iter().filter(|&&it| it < end).take(LOOKUP_POSITION_COUNT_MAX) {
+            if self.state.result_log.read_results(position, 1, &mut results)? {
+                answers.push((position, results[0]));
+            }
+        }
+        Ok(answers)
     }
 
     fn handle_request(
@@ -367,6 +393,9 @@ impl<S: StateMachine> Replica<S> {
             }
             Request::SelectStateMachine { name } => {
                 client.has_selected_state_machine = name == self.state.state_machine.get_name();
+            }
+            Request::Snapshot { round } => {
+                self.handle_snapshot_request(now, session, round, outbox)
             }
             Request::Status => {
                 let status = RoleStatus::Replica(self.build_status());
@@ -427,7 +456,9 @@ impl<S: StateMachine> Replica<S> {
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        let entry_bytes = self.stream.take_rounds(APPLY_BYTES_MAX, &mut self.batches);
+        let snapshot_round = self.get_snapshot_round();
+        let entry_bytes =
+            self.stream.take_rounds(APPLY_BYTES_MAX, snapshot_round, &mut self.batches);
         let round = self.stream.get_checkpoint().round;
         self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
         let mut start = self.state.get_position();
@@ -444,7 +475,11 @@ impl<S: StateMachine> Replica<S> {
                 (start, refusals) = (end, Vec::new());
             }
         }
-        self.advance_samples(Round(self.stream.get_checkpoint().round.0 + 1));
+        self.advance_samples(Round(round.0 + 1));
+        self.snapshots.fetcher.handle_applied_round(round);
+        if snapshot_round == Some(round) {
+            self.begin_snapshot(now, outbox);
+        }
         Ok(())
     }
 
@@ -452,4 +487,19 @@ impl<S: StateMachine> Replica<S> {
         let head_round = self.head.unwrap_or_default().round;
         self.comparator.history.advance_to(next_round, head_round, || self.state.build_sample());
     }
+}
+
+/// Opens the stream that the replica applies.
+fn open_applied_stream(
+    now: Timestamp,
+    config: &ClusterConfig,
+    node: &NodeConfig,
+    start: &StreamCursor,
+    stream_id: u64,
+) -> OrderedStream {
+    let lane_credit_bytes =
+        (CREDIT_BYTES / config.lanes.len()).clamp(LANE_CREDIT_BYTES_MIN, LANE_CREDIT_BYTES_MAX);
+    let failure_timeout = config.get_failure_timeout();
+    let options = StreamOptions { stream_id, lane_credit_bytes, failure_timeout };
+    OrderedStream::new(now, config, node, start, options)
 }

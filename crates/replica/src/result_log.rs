@@ -1,174 +1,232 @@
 //! The result of every applied position. Only refusals take space.
 //!
 //! The log is a sequence of records `position: u64, result: u16`, little-endian and ascending, in
-//! blocks that end with a checksum. It is derived data: it is never synced, and a replay rebuilds
-//! it. Memory holds the unwritten last block, the block read last, and an index of at most
-//! [`INDEX_LENGTH_MAX`] positions.
+//! blocks that end with a checksum. Its bytes depend only on the order, so a block can be copied
+//! from any replica. The file is synced before each snapshot, whose manifest holds the unwritten
+//! last block.
+//!
+//! One range of blocks may be *missing*: skipped by a snapshot, or damaged. A result that could be
+//! in that range is unknown; it is never taken for a success.
 
-use std::fs::File;
-use std::io;
-use std::os::unix::fs::FileExt;
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
 
 use lanecast_protocol::{Position, ResultCode};
+use lanecast_storage::disk::DiskFile;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RECORD_BYTES: usize = 10;
-const BLOCK_RECORD_COUNT: usize = 400;
+pub(crate) const BLOCK_RECORD_COUNT: usize = 400;
 const CHECKSUM_BYTES: usize = 8;
-const BLOCK_BYTES: usize = BLOCK_RECORD_COUNT * RECORD_BYTES + CHECKSUM_BYTES;
+pub(crate) const BLOCK_BYTES: usize = BLOCK_RECORD_COUNT * RECORD_BYTES + CHECKSUM_BYTES;
 const INDEX_LENGTH_MAX: usize = 1 << 16;
 
 type Record = [u8; RECORD_BYTES];
 
-/// Where a replica keeps its result log: a [`File`], or a `Vec<u8>` in a simulation.
-pub trait ResultStorage: Send {
-    /// Writes `bytes` at `offset`, which is the number of bytes written so far.
-    fn append_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()>;
-
-    /// Fills `buffer` with the bytes written at `offset`.
-    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
-}
-
-impl ResultStorage for File {
-    fn append_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
-    }
-
-    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
-    }
-}
-
-impl ResultStorage for Vec<u8> {
-    fn append_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.truncate(offset as usize);
-        self.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        buffer.copy_from_slice(&self[offset as usize..][..buffer.len()]);
-        Ok(())
-    }
-}
-
 pub(crate) struct ResultLog {
-    storage: Box<dyn ResultStorage>,
+    file: Arc<dyn DiskFile>,
     block_count: u64,
     unwritten: Vec<Record>,
-    /// The first position of every `index_stride`-th written block.
-    index: Vec<Position>,
-    index_stride: u64,
-    index_length_max: usize,
+    missing_blocks: Range<u64>,
+    /// No missing block has a record at or after this position.
+    missing_end: Position,
+    /// The first position of the blocks that searches have read.
+    index: BTreeMap<u64, Position>,
     cached_block_index: Option<u64>,
     cached_block: Vec<Record>,
 }
 
 impl ResultLog {
-    /// Creates an empty log that overwrites `storage`.
-    pub fn new(storage: Box<dyn ResultStorage>) -> ResultLog {
+    /// Creates an empty log that overwrites `file`.
+    pub fn new(file: Arc<dyn DiskFile>) -> ResultLog {
         ResultLog {
-            storage,
+            file,
             block_count: 0,
             unwritten: Vec::with_capacity(BLOCK_RECORD_COUNT),
-            index: Vec::new(),
-            index_stride: 1,
-            index_length_max: INDEX_LENGTH_MAX,
+            missing_blocks: 0..0,
+            missing_end: Position(0),
+            index: BTreeMap::new(),
             cached_block_index: None,
             cached_block: vec![Record::default(); BLOCK_RECORD_COUNT],
         }
     }
 
+    /// Continues at `position`, where the log has `last_refusals` after `blocks.end` blocks. The
+    /// file holds the blocks below `blocks.start`.
+    pub fn restore_end(
+        &mut self,
+        position: Position,
+        blocks: Range<u64>,
+        last_refusals: &[(Position, ResultCode)],
+    ) {
+        self.unwritten = last_refusals.iter().map(|&(at, code)| encode_record(at, code)).collect();
+        (self.block_count, self.missing_blocks, self.missing_end) = (blocks.end, blocks, position);
+    }
+
+    pub fn get_block_count(&self) -> u64 {
+        self.block_count
+    }
+
+    pub fn list_last_refusals(&self) -> Vec<(Position, ResultCode)> {
+        self.unwritten.iter().map(decode_record).collect()
+    }
+
+    pub fn get_missing_blocks(&self) -> Range<u64> {
+        self.missing_blocks.clone()
+    }
+
+    /// Returns the number of blocks before the first missing one.
+    pub fn get_complete_block_count(&self) -> u64 {
+        if self.missing_blocks.is_empty() { self.block_count } else { self.missing_blocks.start }
+    }
+
+    /// Records that the file now holds `blocks`.
+    pub fn record_filled_blocks(&mut self, blocks: Range<u64>) {
+        if blocks.contains(&self.missing_blocks.start) {
+            self.missing_blocks.start = blocks.end.min(self.missing_blocks.end);
+        }
+    }
+
     /// Records a refusal. Requires `position` to exceed that of the previous one.
     pub fn append_refusal(&mut self, position: Position, result: ResultCode) -> io::Result<()> {
-        let mut record = Record::default();
-        record[..8].copy_from_slice(&position.0.to_le_bytes());
-        record[8..].copy_from_slice(&result.0.to_le_bytes());
-        self.unwritten.push(record);
+        self.unwritten.push(encode_record(position, result));
         if self.unwritten.len() == BLOCK_RECORD_COUNT {
-            self.write_block()?;
+            let records = self.unwritten.as_flattened();
+            let block = [records, &compute_checksum(records, self.block_count)].concat();
+            self.file.write_at(&block, self.block_count * BLOCK_BYTES as u64)?;
+            self.block_count += 1;
+            self.unwritten.clear();
         }
         Ok(())
     }
 
-    /// Replaces `results` with those of the `count` applied positions from `first_position`.
+    /// Replaces `results` with those of the `count` applied positions from `first_position`. Returns
+    /// false, and leaves no result, if one of them may be in a missing block.
     pub fn read_results(
         &mut self,
         first_position: Position,
         count: usize,
         results: &mut Vec<ResultCode>,
-    ) -> io::Result<()> {
+    ) -> io::Result<bool> {
         results.clear();
         results.resize(count, ResultCode::SUCCESS);
-        let mut block_index = self.find_block(first_position)?;
-        while block_index <= self.block_count {
-            let block = self.read_block(block_index)?;
-            let start = block.partition_point(|record| decode_position(record) < first_position);
-            for record in &block[start..] {
-                let offset = decode_position(record).0 - first_position.0;
-                let Some(result) = results.get_mut(offset as usize) else { return Ok(()) };
-                *result = ResultCode(u16::from_le_bytes([record[8], record[9]]));
+        match self.apply_refusals(first_position, results) {
+            Ok(()) => Ok(true),
+            Err(ReadError::MissingBlock) => {
+                results.clear();
+                Ok(false)
             }
-            block_index += 1;
+            Err(ReadError::Io(error)) => Err(error),
+        }
+    }
+
+    fn apply_refusals(
+        &mut self,
+        first_position: Position,
+        results: &mut [ResultCode],
+    ) -> Result<(), ReadError> {
+        for block_index in self.find_block(first_position)?..=self.block_count {
+            let block = self.read_block(block_index)?;
+            let start = block.partition_point(|record| decode_record(record).0 < first_position);
+            for (position, code) in block[start..].iter().map(decode_record) {
+                let offset = (position.0 - first_position.0) as usize;
+                let Some(result) = results.get_mut(offset) else { return Ok(()) };
+                *result = code;
+            }
         }
         Ok(())
     }
 
-    /// Returns the last block that starts at or before `position`, or else the first block.
-    fn find_block(&mut self, position: Position) -> io::Result<u64> {
-        if self.unwritten.first().is_some_and(|first| decode_position(first) <= position) {
+    /// Returns a block before which no record is at or after `position`.
+    fn find_block(&mut self, position: Position) -> Result<u64, ReadError> {
+        if self.starts_at_or_before(self.block_count, position)? {
             return Ok(self.block_count);
         }
-        let group_count = self.index.partition_point(|&first| first <= position) as u64;
-        let mut low = group_count.saturating_sub(1) * self.index_stride;
-        let mut high = self.block_count.min(group_count * self.index_stride);
-        while low + 1 < high {
-            let middle = low.midpoint(high);
-            if decode_position(&self.read_block(middle)?[0]) <= position {
-                low = middle;
-            } else {
-                high = middle;
+        let Range { start, end } = self.missing_blocks;
+        let blocks = if start >= end {
+            0..self.block_count
+        } else if position >= self.missing_end || self.starts_at_or_before(end, position)? {
+            end..self.block_count
+        } else {
+            0..start
+        };
+        // Steps of powers of two read the same blocks while the log grows, so the index helps.
+        let mut found = blocks.start;
+        for step in (0..u64::BITS - blocks.end.leading_zeros()).rev().map(|bit| 1 << bit) {
+            if found + step < blocks.end && self.starts_at_or_before(found + step, position)? {
+                found += step;
             }
         }
-        Ok(low)
+        Ok(found)
     }
 
-    fn write_block(&mut self) -> io::Result<()> {
-        let offset = self.block_count * BLOCK_BYTES as u64;
-        let records = self.unwritten.as_flattened();
-        let checksum = compute_checksum(records, self.block_count);
-        self.storage.append_bytes(offset, &[records, &checksum].concat())?;
-        if self.index.len() == self.index_length_max {
-            self.index = self.index.iter().step_by(2).copied().collect();
-            self.index_stride *= 2;
+    fn starts_at_or_before(&mut self, block: u64, position: Position) -> Result<bool, ReadError> {
+        if let Some(&first) = self.index.get(&block) {
+            return Ok(first <= position);
         }
-        if self.block_count.is_multiple_of(self.index_stride) {
-            self.index.push(decode_position(&self.unwritten[0]));
+        let Some((first, _)) = self.read_block(block)?.first().map(decode_record) else {
+            return Ok(false);
+        };
+        if self.index.len() == INDEX_LENGTH_MAX {
+            self.index.clear();
         }
-        self.block_count += 1;
-        self.unwritten.clear();
-        Ok(())
+        self.index.insert(block, first);
+        Ok(first <= position)
     }
 
     /// Returns a written block, or the unwritten one if `block_index` equals `block_count`.
-    fn read_block(&mut self, block_index: u64) -> io::Result<&[Record]> {
+    fn read_block(&mut self, block_index: u64) -> Result<&[Record], ReadError> {
         if block_index == self.block_count {
             return Ok(&self.unwritten);
         }
-        if self.cached_block_index.take() != Some(block_index) {
-            let offset = block_index * BLOCK_BYTES as u64;
-            let mut block = [0; BLOCK_BYTES];
-            self.storage.read_bytes(offset, &mut block)?;
-            let (records, checksum) = block.split_at(BLOCK_BYTES - CHECKSUM_BYTES);
-            if checksum != compute_checksum(records, block_index) {
-                let message = format!("the block at offset={offset} has a wrong checksum");
-                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-            }
-            self.cached_block.as_flattened_mut().copy_from_slice(records);
+        if self.missing_blocks.contains(&block_index) {
+            return Err(ReadError::MissingBlock);
         }
-        self.cached_block_index = Some(block_index);
+        if self.cached_block_index != Some(block_index) {
+            let block = read_valid_block(&*self.file, block_index).map_err(ReadError::Io)?;
+            let block = block.ok_or_else(|| self.record_damage(block_index))?;
+            let records = &block[..BLOCK_BYTES - CHECKSUM_BYTES];
+            self.cached_block.as_flattened_mut().copy_from_slice(records);
+            self.cached_block_index = Some(block_index);
+        }
         Ok(&self.cached_block)
     }
+
+    fn record_damage(&mut self, block_index: u64) -> ReadError {
+        tracing::error!(block_index, "a block of the result log is damaged");
+        if self.missing_blocks.is_empty() {
+            self.missing_blocks = block_index..block_index;
+        }
+        self.missing_blocks.start = self.missing_blocks.start.min(block_index);
+        if block_index >= self.missing_blocks.end {
+            (self.missing_blocks.end, self.missing_end) = (block_index + 1, Position(u64::MAX));
+        }
+        ReadError::MissingBlock
+    }
+}
+
+enum ReadError {
+    MissingBlock,
+    Io(io::Error),
+}
+
+/// Returns the block at `block_index`, unless it is absent or damaged.
+pub(crate) fn read_valid_block(
+    file: &dyn DiskFile,
+    block_index: u64,
+) -> io::Result<Option<[u8; BLOCK_BYTES]>> {
+    let mut block = [0; BLOCK_BYTES];
+    match file.read_at(&mut block, block_index * BLOCK_BYTES as u64) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+        result => result.map(|()| is_valid_block(&block, block_index).then_some(block)),
+    }
+}
+
+pub(crate) fn is_valid_block(block: &[u8; BLOCK_BYTES], block_index: u64) -> bool {
+    let (records, checksum) = block.split_at(BLOCK_BYTES - CHECKSUM_BYTES);
+    checksum == compute_checksum(records, block_index)
 }
 
 /// The seed detects a block that was written to another offset.
@@ -176,53 +234,89 @@ fn compute_checksum(records: &[u8], block_index: u64) -> [u8; CHECKSUM_BYTES] {
     xxh3_64_with_seed(records, block_index).to_le_bytes()
 }
 
-fn decode_position(&[position @ .., _, _]: &Record) -> Position {
-    Position(u64::from_le_bytes(position))
+fn encode_record(position: Position, result: ResultCode) -> Record {
+    let mut record = Record::default();
+    record[..8].copy_from_slice(&position.0.to_le_bytes());
+    record[8..].copy_from_slice(&result.0.to_le_bytes());
+    record
+}
+
+fn decode_record(&[position @ .., low, high]: &Record) -> (Position, ResultCode) {
+    (Position(u64::from_le_bytes(position)), ResultCode(u16::from_le_bytes([low, high])))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const POSITION_COUNT: u64 = 50_021;
+
     fn compute_expected_result(position: u64) -> ResultCode {
         let is_refused = position > 10 && position.is_multiple_of(3);
         ResultCode(if is_refused { (position % 1000 + 1) as u16 } else { 0 })
     }
 
-    #[test]
-    fn damaged_block_is_an_error() {
-        let file = tempfile::tempfile().unwrap();
-        let mut log = ResultLog::new(Box::new(file.try_clone().unwrap()));
-        for position in 0..BLOCK_RECORD_COUNT as u64 {
-            log.append_refusal(Position(position), ResultCode(12)).unwrap();
+    fn build_log(end: u64) -> ResultLog {
+        let mut log = ResultLog::new(Arc::new(tempfile::tempfile().unwrap()));
+        append_results(&mut log, 0..end);
+        log
+    }
+
+    fn append_results(log: &mut ResultLog, positions: Range<u64>) {
+        for (position, result) in positions.map(|it| (Position(it), compute_expected_result(it))) {
+            if result != ResultCode::SUCCESS {
+                log.append_refusal(position, result).unwrap();
+            }
         }
-        file.write_all_at(&[13], 8).unwrap();
-        let error = log.read_results(Position(0), 1, &mut Vec::new()).unwrap_err();
-        assert_eq!(error.kind(), io::ErrorKind::InvalidData);
+    }
+
+    /// Checks every result that `log` gives, and returns the positions for which it gives none.
+    fn list_unknown_positions(log: &mut ResultLog) -> Vec<u64> {
+        let (mut unknown, mut results) = (Vec::new(), Vec::new());
+        for (step, count) in [(1, 1), (97, 3000)] {
+            for first in (0..=POSITION_COUNT - count).step_by(step) {
+                let expected = Vec::from_iter((first..first + count).map(compute_expected_result));
+                match log.read_results(Position(first), count as usize, &mut results).unwrap() {
+                    true => assert_eq!(results, expected, "first_position={first}"),
+                    false => unknown.extend((count == 1).then_some(first)),
+                }
+            }
+        }
+        unknown
     }
 
     #[test]
-    fn every_result_is_read_back_with_a_bounded_index() {
-        let file = tempfile::tempfile().unwrap();
-        let mut log = ResultLog::new(Box::new(file.try_clone().unwrap()));
-        log.index_length_max = 4;
-        let position_count = 50_021;
-        for position in 0..position_count {
-            let result = compute_expected_result(position);
-            if result != ResultCode::SUCCESS {
-                log.append_refusal(Position(position), result).unwrap();
-            }
+    fn every_result_is_read_back() {
+        let mut log = build_log(POSITION_COUNT);
+        assert!(log.file.get_length().unwrap() <= POSITION_COUNT / 3 * RECORD_BYTES as u64);
+        assert_eq!(list_unknown_positions(&mut log), [0; 0]);
+    }
+
+    #[test]
+    fn damaged_block_becomes_missing() {
+        for block_index in [0, 7, 32, 40] {
+            let mut log = build_log(POSITION_COUNT);
+            log.file.write_at(&[0xff], block_index * BLOCK_BYTES as u64 + 9).unwrap();
+            assert!(list_unknown_positions(&mut log).len() >= 1200);
+            assert_eq!(log.get_missing_blocks(), block_index..block_index + 1);
+            assert!(list_unknown_positions(&mut log).len() < 1220);
         }
-        assert!(log.index.len() <= 4);
-        assert!(file.metadata().unwrap().len() <= position_count / 3 * RECORD_BYTES as u64);
-        let mut results = Vec::new();
-        for (step, count) in [(1, 1), (97, 3000)] {
-            for first in (0..=position_count - count).step_by(step) {
-                log.read_results(Position(first), count as usize, &mut results).unwrap();
-                let expected: Vec<_> =
-                    (first..first + count).map(compute_expected_result).collect();
-                assert_eq!(results, expected, "first_position={first}");
-            }
+    }
+
+    #[test]
+    fn results_that_a_snapshot_skipped_are_unknown_until_their_blocks_are_filled() {
+        let (mut log, donor) = (build_log(10_000), build_log(30_000));
+        let blocks = log.get_complete_block_count()..donor.get_block_count();
+        log.restore_end(Position(30_000), blocks.clone(), &donor.list_last_refusals());
+        append_results(&mut log, 30_000..POSITION_COUNT);
+        let unknown = list_unknown_positions(&mut log);
+        assert!(unknown[0] > 9000 && unknown.len() > 19_000 && unknown.last() < Some(&30_000));
+
+        for index in blocks.clone() {
+            let block = read_valid_block(&*donor.file, index).unwrap().unwrap();
+            log.file.write_at(&block, index * BLOCK_BYTES as u64).unwrap();
         }
+        log.record_filled_blocks(blocks);
+        assert_eq!(list_unknown_positions(&mut log), [0; 0]);
     }
 }

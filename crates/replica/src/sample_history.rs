@@ -22,9 +22,8 @@ pub(crate) struct SampleHistory {
 
 impl SampleHistory {
     pub fn new(round_duration: Duration) -> SampleHistory {
-        let round_count = SAMPLE_INTERVAL.as_micros().div_ceil(round_duration.as_micros());
         SampleHistory {
-            interval_round_count: round_count as u64,
+            interval_round_count: count_interval_rounds(round_duration),
             interval_index: 0,
             samples: VecDeque::new(),
         }
@@ -54,6 +53,12 @@ impl SampleHistory {
         self.samples.push_back(sample);
     }
 
+    /// Forgets all samples, since the replica continues after `round` from a snapshot.
+    pub fn restart_at(&mut self, round: Round) {
+        self.samples.clear();
+        self.interval_index = round.0 / self.interval_round_count;
+    }
+
     pub fn get_latest_sample(&self) -> Option<StateSample> {
         self.samples.back().copied()
     }
@@ -68,6 +73,15 @@ impl SampleHistory {
         let index = self.samples.binary_search_by_key(&position, |sample| sample.position);
         index.ok().map(|index| self.samples[index])
     }
+}
+
+/// Returns the first round from `round` on after which replicas take a sample.
+pub(crate) fn find_sample_round(round: Round, round_duration: Duration) -> Round {
+    Round((round.0 + 1).next_multiple_of(count_interval_rounds(round_duration)) - 1)
+}
+
+fn count_interval_rounds(round_duration: Duration) -> u64 {
+    SAMPLE_INTERVAL.as_micros().div_ceil(round_duration.as_micros()) as u64
 }
 
 #[cfg(test)]

@@ -47,6 +47,8 @@ pub(crate) struct Tail {
     transactions: BatchBuilder,
     /// The results of the batch being scanned.
     results: Vec<ResultCode>,
+    /// Whether the result log lacks the next batch, so that the tail must end.
+    pub lacks_results: bool,
 }
 
 impl Tail {
@@ -62,6 +64,7 @@ impl Tail {
             outcomes: Vec::new(),
             transactions: BatchBuilder::default(),
             results: Vec::new(),
+            lacks_results: false,
         }
     }
 
@@ -151,11 +154,14 @@ impl Tail {
             TailHistory::Lanes(reader) => reader.take_batch(bytes_max).map(split_batch),
             TailHistory::Closed | TailHistory::Probe(..) => None,
         };
-        if let Some((first_position, batch)) = &next {
+        if let Some((first_position, batch)) = &next
+            && first_position.0 + u64::from(batch.get_count()) > self.position.0
+        {
             let count = batch.get_count() as usize;
-            state.result_log.read_results(*first_position, count, &mut self.results)?;
+            self.lacks_results |=
+                !state.result_log.read_results(*first_position, count, &mut self.results)?;
         }
-        Ok(next)
+        Ok(next.filter(|_| !self.lacks_results))
     }
 
     fn scan_batch(

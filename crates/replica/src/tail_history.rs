@@ -115,7 +115,7 @@ impl TailHistory {
         match self {
             TailHistory::Closed => Ok(true),
             TailHistory::Lanes(reader) | TailHistory::Probe(reader, _) => {
-                let trimmed_lanes = reader.list_trimmed_lanes(now);
+                let trimmed_lanes = reader.stream.list_trimmed_lanes(now);
                 for &(lane, first_index) in &trimmed_lanes {
                     context.cursor_table.remove_trimmed_cursors(lane, first_index);
                 }

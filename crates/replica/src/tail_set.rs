@@ -147,7 +147,13 @@ impl TailSet {
         let mut failures = Vec::new();
         for (&session, tail) in &mut self.tails {
             let (position, queued_bytes) = (tail.get_position(), get_queued_bytes(session));
-            if let Err(missing) = tail.history.poll_source(now, position, &mut context, outbox) {
+            if tail.lacks_results {
+                let message =
+                    format!("the replica has not backfilled the result of position={position} yet");
+                failures.push((session, ErrorKind::Unavailable, message));
+            } else if let Err(missing) =
+                tail.history.poll_source(now, position, &mut context, outbox)
+            {
                 let MissingHistory { earliest_position, cause } = missing;
                 failures.push((
                     session,

@@ -63,6 +63,14 @@ define_rare_states! {
     RecoveryAfterPackedSegment,
     /// A gateway looked up a result that was older than its window.
     ResultLookup,
+    /// A replica started from its own snapshot.
+    RestartFromSnapshot,
+    /// A process died in the middle of writing a snapshot.
+    InterruptedSnapshot,
+    /// A replica restored a peer's snapshot.
+    SnapshotTransfer,
+    /// A download continued a state file that was there already.
+    ResumedDownload,
     /// A gateway answered `duplicate`.
     DuplicateStatus,
     /// A gateway answered `conflict`.
@@ -84,8 +92,14 @@ define_rare_states! {
 }
 
 /// How often each [`RareState`] was reached.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Coverage([u64; RareState::ALL.len()]);
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage(Vec<u64>);
+
+impl Default for Coverage {
+    fn default() -> Coverage {
+        Coverage(vec![0; RareState::ALL.len()])
+    }
+}
 
 impl Coverage {
     pub fn get_count(&self, state: RareState) -> u64 {
@@ -96,13 +110,13 @@ impl Coverage {
         RareState::ALL.iter().copied().filter(|&state| self.get_count(state) == 0).collect()
     }
 
-    pub(crate) fn record_if(&mut self, state: RareState, is_reached: bool) {
+    pub fn record_if(&mut self, state: RareState, is_reached: bool) {
         self.0[state as usize] += u64::from(is_reached);
     }
 }
 
 impl AddAssign<&Coverage> for Coverage {
     fn add_assign(&mut self, other: &Coverage) {
-        self.0.iter_mut().zip(other.0).for_each(|(count, other_count)| *count += other_count);
+        self.0.iter_mut().zip(&other.0).for_each(|(count, other_count)| *count += other_count);
     }
 }

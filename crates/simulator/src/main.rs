@@ -49,8 +49,8 @@ fn parse_seeds(text: &str) -> anyhow::Result<Range<u64>> {
 #[derive(Default)]
 struct Totals {
     failed_seeds: Vec<u64>,
-    /// The number of seeds that reached each state, in the order of [`RareState::ALL`].
-    seed_counts: [u64; RareState::ALL.len()],
+    /// The number of seeds that reached each state.
+    seed_counts: Coverage,
     coverage: Coverage,
     virtual_duration: Duration,
     event_count: u64,
@@ -61,8 +61,8 @@ struct Totals {
 
 impl Totals {
     fn add_report(&mut self, seed: u64, report: &RunReport) {
-        for (count, &state) in self.seed_counts.iter_mut().zip(RareState::ALL) {
-            *count += u64::from(report.coverage.get_count(state) > 0);
+        for &state in RareState::ALL {
+            self.seed_counts.record_if(state, report.coverage.get_count(state) > 0);
         }
         self.coverage += &report.coverage;
         self.virtual_duration += report.virtual_duration;
@@ -73,7 +73,8 @@ impl Totals {
 
     fn print_summary(&self) {
         println!("{:<30}{:>10}{:>12}", "rare state", "seeds", "times");
-        for (&state, seed_count) in RareState::ALL.iter().zip(self.seed_counts) {
+        for &state in RareState::ALL {
+            let seed_count = self.seed_counts.get_count(state);
             let (name, count) = (format!("{state:?}"), self.coverage.get_count(state));
             println!("{name:<30}{seed_count:>10}{count:>12}");
         }

@@ -6,6 +6,7 @@ use lanecast_protocol::{
     CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, NodeConfig, NodeId, RetentionConfig, Role,
     Settings, place_lanes,
 };
+use lanecast_replica::SnapshotOptions;
 use lanecast_storage::WalOptions;
 
 const REGIONS: [&str; 3] = ["east", "central", "west"];
@@ -31,6 +32,7 @@ pub struct Topology {
     /// With `log_cache_mib = 0`, every entry is evicted as early as under heavy load.
     pub settings: Settings,
     pub retention: RetentionConfig,
+    pub snapshots: SnapshotOptions,
     pub wal_segment_bytes: u64,
     /// A sync, a read or a group of ID commands takes half of this to all of it.
     pub disk_latency: Duration,
@@ -58,6 +60,7 @@ impl Default for Topology {
                 Settings::default()
             },
             retention: RetentionConfig::default(),
+            snapshots: SnapshotOptions::default(),
             wal_segment_bytes: WalOptions::default().segment_bytes,
             disk_latency: Duration::from_millis(1),
             step_duration_max: Duration::ZERO,

@@ -19,6 +19,7 @@ fn sample_passes_and_reaches_common_states() {
         RareState::InheritedPendingDuplicate,
         RareState::DiskRead,
         RareState::ExpiredRetry,
+        RareState::RestartFromSnapshot,
     ] {
         assert!(coverage.get_count(state) > 0, "{SEED_COUNT} seeds never reach {state:?}");
     }

@@ -202,7 +202,10 @@ impl PipelineCore {
             Response::Answers { statuses, results } => (statuses, results),
             Response::Cutoff(cutoff) => return self.flush_timer.record_cutoff(cutoff),
             Response::Status(_) => return self.pool.handle_frame(now, gateway),
-            Response::Error { .. } | Response::Query { .. } | Response::Transactions { .. } => {
+            Response::Error { .. }
+            | Response::Snapshot(_)
+            | Response::Query { .. }
+            | Response::Transactions { .. } => {
                 return self.close_connection(now, gateway);
             }
         };

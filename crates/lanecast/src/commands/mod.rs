@@ -12,6 +12,8 @@ pub mod node;
 mod output;
 pub mod plot;
 mod posting_input;
+pub mod snapshot;
+mod snapshot_report;
 pub mod status;
 pub mod submit;
 pub mod tail;

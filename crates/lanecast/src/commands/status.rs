@@ -15,6 +15,7 @@ use tokio::task::JoinSet;
 
 use super::client_flags::{IdentityFlags, build_runtime};
 use super::output::{escape_message, ignore_closed_pipe, write_json_line, write_table};
+use super::snapshot_report::SnapshotReport;
 
 /// The hex digits of a hash that the text form shows.
 const HASH_PREFIX_DIGITS: usize = 16;
@@ -87,6 +88,7 @@ enum RoleReport {
         state_digest: String,
         state_machine: String,
         archive: Option<ArchiveStatus>,
+        snapshots: Box<SnapshotReport>,
         differing_peers: Vec<String>,
         halt_reason: Option<String>,
     },
@@ -240,6 +242,7 @@ fn build_role_report(
             state_digest: hex::encode(status.state_digest),
             state_machine: status.state_machine.clone(),
             archive: status.archive.clone(),
+            snapshots: Box::new(SnapshotReport::new(config, &status.snapshots)),
             differing_peers: (status.differing_peers.iter())
                 .map(|&id| config.find_node(id).map_or(id.to_string(), |node| node.name.clone()))
                 .collect(),
@@ -290,10 +293,11 @@ fn describe_role(report: &RoleReport) -> String {
             state_digest,
             state_machine,
             archive,
+            snapshots,
             differing_peers,
             halt_reason: None,
         } => format!(
-            "position={position} lag={} chain_hash={} state_digest={} state_machine={}{}{}",
+            "position={position} lag={} chain_hash={} state_digest={} state_machine={}{snapshots}{}{}",
             head_position.0.saturating_sub(position.0),
             &chain_hash[..HASH_PREFIX_DIGITS],
             &state_digest[..HASH_PREFIX_DIGITS],

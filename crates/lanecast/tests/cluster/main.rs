@@ -20,5 +20,6 @@ mod overload;
 #[allow(dead_code)]
 mod reference;
 mod restart;
+mod snapshots;
 mod state_machine;
 mod support;

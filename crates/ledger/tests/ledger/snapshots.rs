@@ -4,6 +4,8 @@ use std::collections::BTreeSet;
 
 use lanecast_ledger::Ledger;
 use lanecast_protocol::StateMachine;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::support::*;
 
@@ -20,7 +22,7 @@ fn build_sample_ledger() -> Ledger {
 #[test]
 fn snapshot_matches_fixture() {
     let expected = concat!(
-        "4c434c4544474552 01000000 03010000 02000000",
+        "4c434c4544474552 01000000 03010000 03000000",
         "0100000000000000 01000000 00000000",
         "0000000000000000 0000000000000000",
         "0700000000000000 02000000 01000000",
@@ -104,4 +106,41 @@ fn restore_replaces_state_and_leaves_following_bytes() {
     ledger.restore_snapshot(&mut input).unwrap();
     assert_eq!(input, b"trailer");
     assert_eq!(take_snapshot(&ledger), snapshot);
+}
+
+/// The ranges are opened out of order, and those opened meanwhile fill the gaps between them.
+#[test]
+fn snapshot_in_parts_holds_the_state_at_its_start_whatever_is_applied_meanwhile() {
+    const RANGE_COUNT: u64 = 40;
+    for seed in 0..8 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let build_range = |index| build_opening(index * 7 % RANGE_COUNT * 5001, 5000, 0, 1 << 40);
+        let mut ledger = build_ledger((0..RANGE_COUNT).map(|index| (OPERATOR, build_range(index))));
+        for _ in 0..2 {
+            let (expected, mut actual) = (take_snapshot(&ledger), Vec::new());
+            assert!(ledger.begin_snapshot());
+            for part_index in 0.. {
+                let mut draw_id = || random.random_range(0..RANGE_COUNT * 5001) >> (seed % 4 * 3);
+                for _ in 0..3000 {
+                    apply_operation(
+                        &mut ledger,
+                        OPERATOR,
+                        build_transfer(draw_id(), draw_id(), 99),
+                    );
+                }
+                apply_operation(&mut ledger, OPERATOR, build_limit_change(draw_id(), 5));
+                let gap = draw_id() % RANGE_COUNT * 5001 + 5000;
+                apply_operation(&mut ledger, OPERATOR, build_opening(gap, 1, 0, 9));
+                if part_index == seed as u16 / 2 * 3 {
+                    apply_operation(&mut ledger, OPERATOR, build_interest_run(1 << 28, 1, 0));
+                }
+                if !ledger.write_snapshot_part(&mut actual) {
+                    assert!(part_index >= 3, "seed={seed} part_index={part_index}");
+                    break;
+                }
+            }
+            assert!(actual == expected, "seed={seed}: the snapshots differ");
+            assert!(take_snapshot(&ledger) != expected, "seed={seed}: nothing has changed");
+        }
+    }
 }

@@ -32,11 +32,15 @@ pub struct ResultTracker {
     look_ups: BTreeMap<Position, Vec<Attempt>>,
     look_up_count: usize,
     unsent_look_ups: Vec<Position>,
+    /// Each repeat of a look-up also goes to the next of these: after a restore from a snapshot, the
+    /// nearest replicas may lack old results.
+    fallback_replicas: VecDeque<Endpoint>,
 }
 
 impl ResultTracker {
     pub fn new(ranked_replicas: Vec<Endpoint>, now: Timestamp) -> ResultTracker {
         ResultTracker {
+            fallback_replicas: ranked_replicas.iter().copied().collect(),
             subscription: Subscription::new(ranked_replicas, now),
             window: Position(0)..Position(0),
             refusals: VecDeque::new(),
@@ -112,7 +116,12 @@ impl ResultTracker {
     /// Renews the subscription and sends look-ups. Unanswered ones are repeated at each renewal.
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let renewals = self.subscription.poll_renewals(now);
+        let mut fallback = None;
         if !renewals.is_empty() {
+            if self.look_ups.len() > self.unsent_look_ups.len() {
+                self.fallback_replicas.rotate_left(1);
+                fallback = self.fallback_replicas.front().copied();
+            }
             self.unsent_look_ups.clear();
             self.unsent_look_ups.extend(self.look_ups.keys().take(4 * LOOK_UP_MESSAGE_COUNT_MAX));
         }
@@ -120,7 +129,7 @@ impl ResultTracker {
             outbox.send_message(replica, NodeMessage::ResultsRequest);
         }
         for positions in self.unsent_look_ups.chunks(LOOK_UP_MESSAGE_COUNT_MAX) {
-            for replica in self.subscription.iter_current(now).take(2) {
+            for replica in self.subscription.iter_current(now).take(2).chain(fallback) {
                 outbox.send_message(replica, NodeMessage::ResultLookup(positions.to_vec()));
             }
         }

@@ -196,6 +196,10 @@ impl Archiver {
     ) -> io::Result<bool> {
         self.poll_takeover(now, context.stream.get_checkpoint());
         let mut has_work = false;
+        if self.writer.as_ref().is_some_and(|writer| writer.lacks_results) {
+            self.stop_writer(outbox);
+            self.record_failure(now, "the replica has not backfilled its results yet".to_owned());
+        }
         if let Some(writer) = &mut self.writer {
             has_work = writer.read_batches(now, &self.schedule, &mut context, &mut self.link)?;
             let recent_start = context.state.get_recent_start();
@@ -264,7 +268,7 @@ impl Archiver {
 
     /// Reports a writer that cannot continue. It keeps asking: a member with a longer log may return.
     fn check_history(&mut self, now: Timestamp) {
-        let trimmed_lanes = self.get_history_reader().map(|it| it.list_trimmed_lanes(now));
+        let trimmed_lanes = self.get_history_reader().map(|it| it.stream.list_trimmed_lanes(now));
         if let Some(&(lane, first_index)) = trimmed_lanes.unwrap_or_default().first() {
             let cause = format!(
                 "the log of lane={lane} starts at index={first_index}, after the archive's end"

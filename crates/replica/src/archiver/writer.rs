@@ -49,6 +49,8 @@ pub(super) struct Writer {
     /// A boundary that `position` has not reached yet.
     next_boundary: Option<StreamCursor>,
     next_boundary_at: Timestamp,
+    /// Whether the result log lacks the next batch, so that the writer must be discarded.
+    pub lacks_results: bool,
 }
 
 impl Writer {
@@ -63,6 +65,7 @@ impl Writer {
             last_boundary: start,
             next_boundary: None,
             next_boundary_at: now,
+            lacks_results: false,
         }
     }
 
@@ -104,6 +107,7 @@ impl Writer {
     ) -> io::Result<bool> {
         let mut read_bytes = 0;
         while link.pending_write_count < PENDING_WRITE_COUNT_MAX
+            && !self.lacks_results
             && self.boundaries.len() < BOUNDARY_COUNT_MAX
             && self.blocks.len() < SEGMENT_BLOCK_COUNT_MAX
         {
@@ -199,7 +203,10 @@ impl Writer {
         let OrderedBatch { round, first_position, entry_hash, batch } = ordered;
         assert_eq!(first_position, self.position, "gap in the archived order");
         let (count, mut results) = (batch.get_count() as usize, Vec::new());
-        context.state.result_log.read_results(first_position, count, &mut results)?;
+        if !context.state.result_log.read_results(first_position, count, &mut results)? {
+            self.lacks_results = true;
+            return Ok(());
+        }
         let archived = ArchivedBatch { round, first_position, entry_hash, batch, results };
         self.position = archived.get_end_position();
         self.open_bytes += archived.get_encoded_bytes();

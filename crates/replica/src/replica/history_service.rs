@@ -8,6 +8,7 @@ use lanecast_protocol::{ArchiveStatus, LogIndex, Outbox, StateMachine, Timestamp
 use super::{Replica, ReplicaHost};
 use crate::archiver::{Archiver, ArchiverContext};
 use crate::history::HistoryReader;
+use crate::stream::OrderedStream;
 
 impl<S: StateMachine> Replica<S> {
     /// Returns the requests of the last pass. The caller executes them on other threads, and passes
@@ -70,7 +71,12 @@ impl<S: StateMachine> Replica<S> {
         self.tails.iter_history_readers().chain(writer_reader)
     }
 
-    pub(super) fn find_history_reader(&mut self, stream_id: u64) -> Option<&mut HistoryReader> {
-        self.iter_history_readers().find(|reader| reader.stream.get_stream_id() == stream_id)
+    /// Returns the applied stream or the history stream that has `stream_id`.
+    pub(super) fn find_stream(&mut self, stream_id: u64) -> Option<&mut OrderedStream> {
+        if stream_id == self.stream.get_stream_id() {
+            return Some(&mut self.stream);
+        }
+        let mut streams = self.iter_history_readers().map(|reader| &mut reader.stream);
+        streams.find(|stream| stream.get_stream_id() == stream_id)
     }
 }

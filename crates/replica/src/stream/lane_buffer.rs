@@ -36,8 +36,10 @@ struct UnconsumedEntry {
 
 pub(super) struct LaneBuffer {
     lane: LaneId,
-    /// The last entry of the rounds that the consumer has passed.
+    /// The first entry of the last round that the consumer has passed. Later skips of that round may
+    /// not have arrived yet, and this ID must be the same on every replica.
     consumed: EntryId,
+    consumed_round: Round,
     unconsumed: VecDeque<UnconsumedEntry>,
     unconsumed_bytes: usize,
     committed: EntryId,
@@ -50,11 +52,12 @@ pub(super) struct LaneBuffer {
 }
 
 impl LaneBuffer {
-    /// Creates an empty buffer for the entries after `start`.
-    pub fn new(lane: LaneId, start: EntryId) -> LaneBuffer {
+    /// Creates an empty buffer for the entries after `start`, which is consumed through `round`.
+    pub fn new(lane: LaneId, start: EntryId, round: Round) -> LaneBuffer {
         LaneBuffer {
             lane,
             consumed: start,
+            consumed_round: round,
             unconsumed: VecDeque::new(),
             unconsumed_bytes: 0,
             committed: start,
@@ -164,7 +167,9 @@ impl LaneBuffer {
         let mut freed_bytes = 0;
         while let Some(entry) = self.unconsumed.pop_front_if(|entry| entry.round <= round) {
             freed_bytes += entry.byte_count;
-            self.consumed = entry.id;
+            if entry.round > self.consumed_round {
+                (self.consumed, self.consumed_round) = (entry.id, entry.round);
+            }
         }
         self.unconsumed_bytes -= freed_bytes;
         freed_bytes

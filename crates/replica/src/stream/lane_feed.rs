@@ -80,7 +80,7 @@ pub(super) struct LaneFeed {
 impl LaneFeed {
     pub fn new(
         lane: LaneId,
-        start: EntryId,
+        buffer: LaneBuffer,
         members: Vec<NodeId>,
         credit: Credit,
         round_duration: Duration,
@@ -89,7 +89,7 @@ impl LaneFeed {
         sources.get_source(members[0]).schedule_request();
         LaneFeed {
             lane,
-            buffer: LaneBuffer::new(lane, start),
+            buffer,
             credit,
             members,
             source_rank: 0,
@@ -102,6 +102,10 @@ impl LaneFeed {
             return_search: ReturnSearch::default(),
             silent_source: None,
         }
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.members.len()
     }
 
     pub fn get_source_node(&self) -> NodeId {

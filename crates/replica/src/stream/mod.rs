@@ -9,6 +9,7 @@ mod lag_detector;
 mod lane_buffer;
 mod lane_feed;
 mod source;
+mod trim_reports;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -17,12 +18,14 @@ use std::time::Duration;
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
     Batch, ChainHash, Checkpoint, ClusterConfig, DetectorClock, Endpoint, EntryId, FeedEntries,
-    LaneId, LogEnd, NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round, Summary,
-    Timestamp,
+    LaneId, LogEnd, NodeConfig, NodeId, NodeMessage, Outbox, Position, Role, Round,
+    SnapshotManifest, Summary, Timestamp,
 };
 
+use lane_buffer::LaneBuffer;
 use lane_feed::{Credit, LaneFeed, Sources};
 use source::Source;
+use trim_reports::TrimReports;
 
 /// The entries in flight over all lanes, and the least share of a lane. One node may be the source of
 /// every lane, and its transport drops messages once 128 MiB are queued.
@@ -67,6 +70,12 @@ impl StreamCursor {
     }
 }
 
+impl From<&SnapshotManifest> for StreamCursor {
+    fn from(manifest: &SnapshotManifest) -> StreamCursor {
+        StreamCursor { checkpoint: manifest.checkpoint, entries: manifest.entries.clone() }
+    }
+}
+
 pub(crate) struct StreamOptions {
     /// Distinguishes the stream from all others of this node, including those before a restart.
     pub stream_id: u64,
@@ -79,6 +88,7 @@ pub(crate) struct OrderedStream {
     stream_id: u64,
     lanes: Vec<LaneFeed>,
     sources: Sources,
+    trims: BTreeMap<LaneId, TrimReports>,
     merger: BatchMerger,
     /// The batches after `consumed` and through the merger's checkpoint.
     ready: VecDeque<OrderedBatch>,
@@ -116,13 +126,15 @@ impl OrderedStream {
             .map(|((lane, lane_config), &entry)| {
                 let mut members = lane_config.members.clone();
                 members.sort_by_key(|member| round_trips[member]);
-                LaneFeed::new(lane, entry, members, credit, round_duration, &mut sources)
+                let buffer = LaneBuffer::new(lane, entry, start.checkpoint.round);
+                LaneFeed::new(lane, buffer, members, credit, round_duration, &mut sources)
             })
             .collect();
         OrderedStream {
             stream_id: options.stream_id,
             lanes,
             sources,
+            trims: BTreeMap::new(),
             merger: Merger::new(config.lanes.len(), start.checkpoint),
             ready: VecDeque::new(),
             consumed: start.checkpoint,
@@ -168,14 +180,6 @@ impl OrderedStream {
         lane.handle_feed(time, feed, &mut self.merger, &mut self.sources);
     }
 
-    /// Makes `lane` try its next member, if it reads from `node`, which has trimmed its log.
-    pub fn leave_source(&mut self, node: NodeId, lane: LaneId) {
-        let lane = &mut self.lanes[lane.to_index()];
-        if lane.get_source_node() == node {
-            lane.fail_over(self.detector_clock.get_time(), "source_trimmed", &mut self.sources);
-        }
-    }
-
     pub fn handle_summary(&mut self, summary: &Summary) {
         for (lane, &frontier) in self.lanes.iter_mut().zip(&summary.frontiers) {
             lane.buffer.record_frontier(frontier, &mut self.merger);
@@ -184,9 +188,15 @@ impl OrderedStream {
         self.assert_agreement(summary.end);
     }
 
-    /// Appends the batches of whole rounds to `output` until they reach `bytes_max`, frees their
-    /// credit, and returns the size of the entries passed, skips included.
-    pub fn take_rounds(&mut self, bytes_max: usize, output: &mut VecDeque<OrderedBatch>) -> usize {
+    /// Appends the batches of whole rounds to `output` until they reach `bytes_max` or the end of
+    /// `last_round`, frees their credit, and returns the size of the entries passed, skips included.
+    pub fn take_rounds(
+        &mut self,
+        bytes_max: usize,
+        last_round: Option<Round>,
+        output: &mut VecDeque<OrderedBatch>,
+    ) -> usize {
+        let last_round = last_round.unwrap_or(Round(u64::MAX));
         self.merger.merge_complete_rounds(|MergedBatch { round, position, batch, .. }| {
             let (entry_hash, batch) = batch;
             self.ready.push_back(OrderedBatch {
@@ -199,9 +209,9 @@ impl OrderedStream {
         self.assert_agreement(self.head);
 
         let (mut taken_bytes, mut round) = (0, self.consumed.round);
-        while let Some(ordered) =
-            self.ready.pop_front_if(|next| taken_bytes < bytes_max || next.round == round)
-        {
+        while let Some(ordered) = self.ready.pop_front_if(|next| {
+            next.round <= last_round && (taken_bytes < bytes_max || next.round == round)
+        }) {
             taken_bytes += ordered.batch.as_bytes().len();
             round = ordered.round;
             output.push_back(ordered);
@@ -210,6 +220,7 @@ impl OrderedStream {
             round: Round(next.round.0 - 1),
             position: next.first_position,
         });
+        let end = Checkpoint { round: end.round.min(last_round), ..end };
         self.consumed = end;
         self.lanes.iter_mut().map(|lane| lane.consume_through(end.round, &mut self.sources)).sum()
     }

@@ -3,14 +3,17 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use lanecast_protocol::*;
-use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
+use lanecast_replica::{
+    AppliedBatch, DiskCompletion, Replica, ReplicaHost, SnapshotOptions, SnapshotStore,
+};
+use lanecast_storage::disk::MemoryDisk;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::result_file::ResultFile;
 use crate::source::ScriptedSource;
 
 pub const NEAR: usize = 0;
@@ -19,6 +22,9 @@ pub const FAR: usize = 2;
 pub const ROUND_MS: u64 = 5;
 pub const FIRST_REPLICA_ID: u16 = 3;
 pub const GATEWAY: Endpoint = Endpoint { node: NodeId(0), role: Role::Gateway };
+pub const DIRECTORY: &str = "/replica";
+/// A write that fails with this error is a power loss.
+pub const CRASH: io::ErrorKind = io::ErrorKind::Interrupted;
 const AGGREGATOR: Endpoint = Endpoint { node: NodeId(0), role: Role::Aggregator };
 const ONE_WAY_DELAYS_MS: [u64; 3] = [0, 15, 40];
 
@@ -71,12 +77,13 @@ impl StateMachine for Counter {
         if self.faults.lock().unwrap().is_damaged { Err("injected fault".into()) } else { Ok(()) }
     }
 
-    fn write_snapshot(&self, _: &mut dyn io::Write) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    fn write_snapshot(&self, output: &mut dyn io::Write) -> io::Result<()> {
+        output.write_all(&self.count.to_le_bytes())
     }
 
-    fn restore_snapshot(&mut self, _: &mut dyn io::Read) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()> {
+        let mut bytes = [0; 8];
+        input.read_exact(&mut bytes).map(|()| self.count = u64::from_le_bytes(bytes))
     }
 
     fn answer_query(&self, _: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
@@ -118,7 +125,10 @@ pub struct Cluster {
     /// The replica's initial state.
     pub counter: Counter,
     pub replica: Replica<Counter>,
-    pub result_file: ResultFile,
+    pub disk: MemoryDisk,
+    store: SnapshotStore,
+    /// The crashes that a failure of `disk` has caused.
+    pub crash_count: usize,
     pub host: Host,
     pub sources: Vec<ScriptedSource>,
     /// The committed log of each lane.
@@ -172,12 +182,18 @@ fn create_replica(
     config: &Arc<ClusterConfig>,
     index: usize,
     counter: &Counter,
-    result_file: &ResultFile,
+    disk: &MemoryDisk,
     now_ms: u64,
-) -> Replica<Counter> {
-    let (now, storage) = (Timestamp(now_ms * 1000), Box::new(result_file.clone()));
+) -> (Replica<Counter>, SnapshotStore) {
+    let options = SnapshotOptions { chunk_bytes: 3, ..SnapshotOptions::default() };
+    let store =
+        SnapshotStore::open(Arc::new(disk.clone()), Path::new(DIRECTORY), config, options).unwrap();
+    let now = Timestamp(now_ms * 1000);
     let node = &config.nodes[usize::from(FIRST_REPLICA_ID) + index];
-    Replica::new(now, config.clone(), node, now_ms << 16, counter.clone(), storage)
+    (
+        Replica::open(now, config.clone(), node, now_ms << 16, counter.clone(), &store).unwrap(),
+        store,
+    )
 }
 
 impl Cluster {
@@ -194,10 +210,13 @@ impl Cluster {
         counter: Counter,
     ) -> Cluster {
         let config = build_config(lane_count, replica_count);
-        let result_file = ResultFile::default();
+        let disk = MemoryDisk::default();
+        let (replica, store) = create_replica(&config, replica_index, &counter, &disk, 0);
         Cluster {
-            replica: create_replica(&config, replica_index, &counter, &result_file, 0),
-            result_file,
+            replica,
+            store,
+            disk,
+            crash_count: 0,
             replica_index,
             counter,
             config,
@@ -230,10 +249,33 @@ impl Cluster {
         self.restart_replica();
     }
 
+    pub fn set_snapshot_interval(&mut self, round_count: u64) {
+        let config = Arc::make_mut(&mut self.config);
+        config.retention.snapshot_interval_s =
+            (round_count * config.settings.round_ms) as f64 / 1e3;
+        self.restart_replica();
+    }
+
+    /// Runs a pass and its disk tasks. An error means that a write has failed.
+    fn run_pass(&mut self, outbox: &mut Outbox) -> io::Result<()> {
+        let now = Timestamp(self.now_ms * 1000);
+        self.replica.run_pass(now, &mut self.host, outbox)?;
+        for task in Vec::from_iter(self.replica.take_disk_tasks()) {
+            match self.store.execute_task(task) {
+                Some(DiskCompletion::WriteFailed(_, error)) if error.kind() == CRASH => {
+                    return Err(error);
+                }
+                Some(completion) => self.replica.handle_completion(now, completion, outbox)?,
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
     pub fn restart_replica(&mut self) {
-        let Cluster { config, replica_index, counter, result_file, now_ms, .. } = self;
-        self.replica = create_replica(config, *replica_index, counter, result_file, *now_ms);
-        self.host.applied_count = 0;
+        let Cluster { config, replica_index, counter, disk, now_ms, .. } = self;
+        (self.replica, self.store) = create_replica(config, *replica_index, counter, disk, *now_ms);
+        self.host.applied_count = self.replica.build_status().applied.position.0 as usize;
         self.sources.iter_mut().for_each(ScriptedSource::clear_cursors);
     }
 
@@ -357,10 +399,14 @@ impl Cluster {
         // The pass comes first, so that a resumed replica sees its timers before its sockets.
         if !self.is_replica_paused {
             let mut outbox = Outbox::default();
-            let now = Timestamp(self.now_ms * 1000);
-            match self.replica.run_pass(now, &mut self.host, &mut outbox) {
-                Ok(_) => self.route_outbox(outbox),
-                Err(error) if error.kind() == ResultFile::CRASH => self.restart_replica(),
+            match self.run_pass(&mut outbox) {
+                Ok(()) => self.route_outbox(outbox),
+                Err(error) if error.kind() == CRASH => {
+                    self.crash_count += 1;
+                    self.disk.clear_failure();
+                    self.disk.lose_power(&mut self.random);
+                    self.restart_replica();
+                }
                 Err(error) => panic!("{error}"),
             }
         }

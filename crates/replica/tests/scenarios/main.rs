@@ -4,7 +4,6 @@ mod cluster;
 mod divergence;
 mod failover;
 mod ordering;
-mod result_file;
 mod sessions;
 mod source;
 mod witness;

@@ -2,7 +2,7 @@
 
 use lanecast_protocol::*;
 
-use crate::cluster::{Cluster, GATEWAY, NEAR, ROUND_MS, compute_expected_result};
+use crate::cluster::{CRASH, Cluster, GATEWAY, NEAR, ROUND_MS, compute_expected_result};
 
 /// More rounds than a replica keeps in memory.
 const HISTORY_ROUND_COUNT: u64 = 1500;
@@ -160,23 +160,33 @@ fn history_tail_never_sees_entries_that_are_overwritten() {
     assert_eq!(stream_count, 2, "the live and the history stream must get the stale entries");
 }
 
+/// Without snapshots the only writes are those of the result log.
 #[test]
-fn crash_at_any_write_of_the_result_log_changes_no_state_position_or_result() {
-    let run_cluster = |crash| {
-        let mut cluster = Cluster::new(5, 0);
-        cluster.result_file.lock_state().crash = crash;
+fn power_loss_at_any_write_changes_no_state_position_or_result() {
+    let run_cluster = |interval_round_count, success_count, seed| {
+        let mut cluster = Cluster::new(5, seed);
+        cluster.set_snapshot_interval(interval_round_count);
+        cluster.disk.inject_failure(success_count, CRASH);
         cluster.run_rounds(700);
         cluster.wait_until_applied(1000);
-        assert_eq!(cluster.result_file.lock_state().crash, None, "the crash did not happen");
         let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
         cluster.advance_time(200);
         assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 0);
-        (cluster.replica.build_status(), cluster.result_file.lock_state().write_count)
+        let ReplicaStatus { applied, chain_hash, state_digest, .. } =
+            cluster.replica.build_status();
+        ((applied, chain_hash, state_digest), cluster.crash_count)
     };
-    let (expected, write_count) = run_cluster(None);
-    assert!(write_count >= 4, "write_count={write_count}");
-    for crash in (0..write_count).flat_map(|index| [0, 1, 2].map(|halves| (index, halves))) {
-        assert_eq!(run_cluster(Some(crash)).0, expected, "crash={crash:?}");
+    for (interval_round_count, write_count_min) in [(1000, 4), (200, 40)] {
+        let (expected, _) = run_cluster(interval_round_count, usize::MAX, 0);
+        let has_crashed = |&success_count: &usize| {
+            (0..3).all(|seed| {
+                let (actual, crash_count) = run_cluster(interval_round_count, success_count, seed);
+                assert_eq!(actual, expected, "success_count={success_count} seed={seed}");
+                crash_count > 0
+            })
+        };
+        let write_count = (0..).take_while(has_crashed).count();
+        assert!(write_count >= write_count_min, "write_count={write_count}");
     }
 }
 

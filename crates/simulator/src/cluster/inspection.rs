@@ -91,12 +91,13 @@ impl Cluster {
     }
 
     pub fn find_replica(&self, node: NodeId) -> Option<&Replica<Ledger>> {
-        self.find_process(node)?.replica.as_ref()
+        Some(&self.find_process(node)?.replica.as_ref()?.replica)
     }
 
-    /// Returns how many transactions the current process of the replica `node` has applied.
+    /// Returns how many transactions the state of the replica `node` covers.
     pub fn get_applied_position(&self, node: NodeId) -> Position {
-        self.find_process(node).map_or(Position(0), |process| process.applied_position)
+        let role = self.find_process(node).and_then(|process| process.replica.as_ref());
+        role.map_or(Position(0), |role| role.applied_position)
     }
 
     /// Returns the entries that any process has known to be committed in `lane`, from index 1.
@@ -150,7 +151,7 @@ impl Cluster {
     pub(super) fn iter_applied_positions(&self) -> impl Iterator<Item = Position> {
         let nodes = self.nodes.iter().filter(|node| node.state == NodeState::Running);
         let processes = nodes.filter_map(|node| node.process.as_ref());
-        processes.filter(|it| it.replica.is_some()).map(|it| it.applied_position)
+        processes.filter_map(|process| Some(process.replica.as_ref()?.applied_position))
     }
 
     fn iter_running_members(&self, lane: LaneId) -> impl Iterator<Item = &Member> {
@@ -194,6 +195,7 @@ impl fmt::Display for Cluster {
             }
             if self.find_replica(config.id).is_some() {
                 write!(formatter, " applied_position={}", self.get_applied_position(config.id))?;
+                write!(formatter, " {:?}", self.get_snapshot_status(config.id))?;
             }
             writeln!(formatter)?;
             for status in

@@ -9,6 +9,7 @@ mod inspection;
 mod load;
 mod network_faults;
 mod processes;
+mod replica_role;
 mod roles;
 
 use std::sync::Arc;

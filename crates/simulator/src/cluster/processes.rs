@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_lane::LaneHost;
-use lanecast_ledger::Ledger;
 use lanecast_merge::Aggregator;
 use lanecast_node::{Gateway, NodeError, StorageOptions, recover_lanes};
 use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, Role, Timestamp};
-use lanecast_replica::Replica;
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
 use rand::RngExt;
 
+use super::replica_role::ReplicaRole;
 use super::roles::{LaneRole, Process};
 use super::{Cluster, to_index};
 use crate::clock::Clock;
@@ -154,7 +153,7 @@ impl Cluster {
         tracing::info!(%node, "resume");
         *state = NodeState::Running;
         for role in self.config.nodes[to_index(node)].roles.clone() {
-            if self.random.random() {
+            if self.random.random() && self.nodes[to_index(node)].process.is_some() {
                 self.run_role(Endpoint { node, role }, false);
             }
         }
@@ -206,6 +205,9 @@ impl Cluster {
         if machine.state != NodeState::PoweredOff {
             machine.state = state;
         }
+        if let Some(replica) = machine.process.as_mut().and_then(|it| it.replica.take()) {
+            replica.interrupt_tasks(&machine.disk, &mut self.random, &mut self.oracle);
+        }
         if let Some(mut lane) = machine.process.take().and_then(|process| process.lane) {
             lane.workers.interrupt_maintenance(&machine.disk, &mut self.random, &mut self.oracle);
             machine.disk.reset_failure();
@@ -239,14 +241,16 @@ impl Cluster {
                     process.aggregator = Some(Aggregator::new(&config, node_config, now))
                 }
                 Role::Replica => {
-                    let (ledger, results) = (Ledger::default(), Box::new(Vec::new()));
-                    let (config, stream_id) = (config.clone(), seed >> 32 << 16);
-                    let mut replica =
-                        Replica::new(now, config, node_config, stream_id, ledger, results);
-                    if let Some(frontiers) = self.nodes[to_index(node)].disk.frontiers.clone() {
-                        replica.restore_frontiers(frontiers);
-                    }
-                    process.replica = Some(replica);
+                    let (disk, setup) =
+                        (&self.nodes[to_index(node)].disk, (seed, self.topology.snapshots));
+                    process.replica = Some(ReplicaRole::open(
+                        now,
+                        &config,
+                        node_config,
+                        setup,
+                        disk,
+                        &mut self.oracle,
+                    )?);
                 }
             }
         }

@@ -4,16 +4,14 @@ use std::mem;
 use std::time::Duration;
 
 use lanecast_lane::{Effects, LaneHost};
-use lanecast_ledger::Ledger;
 use lanecast_merge::Aggregator;
 use lanecast_node::Gateway;
 use lanecast_protocol::{
-    Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Position, Role, Round, SessionId,
-    Timestamp,
+    Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, Round, Timestamp,
 };
-use lanecast_replica::{AppliedBatch, Replica, ReplicaHost};
 
 use super::input_queue::InputQueue;
+use super::replica_role::ReplicaRole;
 use super::{Cluster, NodeState, to_index};
 use crate::disk::DiskWorkers;
 use crate::network::draw_us;
@@ -43,31 +41,13 @@ pub(super) struct Process {
     pub lane: Option<LaneRole>,
     pub gateway: Option<Gateway>,
     pub aggregator: Option<Aggregator>,
-    pub replica: Option<Replica<Ledger>>,
-    /// The number of transactions that the replica has applied.
-    pub applied_position: Position,
+    pub replica: Option<ReplicaRole>,
     pub input_queue: InputQueue,
     next_frontier_write: Timestamp,
     /// The end of the aggregator's last summary.
     summarized_round: Round,
     /// Indexed by role.
     mailboxes: [Mailbox; 4],
-}
-
-struct AppliedLog<'a> {
-    oracle: &'a Oracle,
-    position: &'a mut Position,
-}
-
-impl ReplicaHost for AppliedLog<'_> {
-    fn get_queued_bytes(&self, _session: SessionId) -> usize {
-        0
-    }
-
-    fn record_batch(&mut self, applied: AppliedBatch<'_>) {
-        self.oracle.check_applied_batch(*self.position, applied);
-        self.position.0 += u64::from(applied.batch.get_count());
-    }
 }
 
 impl LaneRole {
@@ -116,22 +96,6 @@ impl Process {
             let is_from_floor = is_first && summary.after_round > Round(0);
             oracle.coverage.record_if(RareState::AggregatorStartedFromFloor, is_from_floor);
         }
-    }
-
-    /// Returns whether work remains.
-    fn run_replica(
-        &mut self,
-        now: Timestamp,
-        inputs: &mut Vec<Input>,
-        outbox: &mut Outbox,
-        oracle: &Oracle,
-    ) -> bool {
-        let replica = self.replica.as_mut().expect("the node has the role");
-        let mut log = AppliedLog { oracle, position: &mut self.applied_position };
-        (inputs.drain(..))
-            .try_for_each(|input| replica.handle_input(now, input, outbox))
-            .and_then(|()| replica.run_pass(now, &mut log, outbox))
-            .expect("a result log in memory does not fail")
     }
 }
 
@@ -240,11 +204,19 @@ impl Cluster {
                 None
             }
             Role::Replica => {
+                let role = process.replica.as_mut().expect("the node has the role");
+                let (outbox, oracle) = (&mut effects.outbox, &mut self.oracle);
                 let has_work =
-                    process.run_replica(now, &mut inputs, &mut effects.outbox, &self.oracle);
+                    match role.run_step((time, now), &mut inputs, &machine.disk, outbox, oracle) {
+                        Ok(has_work) => has_work,
+                        Err(error) => {
+                            *outbox = Outbox::default();
+                            return self.fail_process(node, error);
+                        }
+                    };
                 if now >= process.next_frontier_write {
                     process.next_frontier_write = now + FRONTIER_WRITE_INTERVAL;
-                    machine.disk.frontiers = process.replica.as_ref().map(Replica::build_frontiers);
+                    machine.disk.frontiers = Some(role.replica.build_frontiers());
                 }
                 Some(if has_work { now } else { now + self.config.get_round_duration() })
             }

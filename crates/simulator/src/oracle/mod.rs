@@ -21,8 +21,11 @@ mod expiry;
 mod logs;
 mod messages;
 mod order;
+mod snapshots;
 
-use lanecast_protocol::{ClusterConfig, Entry, LaneId, MemberId};
+use std::collections::BTreeMap;
+
+use lanecast_protocol::{ClusterConfig, Entry, LaneId, MemberId, Round, SnapshotManifest};
 
 use crate::Coverage;
 pub(crate) use answers::PostingKey;
@@ -38,6 +41,7 @@ pub(crate) struct Oracle {
     submissions: answers::Submissions,
     elections: messages::Elections,
     horizons: expiry::Horizons,
+    manifests: BTreeMap<Round, SnapshotManifest>,
     digest: u64,
 }
 
@@ -52,6 +56,7 @@ impl Oracle {
             submissions: answers::Submissions::default(),
             elections: messages::Elections::default(),
             horizons: expiry::Horizons::new(lane_count),
+            manifests: BTreeMap::new(),
             digest: 0,
         }
     }

@@ -2,7 +2,8 @@
 
 use lanecast_ledger::Ledger;
 use lanecast_protocol::{
-    Batch, ClientId, EntryId, LaneId, Position, ResultCode, Round, StateMachine, Transaction,
+    Batch, ClientId, EntryId, LaneId, Position, ResultCode, Round, StateDigest, StateMachine,
+    Transaction,
 };
 use lanecast_replica::AppliedBatch;
 
@@ -26,6 +27,8 @@ pub(super) struct GlobalOrder {
     /// The last round that every lane has closed.
     complete_round: Round,
     ledger: Ledger,
+    /// The digest of the ledger before each transaction.
+    digests: Vec<StateDigest>,
 }
 
 impl Oracle {
@@ -35,6 +38,13 @@ impl Oracle {
 
     pub fn get_complete_round(&self) -> Round {
         self.order.complete_round
+    }
+
+    /// Returns the digest of the state that covers the positions below `position`.
+    pub(super) fn find_digest(&self, position: Position) -> Option<StateDigest> {
+        let (digests, index) = (&self.order.digests, position.0 as usize);
+        let latest = (index == digests.len()).then(|| self.order.ledger.compute_digest());
+        digests.get(index).copied().or(latest)
     }
 
     /// Appends the rounds that have become complete.
@@ -58,6 +68,7 @@ impl Oracle {
                 let position = Position(self.order.transactions.len() as u64);
                 self.submissions.record_position(transaction, position);
                 let (batch, mut results) = (Batch::from_iter([transaction]), Vec::new());
+                self.order.digests.push(self.order.ledger.compute_digest());
                 self.order.ledger.apply_batch(position, &batch, &mut results);
                 self.order.transactions.push(OrderedTransaction {
                     client_id: transaction.client_id,

@@ -3,7 +3,7 @@
 use std::mem::discriminant;
 use std::time::Duration;
 
-use lanecast_protocol::{NodeId, NodeMessage, Role};
+use lanecast_protocol::{HistoryPolicy, NodeId, NodeMessage, Role, TransferStatus};
 use rand::{RngExt, SeedableRng};
 
 use super::injector::FaultInjector;
@@ -41,6 +41,7 @@ pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     restore_copy,
     roll_back_disk,
     send_burst,
+    interrupt_catch_up,
 ];
 
 fn schedule_start(injector: &mut FaultInjector<'_>, node: NodeId) {
@@ -268,4 +269,27 @@ fn send_burst(injector: &mut FaultInjector<'_>, node: NodeId) {
     }
     cluster.run_for(draw_duration(injector.random, 8, 64));
     choose_item(injector.random, &[pause_node, crash_node, break_links])(injector, node);
+}
+
+/// Keeps the first replica down until it may prefer a snapshot, and stops it or `node` during the
+/// download. The replica loses its disk only if the lanes keep their history.
+fn interrupt_catch_up(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let replica = injector.cluster.list_nodes_with_role(Role::Replica)[0];
+    if injector.cluster.get_config().retention.history == HistoryPolicy::Keep
+        && injector.random.random()
+    {
+        injector.cluster.wipe_disk(replica);
+    }
+    injector.cluster.crash_node(replica);
+    let duration = draw_duration(injector.random, 1500, 3000);
+    injector.run_until(duration, |_| false);
+    injector.cluster.start_node(replica);
+    injector.run_until(Duration::from_millis(700), |cluster| {
+        let status =
+            cluster.find_replica(replica).and_then(|it| it.build_status().snapshots.transfer);
+        matches!(status, Some(TransferStatus::Downloading { received_bytes: 1.., .. }))
+    });
+    injector.cluster.run_for(draw_duration(injector.random, 1, 32));
+    let target = choose_item(injector.random, &[replica, node]);
+    choose_item(injector.random, &[crash_node, cut_power, pause_node])(injector, target);
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use lanecast_node::NodeError;
 use lanecast_protocol::{NodeId, Role};
+use lanecast_replica::ReplicaError;
 use lanecast_storage::WalError;
 use rand::RngExt;
 
@@ -143,7 +144,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Does what [`Cluster::run_until`] does, and carries out the repairs that become due.
-    fn run_until(
+    pub fn run_until(
         &mut self,
         timeout: Duration,
         mut predicate: impl FnMut(&Cluster) -> bool,
@@ -169,6 +170,8 @@ impl<'a> FaultInjector<'a> {
             match self.cluster.get_last_error(node) {
                 Some(NodeError::Wal(WalError::Io { error, .. }))
                     if error.kind() == ErrorKind::Other => {}
+                Some(NodeError::Replica(ReplicaError::File { source, .. }))
+                    if source.kind() == ErrorKind::Other => {}
                 Some(error) => assert!(error.is_cured_by_restart(), "node={node} stopped: {error}"),
                 None => {}
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use lanecast_client::ClientOptions;
 use lanecast_protocol::{ClientId, RetentionConfig, Role, Settings};
+use lanecast_replica::SnapshotOptions;
 use rand::RngExt;
 
 use super::{choose_item, draw_duration};
@@ -27,6 +28,7 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         aggregator_count: choose_item(random, &[0, 0, 2]),
         retention: RetentionConfig {
             checkpoint_interval_s: choose_item(random, &[0.05, 0.05, 0.3, 5.0]),
+            snapshot_interval_s: choose_item(random, &[0.1, 0.1, 0.5, 60.0]),
             ..defaults.retention
         },
         settings: Settings {
@@ -34,6 +36,10 @@ pub fn draw_topology(random: &mut Random) -> Topology {
             failure_timeout_ms: defaults.settings.failure_timeout_ms.max(3 * round_ms),
             log_cache_mib: choose_item(random, &[0, 1, defaults.settings.log_cache_mib]),
             ..Settings::default()
+        },
+        snapshots: SnapshotOptions {
+            chunk_bytes: choose_item(random, &[3, 64, defaults.snapshots.chunk_bytes]),
+            replay_bytes_min: choose_item(random, &[0, 0, defaults.snapshots.replay_bytes_min]),
         },
         wal_segment_bytes: choose_item(random, &[16 << 10, 64 << 10, defaults.wal_segment_bytes]),
         disk_latency: draw_duration(random, 1, 16),

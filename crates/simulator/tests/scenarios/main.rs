@@ -15,5 +15,6 @@ mod overload;
 mod replicas;
 mod retries;
 mod slow_leader;
+mod snapshots;
 mod support;
 mod takeover;

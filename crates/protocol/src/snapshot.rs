@@ -1,0 +1,109 @@
+//! What replicas exchange to catch up from each other's snapshots. See `docs/snapshots.md`.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Checkpoint, EntryId, NodeId, Position, ResultCode, Round, StateDigest, StateSample};
+
+/// All of a snapshot but the state machine's bytes. Correct replicas of one state machine build
+/// equal manifests for one round.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotManifest {
+    pub state_machine: String,
+    pub checkpoint: Checkpoint,
+    /// For each lane, the entry after which a replica continues.
+    pub entries: Vec<EntryId>,
+    pub chain_hash: [u8; 32],
+    pub state_digest: StateDigest,
+    /// The full blocks of the result log.
+    pub result_block_count: u64,
+    /// The refusals after those blocks.
+    pub last_refusals: Vec<(Position, ResultCode)>,
+    /// The size of what the state machine wrote.
+    pub state_bytes: u64,
+    /// The part of `state_bytes` that each chunk but the last one holds.
+    pub chunk_bytes: u32,
+    /// The wrapping sum of the chunks' checksums.
+    pub content_checksum: u64,
+}
+
+impl SnapshotManifest {
+    pub fn get_round(&self) -> Round {
+        self.checkpoint.round
+    }
+
+    pub fn to_sample(&self) -> StateSample {
+        let SnapshotManifest { checkpoint, chain_hash, state_digest, .. } = *self;
+        StateSample { position: checkpoint.position, chain_hash, state_digest }
+    }
+}
+
+/// A message between two replicas. A replica ignores requests for another state machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotMessage {
+    /// Asks for an `Offer`. The receiver keeps the snapshot at `selected` for a while, and takes one
+    /// at or after `requested_round` if it has none.
+    OfferRequest {
+        state_machine: String,
+        selected: Option<Checkpoint>,
+        requested_round: Option<Round>,
+    },
+    Offer(SnapshotOffer),
+    /// Asks for chunks of an offered snapshot.
+    ChunkRequest {
+        round: Round,
+        indexes: Vec<u64>,
+    },
+    /// A chunk as it is stored, with its checksum.
+    Chunk {
+        round: Round,
+        index: u64,
+        bytes: Bytes,
+    },
+    /// Asks for the blocks of the result log from `first_block`.
+    ResultBlockRequest {
+        state_machine: String,
+        first_block: u64,
+    },
+    /// Consecutive blocks as they are stored; none if the sender lacks the first one.
+    ResultBlocks {
+        first_block: u64,
+        bytes: Bytes,
+    },
+}
+
+/// What a replica can contribute to another one's catch-up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOffer {
+    /// The sender's durable snapshots.
+    pub manifests: Vec<SnapshotManifest>,
+    /// Whether the sender is at the head of the order, so that it can take a fresh snapshot.
+    pub is_current: bool,
+    /// The sender's own hashes at the position of `selected`, if it has them.
+    pub sample: Option<StateSample>,
+}
+
+/// What a replica reports about its snapshots.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotStatus {
+    /// The newest durable snapshot.
+    pub latest: Option<Checkpoint>,
+    pub transfer: Option<TransferStatus>,
+    /// The snapshots of other replicas that this process has restored.
+    pub transfer_count: u64,
+    /// The blocks of the result log that are still to be copied from a peer.
+    pub missing_result_block_count: u64,
+}
+
+/// How far a replica has come in fetching a snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferStatus {
+    /// It needs a snapshot, and no peer has offered a suitable one yet.
+    WaitingForOffer,
+    Downloading {
+        donor: NodeId,
+        position: Position,
+        received_bytes: u64,
+        state_bytes: u64,
+    },
+}

@@ -1,0 +1,365 @@
+//! Connects a replica's state and stream with its snapshots, and reports them to the lanes.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ClientId, ClusterConfig, Endpoint, EntryId, ErrorKind, HistoryPolicy, LogIndex, NodeConfig,
+    NodeId, NodeMessage, Outbox, Response, Role, Round, SessionId, SnapshotManifest,
+    SnapshotMessage, SnapshotOffer, SnapshotStatus, StateMachine, Timestamp,
+};
+use lanecast_storage::disk::DiskFile;
+
+use super::{Replica, ReplicaHost, open_applied_stream};
+use crate::archiver::Archiver;
+use crate::sample_history::find_sample_round;
+use crate::snapshot::backfill::Backfill;
+use crate::snapshot::catalog::Catalog;
+use crate::snapshot::donor::Donor;
+use crate::snapshot::fetcher::Fetcher;
+use crate::snapshot::producer::Producer;
+use crate::snapshot::{DiskCompletion, DiskTask, Lag, SnapshotOptions, send_to_peer};
+use crate::stream::StreamCursor;
+
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+const HOLD_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(super) struct Snapshots {
+    pub producer: Producer,
+    pub fetcher: Fetcher,
+    donor: Donor,
+    backfill: Backfill,
+    pub tasks: Vec<DiskTask>,
+    /// The argument of the last [`DiskTask::Retain`].
+    retained_rounds: Vec<Round>,
+    transfer_count: u64,
+    next_report: Timestamp,
+    /// The time of the next renewal, while the lanes hold their logs for this replica.
+    next_hold: Option<Timestamp>,
+}
+
+impl Snapshots {
+    pub fn new(
+        config: &Arc<ClusterConfig>,
+        node: &NodeConfig,
+        state_machine: &str,
+        catalog: Catalog,
+        options: SnapshotOptions,
+    ) -> Snapshots {
+        let peers = config.rank_endpoints_for_node(Role::Replica, node).into_iter().skip(1);
+        let SnapshotOptions { chunk_bytes, replay_bytes_min } = options;
+        Snapshots {
+            producer: Producer::new(catalog, config.get_snapshot_round_count(), chunk_bytes),
+            fetcher: Fetcher::new(config.clone(), node.clone(), state_machine, replay_bytes_min),
+            donor: Donor::default(),
+            backfill: Backfill::new(peers.map(|peer| peer.node).collect()),
+            tasks: Vec::new(),
+            retained_rounds: Vec::new(),
+            transfer_count: 0,
+            next_report: Timestamp(0),
+            next_hold: None,
+        }
+    }
+
+    /// Deletes the files that nobody needs any more.
+    fn poll_retention(&mut self, now: Timestamp) {
+        let active_round = self.producer.get_active_round();
+        let catalog = &mut self.producer.catalog;
+        catalog.remove_expired_snapshots(now);
+        let selected_round = self.fetcher.get_selected().map(SnapshotManifest::get_round);
+        catalog.partial_round = selected_round.or(catalog.partial_round);
+        let stored_rounds = catalog.iter_manifests().map(SnapshotManifest::get_round);
+        let rounds = stored_rounds.chain(active_round).chain(catalog.partial_round);
+        let rounds: Vec<Round> = rounds.collect();
+        if rounds != self.retained_rounds {
+            self.tasks.push(DiskTask::Retain(rounds.clone()));
+            self.retained_rounds = rounds;
+        }
+    }
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Returns the disk work so far. The caller passes it, in order and on another thread, to
+    /// [`crate::SnapshotStore::execute_task`]. The unfinished work is bounded.
+    pub fn take_disk_tasks(&mut self) -> impl Iterator<Item = DiskTask> {
+        self.snapshots.tasks.drain(..)
+    }
+
+    pub fn handle_completion(
+        &mut self,
+        now: Timestamp,
+        completion: DiskCompletion,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let Snapshots { producer, fetcher, donor, backfill, next_report, .. } = &mut self.snapshots;
+        match completion {
+            DiskCompletion::Resumed { round, file, chunk_count, checksum_sum } => {
+                fetcher.handle_resumption(round, file, chunk_count, checksum_sum);
+            }
+            DiskCompletion::ChunkWritten(round) => {
+                producer.handle_written_chunk(round);
+                fetcher.handle_written_chunk(round);
+            }
+            DiskCompletion::Committed(snapshot) => {
+                producer.handle_commit(*snapshot, outbox);
+                *next_report = now;
+            }
+            DiskCompletion::WriteFailed(round, error) => {
+                producer.handle_write_failure(now, round, &error, outbox);
+                fetcher.handle_write_failure(now, round, &error);
+            }
+            DiskCompletion::Read { peer, message } => {
+                donor.handle_finished_read();
+                if self.halt_reason.is_none() {
+                    send_to_peer(peer, message, outbox);
+                }
+            }
+            DiskCompletion::ReadFailed(round, error) => {
+                donor.handle_finished_read();
+                if producer.catalog.remove_snapshot(round) {
+                    tracing::error!(%round, %error, "dropped a snapshot that cannot be read");
+                }
+            }
+            DiskCompletion::ResultsFilled(blocks) => {
+                backfill.handle_filled_blocks(now);
+                self.state.result_log.record_filled_blocks(blocks);
+            }
+            DiskCompletion::ResultLogFailed(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    pub(super) fn build_snapshot_status(&self) -> SnapshotStatus {
+        let Snapshots { producer, fetcher, transfer_count, .. } = &self.snapshots;
+        let missing_blocks = self.state.result_log.get_missing_blocks();
+        SnapshotStatus {
+            latest: producer.catalog.get_latest().map(|manifest| manifest.checkpoint),
+            transfer: fetcher.build_status(),
+            transfer_count: *transfer_count,
+            missing_result_block_count: missing_blocks.end - missing_blocks.start,
+        }
+    }
+
+    /// Returns the round of the next snapshot, which apply must not pass, if one can begin.
+    pub(super) fn get_snapshot_round(&self) -> Option<Round> {
+        let applied_round = self.stream.get_checkpoint().round;
+        let sample_round = find_sample_round(applied_round, self.round_duration);
+        self.snapshots.producer.get_next_round(applied_round, sample_round)
+    }
+
+    pub(super) fn begin_snapshot(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let Snapshots { producer, tasks, .. } = &mut self.snapshots;
+        producer.begin_snapshot(now, self.stream.build_cursor(), &mut self.state, tasks, outbox);
+    }
+
+    /// Returns the reason to halt if a failed restore has changed the state.
+    pub(super) fn poll_snapshots(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> Result<(), String> {
+        let (lag, is_trimmed) =
+            (self.measure_lag(), !self.stream.list_trimmed_lanes(now).is_empty());
+        let Snapshots { producer, fetcher, donor, backfill, tasks, .. } = &mut self.snapshots;
+        producer.poll_snapshot(now, lag.applied.round, &mut self.state, tasks, outbox);
+        fetcher.poll_search(now, &lag, is_trimmed, tasks, outbox);
+        donor.poll_reads(now, tasks);
+        let missing_blocks = self.state.result_log.get_missing_blocks();
+        backfill.poll_blocks(
+            now,
+            missing_blocks,
+            self.state.state_machine.get_name(),
+            tasks,
+            outbox,
+        );
+        if producer.get_active_round().is_none()
+            && let Some((manifest, file)) = fetcher.take_snapshot(now)
+        {
+            self.install_snapshot(now, manifest, &*file, host, outbox)?;
+        }
+        self.snapshots.poll_retention(now);
+        if self.config.retention.history != HistoryPolicy::Keep {
+            self.report_retention(now, outbox);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_snapshot_request(
+        &mut self,
+        now: Timestamp,
+        session: SessionId,
+        round: Round,
+        outbox: &mut Outbox,
+    ) {
+        let (kind, message) = if self.sessions[&session].client_id != ClientId::OPERATOR {
+            (ErrorKind::Unauthorized, "only the operator may request a snapshot".to_owned())
+        } else if let Some(reason) = &self.halt_reason {
+            (ErrorKind::Unavailable, format!("the replica has halted: {reason}"))
+        } else if self.snapshots.fetcher.build_status().is_some() {
+            (ErrorKind::Unavailable, "the replica is catching up from a peer".to_owned())
+        } else {
+            return self.snapshots.producer.handle_operator_request(now, session, round, outbox);
+        };
+        outbox.send_response(session, Response::Error { kind, message });
+    }
+
+    /// Requires a replica that has not halted.
+    pub(super) fn handle_snapshot_message(
+        &mut self,
+        now: Timestamp,
+        peer: NodeId,
+        message: SnapshotMessage,
+        outbox: &mut Outbox,
+    ) {
+        let (name, is_donor) =
+            (self.state.state_machine.get_name(), !self.comparator.is_disputed());
+        let is_current = is_donor && self.head.is_some() && self.measure_lag().is_current();
+        let Snapshots { producer, fetcher, donor, backfill, tasks, .. } = &mut self.snapshots;
+        match message {
+            SnapshotMessage::OfferRequest { state_machine, selected, requested_round }
+                if state_machine == name =>
+            {
+                let is_current = is_current && fetcher.build_status().is_none();
+                if let Some(round) = requested_round.filter(|_| is_current) {
+                    producer.handle_peer_request(now, round);
+                }
+                let sample = selected.and_then(|selected| {
+                    producer.catalog.renew_lease(now, selected.round);
+                    self.comparator.history.find_sample(selected.position)
+                });
+                let manifests = if is_donor {
+                    producer.catalog.list_offered_manifests(now)
+                } else {
+                    Vec::new()
+                };
+                let offer = SnapshotOffer { manifests, is_current, sample };
+                send_to_peer(peer, SnapshotMessage::Offer(offer), outbox);
+            }
+            SnapshotMessage::Offer(offer) => fetcher.handle_offer(now, peer, offer),
+            SnapshotMessage::ChunkRequest { round, indexes } if is_donor => {
+                if let Some(manifest) = producer.catalog.renew_lease(now, round) {
+                    donor.queue_chunks(peer, manifest, &indexes);
+                }
+            }
+            SnapshotMessage::Chunk { round, index, bytes } => {
+                fetcher.handle_chunk(now, (round, index), bytes, tasks);
+            }
+            SnapshotMessage::ResultBlockRequest { state_machine, first_block }
+                if is_donor && state_machine == name =>
+            {
+                donor.queue_result_blocks(peer, first_block, &self.state.result_log);
+            }
+            SnapshotMessage::ResultBlocks { first_block, bytes } => {
+                let missing_blocks = self.state.result_log.get_missing_blocks();
+                backfill.handle_blocks(first_block, bytes, missing_blocks, tasks);
+            }
+            SnapshotMessage::OfferRequest { .. }
+            | SnapshotMessage::ChunkRequest { .. }
+            | SnapshotMessage::ResultBlockRequest { .. } => {}
+        }
+    }
+
+    /// Tells the lanes that this replica's snapshots count no longer.
+    pub(super) fn withdraw_snapshots(&mut self, reason: &str, outbox: &mut Outbox) {
+        self.snapshots.producer.refuse_requests(reason, outbox);
+        if self.config.retention.history != HistoryPolicy::Keep {
+            let (snapshot_indexes, archived_indexes) = Default::default();
+            self.send_to_lanes(
+                &NodeMessage::RetentionReport { snapshot_indexes, archived_indexes },
+                outbox,
+            );
+        }
+    }
+
+    fn measure_lag(&self) -> Lag {
+        let applied = self.stream.get_checkpoint();
+        Lag {
+            applied,
+            head: self.head.unwrap_or_default().max(applied),
+            transaction_bytes: self.state.estimate_transaction_bytes(),
+            lane_count: self.config.lanes.len(),
+            round_duration: self.round_duration,
+        }
+    }
+
+    /// Replaces the state and the stream by those of a downloaded snapshot, and commits it.
+    fn install_snapshot(
+        &mut self,
+        now: Timestamp,
+        manifest: SnapshotManifest,
+        file: &dyn DiskFile,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> Result<(), String> {
+        let (previous, snapshot) =
+            (self.state.build_sample(), self.state.describe_snapshot(manifest));
+        let checkpoint = snapshot.manifest.checkpoint;
+        if let Err(error) = self.state.restore_snapshot(&snapshot, file) {
+            if self.state.build_sample() != previous {
+                return Err(format!(
+                    "the restore of round={} has failed: {error}",
+                    checkpoint.round
+                ));
+            }
+            self.snapshots.fetcher.reject_snapshot(snapshot.manifest, &error.to_string());
+            return Ok(());
+        }
+        tracing::info!(position = %checkpoint.position, "restored a peer's snapshot");
+        host.record_restore(checkpoint.position);
+        self.restored_frontiers = self.build_frontiers();
+        let (cursor, stream_id) =
+            (StreamCursor::from(&snapshot.manifest), self.stream.get_stream_id());
+        // Tails take the IDs that follow the first one.
+        let stream =
+            open_applied_stream(now, &self.config, &self.node, &cursor, stream_id.wrapping_sub(1));
+        std::mem::replace(&mut self.stream, stream).close(outbox);
+        self.comparator.restart_at(checkpoint.round);
+        self.tails.cursor_table.push_cursor(cursor);
+
+        let lag = self.measure_lag();
+        let Snapshots { producer, fetcher, tasks, transfer_count, .. } = &mut self.snapshots;
+        fetcher.record_restore(now, &lag);
+        producer.commit_snapshot(snapshot, tasks);
+        *transfer_count += 1;
+        Ok(())
+    }
+
+    fn report_retention(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let list_indexes =
+            |entries: &[EntryId]| Vec::<LogIndex>::from_iter(entries.iter().map(|it| it.index));
+        if now >= self.snapshots.next_report {
+            let interval = REPORT_INTERVAL.min(self.config.retention.get_snapshot_interval());
+            self.snapshots.next_report = now + interval;
+            // The snapshots of another state machine cannot restore the cluster's results.
+            let snapshot = (self.snapshots.producer.catalog.find_latest_complete())
+                .filter(|_| self.is_primary && !self.comparator.is_disputed());
+            let report = NodeMessage::RetentionReport {
+                snapshot_indexes: snapshot.map(|it| list_indexes(&it.entries)).unwrap_or_default(),
+                archived_indexes: self
+                    .archiver
+                    .iter()
+                    .flat_map(Archiver::list_archived_indexes)
+                    .collect(),
+            };
+            self.send_to_lanes(&report, outbox);
+        }
+        let is_holding = self.snapshots.fetcher.is_holding_logs(now);
+        if self.snapshots.next_hold.map_or(is_holding, |time| now >= time) {
+            self.snapshots.next_hold = is_holding.then_some(now + HOLD_INTERVAL);
+            let last_indexes = match self.snapshots.fetcher.get_selected() {
+                _ if !is_holding => Vec::new(),
+                Some(manifest) => list_indexes(&manifest.entries),
+                None => list_indexes(&self.stream.build_cursor().entries),
+            };
+            self.send_to_lanes(&NodeMessage::RetentionHold { last_indexes }, outbox);
+        }
+    }
+
+    fn send_to_lanes(&self, message: &NodeMessage, outbox: &mut Outbox) {
+        for node in self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane)) {
+            outbox.send_message(Endpoint { node: node.id, role: Role::Lane }, message.clone());
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! The durable snapshots of a replica, and how long each is kept.
+
+use std::io;
+use std::time::Duration;
+
+use lanecast_protocol::{Round, SnapshotManifest, StateMachine, Timestamp};
+
+use super::SnapshotStore;
+use super::format::StoredSnapshot;
+use crate::applied_state::AppliedState;
+use crate::result_log::BLOCK_BYTES;
+
+/// The newest snapshots that are always kept. The older one stands in if the newer one is damaged.
+const RETAINED_COUNT_MIN: usize = 2;
+/// The most snapshots that are kept, with those that peers are downloading.
+const RETAINED_COUNT_MAX: usize = 6;
+/// A snapshot is kept this long after a peer has asked for it.
+const LEASE_DURATION: Duration = Duration::from_secs(10);
+/// After an offer, this many more snapshots are kept for this long, until the peer has selected one.
+const OFFERED_COUNT_EXTRA: usize = 2;
+const OFFER_DURATION: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Catalog {
+    /// Each snapshot with the end of its lease, oldest first.
+    snapshots: Vec<(StoredSnapshot, Timestamp)>,
+    offered_until: Timestamp,
+    /// The newest state file that has no manifest.
+    pub partial_round: Option<Round>,
+}
+
+impl Catalog {
+    /// Restores the newest usable snapshot in `store` into the initial `state`, and cuts the result
+    /// log back to it. Snapshots that cannot be restored are renamed.
+    pub fn load(
+        store: &SnapshotStore,
+        state: &mut AppliedState<impl StateMachine>,
+    ) -> io::Result<Catalog> {
+        let (rounds, state_rounds) = store.list_rounds()?;
+        let partial_round = state_rounds.into_iter().rfind(|round| !rounds.contains(round));
+        let mut catalog = Catalog { partial_round, ..Catalog::default() };
+        let mut initial_state = Vec::new();
+        if !rounds.is_empty() {
+            state.state_machine.write_snapshot(&mut initial_state)?;
+        }
+        for &round in rounds.iter().rev() {
+            let snapshot = store.read_manifest(round);
+            if let Ok(StoredSnapshot { manifest, .. }) = &snapshot {
+                check_state_machine(manifest, state.state_machine.get_name())?;
+            }
+            let snapshot = snapshot.and_then(|snapshot| {
+                let file = store.open_committed_state(round)?;
+                if catalog.snapshots.is_empty() {
+                    state.restore_snapshot(&snapshot, &*file)?;
+                }
+                Ok(snapshot)
+            });
+            match snapshot {
+                Ok(snapshot) => catalog.snapshots.insert(0, (snapshot, Timestamp(0))),
+                Err(error) => {
+                    tracing::error!(%round, %error, "rejected a snapshot");
+                    store.reject_snapshots(|other| other == round)?;
+                }
+            }
+        }
+        if catalog.snapshots.is_empty() && !rounds.is_empty() {
+            state.state_machine.restore_snapshot(&mut &initial_state[..])?;
+        }
+        store.result_file.set_length(state.result_log.get_block_count() * BLOCK_BYTES as u64)?;
+        Ok(catalog)
+    }
+
+    pub fn iter_manifests(&self) -> impl DoubleEndedIterator<Item = &SnapshotManifest> {
+        self.snapshots.iter().map(|(snapshot, _)| &snapshot.manifest)
+    }
+
+    /// Returns the snapshots to offer to a peer.
+    pub fn list_offered_manifests(&mut self, now: Timestamp) -> Vec<SnapshotManifest> {
+        self.offered_until = now + OFFER_DURATION;
+        self.iter_manifests().cloned().collect()
+    }
+
+    pub fn get_latest(&self) -> Option<&SnapshotManifest> {
+        self.iter_manifests().next_back()
+    }
+
+    /// Returns the newest snapshot whose results are all on this disk too.
+    pub fn find_latest_complete(&self) -> Option<&SnapshotManifest> {
+        let mut snapshots = self.snapshots.iter().map(|(snapshot, _)| snapshot);
+        let found = snapshots.rfind(|it| it.complete_block_count == it.manifest.result_block_count);
+        found.map(|snapshot| &snapshot.manifest)
+    }
+
+    /// Returns the snapshot at `round`, and keeps it for [`LEASE_DURATION`].
+    pub fn renew_lease(&mut self, now: Timestamp, round: Round) -> Option<&SnapshotManifest> {
+        let (snapshot, lease_end) =
+            self.snapshots.iter_mut().find(|it| it.0.manifest.get_round() == round)?;
+        *lease_end = now + LEASE_DURATION;
+        Some(&snapshot.manifest)
+    }
+
+    pub fn insert_snapshot(&mut self, snapshot: StoredSnapshot) {
+        self.partial_round.take_if(|round| *round <= snapshot.manifest.get_round());
+        self.snapshots.push((snapshot, Timestamp(0)));
+    }
+
+    /// Returns whether there was a snapshot at `round`.
+    pub fn remove_snapshot(&mut self, round: Round) -> bool {
+        self.snapshots.extract_if(.., |it| it.0.manifest.get_round() == round).count() > 0
+    }
+
+    /// Drops the old snapshots that no peer needs. Of too many leased ones it drops the newest, whose
+    /// downloads have come the least far.
+    pub fn remove_expired_snapshots(&mut self, now: Timestamp) {
+        let kept_count =
+            RETAINED_COUNT_MIN + usize::from(now < self.offered_until) * OFFERED_COUNT_EXTRA;
+        let old_count = self.snapshots.len().saturating_sub(kept_count);
+        self.snapshots.extract_if(..old_count, |it| now >= it.1).for_each(drop);
+        if self.snapshots.len() > RETAINED_COUNT_MAX {
+            self.snapshots.remove(RETAINED_COUNT_MAX - RETAINED_COUNT_MIN);
+        }
+    }
+}
+
+/// Starting another state machine is more likely a mistake than a wish to lose the old state.
+fn check_state_machine(manifest: &SnapshotManifest, name: &str) -> io::Result<()> {
+    let stored_name = &manifest.state_machine;
+    if stored_name == name {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "it holds snapshots of state_machine={stored_name:?}; expected {name:?}. Remove the \
+         directory to change the replica's state machine"
+    )))
+}

@@ -1,0 +1,407 @@
+//! Decides when a replica catches up from a peer's snapshot instead of by replay, and from which.
+//!
+//! The number of snapshots per catch-up is bounded, because:
+//! - from the choice of a snapshot until it is at the head, the replica holds the lanes' logs;
+//! - if the log after a restored snapshot is gone nonetheless, the next one is a fresh one;
+//! - after a restore, only a lag that has doubled leads to another one by cost.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanecast_protocol::{
+    ClusterConfig, NodeConfig, NodeId, Outbox, Round, SnapshotManifest, SnapshotMessage,
+    SnapshotOffer, Timestamp, TransferStatus,
+};
+use lanecast_storage::disk::DiskFile;
+
+use super::download::Download;
+use super::format::is_valid_manifest;
+use super::offers::Offers;
+use super::{DiskTask, Lag, send_to_peer};
+use crate::sample_history::find_sample_round;
+
+const OFFER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a choice waits for the offers of all peers.
+const OFFER_TIMEOUT: Duration = Duration::from_millis(400);
+/// A search that has found nothing ends after this time. If replay is possible, the next one waits
+/// as long.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the first donor gets for a fresh snapshot. Each further one gets twice as long.
+const FRESH_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a snapshot waits for a second replica to confirm its hashes.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// While a download gets no chunk for this long, replay continues beside it. It is given up if no
+/// peer offers its snapshot either.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// The lanes' logs are held for this long after the last progress of a catch-up.
+const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
+/// A snapshot must be this many times cheaper than replay, and a nearby one than a remote one.
+const COST_MARGIN: f64 = 2.0;
+const REJECTED_COUNT_MAX: usize = 16;
+
+/// A request for a fresh snapshot at or after `round`.
+struct FreshRequest {
+    round: Round,
+    donor: NodeId,
+    attempt_count: u32,
+    deadline: Timestamp,
+}
+
+struct Search {
+    started_at: Timestamp,
+    offers: Offers,
+    next_request: Timestamp,
+    fresh: Option<FreshRequest>,
+    download: Option<Download>,
+}
+
+impl Search {
+    fn is_downloading(&self, now: Timestamp) -> bool {
+        self.download.as_ref().is_some_and(|download| now < download.progress_at + STALL_TIMEOUT)
+    }
+
+    /// Such a search does not end, since the next one would take the disk's completions for its own.
+    fn is_waiting_for_disk(&self) -> bool {
+        self.download.as_ref().is_some_and(Download::is_waiting_for_disk)
+    }
+}
+
+enum Choice {
+    Replay,
+    Download(NodeId, Box<SnapshotManifest>),
+    Fresh,
+    None,
+}
+
+pub(crate) struct Fetcher {
+    config: Arc<ClusterConfig>,
+    node: NodeConfig,
+    state_machine: String,
+    replay_bytes_min: u64,
+    search: Option<Search>,
+    search_count: usize,
+    next_search: Timestamp,
+    /// Whether the lanes no longer have the log that the replica needs next.
+    is_trimmed: bool,
+    /// The least lag since the last restore, until the replica is at the head.
+    restored_lag: Option<Duration>,
+    hold_until: Timestamp,
+    /// The snapshots that could not be restored, or that peers have contradicted.
+    rejected: Vec<SnapshotManifest>,
+}
+
+impl Fetcher {
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        node: NodeConfig,
+        state_machine: &str,
+        replay_bytes_min: u64,
+    ) -> Fetcher {
+        Fetcher {
+            config,
+            node,
+            state_machine: state_machine.to_owned(),
+            replay_bytes_min,
+            search: None,
+            search_count: 0,
+            next_search: Timestamp(0),
+            is_trimmed: false,
+            restored_lag: None,
+            hold_until: Timestamp(0),
+            rejected: Vec::new(),
+        }
+    }
+
+    pub fn build_status(&self) -> Option<TransferStatus> {
+        let is_waiting = self.is_trimmed || self.search.as_ref()?.fresh.is_some();
+        let downloading = self.search.as_ref().and_then(|it| it.download.as_ref());
+        downloading
+            .map(Download::build_status)
+            .or(is_waiting.then_some(TransferStatus::WaitingForOffer))
+    }
+
+    /// Returns the snapshot that is being downloaded.
+    pub fn get_selected(&self) -> Option<&SnapshotManifest> {
+        Some(&self.search.as_ref()?.download.as_ref()?.manifest)
+    }
+
+    /// Returns whether a snapshot is about to make replay a waste of the lanes' disks.
+    pub fn is_replay_suspended(&self, now: Timestamp) -> bool {
+        self.search.as_ref().is_some_and(|search| {
+            let is_fresh_due = search.fresh.as_ref().is_some_and(|fresh| {
+                fresh.attempt_count == 1
+                    && search.offers.list_current_peers().contains(&fresh.donor)
+            });
+            is_fresh_due || search.is_downloading(now)
+        })
+    }
+
+    /// Ends a download that replay has overtaken.
+    pub fn handle_applied_round(&mut self, round: Round) {
+        if self.get_selected().is_some_and(|manifest| manifest.get_round() <= round) {
+            self.search = None;
+        }
+    }
+
+    /// Returns whether the lanes should keep their logs for this replica.
+    pub fn is_holding_logs(&self, now: Timestamp) -> bool {
+        now < self.hold_until
+    }
+
+    pub fn handle_offer(&mut self, now: Timestamp, peer: NodeId, mut offer: SnapshotOffer) {
+        let Some(search) = &mut self.search else { return };
+        offer.manifests.retain(|manifest| {
+            is_valid_manifest(manifest, self.config.lanes.len())
+                && manifest.state_machine == self.state_machine
+        });
+        search.offers.record_offer(now, peer, offer);
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        now: Timestamp,
+        (round, index): (Round, u64),
+        bytes: Bytes,
+        tasks: &mut Vec<DiskTask>,
+    ) {
+        if let Some(download) = self.find_download(round) {
+            download.handle_chunk(now, index, bytes, tasks);
+            self.hold_until = download.progress_at + HOLD_TIMEOUT;
+        }
+    }
+
+    pub fn handle_resumption(
+        &mut self,
+        round: Round,
+        file: Arc<dyn DiskFile>,
+        chunk_count: u64,
+        checksum_sum: u64,
+    ) {
+        if let Some(download) = self.find_download(round) {
+            download.handle_resumption(file, chunk_count, checksum_sum);
+        }
+    }
+
+    pub fn handle_written_chunk(&mut self, round: Round) {
+        self.find_download(round).map(Download::handle_written_chunk);
+    }
+
+    pub fn handle_write_failure(&mut self, now: Timestamp, round: Round, error: &io::Error) {
+        if self.find_download(round).is_some() {
+            tracing::error!(%round, %error, "cannot store a peer's snapshot");
+            (self.search, self.next_search) = (None, now + SEARCH_TIMEOUT);
+        }
+    }
+
+    /// Starts, continues or ends the search for a snapshot.
+    pub fn poll_search(
+        &mut self,
+        now: Timestamp,
+        lag: &Lag,
+        is_trimmed: bool,
+        tasks: &mut Vec<DiskTask>,
+        outbox: &mut Outbox,
+    ) {
+        self.is_trimmed = is_trimmed;
+        self.track_replay(now, lag);
+        let is_far_behind = !lag.is_current()
+            && lag.estimate_replay() >= self.replay_bytes_min as f64
+            && self.restored_lag.is_none_or(|least| lag.get_duration() > 2 * least);
+        let is_needed = is_trimmed || is_far_behind;
+        let mut search = match self.search.take() {
+            Some(search)
+                if is_needed || search.is_downloading(now) || search.is_waiting_for_disk() =>
+            {
+                search
+            }
+            None if is_needed && now >= self.next_search => self.start_search(now),
+            _ => return,
+        };
+        search.offers.remove_expired_offers(now);
+        let is_continued = match search.download {
+            Some(_) => self.poll_download(now, &mut search, outbox) || search.is_waiting_for_disk(),
+            None => self.poll_choice(now, lag, &mut search, tasks),
+        };
+        if is_continued {
+            self.request_offers(now, &mut search, outbox);
+            self.search = Some(search);
+        }
+    }
+
+    /// Returns the downloaded snapshot and ends the search, once it is complete and confirmed.
+    pub fn take_snapshot(
+        &mut self,
+        now: Timestamp,
+    ) -> Option<(SnapshotManifest, Arc<dyn DiskFile>)> {
+        let Search { offers, download, .. } = self.search.as_ref()?;
+        let download = download.as_ref()?;
+        let file = download.get_complete_file().filter(|_| {
+            download.has_expected_content() && !self.rejected.contains(&download.manifest)
+        })?;
+        let (agreeing_count, differing_count) = offers.count_votes(&download.manifest);
+        let is_unopposed = differing_count == 0
+            && (offers.peers.len() == 1 || now >= download.started_at + CONFIRMATION_TIMEOUT);
+        if !is_unopposed && agreeing_count <= differing_count.max(1) {
+            return None;
+        }
+        Some((self.search.take()?.download?.manifest, file))
+    }
+
+    pub fn record_restore(&mut self, now: Timestamp, lag: &Lag) {
+        (self.restored_lag, self.hold_until) = (Some(lag.get_duration()), now + HOLD_TIMEOUT);
+        self.is_trimmed = false;
+    }
+
+    /// Makes later searches pass over `manifest`.
+    pub fn reject_snapshot(&mut self, manifest: SnapshotManifest, reason: &str) {
+        if self.rejected.contains(&manifest) {
+            return;
+        }
+        tracing::error!(round = %manifest.get_round(), reason, "rejected a peer's snapshot");
+        self.rejected.truncate(REJECTED_COUNT_MAX - 1);
+        self.rejected.insert(0, manifest);
+    }
+
+    fn find_download(&mut self, round: Round) -> Option<&mut Download> {
+        self.search.as_mut()?.download.as_mut().filter(|it| it.manifest.get_round() == round)
+    }
+
+    /// Holds the logs for as long as the replay after a restore gains on the head.
+    fn track_replay(&mut self, now: Timestamp, lag: &Lag) {
+        let Some(least_lag) = &mut self.restored_lag else { return };
+        if lag.get_duration() < *least_lag {
+            (*least_lag, self.hold_until) = (lag.get_duration(), now + HOLD_TIMEOUT);
+        }
+        if lag.applied.round >= lag.head.round && self.search.is_none() {
+            (self.restored_lag, self.hold_until) = (None, now);
+        }
+    }
+
+    fn start_search(&mut self, now: Timestamp) -> Search {
+        let offers = Offers::new(&self.config, &self.node, self.search_count);
+        self.search_count += 1;
+        Search { started_at: now, offers, next_request: now, fresh: None, download: None }
+    }
+
+    fn request_offers(&self, now: Timestamp, search: &mut Search, outbox: &mut Outbox) {
+        if now < search.next_request {
+            return;
+        }
+        search.next_request = now + OFFER_REQUEST_INTERVAL;
+        for peer in &search.offers.peers {
+            let fresh = search.fresh.as_ref().filter(|fresh| fresh.donor == peer.node);
+            let request = SnapshotMessage::OfferRequest {
+                state_machine: self.state_machine.clone(),
+                selected: search.download.as_ref().map(|it| it.manifest.checkpoint),
+                requested_round: fresh.map(|fresh| fresh.round),
+            };
+            send_to_peer(peer.node, request, outbox);
+        }
+    }
+
+    /// Returns whether the search continues.
+    fn poll_download(&mut self, now: Timestamp, search: &mut Search, outbox: &mut Outbox) -> bool {
+        let download = search.download.as_mut().expect("the search has a download");
+        let donors = search.offers.list_donors(&download.manifest);
+        let (agreeing_count, differing_count) = search.offers.count_votes(&download.manifest);
+        let is_complete = download.get_complete_file().is_some();
+        let is_contradicted = differing_count >= agreeing_count.max(1)
+            && now >= download.started_at + CONFIRMATION_TIMEOUT;
+        if is_contradicted {
+            self.reject_snapshot(download.manifest.clone(), "other replicas have other hashes");
+        } else if is_complete && !download.has_expected_content() {
+            self.reject_snapshot(download.manifest.clone(), "its content checksum is wrong");
+        } else if is_complete || !donors.is_empty() || now < download.progress_at + STALL_TIMEOUT {
+            download.request_chunks(now, &donors, outbox);
+            return true;
+        }
+        false
+    }
+
+    /// Returns whether the search continues.
+    fn poll_choice(
+        &mut self,
+        now: Timestamp,
+        lag: &Lag,
+        search: &mut Search,
+        tasks: &mut Vec<DiskTask>,
+    ) -> bool {
+        let has_all_offers = search.offers.peers.iter().all(|peer| peer.offer.is_some());
+        if !has_all_offers && now < search.started_at + OFFER_TIMEOUT {
+            return true;
+        }
+        match self.choose_method(lag, search) {
+            Choice::Download(donor, manifest) => {
+                let SnapshotManifest { checkpoint, state_bytes, .. } = *manifest;
+                tracing::info!(%donor, position = %checkpoint.position, state_bytes, "downloading a snapshot");
+                search.download = Some(Download::new(now, *manifest, donor, tasks));
+                (search.fresh, search.next_request) = (None, now);
+                self.hold_until = now + HOLD_TIMEOUT;
+            }
+            Choice::Fresh => self.request_fresh_snapshot(now, lag, search),
+            Choice::None if now < search.started_at + SEARCH_TIMEOUT => {}
+            Choice::None if self.is_trimmed => return false,
+            Choice::Replay | Choice::None => {
+                self.next_search = now + SEARCH_TIMEOUT;
+                return false;
+            }
+        }
+        true
+    }
+
+    fn choose_method(&self, lag: &Lag, search: &Search) -> Choice {
+        let offers = &search.offers;
+        let state_bytes = offers.iter_manifests().map(|it| it.1.state_bytes).max().unwrap_or(0);
+        let can_request = !offers.list_current_peers().is_empty();
+        let fresh_cost = can_request.then(|| lag.estimate_fresh_snapshot(state_bytes));
+        let is_fresh = |it: &SnapshotManifest| {
+            search.fresh.as_ref().is_some_and(|fresh| it.get_round() >= fresh.round)
+        };
+        let needs_fresh = can_request && self.is_trimmed && self.restored_lag.is_some();
+        let candidates = offers.iter_manifests().filter(|&(_, manifest)| {
+            manifest.get_round() > lag.applied.round
+                && !self.rejected.contains(manifest)
+                && (!needs_fresh || is_fresh(manifest))
+        });
+        let costs = candidates.map(|(peer, manifest)| {
+            let factor = if peer.is_remote { COST_MARGIN } else { 1.0 };
+            let cost = lag.estimate_download(manifest) + (factor - 1.0) * state_bytes as f64;
+            (cost, peer.node, manifest)
+        });
+        let (cost, choice) = match (costs.min_by(|a, b| a.0.total_cmp(&b.0)), fresh_cost) {
+            (Some((cost, donor, manifest)), _)
+                if is_fresh(manifest) || fresh_cost.is_none_or(|fresh_cost| cost <= fresh_cost) =>
+            {
+                (cost, Choice::Download(donor, Box::new(manifest.clone())))
+            }
+            (_, Some(fresh_cost)) => (fresh_cost, Choice::Fresh),
+            (_, None) => return Choice::None,
+        };
+        if self.is_trimmed || COST_MARGIN * cost < lag.estimate_replay() {
+            choice
+        } else {
+            Choice::Replay
+        }
+    }
+
+    /// Asks the nearest current peer, and the next one if that takes too long.
+    fn request_fresh_snapshot(&mut self, now: Timestamp, lag: &Lag, search: &mut Search) {
+        let donors = search.offers.list_current_peers();
+        let (round, attempt_count) = match &search.fresh {
+            Some(fresh) if now < fresh.deadline && donors.contains(&fresh.donor) => return,
+            Some(fresh) => (fresh.round, fresh.attempt_count),
+            None => (find_sample_round(Round(lag.head.round.0 + 1), lag.round_duration), 0),
+        };
+        let donor = donors[attempt_count as usize % donors.len()];
+        tracing::info!(%donor, %round, "requesting a fresh snapshot");
+        let deadline = now + FRESH_TIMEOUT * (1 << attempt_count.min(6));
+        search.fresh =
+            Some(FreshRequest { round, donor, attempt_count: attempt_count + 1, deadline });
+        search.next_request = now;
+        if attempt_count < 4 {
+            self.hold_until = deadline + HOLD_TIMEOUT;
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! The two files of a snapshot. Integers are little-endian.
+//!
+//! ```text
+//! ROUND.state    = (data, checksum: u64)...
+//! ROUND.manifest = magic: "LCSNAPSH", version: u32, cluster_id: 16 bytes,
+//!                  complete_block_count: u64, manifest in the postcard format, checksum: u64
+//! ```
+//!
+//! Checksums are XXH3-64. That of a chunk is seeded with the round and the chunk's index, so a chunk
+//! is valid only at its own place in a snapshot of its own round.
+
+use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
+
+use bytes::{Buf, Bytes};
+use lanecast_protocol::{ClusterId, Round, SnapshotManifest};
+use lanecast_storage::disk::DiskFile;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::result_log::BLOCK_RECORD_COUNT;
+
+const MAGIC: [u8; 8] = *b"LCSNAPSH";
+const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_BYTES: usize = 8;
+const CHUNK_BYTES_MAX: u32 = 4 << 20;
+/// Keeps every sum and product of a manifest's counts within 64 bits.
+const COUNT_MAX: u64 = 1 << 50;
+pub(crate) const MANIFEST_FILE_BYTES_MAX: usize = 1 << 20;
+
+/// The content of a manifest file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredSnapshot {
+    pub manifest: SnapshotManifest,
+    /// The blocks at the start of this replica's result log that are durable.
+    pub complete_block_count: u64,
+}
+
+pub(crate) fn encode_manifest_file(cluster_id: ClusterId, snapshot: &StoredSnapshot) -> Vec<u8> {
+    let mut bytes = build_header(cluster_id);
+    bytes.extend(snapshot.complete_block_count.to_le_bytes());
+    postcard::to_extend(&snapshot.manifest, &mut bytes).expect("a manifest is serializable");
+    bytes.extend(xxh3_64(&bytes).to_le_bytes());
+    bytes
+}
+
+pub(crate) fn decode_manifest_file(
+    cluster_id: ClusterId,
+    lane_count: usize,
+    bytes: &[u8],
+) -> io::Result<StoredSnapshot> {
+    let (content, _) = (bytes.split_last_chunk())
+        .filter(|&(content, checksum)| xxh3_64(content).to_le_bytes() == *checksum)
+        .ok_or_else(|| build_error("the manifest has a wrong checksum".to_owned()))?;
+    let fields = content.strip_prefix(&build_header(cluster_id)[..]);
+    let (&count, fields) = fields.and_then(<[u8]>::split_first_chunk).ok_or_else(|| {
+        build_error(format!("expected version={FORMAT_VERSION} and cluster_id={cluster_id}"))
+    })?;
+    let complete_block_count = u64::from_le_bytes(count);
+    let manifest = postcard::from_bytes::<SnapshotManifest>(fields)
+        .ok()
+        .filter(|it| is_valid_manifest(it, lane_count))
+        .filter(|it| complete_block_count <= it.result_block_count)
+        .ok_or_else(|| build_error(format!("the manifest is invalid for {lane_count} lanes")))?;
+    Ok(StoredSnapshot { manifest, complete_block_count })
+}
+
+pub(crate) fn is_valid_manifest(manifest: &SnapshotManifest, lane_count: usize) -> bool {
+    let SnapshotManifest { checkpoint, last_refusals, .. } = manifest;
+    let counts = [checkpoint.round.0, manifest.state_bytes, manifest.result_block_count];
+    manifest.entries.len() == lane_count
+        && (1..=CHUNK_BYTES_MAX).contains(&manifest.chunk_bytes)
+        && counts.iter().all(|&count| count < COUNT_MAX)
+        && last_refusals.len() < BLOCK_RECORD_COUNT
+        && last_refusals.is_sorted_by(|first, second| first.0 < second.0)
+        && last_refusals.iter().all(|refusal| refusal.0 < checkpoint.position)
+}
+
+pub(crate) fn count_chunks(manifest: &SnapshotManifest) -> u64 {
+    manifest.state_bytes.div_ceil(manifest.chunk_bytes.into())
+}
+
+/// Returns where the chunk `index` is in the state file. Requires `index < count_chunks(manifest)`.
+pub(crate) fn locate_chunk(manifest: &SnapshotManifest, index: u64) -> Range<u64> {
+    let chunk_bytes = u64::from(manifest.chunk_bytes);
+    let start = index * (chunk_bytes + CHECKSUM_BYTES as u64);
+    let data_bytes = chunk_bytes.min(manifest.state_bytes - index * chunk_bytes);
+    start..start + data_bytes + CHECKSUM_BYTES as u64
+}
+
+/// Returns the stored form of `data`, and its checksum.
+pub(crate) fn encode_chunk(round: Round, index: u64, data: &[u8]) -> (Bytes, u64) {
+    let checksum = compute_chunk_checksum(round, index, data);
+    ([data, &checksum.to_le_bytes()].concat().into(), checksum)
+}
+
+/// Returns the checksum of a stored chunk, if it is correct.
+pub(crate) fn verify_chunk(round: Round, index: u64, chunk: &[u8]) -> Option<u64> {
+    let (data, &checksum) = chunk.split_last_chunk()?;
+    Some(compute_chunk_checksum(round, index, data)).filter(|it| it.to_le_bytes() == checksum)
+}
+
+/// Reads and verifies the chunk at `range`. Returns its stored form and its checksum.
+pub(crate) fn read_chunk(
+    file: &dyn DiskFile,
+    round: Round,
+    index: u64,
+    range: Range<u64>,
+) -> io::Result<(Bytes, u64)> {
+    let mut chunk = vec![0; (range.end - range.start) as usize];
+    file.read_at(&mut chunk, range.start)?;
+    let checksum = verify_chunk(round, index, &chunk)
+        .ok_or_else(|| build_error(format!("the chunk at index={index} has a wrong checksum")))?;
+    Ok((chunk.into(), checksum))
+}
+
+/// Yields what the state machine wrote, and verifies each chunk before any of its bytes.
+pub(crate) struct StateReader<'a> {
+    file: &'a dyn DiskFile,
+    manifest: &'a SnapshotManifest,
+    next_index: u64,
+    unread: Bytes,
+}
+
+impl<'a> StateReader<'a> {
+    pub fn new(file: &'a dyn DiskFile, manifest: &'a SnapshotManifest) -> StateReader<'a> {
+        StateReader { file, manifest, next_index: 0, unread: Bytes::new() }
+    }
+}
+
+impl Read for StateReader<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let StateReader { file, manifest, next_index, .. } = *self;
+        if self.unread.is_empty() && next_index < count_chunks(manifest) {
+            let range = locate_chunk(manifest, next_index);
+            let (chunk, _) = read_chunk(file, manifest.get_round(), next_index, range)?;
+            self.unread = chunk.slice(..chunk.len() - CHECKSUM_BYTES);
+            self.next_index += 1;
+        }
+        let byte_count = buffer.len().min(self.unread.len());
+        self.unread.copy_to_slice(&mut buffer[..byte_count]);
+        Ok(byte_count)
+    }
+}
+
+fn compute_chunk_checksum(round: Round, index: u64, data: &[u8]) -> u64 {
+    xxh3_64_with_seed(data, xxh3_64([round.0, index].map(u64::to_le_bytes).as_flattened()))
+}
+
+fn build_header(cluster_id: ClusterId) -> Vec<u8> {
+    [&MAGIC[..], &FORMAT_VERSION.to_le_bytes(), &cluster_id.0].concat()
+}
+
+fn build_error(message: String) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, message)
+}

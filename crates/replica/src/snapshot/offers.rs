@@ -1,0 +1,87 @@
+//! The peers that a lagging replica asks for snapshots, and their recent answers.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ClusterConfig, NodeConfig, NodeId, Role, SnapshotManifest, SnapshotOffer, Timestamp,
+};
+
+/// Some peers of every region are asked, since a whole region may be catching up.
+const REGION_PEER_COUNT_MAX: usize = 4;
+const OFFER_LIFETIME: Duration = Duration::from_millis(1500);
+
+pub(super) struct Peer {
+    pub node: NodeId,
+    pub is_remote: bool,
+    pub offer: Option<SnapshotOffer>,
+    expires_at: Timestamp,
+}
+
+pub(super) struct Offers {
+    /// Nearest first.
+    pub peers: Vec<Peer>,
+}
+
+impl Offers {
+    /// Selects other peers for each `rotation`, where a region has more than are asked at once.
+    pub fn new(config: &ClusterConfig, node: &NodeConfig, rotation: usize) -> Offers {
+        let rotation = usize::from(node.id.0) + rotation * REGION_PEER_COUNT_MAX;
+        let mut region_counts = vec![0; config.regions.len()];
+        let mut peers = Vec::new();
+        for peer in config.rank_endpoints(Role::Replica, &node.region, rotation) {
+            let region_index = config.get_region_index(peer.node);
+            if peer.node != node.id && region_counts[region_index] < REGION_PEER_COUNT_MAX {
+                region_counts[region_index] += 1;
+                let is_remote = config.regions[region_index] != node.region;
+                peers.push(Peer {
+                    node: peer.node,
+                    is_remote,
+                    offer: None,
+                    expires_at: Timestamp(0),
+                });
+            }
+        }
+        Offers { peers }
+    }
+
+    pub fn record_offer(&mut self, now: Timestamp, node: NodeId, offer: SnapshotOffer) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.node == node) {
+            (peer.offer, peer.expires_at) = (Some(offer), now + OFFER_LIFETIME);
+        }
+    }
+
+    pub fn remove_expired_offers(&mut self, now: Timestamp) {
+        self.peers.iter_mut().filter(|it| now >= it.expires_at).for_each(|it| it.offer = None);
+    }
+
+    pub fn iter_manifests(&self) -> impl Iterator<Item = (&Peer, &SnapshotManifest)> {
+        self.iter_offers()
+            .flat_map(|(peer, offer)| offer.manifests.iter().map(move |it| (peer, it)))
+    }
+
+    /// Returns the peers that offer `manifest`.
+    pub fn list_donors(&self, manifest: &SnapshotManifest) -> Vec<NodeId> {
+        self.iter_manifests().filter(|it| it.1 == manifest).map(|(peer, _)| peer.node).collect()
+    }
+
+    /// Returns the peers that can take a fresh snapshot.
+    pub fn list_current_peers(&self) -> Vec<NodeId> {
+        self.iter_offers().filter(|it| it.1.is_current).map(|(peer, _)| peer.node).collect()
+    }
+
+    /// Returns how many peers have the hashes of `manifest` at its position, and how many have others.
+    pub fn count_votes(&self, manifest: &SnapshotManifest) -> (usize, usize) {
+        let expected = manifest.to_sample();
+        let samples = self.iter_offers().filter_map(|(_, offer)| {
+            let mut samples =
+                offer.sample.into_iter().chain(offer.manifests.iter().map(|it| it.to_sample()));
+            samples.find(|sample| sample.position == expected.position)
+        });
+        let (agreeing, differing): (Vec<_>, Vec<_>) = samples.partition(|&it| it == expected);
+        (agreeing.len(), differing.len())
+    }
+
+    fn iter_offers(&self) -> impl Iterator<Item = (&Peer, &SnapshotOffer)> {
+        self.peers.iter().filter_map(|peer| Some((peer, peer.offer.as_ref()?)))
+    }
+}

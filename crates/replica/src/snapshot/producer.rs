@@ -1,0 +1,221 @@
+//! Decides at which rounds a replica takes snapshots, and sees each through to its commit.
+//!
+//! One snapshot is in progress at a time. A periodic one that falls due meanwhile is left out, and
+//! a requested one follows it.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ErrorKind, Outbox, Response, Round, SessionId, SnapshotManifest, StateMachine, Timestamp,
+};
+
+use super::catalog::Catalog;
+use super::format::StoredSnapshot;
+use super::writer::SnapshotWriter;
+use super::{DiskTask, TRANSFER_BYTES_PER_S};
+use crate::applied_state::AppliedState;
+use crate::stream::StreamCursor;
+
+/// The rate of a snapshot that nobody waits for. All replicas write one at the same time, perhaps to
+/// the disk of a write-ahead log.
+const PERIODIC_BYTES_PER_S: u64 = 32 << 20;
+/// An operator's request fails if the replica does not reach its round within this time.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+/// The time after a failure in which peers' requests are ignored.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(5);
+
+enum Activity {
+    Idle,
+    Writing(Box<SnapshotWriter>),
+    Committing(Round),
+}
+
+pub(crate) struct Producer {
+    pub catalog: Catalog,
+    interval_round_count: u64,
+    chunk_bytes: u32,
+    activity: Activity,
+    /// The lowest round at or after which a peer waits for a snapshot.
+    peer_round: Option<Round>,
+    peers_ignored_until: Timestamp,
+    /// The operator's requests: the round, and the deadline for reaching it.
+    requests: BTreeMap<SessionId, (Round, Timestamp)>,
+}
+
+impl Producer {
+    pub fn new(catalog: Catalog, interval_round_count: u64, chunk_bytes: u32) -> Producer {
+        Producer {
+            catalog,
+            interval_round_count,
+            chunk_bytes,
+            activity: Activity::Idle,
+            peer_round: None,
+            peers_ignored_until: Timestamp(0),
+            requests: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the round of the snapshot in progress.
+    pub fn get_active_round(&self) -> Option<Round> {
+        match &self.activity {
+            Activity::Idle => None,
+            Activity::Writing(writer) => Some(writer.get_round()),
+            Activity::Committing(round) => Some(*round),
+        }
+    }
+
+    /// Returns the round of the next snapshot, if one can begin. Apply must stop there. A peer's is
+    /// no earlier than `sample_round`, so that other replicas can confirm its hashes.
+    pub fn get_next_round(&self, applied_round: Round, sample_round: Round) -> Option<Round> {
+        let periodic = Round((applied_round.0 + 1).next_multiple_of(self.interval_round_count));
+        let requested = self.requests.values().map(|request| request.0.max(applied_round));
+        let requested = requested.chain(self.peer_round.map(|round| round.max(sample_round)));
+        matches!(self.activity, Activity::Idle).then(|| requested.fold(periodic, Round::min))
+    }
+
+    pub fn handle_peer_request(&mut self, now: Timestamp, round: Round) {
+        let latest_round = self.catalog.get_latest().map(SnapshotManifest::get_round);
+        if latest_round < Some(round) && now >= self.peers_ignored_until {
+            self.peer_round = Some(self.peer_round.map_or(round, |other| other.min(round)));
+        }
+    }
+
+    pub fn handle_operator_request(
+        &mut self,
+        now: Timestamp,
+        session: SessionId,
+        round: Round,
+        outbox: &mut Outbox,
+    ) {
+        let Entry::Vacant(request) = self.requests.entry(session) else {
+            let message = "the session already waits for a snapshot".to_owned();
+            return outbox
+                .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
+        };
+        request.insert((round, now + ROUND_TIMEOUT));
+        self.answer_requests(outbox);
+    }
+
+    pub fn close_session(&mut self, session: SessionId) {
+        self.requests.remove(&session);
+    }
+
+    /// Starts the snapshot of `state`, which is at `cursor`.
+    pub fn begin_snapshot(
+        &mut self,
+        now: Timestamp,
+        cursor: StreamCursor,
+        state: &mut AppliedState<impl StateMachine>,
+        tasks: &mut Vec<DiskTask>,
+        outbox: &mut Outbox,
+    ) {
+        let round = cursor.checkpoint.round;
+        let manifest = state.build_manifest(cursor, self.chunk_bytes);
+        match SnapshotWriter::new(manifest, &mut state.state_machine, tasks) {
+            Ok(writer) => self.activity = Activity::Writing(Box::new(writer)),
+            Err(error) => self.report_failure(now, round, &error, outbox),
+        }
+    }
+
+    /// Continues the snapshot in progress, and ends the requests whose round is out of reach.
+    pub fn poll_snapshot(
+        &mut self,
+        now: Timestamp,
+        applied_round: Round,
+        state: &mut AppliedState<impl StateMachine>,
+        tasks: &mut Vec<DiskTask>,
+        outbox: &mut Outbox,
+    ) {
+        let is_late = |round, deadline| now >= deadline && applied_round < round;
+        for (session, (round, _)) in self.requests.extract_if(.., |_, it| is_late(it.0, it.1)) {
+            let message = format!("the replica is at round={applied_round}, below round={round}");
+            outbox
+                .send_response(session, Response::Error { kind: ErrorKind::Unavailable, message });
+        }
+        let Activity::Writing(writer) = &mut self.activity else { return };
+        let is_awaited = self.peer_round.is_some() || !self.requests.is_empty();
+        let bytes_per_s = if is_awaited { TRANSFER_BYTES_PER_S } else { PERIODIC_BYTES_PER_S };
+        let has_failed = writer.has_failed;
+        match writer.poll_chunks(now, bytes_per_s, &mut state.state_machine, tasks).cloned() {
+            Some(_) if has_failed => self.activity = Activity::Idle,
+            Some(manifest) => self.commit_snapshot(state.describe_snapshot(manifest), tasks),
+            None => {}
+        }
+    }
+
+    /// Makes `snapshot` durable. Requires that all of its chunks are queued.
+    pub fn commit_snapshot(&mut self, snapshot: StoredSnapshot, tasks: &mut Vec<DiskTask>) {
+        self.activity = Activity::Committing(snapshot.manifest.get_round());
+        tasks.push(DiskTask::Commit(Box::new(snapshot)));
+    }
+
+    pub fn handle_written_chunk(&mut self, round: Round) {
+        if let Activity::Writing(writer) = &mut self.activity
+            && writer.get_round() == round
+        {
+            writer.handle_written_chunk();
+        }
+    }
+
+    pub fn handle_commit(&mut self, snapshot: StoredSnapshot, outbox: &mut Outbox) {
+        let SnapshotManifest { checkpoint, state_bytes, .. } = snapshot.manifest;
+        tracing::info!(round = %checkpoint.round, position = %checkpoint.position, state_bytes, "stored a snapshot");
+        self.activity = Activity::Idle;
+        self.peer_round.take_if(|round| *round <= checkpoint.round);
+        self.catalog.insert_snapshot(snapshot);
+        self.answer_requests(outbox);
+    }
+
+    pub fn handle_write_failure(
+        &mut self,
+        now: Timestamp,
+        round: Round,
+        error: &io::Error,
+        outbox: &mut Outbox,
+    ) {
+        match &mut self.activity {
+            Activity::Writing(it) if it.get_round() == round && !it.has_failed => {
+                it.has_failed = true;
+            }
+            Activity::Committing(active) if *active == round => self.activity = Activity::Idle,
+            _ => return,
+        }
+        self.report_failure(now, round, error, outbox);
+    }
+
+    /// Ends every request of the operator with `message`.
+    pub fn refuse_requests(&mut self, message: &str, outbox: &mut Outbox) {
+        for session in std::mem::take(&mut self.requests).into_keys() {
+            let (kind, message) = (ErrorKind::Unavailable, message.to_owned());
+            outbox.send_response(session, Response::Error { kind, message });
+        }
+    }
+
+    fn report_failure(
+        &mut self,
+        now: Timestamp,
+        round: Round,
+        error: &io::Error,
+        outbox: &mut Outbox,
+    ) {
+        tracing::error!(%round, %error, "cannot write a snapshot");
+        (self.peer_round, self.peers_ignored_until) = (None, now + FAILURE_BACKOFF);
+        self.refuse_requests(
+            &format!("cannot write the snapshot at round={round}: {error}"),
+            outbox,
+        );
+    }
+
+    fn answer_requests(&mut self, outbox: &mut Outbox) {
+        self.requests.retain(|&session, &mut (round, _)| {
+            let found = self.catalog.iter_manifests().find(|it| it.get_round() >= round);
+            if let Some(manifest) = found {
+                outbox.send_response(session, Response::Snapshot(Box::new(manifest.clone())));
+            }
+            found.is_none()
+        });
+    }
+}

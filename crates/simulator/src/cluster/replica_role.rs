@@ -1,0 +1,163 @@
+//! A replica with its snapshot thread, whose tasks take effect after the disk's latency.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lanecast_ledger::Ledger;
+use lanecast_node::NodeError;
+use lanecast_protocol::{
+    ClusterConfig, Input, NodeConfig, NodeId, Outbox, Position, SessionId, SnapshotStatus,
+    Timestamp,
+};
+use lanecast_replica::{
+    AppliedBatch, DiskCompletion, DiskTask, Replica, ReplicaError, ReplicaHost, SnapshotOptions,
+    SnapshotStore,
+};
+use lanecast_storage::disk::Disk;
+use rand::RngExt;
+
+use super::{Cluster, to_index};
+use crate::disk::{DATA_PATH, NodeDisk};
+use crate::oracle::Oracle;
+use crate::{Random, RareState};
+
+pub(super) struct ReplicaRole {
+    pub replica: Replica<Ledger>,
+    /// The number of transactions that the replica's state covers.
+    pub applied_position: Position,
+    store: SnapshotStore,
+    /// Each task with the time at which it ends.
+    tasks: VecDeque<(Timestamp, DiskTask)>,
+}
+
+struct AppliedLog<'a> {
+    oracle: &'a Oracle,
+    position: &'a mut Position,
+    has_restored: bool,
+}
+
+impl ReplicaHost for AppliedLog<'_> {
+    fn get_queued_bytes(&self, _session: SessionId) -> usize {
+        0
+    }
+
+    fn record_batch(&mut self, applied: AppliedBatch<'_>) {
+        self.oracle.check_applied_batch(*self.position, applied);
+        self.position.0 += u64::from(applied.batch.get_count());
+    }
+
+    fn record_restore(&mut self, position: Position) {
+        assert!(position >= *self.position, "violation of P2: a restore to position={position}");
+        (*self.position, self.has_restored) = (position, true);
+    }
+}
+
+fn get_replica_path() -> PathBuf {
+    Path::new(DATA_PATH).join("replica")
+}
+
+fn wrap_error(source: io::Error) -> NodeError {
+    ReplicaError::File { path: get_replica_path(), source }.into()
+}
+
+impl ReplicaRole {
+    pub fn open(
+        now: Timestamp,
+        config: &Arc<ClusterConfig>,
+        node: &NodeConfig,
+        (seed, options): (u64, SnapshotOptions),
+        disk: &NodeDisk,
+        oracle: &mut Oracle,
+    ) -> Result<ReplicaRole, NodeError> {
+        let (files, stream_id) = (Arc::new(disk.files.clone()), seed >> 32 << 16);
+        let store =
+            SnapshotStore::open(files, &get_replica_path(), config, options).map_err(wrap_error)?;
+        let mut replica =
+            Replica::open(now, config.clone(), node, stream_id, Ledger::default(), &store)
+                .map_err(wrap_error)?;
+        if let Some(frontiers) = disk.frontiers.clone() {
+            replica.restore_frontiers(frontiers);
+        }
+        let status = replica.build_status();
+        if status.snapshots.latest.is_some() {
+            oracle.check_state(status.applied.position, status.state_digest);
+            oracle.coverage.record_if(RareState::RestartFromSnapshot, true);
+        }
+        Ok(ReplicaRole {
+            replica,
+            applied_position: status.applied.position,
+            store,
+            tasks: VecDeque::new(),
+        })
+    }
+
+    /// Runs one step at the simulation's `time`, which is `now` on the node's clock. Returns whether
+    /// work remains.
+    pub fn run_step(
+        &mut self,
+        (time, now): (Timestamp, Timestamp),
+        inputs: &mut Vec<Input>,
+        disk: &NodeDisk,
+        outbox: &mut Outbox,
+        oracle: &mut Oracle,
+    ) -> Result<bool, NodeError> {
+        for input in inputs.drain(..) {
+            self.replica.handle_input(now, input, outbox).map_err(wrap_error)?;
+        }
+        while let Some((_, task)) = self.tasks.pop_front_if(|it| it.0 <= time && !disk.is_stalled) {
+            let Some(completion) = self.store.execute_task(task) else { continue };
+            observe_completion(&completion, oracle);
+            self.replica.handle_completion(now, completion, outbox).map_err(wrap_error)?;
+        }
+        let mut log =
+            AppliedLog { oracle, position: &mut self.applied_position, has_restored: false };
+        let has_work = self.replica.run_pass(now, &mut log, outbox).map_err(wrap_error)?;
+        if log.has_restored {
+            oracle.check_state(self.applied_position, self.replica.build_status().state_digest);
+            oracle.coverage.record_if(RareState::SnapshotTransfer, true);
+        }
+        self.tasks.extend(self.replica.take_disk_tasks().map(|task| (time + disk.latency, task)));
+        Ok(has_work)
+    }
+
+    /// Lets the tasks in progress run for some disk operations, as their process dies.
+    pub fn interrupt_tasks(mut self, disk: &NodeDisk, random: &mut Random, oracle: &mut Oracle) {
+        if self.tasks.is_empty() || disk.is_exhausted {
+            return;
+        }
+        disk.files.inject_failure(random.random_range(0..16), ErrorKind::Interrupted);
+        for (_, task) in self.tasks {
+            let is_failed =
+                matches!(self.store.execute_task(task), Some(DiskCompletion::WriteFailed(..)));
+            oracle.coverage.record_if(RareState::InterruptedSnapshot, is_failed);
+        }
+    }
+}
+
+fn observe_completion(completion: &DiskCompletion, oracle: &mut Oracle) {
+    match completion {
+        DiskCompletion::Committed(snapshot) => oracle.check_manifest(&snapshot.manifest),
+        DiskCompletion::Resumed { chunk_count, .. } => {
+            oracle.coverage.record_if(RareState::ResumedDownload, *chunk_count > 0);
+        }
+        _ => {}
+    }
+}
+
+impl Cluster {
+    /// Requires that the replica `node` has a process.
+    pub fn get_snapshot_status(&self, node: NodeId) -> SnapshotStatus {
+        *self.find_replica(node).expect("the replica has a process").build_status().snapshots
+    }
+
+    /// Returns the files in the snapshot directory of the replica `node`, in order of name.
+    pub fn list_snapshot_files(&self, node: NodeId) -> Vec<PathBuf> {
+        let directory = get_replica_path().join("snapshots");
+        let mut names =
+            self.nodes[to_index(node)].disk.files.list_directory(&directory).unwrap_or_default();
+        names.sort();
+        names.into_iter().map(|name| directory.join(name)).collect()
+    }
+}

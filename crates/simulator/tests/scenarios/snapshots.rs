@@ -1,0 +1,250 @@
+//! Replicas that restart from their own snapshots, and that catch up from their peers'.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    HistoryPolicy, NodeId, NodeMessage, Position, ResultCode, Role, SnapshotMessage, TransferStatus,
+};
+use lanecast_replica::SnapshotOptions;
+use lanecast_simulator::{Cluster, Delivery, Envelope, Load, RareState, Topology};
+
+use crate::support::*;
+
+/// With chunks of this size, the state needs more than one window.
+const CHUNK_BYTES: u32 = 3;
+
+fn build_topology(snapshot_interval_s: f64) -> Topology {
+    let mut topology = build_single_lane_topology();
+    topology.retention.snapshot_interval_s = snapshot_interval_s;
+    topology.snapshots = SnapshotOptions { chunk_bytes: CHUNK_BYTES, replay_bytes_min: 0 };
+    topology
+}
+
+/// Returns a loaded cluster whose first replica has been down for `duration_s`, and that replica.
+fn start_with_laggard(topology: Topology, duration_s: f64) -> (Cluster, NodeId) {
+    let mut cluster = Cluster::start(topology, 1);
+    let laggard = cluster.list_nodes_with_role(Role::Replica)[0];
+    cluster.crash_node(laggard);
+    cluster.start_load(Load { rate: 50.0, ..Load::default() });
+    cluster.run_for(Duration::from_secs_f64(duration_s));
+    (cluster, laggard)
+}
+
+/// Drops the log that is sent to `replica`, so that it cannot catch up by replay meanwhile.
+fn drop_feeds_until_restored(cluster: &mut Cluster, replica: NodeId) {
+    cluster.add_filter(move |envelope| match &envelope.message {
+        NodeMessage::Feed(feed) if envelope.destination.node == replica => {
+            let is_old = feed.entries.first().is_some_and(|entry| entry.round.0 < 200);
+            if is_old { Delivery::Drop } else { Delivery::Deliver }
+        }
+        _ => Delivery::Deliver,
+    });
+}
+
+fn find_chunk_index(envelope: &Envelope) -> Option<u64> {
+    match envelope.message {
+        NodeMessage::Snapshot(SnapshotMessage::Chunk { index, .. }) => Some(index),
+        _ => None,
+    }
+}
+
+fn wait_until_restored(cluster: &mut Cluster, replica: NodeId) {
+    cluster.wait_until(TIMEOUT, "the restore", |it| {
+        it.get_snapshot_status(replica).transfer_count > 0
+    });
+}
+
+#[test]
+fn restart_uses_the_newest_intact_snapshot_and_old_ones_are_deleted() {
+    let (mut cluster, _) = start_with_laggard(build_topology(0.4), 3.0);
+    let replica = cluster.list_nodes_with_role(Role::Replica)[1];
+    cluster.wait_until(TIMEOUT, "two snapshots", |it| it.list_snapshot_files(replica).len() == 4);
+    let latest = cluster.get_snapshot_status(replica).latest.unwrap().position;
+    cluster.restart_node(replica);
+    assert_eq!(cluster.get_applied_position(replica), latest);
+
+    // The newest state file, and then the manifest that has become the newest.
+    let mut position = latest;
+    for file_index in [3, 0] {
+        let path = cluster.list_snapshot_files(replica).remove(file_index);
+        cluster.crash_node(replica);
+        cluster.damage_file(replica, &path, |bytes| bytes[100] ^= 1);
+        cluster.start_node(replica);
+        assert!(cluster.get_applied_position(replica) < position);
+        position = cluster.get_applied_position(replica);
+    }
+    assert_eq!(position, Position(0));
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn replica_chooses_replay_or_a_periodic_or_a_fresh_snapshot_by_cost() {
+    for (interval_s, down_s, transfer_count, is_fresh) in
+        [(60.0, 1.5, 0, false), (2.0, 6.2, 1, false), (60.0, 6.2, 1, true), (4.0, 7.5, 1, true)]
+    {
+        let (mut cluster, laggard) = start_with_laggard(build_topology(interval_s), down_s);
+        let position = Position(cluster.get_order().len() as u64);
+        if transfer_count > 0 {
+            drop_feeds_until_restored(&mut cluster, laggard);
+        }
+        cluster.start_node(laggard);
+        cluster
+            .wait_until(TIMEOUT, "the catch-up", |it| it.get_applied_position(laggard) > position);
+        cluster.run_for(Duration::from_millis(20));
+        let status = cluster.get_snapshot_status(laggard);
+        let actual =
+            (status.transfer_count, status.latest.is_some_and(|it| it.position >= position));
+        assert_eq!(actual, (transfer_count, is_fresh), "interval_s={interval_s} down_s={down_s}");
+        assert_recovery(&mut cluster);
+    }
+}
+
+#[test]
+fn download_that_is_interrupted_at_any_chunk_continues_from_another_donor() {
+    let is_interrupted = |&first_lost_index: &u64| {
+        let (mut cluster, laggard) = start_with_laggard(build_topology(3.0), 3.2);
+        drop_feeds_until_restored(&mut cluster, laggard);
+        let (first_donor, chunks) = (Cell::new(None), Rc::new(RefCell::new(Vec::new())));
+        let delivered = chunks.clone();
+        cluster.add_filter(move |envelope| {
+            let (Some(index), donor) = (find_chunk_index(envelope), envelope.source.node) else {
+                return Delivery::Deliver;
+            };
+            first_donor.set(first_donor.get().or(Some(donor)));
+            if first_donor.get() == Some(donor) && index >= first_lost_index {
+                return Delivery::Drop;
+            }
+            delivered.borrow_mut().push((index, donor));
+            Delivery::Deliver
+        });
+        cluster.start_node(laggard);
+        wait_until_restored(&mut cluster, laggard);
+        assert_recovery(&mut cluster);
+        assert_eq!(cluster.get_snapshot_status(laggard).transfer_count, 1);
+        let (indexes, _): (BTreeSet<u64>, BTreeSet<NodeId>) =
+            chunks.borrow().iter().copied().unzip();
+        assert_eq!(indexes.len(), chunks.borrow().len(), "a chunk was sent twice");
+        indexes.contains(&first_lost_index)
+    };
+    assert!((0..).take_while(is_interrupted).count() > 40);
+}
+
+#[test]
+fn download_resumes_after_a_restart_and_shows_its_progress() {
+    let (mut cluster, laggard) = start_with_laggard(build_topology(6.0), 6.1);
+    drop_feeds_until_restored(&mut cluster, laggard);
+    let filter = cluster.add_filter(|envelope| match find_chunk_index(envelope) {
+        Some(20..) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.start_node(laggard);
+    cluster.wait_until(TIMEOUT, "20 chunks", |cluster| {
+        matches!(
+            cluster.get_snapshot_status(laggard).transfer,
+            Some(TransferStatus::Downloading { received_bytes: 60, .. })
+        )
+    });
+    cluster.run_for(Duration::from_millis(30));
+    cluster.remove_filter(filter);
+    cluster.restart_node(laggard);
+    let indexes = record_messages(&mut cluster, find_chunk_index);
+    wait_until_restored(&mut cluster, laggard);
+    assert_eq!(indexes.borrow().iter().min(), Some(&20));
+    assert_eq!(cluster.get_coverage().get_count(RareState::ResumedDownload), 1);
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn donor_with_a_damaged_snapshot_drops_it() {
+    let (mut cluster, laggard) = start_with_laggard(build_topology(6.0), 6.1);
+    let donor = cluster.list_nodes_with_role(Role::Replica)[1];
+    let path = cluster.list_snapshot_files(donor).pop().unwrap();
+    cluster.damage_file(donor, &path, |bytes| bytes[300] ^= 1);
+    drop_feeds_until_restored(&mut cluster, laggard);
+    cluster.start_node(laggard);
+    wait_until_restored(&mut cluster, laggard);
+    assert!(!cluster.list_snapshot_files(donor).contains(&path));
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn old_results_come_from_other_replicas_until_they_are_backfilled() {
+    let topology =
+        Topology { replica_count: 4, region_count: 1, gateway_count: 1, ..build_topology(60.0) };
+    let mut cluster = Cluster::start(topology, 1);
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    let (laggards, donor) = (&replicas[..3], replicas[3]);
+    laggards.iter().for_each(|&laggard| cluster.wipe_disk(laggard));
+    let client = cluster.get_bank(LANE);
+    let calls = Vec::from_iter((0..2000).map(|_| {
+        let id = cluster.generate_id();
+        cluster.submit_transaction(client, &id, b"malformed")
+    }));
+    cluster.run_for(Duration::from_secs(5));
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Snapshot(SnapshotMessage::ResultBlocks { .. }) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    for &laggard in laggards {
+        drop_feeds_until_restored(&mut cluster, laggard);
+        cluster.start_node(laggard);
+    }
+    laggards.iter().for_each(|&laggard| wait_until_restored(&mut cluster, laggard));
+    let assert_old_results = |cluster: &mut Cluster| {
+        cluster.restart_node(cluster.list_nodes_with_role(Role::Gateway)[0]);
+        for &call in calls.iter().step_by(333) {
+            let retry = cluster.resubmit_call(call, client);
+            assert_ne!(cluster.wait_for_result(retry, TIMEOUT), ResultCode::SUCCESS);
+        }
+    };
+    assert_old_results(&mut cluster);
+    cluster.cut_power(laggards[0]);
+    cluster.start_node(laggards[0]);
+    let count_missing =
+        |cluster: &Cluster, node| cluster.get_snapshot_status(node).missing_result_block_count;
+    assert!(laggards.iter().all(|&laggard| count_missing(&cluster, laggard) == 5));
+
+    cluster.remove_filter(filter);
+    cluster.wait_until(TIMEOUT, "the backfill", |it| {
+        laggards.iter().all(|&node| count_missing(it, node) == 0)
+    });
+    cluster.crash_node(donor);
+    laggards.iter().for_each(|&laggard| cluster.restart_node(laggard));
+    assert_old_results(&mut cluster);
+}
+
+/// The download takes many times the retention and the snapshot interval.
+#[test]
+fn transfer_that_outlasts_log_retention_needs_one_snapshot() {
+    let mut topology = Topology { wal_segment_bytes: 16 << 10, ..build_topology(0.2) };
+    topology.snapshots.replay_bytes_min = u64::MAX;
+    let retention = &mut topology.retention;
+    (retention.history, retention.log_retention_s) = (HistoryPolicy::Discard, 0.0);
+    retention.checkpoint_interval_s = 0.2;
+    let (mut cluster, laggard) = start_with_laggard(topology, 8.0);
+    let trimmed_indexes = record_messages(&mut cluster, |envelope| match envelope.message {
+        NodeMessage::FeedTrimmed { first_index, .. } => Some(first_index),
+        _ => None,
+    });
+    cluster.add_filter(|envelope| match find_chunk_index(envelope) {
+        Some(index) => Delivery::Delay(Duration::from_millis(400 * index)),
+        None => Delivery::Deliver,
+    });
+    cluster.start_node(laggard);
+    cluster.run_for(Duration::from_secs(12));
+    assert!(!trimmed_indexes.take().is_empty(), "the log was not trimmed");
+    assert_eq!(cluster.get_snapshot_status(laggard).transfer_count, 0);
+    cluster.run_for(Duration::from_secs(25));
+    let donor = cluster.list_nodes_with_role(Role::Replica)[1];
+    assert!(cluster.get_applied_position(laggard).0 + 10 > cluster.get_applied_position(donor).0);
+    assert_eq!(cluster.get_snapshot_status(laggard).transfer_count, 1);
+
+    // The hold and the lease have ended.
+    cluster.run_for(Duration::from_secs(12));
+    assert!(cluster.list_snapshot_files(donor).len() <= 6);
+    assert!(cluster.list_wal_files(get_members(&cluster)[0]).len() < 10);
+    assert_recovery(&mut cluster);
+}
