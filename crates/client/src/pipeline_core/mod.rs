@@ -210,10 +210,14 @@ impl PipelineCore {
             }
         };
         self.pool.handle_frame(now, gateway);
-        let positions = statuses.iter().filter_map(|(_, status)| status.get_position());
-        let has_positions = positions.clone().next().is_some();
-        if has_positions {
-            self.throttle.record_positions(now, || positions.count());
+        let has_positions = statuses.iter().any(|(_, status)| status.get_position().is_some());
+        // A permanent refusal earns credit too, or a backlog of expired IDs would leave only as probes.
+        let final_statuses = statuses.iter().filter(|(_, status)| match status {
+            SubmitStatus::Refused(refusal) => !refusal.is_transient(),
+            _ => status.get_position().is_some(),
+        });
+        if final_statuses.clone().next().is_some() {
+            self.throttle.record_final_statuses(now, || final_statuses.count());
         }
         if has_positions || !results.is_empty() {
             (self.stall_start, self.progress_timeout) = (None, PROGRESS_TIMEOUT_INITIAL);

@@ -65,8 +65,12 @@ impl Throttle {
         }
     }
 
-    /// Adds the credit for the positions of a frame that has some. They are counted only under a limit.
-    pub fn record_positions(&mut self, now: Timestamp, count_positions: impl FnOnce() -> usize) {
+    /// Adds the credit for a frame's positions and permanent refusals, counted only under a limit.
+    pub fn record_final_statuses(
+        &mut self,
+        now: Timestamp,
+        count_statuses: impl FnOnce() -> usize,
+    ) {
         let Some(limit) = &mut self.0 else { return };
         let rise = now.duration_since(limit.refused_at).div_duration_f64(GAIN_RISE_TIME).powi(3);
         // A position after a stall shows that the stall has ended.
@@ -75,7 +79,7 @@ impl Throttle {
         } else {
             GAIN_AFTER_STALL
         };
-        limit.credit += gain * count_positions() as f64;
+        limit.credit += gain * count_statuses() as f64;
         limit.probe_time = now + PROBE_INTERVAL;
     }
 

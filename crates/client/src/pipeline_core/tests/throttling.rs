@@ -54,6 +54,13 @@ fn gain_rises_without_refusals_and_the_limit_ends_with_the_backlog() {
 }
 
 #[test]
+fn permanent_refusals_earn_credit_as_positions_do() {
+    let mut harness = start_throttled(build_options(), BUSY);
+    harness.submit_calls(5000);
+    assert_eq!(harness.deliver_statuses(1..321, SubmitStatus::Refused(Refusal::TooOld)), 330);
+}
+
+#[test]
 fn without_positions_only_probes_leave() {
     let mut harness = start_throttled(build_options(), BUSY);
     harness.submit_calls(1000);
