@@ -146,6 +146,39 @@ impl Benchmark {
         Ok(())
     }
 
+    /// Writes a snapshot at the replica's periodic rate, beside the transfers of 1.5 million tx/s.
+    fn measure_snapshot_in_parts(&mut self) -> Result<(), Box<dyn Error>> {
+        const TRANSACTION_COUNT_PER_MIB: usize = 1_500_000 / 32;
+        let zipf = Zipf::new(self.expected_balances.len() as f64, 1.0)?;
+        let (mut part, mut results, mut has_more) = (Vec::new(), Vec::new(), true);
+        let start = measure_duration(|| assert!(self.ledger.begin_snapshot()));
+        let [mut parts, mut rounds] = [Vec::new(), Vec::new()];
+        let mut written_bytes = 0;
+        while has_more {
+            part.clear();
+            parts.push(measure_duration(|| has_more = self.ledger.write_snapshot_part(&mut part)));
+            written_bytes += part.len();
+            let transaction_count = (written_bytes * TRANSACTION_COUNT_PER_MIB) >> 20;
+            while rounds.len() * ROUND_BATCH_COUNT * BATCH_TRANSACTION_COUNT < transaction_count {
+                let batches =
+                    [(); ROUND_BATCH_COUNT].map(|()| self.generate_batch(zipf, &mut Vec::new()));
+                results.clear();
+                rounds.push(measure_duration(|| {
+                    batches
+                        .iter()
+                        .for_each(|it| self.ledger.apply_batch(Position(0), it, &mut results));
+                }));
+            }
+        }
+        println!("snapshot in parts: start {start:.1?}");
+        for (name, durations) in [("part", parts), ("5,120 transfers", rounds)] {
+            let mean = durations.iter().sum::<Duration>() / durations.len().max(1) as u32;
+            let longest = durations.into_iter().max().unwrap_or_default();
+            println!("  {name}: mean {mean:.1?}, longest {longest:.1?}");
+        }
+        Ok(())
+    }
+
     /// Runs interest on `replica_count` copies of the ledger at once.
     fn measure_interest_run(&mut self, business_date: BusinessDate, replica_count: usize) {
         let (rate_ppb, funding_account) = (12_345_678, FUNDING_ACCOUNT);
@@ -224,6 +257,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     for (day_number, replica_count) in (0..6).zip([1, REPLICA_COUNT].into_iter().cycle()) {
         benchmark.measure_interest_run(BusinessDate(day_number), replica_count);
     }
+    benchmark.measure_snapshot_in_parts()?;
+    println!("at the start of a snapshot:");
+    benchmark.ledger.begin_snapshot();
+    benchmark.measure_interest_run(BusinessDate(6), 1);
     benchmark.measure_digest_and_snapshot()?;
     benchmark.check_balances()
 }

@@ -265,3 +265,26 @@ fn describes_the_first_occurrences_and_counts_the_rest() {
     );
     assert!(text.ends_with("result=\"posted\"; and 80 more"), "{text}");
 }
+
+#[test]
+fn start_file_is_the_position_at_which_a_restored_log_must_continue() {
+    let count = TRANSACTION_COUNT;
+    for (start, first_row, expected) in [
+        (count, count, vec![]),
+        (40, 40, vec![]),
+        (count - 1, count, vec![(IncompleteReplica, 1)]),
+        (40, 41, vec![(Gap, 1)]),
+    ] {
+        let mut history = History::build_clean();
+        let rows = history.logs[FIRST_LOG].rows[first_row as usize..].to_vec();
+        history.logs.push(Log { replica: REPLICAS[0], incarnation: 1, rows });
+        let directory = history.write_files();
+        for kind in ["trace", "applied"] {
+            let path = directory.path().join(format!("{kind}-{}-1.start", REPLICAS[0]));
+            std::fs::write(path, format!("{start} 1000\n")).unwrap();
+        }
+        for findings in history.check_files(&directory) {
+            assert_eq!(count_violations(&findings), expected, "start={start}");
+        }
+    }
+}

@@ -22,7 +22,7 @@ pub const FAR: usize = 2;
 pub const ROUND_MS: u64 = 5;
 pub const FIRST_REPLICA_ID: u16 = 3;
 pub const GATEWAY: Endpoint = Endpoint { node: NodeId(0), role: Role::Gateway };
-pub const DIRECTORY: &str = "/replica";
+const DIRECTORY: &str = "/replica";
 /// A write that fails with this error is a power loss.
 pub const CRASH: io::ErrorKind = io::ErrorKind::Interrupted;
 const AGGREGATOR: Endpoint = Endpoint { node: NodeId(0), role: Role::Aggregator };
@@ -111,6 +111,10 @@ impl ReplicaHost for Host {
             assert_eq!(Some(&actual), self.expected_order.get(self.applied_count));
             self.applied_count += 1;
         }
+    }
+
+    fn record_restore(&mut self, position: Position) {
+        self.applied_count = position.0 as usize;
     }
 }
 

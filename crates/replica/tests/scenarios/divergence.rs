@@ -225,3 +225,94 @@ fn other_state_machine_is_not_compared_and_serves_only_clients_that_select_it() 
         assert_eq!(responses.iter().map(is_unavailable).collect::<Vec<_>>(), [!is_served; 2]);
     }
 }
+
+fn request_offer(cluster: &mut Cluster) -> Option<SnapshotOffer> {
+    let (state_machine, node) = ("counter".to_owned(), NodeId(FIRST_REPLICA_ID));
+    let request =
+        SnapshotMessage::OfferRequest { state_machine, selected: None, requested_round: None };
+    let (source, message) =
+        (Endpoint { node, role: Role::Replica }, NodeMessage::Snapshot(request));
+    cluster.deliver_input(Input::Message { source, message });
+    cluster.peer_messages.drain(..).find_map(|(_, message)| match message {
+        NodeMessage::Snapshot(SnapshotMessage::Offer(offer)) => Some(offer),
+        _ => None,
+    })
+}
+
+#[test]
+fn disputed_or_halted_replica_is_no_donor_and_restarts_without_its_snapshots() {
+    for replica_count in [2, 3] {
+        let mut replicas = Replicas::new(replica_count);
+        replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(20));
+        replicas.run_rounds(SECOND);
+        assert!(request_offer(&mut replicas.clusters[1]).is_some_and(|it| it.manifests.len() >= 2));
+        replicas.clusters[1].counter.faults.lock().unwrap().is_next_result_wrong = true;
+        replicas.run_rounds(2 * SECOND);
+        let is_halted = replica_count == 3;
+        let expected = (!is_halted).then(SnapshotOffer::default);
+        assert_eq!(request_offer(&mut replicas.clusters[1]), expected);
+        replicas.clusters[1].restart_replica();
+        assert_eq!(replicas.clusters[1].get_applied() == Position(0), is_halted);
+    }
+}
+
+/// The peers are scripted. Only the first offers the snapshot, and the second has `sample`.
+#[test]
+fn snapshot_is_not_restored_while_another_replica_contradicts_its_hashes() {
+    for is_contradicted in [false, true] {
+        let mut donor = Cluster::with_peers(2, 1, 3, Counter::new("counter"));
+        let mut laggard = Cluster::with_peers(2, 0, 3, Counter::new("counter"));
+        donor.set_snapshot_interval(150);
+        donor.run_rounds(SECOND);
+        laggard.sources.iter_mut().for_each(|source| source.is_paused = true);
+        laggard.run_rounds(SECOND);
+        let mut sample = request_offer(&mut donor).unwrap().manifests[0].to_sample();
+        sample.chain_hash[0] ^= u8::from(is_contradicted);
+        let offer = SnapshotOffer { sample: Some(sample), ..SnapshotOffer::default() };
+        let build_input = |index, message| {
+            let source = Endpoint { node: NodeId(FIRST_REPLICA_ID + index), role: Role::Replica };
+            Input::Message { source, message }
+        };
+        for node in (0..3).map(NodeId) {
+            let (stream_id, lane, first_index) = (0, LaneId(0), LogIndex(100));
+            let message = NodeMessage::FeedTrimmed { stream_id, lane, first_index };
+            laggard.deliver_input(Input::Message {
+                source: Endpoint { node, role: Role::Lane },
+                message,
+            });
+        }
+        for _ in 0..300 {
+            laggard.deliver_input(build_input(
+                2,
+                NodeMessage::Snapshot(SnapshotMessage::Offer(offer.clone())),
+            ));
+            laggard.advance_time(10);
+            laggard
+                .peer_messages
+                .drain(..)
+                .for_each(|it| donor.deliver_input(build_input(0, it.1)));
+            donor.advance_time(10);
+            for (_, message) in donor.peer_messages.drain(..) {
+                laggard.deliver_input(build_input(1, message));
+            }
+        }
+        let expected = if is_contradicted { Position(0) } else { sample.position };
+        assert_eq!(laggard.replica.build_status().applied.position, expected);
+    }
+}
+
+#[test]
+fn only_the_operator_gets_a_snapshot_and_only_within_reach() {
+    let mut cluster = Cluster::new(2, 0);
+    cluster.run_rounds(10);
+    let sessions = [(1, 1, 50), (2, 0, 50), (3, 0, 5000)].map(|(session, client_id, round)| {
+        let session = cluster.open_session(session, ClientId(client_id));
+        cluster.send_request(session, Request::Snapshot { round: Round(round) });
+        session
+    });
+    cluster.run_rounds(3 * SECOND);
+    let responses = sessions.map(|session| cluster.take_responses(session).remove(0));
+    assert!(matches!(responses[0], Response::Error { kind: ErrorKind::Unauthorized, .. }));
+    assert!(matches!(&responses[1], Response::Snapshot(it) if it.get_round() == Round(50)));
+    assert!(is_unavailable(&responses[2]), "{:?}", responses[2]);
+}

@@ -165,7 +165,7 @@ impl EventRunner<'_> {
         self.faulty_nodes.borrow_mut().retain(|id| !ids.contains(id));
         injection.and(removal)?;
 
-        let is_group = matches!(target, Target::All | Target::Region(_));
+        let is_group = matches!(target, Target::All | Target::Region(_) | Target::Replicas(_));
         let isolated_region =
             self.find_region_index(target).filter(|_| event.action == Action::Isolate);
         Ok(EventRecord {

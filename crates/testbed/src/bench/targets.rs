@@ -33,6 +33,9 @@ pub fn select_nodes<'a>(
     leaders.sort_by_key(|(_, member)| Reverse(member.transaction_count));
     let node = match target {
         Target::All | Target::Region(_) => return eligible_nodes.collect(),
+        Target::Replicas(_) => {
+            return eligible_nodes.filter(|it| it.roles.contains(&Role::Replica)).collect();
+        }
         Target::LaneLeader(_) => leaders.iter().find_map(|&(leader, _)| find_eligible(leader)),
         // The last member is the nearest follower, on which the leader's commit latency depends.
         Target::LaneFollower => leaders.iter().find_map(|&(leader, member)| {

@@ -49,6 +49,8 @@ pub enum Target {
     Aggregator,
     Relay,
     Replica,
+    /// Every replica of a region.
+    Replicas(String),
     Region(String),
     All,
 }
@@ -57,7 +59,9 @@ impl Target {
     /// Returns the region that the target names, if any.
     pub fn get_region(&self) -> Option<&str> {
         match self {
-            Target::LaneLeader(Some(region)) | Target::Region(region) => Some(region),
+            Target::LaneLeader(Some(region))
+            | Target::Replicas(region)
+            | Target::Region(region) => Some(region),
             _ => None,
         }
     }
@@ -76,11 +80,12 @@ impl TryFrom<String> for Target {
             ("replica", _) => Target::Replica,
             ("all", _) => Target::All,
             (_, Some(("lane_leader", region))) => Target::LaneLeader(Some(region.to_owned())),
+            (_, Some(("replicas", region))) => Target::Replicas(region.to_owned()),
             (_, Some(("region", region))) => Target::Region(region.to_owned()),
             _ => {
                 return Err(format!(
                     "unknown target {text:?}; expected lane_leader, lane_leader:REGION, \
-                     lane_follower, gateway, aggregator, replica, region:NAME or all"
+                     lane_follower, gateway, aggregator, replica, replicas:REGION, region:NAME or all"
                 ));
             }
         })
@@ -97,6 +102,7 @@ impl fmt::Display for Target {
             Target::Aggregator => formatter.write_str("aggregator"),
             Target::Relay => formatter.write_str("relay"),
             Target::Replica => formatter.write_str("replica"),
+            Target::Replicas(region) => write!(formatter, "replicas:{region}"),
             Target::Region(region) => write!(formatter, "region:{region}"),
             Target::All => formatter.write_str("all"),
         }

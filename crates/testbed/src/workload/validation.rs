@@ -155,7 +155,9 @@ fn validate_event(event: &Event, workload: &Workload) -> Result<()> {
         (_, Some(Target::Relay)) => bail!("target=relay is not supported"),
         (Action::InterestRun, None | Some(Target::All))
         | (Action::RestartClients, None | Some(Target::All | Target::Region(_)))
-        | (Action::Wipe | Action::RestoreOldDisk, Some(Target::Replica)) => Ok(()),
+        | (Action::Wipe | Action::RestoreOldDisk, Some(Target::Replica | Target::Replicas(_))) => {
+            Ok(())
+        }
         (Action::InterestRun | Action::RestartClients, Some(target)) => {
             bail!("action={action} does not apply to target={target}")
         }
