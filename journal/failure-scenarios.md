@@ -79,6 +79,11 @@ allows one tick plus 17 ms, which is the same bound without idle ticks. These tw
 in a unit test of the throttle, have had no independent review.
 
 With the default restored, the stall test then exposed an [overshoot of the client's throttle](overload.md), which was fixed.
+In seed 501, a backlog of expired IDs earned no credit and left at 80 per second. Permanent refusals now earn credit.
+
+**Open:** on a busy machine, `lane_without_a_majority_refuses_promptly_and_recovers` failed in 3 of 4 runs: some calls of the
+stopped lanes ended as `busy` instead of `unavailable`. In the run that was traced, one client's throttle refused 9 calls
+2.01 to 2.03 s after the fault. Wrong guess: ending the throttle after 750 ms instead of 1 s still failed in 1 of 3 runs.
 
 The CPU-limited runs have not passed reliably, and have not been run on an idle machine:
 
