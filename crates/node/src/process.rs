@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Instant;
 
 use lanecast_protocol::{ClusterConfig, IdHasher, ResultCode, Role, StateMachine};
 use lanecast_replica::{ReplicaOptions, open_replica_directory, run_replica};
@@ -79,8 +80,10 @@ pub fn run_node<S: StateMachine>(
             new_directory_id: rand::random(),
         };
         let open_id_store = |_| DiskIdStore::open(&options.data_directory, config.cluster_id);
+        let start_time = Instant::now();
         lane_state =
             Some((recover_lanes(&config, node.id, &storage_options, open_id_store)?, hasher));
+        tracing::info!(duration = ?start_time.elapsed(), "lanes recovered");
     }
     let is_replica_only = node.roles.contains(&Role::Replica) && lane_state.is_none();
     let _locked_directory = (is_replica_only)

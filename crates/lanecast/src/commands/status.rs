@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use lanecast_client::{ClientError, fetch_status};
 use lanecast_protocol::{
-    ArchiveStatus, ClusterConfig, Endpoint, LaneId, MemberStatus, NodeId, Position, Role,
+    ArchiveStatus, ClusterConfig, Endpoint, LaneId, LogIndex, MemberStatus, NodeId, Position, Role,
     RoleStatus, Round, Term,
 };
 use lanecast_transport::Connector;
@@ -105,6 +105,9 @@ struct LaneReport<'a> {
     member_count: usize,
     reachable_member_count: usize,
     transaction_count: Option<u64>,
+    /// The lowest index that a reachable member retains. It is 1 until all of them have trimmed.
+    first_index: Option<LogIndex>,
+    commit_index: Option<LogIndex>,
     /// The expiry horizon in milliseconds since the Unix epoch; 0 if no ID has been expired.
     expiry_horizon_ms: Option<u64>,
 }
@@ -199,6 +202,8 @@ fn build_lane_reports<'a>(config: &'a ClusterConfig, answers: &Answers) -> Vec<L
             member_count: lane_config.members.len(),
             reachable_member_count: members.len(),
             transaction_count: members.iter().map(|(_, member)| member.transaction_count).max(),
+            first_index: members.iter().map(|(_, member)| member.first_index).min(),
+            commit_index: members.iter().map(|(_, member)| member.commit_index).max(),
             expiry_horizon_ms: members.iter().map(|(_, member)| member.expiry_horizon.0).max(),
         });
     }
@@ -326,13 +331,16 @@ fn write_text(
     }
     write_table(output, &rows)?;
 
-    let mut rows = vec![["LANE", "HOME", "LEADER", "REACHABLE", "TRANSACTIONS"].map(String::from)];
+    let mut rows =
+        vec![["LANE", "HOME", "LEADER", "REACHABLE", "RETAINED", "TRANSACTIONS"].map(String::from)];
     for lane in report.lanes.iter().filter(|lane| has_all_lanes || lane.leader.is_none()) {
         rows.push([
             lane.lane.to_string(),
             lane.home_region.to_owned(),
             lane.leader.unwrap_or("none").to_owned(),
             format!("{}/{}", lane.reachable_member_count, lane.member_count),
+            (lane.first_index.zip(lane.commit_index))
+                .map_or_else(|| "-".to_owned(), |(first, last)| format!("{first}..{last}")),
             lane.transaction_count.map_or_else(|| "-".to_owned(), |count| count.to_string()),
         ]);
     }

@@ -46,8 +46,15 @@ impl Scenario {
     }
 
     fn flip_bit_in_transaction(&self, id: &[u8]) {
-        let segment = &self.list_files("wal", ".wal")[0];
-        flip_bit(segment, *find_pattern_offsets(segment, id).last().unwrap());
+        let paths = [".wal", ".pack"].map(|suffix| self.list_files("wal", suffix)).concat();
+        let copies = paths.iter().filter_map(|it| Some((it, find_pattern_offsets(it, id).pop()?)));
+        assert!(copies.map(|(path, offset)| flip_bit(path, offset)).count() > 0, "{paths:?}");
+    }
+
+    /// Returns the last segment that has more than its header.
+    fn find_open_segment(&self) -> PathBuf {
+        let mut paths = self.list_files("wal", ".wal").into_iter();
+        paths.rfind(|path| path.metadata().unwrap().len() > 512).unwrap()
     }
 
     /// Waits until the ID index has a run, and its manifest names it.
@@ -106,7 +113,7 @@ async fn damaged_log_record_is_repaired_from_the_peers() {
 #[ignore = "slow"]
 async fn damaged_end_of_the_log_is_not_truncated() {
     let damage = |scenario: &Scenario| {
-        let segment = &scenario.list_files("wal", ".wal")[0];
+        let segment = &scenario.find_open_segment();
         let bytes = std::fs::read(segment).unwrap();
         flip_bit(segment, bytes.iter().rposition(|&byte| byte > 1).unwrap());
     };
@@ -117,7 +124,7 @@ async fn damaged_end_of_the_log_is_not_truncated() {
 #[ignore = "slow"]
 async fn damaged_segment_header_is_repaired_from_the_peers() {
     // The offset is in the header's `cluster_id`.
-    let damage = |scenario: &Scenario| flip_bit(&scenario.list_files("wal", ".wal")[0], 16);
+    let damage = |scenario: &Scenario| flip_bit(&scenario.find_open_segment(), 16);
     Scenario::start().await.damage_stopped_node(damage, REJOIN_LOG).await;
 }
 
@@ -132,7 +139,7 @@ async fn damaged_identity_file_is_repaired_from_the_peers() {
     Scenario::start().await.damage_stopped_node(damage, REJOIN_LOG).await;
 }
 
-/// The location file of a sealed segment is a cache, which the start rewrites.
+/// The index file of a cold segment is rebuilt from that segment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
 async fn damaged_location_file_is_rewritten() {
@@ -141,8 +148,10 @@ async fn damaged_location_file_is_rewritten() {
     let postings = postings.map(|posting| posting.append_memo(&[0; 32_000]));
     assert_all_acknowledged(&scenario.cluster.submit_postings(postings).await);
     scenario.cluster.change_settings(|settings| settings.log_cache_mib = 16).await;
+    wait_until("a segment is cold", async || !scenario.list_files("wal", ".index").is_empty())
+        .await;
     let damage = |scenario: &Scenario| flip_bits(&scenario.list_files("wal", ".index"), 0, 101);
-    scenario.damage_stopped_node(damage, "node started").await;
+    scenario.damage_stopped_node(damage, "rebuilding an index file").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

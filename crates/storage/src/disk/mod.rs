@@ -56,6 +56,11 @@ pub trait Disk: Debug + Send + Sync {
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Removes the name `path`. The file stays readable where it is open.
     fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Removes `path`, and frees its space slowly enough not to delay the syncs of other files. The
+    /// file must not be open.
+    fn remove_file_gradually(&self, path: &Path) -> io::Result<()> {
+        self.remove_file(path)
+    }
     /// Returns a value that is constant for the file at `path`, and differs for any copy of it.
     fn get_fingerprint(&self, path: &Path) -> io::Result<u64>;
     /// Returns the bytes that can still be written to the file system of `path`.

@@ -6,10 +6,13 @@ use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::Instant;
 
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statvfs, statx};
 
 use super::{BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES};
+
+const REMOVAL_STEP_BYTES: u64 = 2 << 20;
 
 /// The real [`Disk`].
 #[derive(Clone, Copy, Debug, Default)]
@@ -69,6 +72,22 @@ impl Disk for SystemDisk {
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
         fs::remove_file(path)
+    }
+
+    /// With the mount option `discard`, freeing 256 MiB at once holds up the device for about 25 ms.
+    fn remove_file_gradually(&self, path: &Path) -> io::Result<()> {
+        let file = File::options().write(true).open(path)?;
+        fs::remove_file(path)?;
+        let metadata = file.metadata()?;
+        // Another link, such as a backup's, must keep the contents.
+        let mut length = if metadata.nlink() == 0 { metadata.len() } else { 0 };
+        while length > REMOVAL_STEP_BYTES {
+            let start_time = Instant::now();
+            length -= REMOVAL_STEP_BYTES;
+            file.set_len(length)?;
+            std::thread::sleep(start_time.elapsed());
+        }
+        Ok(())
     }
 
     /// A copy that overwrites the file in place keeps its inode, but cannot keep its change time.

@@ -17,8 +17,9 @@ use super::group::GROUP_BYTES_MAX;
 use super::packed_block::BlockBuilder;
 use super::recovery::scan_segment;
 use super::run_reader::RunReader;
-use super::segment::{FileKind, SegmentDirectory};
+use super::segment::{FileKind, SEGMENT_HEADER_BYTES, SegmentDirectory};
 use super::segment_index::{Run, SegmentIndex, Span};
+use crate::disk::OpenMode;
 
 const ENCODED_RUN_BYTES: usize = 16;
 
@@ -124,7 +125,12 @@ pub(super) fn open_span(
         read_cold_file(directory, sequence, |it| read_span(it, lane, indexes))?;
     let reader = match kind {
         FileKind::Packed => RunReader::Blocks { file: file.file, body_offset: file.body_offset },
-        _ => RunReader::open_groups(directory, sequence)?,
+        _ => {
+            let segment = directory.open_segment(sequence, OpenMode::Read)?;
+            directory
+                .check_header(&segment, &segment.read_range(0, SEGMENT_HEADER_BYTES as u32)?)?;
+            RunReader::Groups(segment)
+        }
     };
     Ok((span, reader))
 }

@@ -154,7 +154,7 @@ impl SegmentDirectory {
     /// Removes a file if it exists.
     pub fn remove_file(&self, sequence: u64, kind: FileKind) -> Result<(), WalError> {
         let path = self.get_file_path(sequence, kind);
-        match self.disk.remove_file(&path) {
+        match self.disk.remove_file_gradually(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.add_context("remove", &path),
         }

@@ -7,7 +7,7 @@ use lanecast_protocol::{
     Batch, Entry, LaneCheckpoint, LaneId, LogIndex, LogPoint, NodeCheckpoint, Round, TrimLimits,
     WalRecord,
 };
-use lanecast_storage::disk::{Disk, MemoryDisk};
+use lanecast_storage::disk::{Disk, MemoryDisk, SystemDisk};
 use lanecast_storage::{DataDirectory, WalError, WalOptions, WalReader};
 use proptest::prelude::{ProptestConfig, proptest};
 use rand::rngs::StdRng;
@@ -203,6 +203,18 @@ fn trimming_stops_at_the_lowest_limit() {
         assert_eq!(list_files(&disk, "wal").len() as u64, 11 - expected_count);
         assert_eq!(list_files(&disk, "index").len() as u64, 10 - expected_count);
     }
+}
+
+#[test]
+fn removal_of_a_large_file_keeps_the_contents_of_another_link() {
+    let root = tempfile::tempdir().unwrap();
+    let [path, link] = ["segment", "backup"].map(|name| root.path().join(name));
+    std::fs::File::create(&path).unwrap().set_len(9 << 20).unwrap();
+    std::fs::hard_link(&path, &link).unwrap();
+    SystemDisk.remove_file_gradually(&path).unwrap();
+    assert_eq!(link.metadata().unwrap().len(), 9 << 20);
+    SystemDisk.remove_file_gradually(&link).unwrap();
+    assert_eq!(root.path().read_dir().unwrap().count(), 0);
 }
 
 #[test]
