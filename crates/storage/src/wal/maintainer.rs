@@ -21,12 +21,12 @@ use super::scrubber::Scrubber;
 use super::segment::{FileKind, SegmentDirectory};
 use crate::disk::OpenMode;
 
-/// A packed file is built in memory, so a segment with more stored bytes is left as it is.
+/// A packed file is built in memory, so a segment with more batch bytes is left as it is.
 const PACKED_BYTES_MAX: u64 = 32 << 20;
 
-/// Returns whether a segment is worth packing.
-pub(super) fn is_sparse(segment_bytes: u64, stored_bytes: u64) -> bool {
-    stored_bytes <= (segment_bytes / 2).min(PACKED_BYTES_MAX)
+/// Returns whether a segment is worth packing: mostly padding and skips.
+pub(super) fn is_sparse(segment_bytes: u64, batch_bytes: u64) -> bool {
+    batch_bytes <= (segment_bytes / 2).min(PACKED_BYTES_MAX)
 }
 
 /// The only handle that changes a log's manifest and removes its files.
@@ -75,7 +75,7 @@ impl WalMaintainer {
         for ResidentSegment { start, index } in segments {
             let (directory, sequence) = (&*self.directory, start.sequence);
             let segment_bytes = directory.open_segment(sequence, OpenMode::Read)?.get_length()?;
-            if is_sparse(segment_bytes, index.count_stored_bytes()) {
+            if is_sparse(segment_bytes, index.batch_bytes) {
                 write_packed_file(directory, sequence, &index)?;
                 packed_files.push((sequence, FileKind::Groups));
             } else {

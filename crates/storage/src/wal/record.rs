@@ -49,6 +49,7 @@ pub(super) struct EntryLocation {
     pub offset: u32,
     /// The length of the record, or `None` for an implied skip.
     pub stored_bytes: Option<u32>,
+    pub batch_bytes: u32,
 }
 
 /// The effect of a record on the entries of its lane.
@@ -61,11 +62,18 @@ pub(super) enum LogChange {
 impl LogChange {
     pub fn new(record: &WalRecord, offset: u64, record_bytes: usize) -> Option<LogChange> {
         match record {
-            &WalRecord::Entry(Entry { lane, index, .. }) => {
+            &WalRecord::Entry(Entry { lane, index, ref batch, .. }) => {
+                let batch_bytes = batch.as_bytes().len() as u32;
                 let offset = u32::try_from(offset).expect("a segment is smaller than 4 GiB");
                 let stored_bytes =
                     (record_bytes >= RECORD_HEADER_BYTES).then_some(record_bytes as u32);
-                Some(LogChange::Entry(EntryLocation { lane, index, offset, stored_bytes }))
+                Some(LogChange::Entry(EntryLocation {
+                    lane,
+                    index,
+                    offset,
+                    stored_bytes,
+                    batch_bytes,
+                }))
             }
             WalRecord::Checkpoint(checkpoint) => Some(LogChange::Restart(checkpoint.clone())),
             _ => None,

@@ -28,8 +28,8 @@ pub(super) struct OpenSegment {
     pub end_offset: u64,
     /// The number of stored entries, each of which has a run in memory.
     pub run_count: usize,
-    /// The total length of the stored entries.
-    pub stored_bytes: u64,
+    /// The total length of the batches.
+    pub batch_bytes: u64,
     pub codec: RecordCodec,
 }
 
@@ -37,15 +37,13 @@ impl OpenSegment {
     /// Positions the writer before the first group of `segment`.
     pub fn new(segment: Segment) -> OpenSegment {
         let (end_offset, codec) = (SEGMENT_HEADER_BYTES, RecordCodec::default());
-        OpenSegment { segment, end_offset, run_count: 0, stored_bytes: 0, codec }
+        OpenSegment { segment, end_offset, run_count: 0, batch_bytes: 0, codec }
     }
 
     pub fn count_change(&mut self, change: &LogChange) {
-        if let LogChange::Entry(location) = change
-            && let Some(stored_bytes) = location.stored_bytes
-        {
-            self.run_count += 1;
-            self.stored_bytes += u64::from(stored_bytes);
+        if let LogChange::Entry(location) = change {
+            self.run_count += usize::from(location.stored_bytes.is_some());
+            self.batch_bytes += u64::from(location.batch_bytes);
         }
     }
 }

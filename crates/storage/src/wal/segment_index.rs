@@ -53,13 +53,16 @@ impl Span {
 #[derive(Clone, Default)]
 pub(super) struct SegmentIndex {
     pub spans: BTreeMap<LaneId, Span>,
+    /// The total length of all batches written, including replaced ones.
+    pub batch_bytes: u64,
 }
 
 impl SegmentIndex {
     pub fn apply_change(&mut self, change: &LogChange) {
         match *change {
             LogChange::Restart(ref checkpoint) => drop(self.spans.remove(&checkpoint.lane)),
-            LogChange::Entry(EntryLocation { lane, index, offset, stored_bytes }) => {
+            LogChange::Entry(EntryLocation { lane, index, offset, stored_bytes, batch_bytes }) => {
+                self.batch_bytes += u64::from(batch_bytes);
                 let span = self.spans.entry(lane).or_default();
                 span.last_index = index;
                 if let Some(stored_bytes) = stored_bytes {
@@ -68,10 +71,5 @@ impl SegmentIndex {
                 }
             }
         }
-    }
-
-    pub fn count_stored_bytes(&self) -> u64 {
-        let runs = self.spans.values().flat_map(|span| &span.runs);
-        runs.map(|run| u64::from(run.stored_bytes)).sum()
     }
 }

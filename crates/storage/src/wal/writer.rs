@@ -215,9 +215,9 @@ impl Wal {
     fn has_reached_sparse_limit(&self) -> bool {
         let factor =
             (1 + self.open.segment.sequence / SPARSE_GROWTH_SEGMENT_COUNT).min(SPARSE_FACTOR_MAX);
-        let OpenSegment { end_offset, stored_bytes, .. } = self.open;
+        let OpenSegment { end_offset, batch_bytes, .. } = self.open;
         end_offset / factor >= self.options.sparse_segment_bytes
-            && is_sparse(end_offset, stored_bytes)
+            && is_sparse(end_offset, batch_bytes)
     }
 
     /// Returns whether the open segment, with the buffered group, is at `1 / divisor` of a limit.

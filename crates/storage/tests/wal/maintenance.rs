@@ -4,8 +4,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use lanecast_protocol::{
-    Batch, Entry, LaneCheckpoint, LaneId, LogIndex, LogPoint, NodeCheckpoint, Round, TrimLimits,
-    WalRecord,
+    Batch, Entry, EntryId, LaneCheckpoint, LaneId, LogIndex, LogPoint, NodeCheckpoint, Round, Term,
+    TrimLimits, WalRecord,
 };
 use lanecast_storage::disk::{Disk, MemoryDisk, SystemDisk};
 use lanecast_storage::{DataDirectory, WalError, WalOptions, WalReader};
@@ -266,6 +266,24 @@ fn run_of_skips_is_packed_into_constant_space() {
     assert_eq!(list_files(&disk, "wal"), [get_segment_path(&directory, 1)]);
     let packed_bytes = disk.read_file(&list_files(&disk, "pack")[0]).unwrap().len();
     assert!(packed_bytes < 1000, "packed_bytes={packed_bytes}");
+    model.assert_reads_match(&log.reader, &mut StdRng::seed_from_u64(0));
+}
+
+/// Such skips are not implied, and fill most of their groups.
+#[test]
+fn skips_with_irregular_round_steps_are_packed() {
+    let (disk, directory) = create_memory_directory();
+    let (mut log, mut model) = (OpenLog::open(&directory, OPTIONS).unwrap(), Model::default());
+    let mut previous = EntryId::default();
+    let skips = (1..=45).map(|index| {
+        let round = Round(index * index);
+        let entry = Entry::new(LaneId(0), Term(1), previous, round, None, Batch::default());
+        previous = entry.compute_id();
+        model.apply_record(WalRecord::Entry(entry))
+    });
+    log.commit_records(&Vec::from_iter(skips)).unwrap();
+    log.wal.take_maintainer().store_checkpoint(build_checkpoint(&mut model, 0).0).unwrap();
+    assert_eq!(list_files(&disk, "wal"), [get_segment_path(&directory, 1)]);
     model.assert_reads_match(&log.reader, &mut StdRng::seed_from_u64(0));
 }
 
