@@ -12,7 +12,7 @@ run of 10 minutes at 1.5 million per second has 900 million transactions.
 |---|---|---|
 | Collect traces and calls, and run the local check | 16 bytes per transaction per replica, and 40 per call | Not built: 136 GB for a billion with 6 replicas |
 | One tail per bank | Only visible transactions, but the replica scans the order once per bank | Not built: a replica serves 64 tails, and a filtered tail shows no gap |
-| Each part hashes its answers per bank and one slice of the order; the merge compares sums | The order once in total | Not built: a mismatch names no transaction, and one unanswered call makes the sums incomparable. It is the next step if reading the order once per part becomes the limit. |
+| Each part hashes its answers per bank and one slice of the order; the merge compares sums | The order once in total | Not built: a mismatch names no transaction, and one unanswered call makes the sums incomparable. Reading the order did become the limit, and a variant of this is now `--sums`; see `separate-machines.md`. |
 | Verify against a live tail and drop the records | Constant memory | Not built: it reads the order before later faults, so it misses a transaction that a power cut removes afterwards, and the tails would load the measured cluster |
 | **Each part streams the whole order after the load** | The order once per part | Chosen |
 
