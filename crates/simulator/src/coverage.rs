@@ -61,6 +61,10 @@ define_rare_states! {
     InterruptedMaintenance,
     /// Recovery started after a packed segment.
     RecoveryAfterPackedSegment,
+    /// A member committed an entry while its log was trimmed.
+    LogTrimmed,
+    /// A replica asked for entries that were trimmed.
+    FeedTrimmed,
     /// A gateway looked up a result that was older than its window.
     ResultLookup,
     /// A replica started from its own snapshot.

@@ -75,6 +75,7 @@ impl LaneRole {
             if mem::replace(checked_index, index) != index {
                 let point = member.get_log().get_point(index).expect("the commit index is cached");
                 oracle.observe_commit(member.get_lane(), point.id);
+                oracle.check_first_index(member.get_lane(), member.get_log().get_first_index());
             }
         }
     }

@@ -33,6 +33,12 @@ impl Oracle {
                 );
                 self.coverage.record_if(RareState::InheritedPendingDuplicate, is_inherited);
             }
+            NodeMessage::RetentionReport { snapshot_indexes, .. } => {
+                self.snapshot_reports.observe_report(source, snapshot_indexes);
+            }
+            NodeMessage::FeedTrimmed { .. } => {
+                self.coverage.record_if(RareState::FeedTrimmed, true)
+            }
             NodeMessage::MarkRequest { .. } => self.coverage.record_if(RareState::HeaderGap, true),
             NodeMessage::ResultLookup(_) => self.coverage.record_if(RareState::ResultLookup, true),
             _ => {}

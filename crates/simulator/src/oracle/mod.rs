@@ -22,6 +22,7 @@ mod logs;
 mod messages;
 mod order;
 mod snapshots;
+mod trimming;
 
 use std::collections::BTreeMap;
 
@@ -42,6 +43,7 @@ pub(crate) struct Oracle {
     elections: messages::Elections,
     horizons: expiry::Horizons,
     manifests: BTreeMap<Round, SnapshotManifest>,
+    snapshot_reports: trimming::SnapshotReports,
     digest: u64,
 }
 
@@ -57,6 +59,7 @@ impl Oracle {
             elections: messages::Elections::default(),
             horizons: expiry::Horizons::new(lane_count),
             manifests: BTreeMap::new(),
+            snapshot_reports: trimming::SnapshotReports::new(config),
             digest: 0,
         }
     }

@@ -13,6 +13,7 @@ mod membership;
 mod outages;
 mod overload;
 mod replicas;
+mod retention;
 mod retries;
 mod slow_leader;
 mod snapshots;
