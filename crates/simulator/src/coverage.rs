@@ -65,6 +65,12 @@ define_rare_states! {
     LogTrimmed,
     /// A replica asked for entries that were trimmed.
     FeedTrimmed,
+    /// A replica's segment found its sequence number taken.
+    ArchiveRaceLost,
+    /// A tail read a block of the archive.
+    ArchiveRead,
+    /// A tail failed with the earliest position available.
+    HistoryUnavailable,
     /// A gateway looked up a result that was older than its window.
     ResultLookup,
     /// A replica started from its own snapshot.

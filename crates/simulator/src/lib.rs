@@ -33,6 +33,7 @@ mod trace;
 
 pub use cluster::Cluster;
 pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
+pub use cluster::{ArchiveLink, TailId, TailState};
 pub use coverage::{Coverage, RareState};
 pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};

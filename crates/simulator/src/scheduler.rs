@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use lanecast_archive::{ArchiveReply, ArchiveRequest};
 use lanecast_protocol::{Endpoint, NodeId, Timestamp};
 
 use crate::cluster::{ClientHandle, Direction};
@@ -38,6 +39,17 @@ pub enum Event {
         start_count: u32,
     },
     Load,
+    /// A request of that process of `node` reaches the archive.
+    ArchiveRequest {
+        node: NodeId,
+        start_count: u32,
+        request: ArchiveRequest,
+    },
+    ArchiveReply {
+        node: NodeId,
+        start_count: u32,
+        reply: ArchiveReply,
+    },
 }
 
 #[derive(Default)]

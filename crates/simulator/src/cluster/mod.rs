@@ -1,5 +1,6 @@
 //! A simulated cluster and its event loop.
 
+mod archive;
 mod clients;
 mod connections;
 mod disk_faults;
@@ -11,6 +12,7 @@ mod network_faults;
 mod processes;
 mod replica_role;
 mod roles;
+mod tails;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,12 +25,14 @@ use crate::network::Network;
 use crate::oracle::Oracle;
 use crate::scheduler::{Event, Scheduler};
 use crate::{Random, Topology, trace};
+pub use archive::ArchiveLink;
 pub use clients::{Call, CallId, ClientHandle, ClientSetup};
 pub(crate) use connections::Direction;
 pub use expiry::ExpiryLoad;
 pub use load::Load;
 use processes::Node;
 pub use processes::NodeState;
+pub use tails::{TailId, TailState};
 
 /// A healthy cluster starts within this time.
 const START_TIMEOUT: Duration = Duration::from_secs(5);
@@ -49,6 +53,8 @@ pub struct Cluster {
     calls: Vec<Call>,
     unfinished_call_count: usize,
     load: load::LoadGenerator,
+    archive: archive::SimulatedArchive,
+    tails: Vec<TailState>,
     /// A buffer that is reused for each step.
     effects: Effects,
 }
@@ -78,6 +84,8 @@ impl Cluster {
             calls: Vec::new(),
             unfinished_call_count: 0,
             load: load::LoadGenerator::default(),
+            archive: archive::SimulatedArchive::default(),
+            tails: Vec::new(),
             effects: Effects::default(),
             topology,
             config,
@@ -145,6 +153,7 @@ impl Cluster {
     /// Ends every fault except lost data, and starts every stopped node.
     pub fn heal_all(&mut self) {
         self.heal_network();
+        self.archive.links.clear();
         for node in self.list_nodes() {
             self.heal_disk(node);
             self.set_clock_rate(node, 1.0);
@@ -164,6 +173,12 @@ impl Cluster {
             Event::DialTimeout { connection } => self.handle_dial_timeout(connection),
             Event::ClientTimer(client) => self.handle_client_timer(client),
             Event::InputTurnEnd { node, start_count } => self.finish_input_turn(node, start_count),
+            Event::ArchiveRequest { node, start_count, request } => {
+                self.execute_archive_request(node, start_count, request);
+            }
+            Event::ArchiveReply { node, start_count, reply } => {
+                self.deliver_archive_reply(node, start_count, reply);
+            }
             Event::Load => self.handle_load_timer(),
         }
     }

@@ -3,6 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
+use lanecast_archive::ArchiveReply;
 use lanecast_lane::{Effects, LaneHost};
 use lanecast_merge::Aggregator;
 use lanecast_node::Gateway;
@@ -42,6 +43,7 @@ pub(super) struct Process {
     pub gateway: Option<Gateway>,
     pub aggregator: Option<Aggregator>,
     pub replica: Option<ReplicaRole>,
+    pub archive_replies: Vec<ArchiveReply>,
     pub input_queue: InputQueue,
     next_frontier_write: Timestamp,
     /// The end of the aggregator's last summary.
@@ -162,7 +164,7 @@ impl Cluster {
     }
 
     /// Runs a step of `endpoint` now, or as soon as it is no longer busy.
-    fn wake_role(&mut self, endpoint: Endpoint) {
+    pub(super) fn wake_role(&mut self, endpoint: Endpoint) {
         let machine = &mut self.nodes[to_index(endpoint.node)];
         let process = machine.process.as_mut().filter(|_| machine.state == NodeState::Running);
         let Some(process) = process else { return };
@@ -231,12 +233,18 @@ impl Cluster {
             self.scheduler.arm_timer(&mut mailbox.timer, time, Event::RoleTimer(endpoint));
         }
         self.send_outbox(endpoint);
+        if role == Role::Replica {
+            self.send_archive_requests(node);
+        }
     }
 
     fn send_outbox(&mut self, source: Endpoint) {
         let mut outbox = mem::take(&mut self.effects.outbox);
         for (destination, message) in outbox.messages.drain(..) {
             tracing::debug!("to {}@{}: {message:?}", destination.role, destination.node);
+            if let NodeMessage::RetentionReport { archived_indexes, .. } = &message {
+                self.oracle.check_archived_indexes(archived_indexes);
+            }
             let envelope = Envelope { source, destination, message };
             self.oracle.observe_message(self.scheduler.get_time(), &envelope);
             if let Some(filtered) = self.network.apply_filters(envelope) {
@@ -245,8 +253,10 @@ impl Cluster {
         }
         for (session, response) in outbox.responses.drain(..) {
             tracing::debug!("to session {}: {response:?}", session.0);
-            self.oracle.check_response(session, &response);
-            self.send_response(session, response);
+            if !self.receive_at_tail(session, &response) {
+                self.oracle.check_response(session, &response);
+                self.send_response(session, response);
+            }
         }
         self.effects.outbox = outbox;
     }

@@ -18,6 +18,7 @@ macro_rules! require {
 mod answers;
 mod disks;
 mod expiry;
+mod history;
 mod logs;
 mod messages;
 mod order;
@@ -26,7 +27,7 @@ mod trimming;
 
 use std::collections::BTreeMap;
 
-use lanecast_protocol::{ClusterConfig, Entry, LaneId, MemberId, Round, SnapshotManifest};
+use lanecast_protocol::{ClusterConfig, Entry, LaneId, LogIndex, MemberId, Round, SnapshotManifest};
 
 use crate::Coverage;
 pub(crate) use answers::PostingKey;
@@ -44,6 +45,8 @@ pub(crate) struct Oracle {
     horizons: expiry::Horizons,
     manifests: BTreeMap<Round, SnapshotManifest>,
     snapshot_reports: trimming::SnapshotReports,
+    /// The end of the archive in each lane; empty before its first segment.
+    archived_indexes: Vec<LogIndex>,
     digest: u64,
 }
 
@@ -60,6 +63,7 @@ impl Oracle {
             horizons: expiry::Horizons::new(lane_count),
             manifests: BTreeMap::new(),
             snapshot_reports: trimming::SnapshotReports::new(config),
+            archived_indexes: Vec::new(),
             digest: 0,
         }
     }

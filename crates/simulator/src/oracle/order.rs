@@ -26,7 +26,7 @@ pub(super) struct GlobalOrder {
     pub transactions: Vec<OrderedTransaction>,
     /// The last round that every lane has closed.
     complete_round: Round,
-    ledger: Ledger,
+    pub ledger: Ledger,
     /// The digest of the ledger before each transaction.
     digests: Vec<StateDigest>,
 }

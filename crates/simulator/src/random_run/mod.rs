@@ -1,6 +1,7 @@
 //! One run from a seed: a random cluster under load and faults, then a liveness phase.
 
 mod faults;
+mod history;
 mod injector;
 mod liveness;
 mod setup;
@@ -37,6 +38,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     cluster.start_load(load);
     FaultInjector::new(&mut cluster, &mut random).inject_faults();
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);
+    history::check_history(&mut cluster, &mut random);
     RunReport {
         digest: cluster.get_digest(),
         coverage: cluster.get_coverage().clone(),

@@ -1,0 +1,145 @@
+//! The archive: the production store logic on objects in memory, behind a link with faults.
+//!
+//! A request takes effect at a random time, even if its process has ended by then. It may fail
+//! before or after it takes effect.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use lanecast_archive::{Archive, ArchiveError, ArchiveReply, ArchiveRequest, Segment};
+use lanecast_protocol::{Endpoint, NodeId, Position, Role};
+use rand::RngExt;
+
+use super::{Cluster, to_index};
+use crate::RareState;
+use crate::network::draw_us;
+use crate::scheduler::Event;
+
+/// The link between one replica and the archive.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveLink {
+    /// A request and its reply each take up to this long.
+    pub delay_max: Duration,
+    /// The probability that a request is lost, and also that its reply is.
+    pub failure_ratio: f64,
+}
+
+impl Default for ArchiveLink {
+    fn default() -> ArchiveLink {
+        ArchiveLink { delay_max: Duration::from_millis(10), failure_ratio: 0.0 }
+    }
+}
+
+pub(super) struct SimulatedArchive {
+    store: Archive,
+    /// The last segment, which the oracle has checked.
+    head: Option<Arc<Segment>>,
+    pub links: BTreeMap<NodeId, ArchiveLink>,
+}
+
+impl Default for SimulatedArchive {
+    fn default() -> SimulatedArchive {
+        SimulatedArchive { store: Archive::new_in_memory(), head: None, links: BTreeMap::new() }
+    }
+}
+
+fn complete_operation<T>(operation: impl Future<Output = T>) -> T {
+    operation.now_or_never().expect("an archive in memory never waits")
+}
+
+impl Cluster {
+    pub fn set_archive_link(&mut self, node: NodeId, link: ArchiveLink) {
+        tracing::info!(%node, ?link, "archive link");
+        self.archive.links.insert(node, link);
+    }
+
+    /// Returns the end of the archive.
+    pub fn get_archived_position(&self) -> Position {
+        self.archive.head.as_ref().map_or(Position(0), |head| head.get_end_position())
+    }
+
+    /// Sends the requests of the replica `node`.
+    pub(super) fn send_archive_requests(&mut self, node: NodeId) {
+        let machine = &mut self.nodes[to_index(node)];
+        let replica = machine.process.as_mut().and_then(|process| process.replica.as_mut());
+        let requests: Vec<_> =
+            replica.into_iter().flat_map(|it| it.take_archive_requests()).collect();
+        let start_count = machine.start_count;
+        for request in requests {
+            self.schedule_archive_event(node, Event::ArchiveRequest { node, start_count, request });
+        }
+    }
+
+    pub(super) fn execute_archive_request(
+        &mut self,
+        node: NodeId,
+        start_count: u32,
+        request: ArchiveRequest,
+    ) {
+        let failure_ratio = self.get_archive_link(node).failure_ratio;
+        let mut reply = request.build_failure(ArchiveError::Setup("injected failure".to_owned()));
+        if !self.random.random_bool(failure_ratio) {
+            let actual_reply = self.apply_archive_request(request);
+            if !self.random.random_bool(failure_ratio) {
+                reply = actual_reply;
+            }
+        }
+        self.schedule_archive_event(node, Event::ArchiveReply { node, start_count, reply });
+    }
+
+    pub(super) fn deliver_archive_reply(
+        &mut self,
+        node: NodeId,
+        start_count: u32,
+        reply: ArchiveReply,
+    ) {
+        let machine = &mut self.nodes[to_index(node)];
+        if let Some(process) =
+            machine.process.as_mut().filter(|_| machine.start_count == start_count)
+        {
+            process.archive_replies.push(reply);
+            self.wake_role(Endpoint { node, role: Role::Replica });
+        }
+    }
+
+    fn apply_archive_request(&mut self, request: ArchiveRequest) -> ArchiveReply {
+        let appended = match &request {
+            ArchiveRequest::AppendSegment(segment) => Some(segment.clone()),
+            _ => None,
+        };
+        let SimulatedArchive { store, head, .. } = &mut self.archive;
+        let reply = complete_operation(store.execute_request(self.config.cluster_id, request));
+        match &reply {
+            ArchiveReply::Head(Ok(new_head)) if new_head != head => {
+                let segment = new_head.as_deref().expect("the archive never shrinks");
+                let read_block = |block| complete_operation(store.read_block(segment, block));
+                let blocks: Result<Vec<_>, _> =
+                    segment.contents.blocks.iter().map(read_block).collect();
+                let batches = blocks.expect("a segment's blocks are stored first").concat();
+                self.oracle.check_segment(head.as_deref(), segment, &batches);
+                head.clone_from(new_head);
+            }
+            ArchiveReply::Head(Ok(_)) => {
+                self.oracle.coverage.record_if(RareState::ArchiveRaceLost, appended.is_some());
+            }
+            ArchiveReply::BlockWritten { result: Ok(_), .. } => {}
+            ArchiveReply::BlockRead { result: Ok(_), .. } => {
+                self.oracle.coverage.record_if(RareState::ArchiveRead, true);
+            }
+            _ => panic!("a request to an intact archive fails: {reply:?}"),
+        }
+        reply
+    }
+
+    fn get_archive_link(&self, node: NodeId) -> ArchiveLink {
+        self.archive.links.get(&node).copied().unwrap_or_default()
+    }
+
+    fn schedule_archive_event(&mut self, node: NodeId, event: Event) {
+        let (mut time, link) = (self.scheduler.get_time(), self.get_archive_link(node));
+        time.0 += draw_us(&mut self.random, link.delay_max);
+        self.scheduler.schedule_event(time, event);
+    }
+}

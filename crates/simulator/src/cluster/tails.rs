@@ -1,0 +1,60 @@
+//! Tails, each on a perfect connection to one replica. The oracle checks every frame.
+
+use lanecast_protocol::{
+    ClientId, ClientIdentity, Endpoint, ErrorKind, Input, NodeId, Position, Request, Response,
+    Role, SessionId,
+};
+
+use super::Cluster;
+use crate::RareState;
+
+/// Sessions from this one on are tails. Lower ones are connections to gateways.
+const FIRST_SESSION: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TailId(usize);
+
+#[derive(Clone, Debug)]
+pub struct TailState {
+    client_id: ClientId,
+    /// All visible transactions from the first position and below this one have arrived.
+    pub position: Position,
+    /// Why the replica has ended the tail, if it has.
+    pub error: Option<ErrorKind>,
+}
+
+impl Cluster {
+    pub fn open_tail(&mut self, replica: NodeId, client_id: ClientId, from: Position) -> TailId {
+        let tail = TailId(self.tails.len());
+        self.tails.push(TailState { client_id, position: from, error: None });
+        let endpoint = Endpoint { node: replica, role: Role::Replica };
+        let session = SessionId(FIRST_SESSION + tail.0 as u64);
+        let identity = ClientIdentity { client_id, home_region: self.config.regions[0].clone() };
+        self.post_input(endpoint, Input::SessionOpened { session, identity });
+        self.post_input(endpoint, Input::Request { session, request: Request::Tail { from } });
+        tail
+    }
+
+    pub fn get_tail(&self, tail: TailId) -> &TailState {
+        &self.tails[tail.0]
+    }
+
+    /// Takes `response` if `session` is a tail, and returns whether it is.
+    pub(super) fn receive_at_tail(&mut self, session: SessionId, response: &Response) -> bool {
+        let Some(index) = session.0.checked_sub(FIRST_SESSION) else { return false };
+        let tail = &mut self.tails[index as usize];
+        match *response {
+            Response::Transactions { ref outcomes, end, ref batch } => {
+                self.oracle.check_tail_frame(tail.client_id, tail.position..end, outcomes, batch);
+                tail.position = end;
+            }
+            Response::Error { kind, .. } => {
+                let is_discarded = matches!(kind, ErrorKind::HistoryUnavailable { .. });
+                self.oracle.coverage.record_if(RareState::HistoryUnavailable, is_discarded);
+                tail.error = Some(kind);
+            }
+            _ => panic!("a tail gets response={response:?}"),
+        }
+        true
+    }
+}

@@ -1,0 +1,68 @@
+//! The faults of the archive, tails during faults, and the final check of both.
+
+use std::time::Duration;
+
+use lanecast_protocol::{ClientId, ErrorKind, HistoryPolicy, NodeId, Position, Role};
+use rand::RngExt;
+
+use super::injector::FaultInjector;
+use super::{choose_item, draw_duration};
+use crate::{ArchiveLink, Cluster, Random};
+
+/// It covers the last replica's takeover after the longest backoff.
+const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(130);
+const TAIL_TIMEOUT: Duration = Duration::from_secs(30);
+
+fn choose_replica(cluster: &Cluster, random: &mut Random) -> NodeId {
+    choose_item(random, &cluster.list_nodes_with_role(Role::Replica))
+}
+
+fn draw_client_id(random: &mut Random) -> ClientId {
+    ClientId(random.random_range(0..2))
+}
+
+/// Makes one replica's requests to the archive slow, or fail.
+pub fn disturb_archive(injector: &mut FaultInjector<'_>, _: NodeId) {
+    let node = choose_replica(injector.cluster, injector.random);
+    let link = ArchiveLink {
+        delay_max: draw_duration(injector.random, 10, 8000),
+        failure_ratio: choose_item(injector.random, &[0.0, 0.0, 0.3, 1.0]),
+    };
+    injector.cluster.set_archive_link(node, link);
+    injector.schedule_repair(move |it| it.cluster.set_archive_link(node, ArchiveLink::default()));
+}
+
+pub fn open_tail(FaultInjector { cluster, random, .. }: &mut FaultInjector<'_>, _: NodeId) {
+    let from = Position(random.random_range(0..=cluster.get_order().len() as u64));
+    cluster.open_tail(choose_replica(cluster, random), draw_client_id(random), from);
+}
+
+/// Requires a converged cluster without faults. The archive must reach the end of the order, and a
+/// tail must read all of it, or with `discard` all from the position that it is told.
+pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
+    let (end, policy) =
+        (Position(cluster.get_order().len() as u64), cluster.get_config().retention.history);
+    if policy == HistoryPolicy::Archive {
+        cluster.wait_until(ARCHIVE_TIMEOUT, "the archive holds the order", |cluster| {
+            cluster.get_archived_position() >= end
+        });
+    }
+    let (replica, mut from) = (choose_replica(cluster, random), Position(0));
+    // Earlier tails may have reached the limits of their clients.
+    let client_id = ClientId(2);
+    loop {
+        let tail = cluster.open_tail(replica, client_id, from);
+        cluster.wait_until(TAIL_TIMEOUT, "the tail ends", |cluster| {
+            cluster.get_tail(tail).position >= end || cluster.get_tail(tail).error.is_some()
+        });
+        match cluster.get_tail(tail).error {
+            None => return,
+            Some(ErrorKind::HistoryUnavailable { earliest_position })
+                if policy == HistoryPolicy::Discard && earliest_position > from =>
+            {
+                from = earliest_position;
+            }
+            Some(kind) => panic!("the tail of node={replica} from={from} fails with {kind:?}"),
+        }
+    }
+}
