@@ -2,6 +2,7 @@
 //! `tests/` and the fuzz targets in the repository's `fuzz/`. See `docs/fuzzing.md`.
 
 mod allocator;
+mod archive;
 mod checker;
 mod gateway;
 mod id_index;
@@ -43,6 +44,8 @@ macro_rules! define_targets {
 }
 
 define_targets! {
+    archive_block: archive::check_block, archive::build_block_seeds;
+    archive_segment: archive::check_segment, archive::build_segment_seeds;
     batch: protocol::check_batch, protocol::build_batch_seeds;
     certificate: transport::check_certificate, transport::build_certificate_seeds;
     cluster_file: protocol::check_cluster_file, protocol::build_cluster_file_seeds;

@@ -41,6 +41,8 @@ enum Command {
     ExpireIds(commands::expire_ids::Arguments),
     /// Make the replicas take a snapshot at one position.
     Snapshot(commands::snapshot::Arguments),
+    /// Replay an archive, check it, and print the resulting state's hashes.
+    Verify(commands::verify::Arguments),
     /// Run a workload on a local cluster, check the guarantees and write a report.
     Bench(commands::bench::Arguments),
     /// Plot several benchmark reports together, as SVG.
@@ -73,6 +75,7 @@ fn main() -> ExitCode {
         Command::Status(arguments) => commands::status::run_command(arguments),
         Command::ExpireIds(arguments) => commands::expire_ids::run_command(arguments),
         Command::Snapshot(arguments) => commands::snapshot::run_command(arguments),
+        Command::Verify(arguments) => commands::verify::run_command(arguments),
         Command::Bench(arguments) => commands::bench::run_command(arguments),
         Command::Plot(arguments) => commands::plot::run_command(arguments),
         Command::LinkEmulator(arguments) => commands::link_emulator::run_command(arguments),

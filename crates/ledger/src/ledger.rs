@@ -19,8 +19,8 @@ use crate::query::answer_balance_query;
 use crate::rejection::require_condition;
 use crate::snapshot::SnapshotEncoder;
 use crate::{
-    ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, BusinessDate, LEG_COUNT_MAX, Leg, OPEN_COUNT_MAX,
-    Operation, Rejection, snapshot,
+    ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountBalance, AccountId, BusinessDate, LEG_COUNT_MAX, Leg,
+    OPEN_COUNT_MAX, Operation, Rejection, snapshot,
 };
 
 /// The number of transactions whose accounts are loaded into the CPU cache together.
@@ -188,6 +188,22 @@ impl LedgerState {
 }
 
 impl Ledger {
+    /// Returns every account, in ascending order.
+    pub fn iter_balances(&self) -> impl Iterator<Item = AccountBalance> {
+        let mut ranges: Vec<_> = self.state.accounts.iter_ranges().collect();
+        ranges.sort_unstable_by_key(|(range, _)| range.first);
+        ranges.into_iter().flat_map(|(range, accounts)| {
+            (range.first.0..=range.get_last().0).zip(accounts).map(move |(id, account)| {
+                AccountBalance {
+                    account: AccountId(id),
+                    owner: range.owner,
+                    balance: account.balance,
+                    overdraft_limit: account.overdraft_limit,
+                }
+            })
+        })
+    }
+
     /// Fills `prefetched_transfers` with one element per transaction, and loads their accounts into
     /// the CPU cache. The loads have a loop of their own, so that their cache misses overlap.
     fn prefetch_transfers<'a>(&mut self, transactions: impl Iterator<Item = Transaction<'a>>) {

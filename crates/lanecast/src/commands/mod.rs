@@ -17,3 +17,4 @@ mod snapshot_report;
 pub mod status;
 pub mod submit;
 pub mod tail;
+pub mod verify;

@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::injector::FaultInjector;
 use super::{choose_item, draw_duration};
-use crate::{ArchiveLink, Cluster, Random};
+use crate::{ArchiveLink, Cluster, Random, Topology};
 
 /// It covers the last replica's takeover after the longest backoff.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(130);
@@ -17,12 +17,29 @@ fn choose_replica(cluster: &Cluster, random: &mut Random) -> NodeId {
     choose_item(random, &cluster.list_nodes_with_role(Role::Replica))
 }
 
-fn draw_client_id(random: &mut Random) -> ClientId {
-    ClientId(random.random_range(0..2))
+/// Gives a quarter of the runs an archive.
+pub fn draw_archive(topology: &mut Topology, random: &mut Random) {
+    if random.random_bool(0.25) {
+        let retention = &mut topology.retention;
+        (retention.history, retention.archive_url) =
+            (HistoryPolicy::Archive, Some("memory".into()));
+        retention.snapshot_interval_s = choose_item(random, &[0.1, 0.5, 2.0]);
+        retention.log_retention_s = choose_item(random, &[0.0, 0.0, 1.0]);
+    }
+}
+
+/// Sometimes opens a tail or disturbs the archive, on top of the run's other faults.
+pub fn disturb_history(injector: &mut FaultInjector<'_>) {
+    let has_archive = injector.cluster.get_config().retention.get_archive_url().is_some();
+    match injector.random.random_range(0..16) {
+        0 => open_tail(injector),
+        1..5 if has_archive => disturb_archive(injector),
+        _ => {}
+    }
 }
 
 /// Makes one replica's requests to the archive slow, or fail.
-pub fn disturb_archive(injector: &mut FaultInjector<'_>, _: NodeId) {
+fn disturb_archive(injector: &mut FaultInjector<'_>) {
     let node = choose_replica(injector.cluster, injector.random);
     let link = ArchiveLink {
         delay_max: draw_duration(injector.random, 10, 8000),
@@ -32,9 +49,9 @@ pub fn disturb_archive(injector: &mut FaultInjector<'_>, _: NodeId) {
     injector.schedule_repair(move |it| it.cluster.set_archive_link(node, ArchiveLink::default()));
 }
 
-pub fn open_tail(FaultInjector { cluster, random, .. }: &mut FaultInjector<'_>, _: NodeId) {
+fn open_tail(FaultInjector { cluster, random, .. }: &mut FaultInjector<'_>) {
     let from = Position(random.random_range(0..=cluster.get_order().len() as u64));
-    cluster.open_tail(choose_replica(cluster, random), draw_client_id(random), from);
+    cluster.open_tail(choose_replica(cluster, random), ClientId(random.random_range(1..4)), from);
 }
 
 /// Requires a converged cluster without faults. The archive must reach the end of the order, and a
@@ -48,10 +65,8 @@ pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
         });
     }
     let (replica, mut from) = (choose_replica(cluster, random), Position(0));
-    // Earlier tails may have reached the limits of their clients.
-    let client_id = ClientId(2);
     loop {
-        let tail = cluster.open_tail(replica, client_id, from);
+        let tail = cluster.open_tail(replica, ClientId::OPERATOR, from);
         cluster.wait_until(TAIL_TIMEOUT, "the tail ends", |cluster| {
             cluster.get_tail(tail).position >= end || cluster.get_tail(tail).error.is_some()
         });

@@ -1,0 +1,50 @@
+//! The bytes of a block and of a segment, as `docs/archive.md` describes them.
+
+use lanecast_archive::*;
+use lanecast_protocol::*;
+
+use crate::support::CLUSTER_ID;
+
+const BLOCK_HASH: &str = "b96ff66f94f46c95263140fc250f708c64ac51f4911fb698b92d91f6cdb3a83b";
+const SEGMENT_HASH: &str = "e63632541758ffcd26a9cc5a90975fc1b843bb1095131ba21de36062246ad355";
+
+#[test]
+fn objects_have_the_documented_bytes() {
+    let batches = [ArchivedBatch {
+        round: Round(3),
+        first_position: Position(0),
+        entry_hash: ChainHash(0xabcd),
+        batch: Batch::from_iter([Transaction { client_id: ClientId(9), id: b"k", payload: b"pq" }]),
+        results: vec![ResultCode(0x0102)],
+    }];
+    let (reference, block) = encode_block(CLUSTER_ID, &batches);
+    let header = "01000000 07070707070707070707070707070707";
+    let expected = format!(
+        "4c43415243424c4b {header} 0000000000000000 \
+         0300000000000000 cdab000000000000 0a000000 09000000 01 0200 6b 7071 0201"
+    );
+    assert_eq!(hex::encode(&block), expected.replace(' ', ""));
+    assert_eq!(blake3::hash(&block).to_hex().as_str(), BLOCK_HASH);
+    assert_eq!(reference.format_name(), format!("blocks/{:020}-{}", 0, &BLOCK_HASH[..32]));
+    assert_eq!(decode_block(CLUSTER_ID, &reference, block).unwrap(), batches);
+
+    let position = Position(1);
+    let contents = SegmentContents {
+        state_machine: "kv".to_owned(),
+        blocks: vec![reference],
+        end: SegmentEnd {
+            checkpoint: Checkpoint { round: Round(4), position },
+            entries: vec![EntryId { index: LogIndex(5), hash: ChainHash(6) }],
+        },
+        sample: Some(StateSample { position, chain_hash: [0x11; 32], state_digest: [0x22; 32] }),
+    };
+    let segment = Segment::new(CLUSTER_ID, None, contents);
+    let [zeros, chain_hash, state_digest] = ["00", "11", "22"].map(|byte| byte.repeat(32));
+    let expected = format!(
+        "4c43415243534547 {header} 0000000000000000 {zeros} 0000000000000000 0400000000000000 \
+         0200 6b76 0100 0500000000000000 0600000000000000 0100 0100000000000000 {BLOCK_HASH} \
+         01 0100000000000000 {chain_hash} {state_digest} {SEGMENT_HASH}"
+    );
+    assert_eq!(hex::encode(segment.encode()), expected.replace(' ', ""));
+    assert_eq!(Segment::decode(segment.encode()).unwrap(), segment);
+}

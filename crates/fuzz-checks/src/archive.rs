@@ -1,0 +1,64 @@
+//! The archive's segments and blocks. Their hashes are recomputed, so that the parsers are reached.
+
+use bytes::Bytes;
+use lanecast_archive::*;
+use lanecast_protocol::*;
+
+const CLUSTER_ID: ClusterId = ClusterId([1; 16]);
+
+/// The input is a segment without its hash.
+pub fn check_segment(input: &[u8]) -> bool {
+    let object = Bytes::from([input, blake3::hash(input).as_bytes()].concat());
+    let Ok(segment) = Segment::decode(object.clone()) else { return false };
+    assert_eq!(segment.encode(), object);
+    for block in &segment.contents.blocks {
+        assert_eq!(segment.find_block(block.first_position), Some(block));
+    }
+    true
+}
+
+/// The input is a block's first and end position, and then the block.
+pub fn check_block(input: &[u8]) -> bool {
+    let Some((positions, block)) = input.split_first_chunk::<16>() else { return false };
+    let parse_position =
+        |index: usize| Position(u64::from_le_bytes(positions.as_chunks().0[index]));
+    let (first_position, end_position) = (parse_position(0), parse_position(1));
+    let reference =
+        BlockReference { first_position, end_position, hash: blake3::hash(block).into() };
+    let block = Bytes::copy_from_slice(block);
+    let Ok(batches) = decode_block(CLUSTER_ID, &reference, block.clone()) else { return false };
+    assert!(batches.is_empty() || encode_block(CLUSTER_ID, &batches) == (reference, block));
+    true
+}
+
+fn build_block() -> (BlockReference, Bytes) {
+    let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: b"payload" };
+    let batches = [0, 2].map(|position| ArchivedBatch {
+        round: Round(1),
+        first_position: Position(position),
+        entry_hash: ChainHash(position),
+        batch: Batch::from_iter([transaction; 2]),
+        results: vec![ResultCode(0), ResultCode(3)],
+    });
+    encode_block(CLUSTER_ID, &batches)
+}
+
+pub fn build_block_seeds() -> Vec<Vec<u8>> {
+    let (reference, block) = build_block();
+    let positions = [reference.first_position.0, reference.end_position.0].map(u64::to_le_bytes);
+    vec![[positions.as_flattened(), &block].concat()]
+}
+
+pub fn build_segment_seeds() -> Vec<Vec<u8>> {
+    let (reference, _) = build_block();
+    let position = reference.end_position;
+    let checkpoint = Checkpoint { round: Round(1), position };
+    let contents = SegmentContents {
+        state_machine: "ledger".to_owned(),
+        blocks: vec![reference],
+        end: SegmentEnd { checkpoint, entries: vec![EntryId::default(); 2] },
+        sample: Some(StateSample { position, chain_hash: [2; 32], state_digest: [3; 32] }),
+    };
+    let object = Segment::new(CLUSTER_ID, None, contents).encode();
+    vec![object[..object.len() - size_of::<ObjectHash>()].to_vec()]
+}

@@ -1,0 +1,176 @@
+//! Archives in a directory and on a real S3 server: trimming, `tail` and `verify`.
+
+use std::fs::{self, File};
+use std::process::Stdio;
+
+use lanecast_client::ClientError;
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, RetentionConfig, Role};
+use lanecast_testbed::cluster::PortReservation;
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::support::*;
+
+type Variables = Vec<(&'static str, String)>;
+
+fn build_retention(history: HistoryPolicy, archive_url: &str) -> RetentionConfig {
+    RetentionConfig {
+        history,
+        archive_url: Some(archive_url.to_owned()),
+        log_retention_s: 0.0,
+        snapshot_interval_s: 0.5,
+        checkpoint_interval_s: 0.2,
+        ..RetentionConfig::default()
+    }
+}
+
+/// Waits until a running replica knows that the archive holds the positions below `end`.
+async fn wait_until_archived(cluster: &TestCluster, end: Position) {
+    wait_until(&format!("the archive reaches position={end}"), async || {
+        let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
+        let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
+        let mut ends = status.iter_replicas().filter_map(|(_, it)| it.archive.as_ref()?.end);
+        ends.any(|archived| archived.position >= end)
+    })
+    .await;
+}
+
+/// Kills the writer under load and restarts the replicas from their snapshots. `tail` must then
+/// give the whole order, and `verify` the replicas' hashes and balances.
+async fn check_archive(cluster: &mut TestCluster, variables: &Variables) {
+    let load = Load::start(cluster, "archived", LoadOptions::default());
+    wait_until_archived(cluster, Position(3000)).await;
+    cluster.kill_node("replica-east-1").unwrap();
+    load.wait_for_acknowledgements(3000).await;
+    let calls = load.finish_calls().await;
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    wait_until_archived(cluster, end).await;
+    for region in ["east", "central", "west"] {
+        cluster.restart_node(&format!("replica-{region}-1")).unwrap();
+    }
+    let order = cluster.verify_order(&calls).await;
+
+    let balances_path = cluster.get_directory().get_path().join("balances.csv");
+    let mut command = cluster.build_command("verify --format jsonl --balances");
+    let (output, _) = run_command(command.arg(&balances_path).envs(variables.clone()), 0).await;
+    let report: Value = serde_json::from_str(&output).unwrap();
+    let status = cluster.get_status_reader().fetch_cluster_status(&[Role::Replica], &[]).await;
+    let (_, replica) = status.iter_replicas().next().unwrap();
+    assert_eq!(report["position"], order.transactions.len());
+    assert_eq!(report["chain_hash"], hex::encode(replica.chain_hash));
+    assert_eq!(report["state_digest"], hex::encode(replica.state_digest));
+    assert!(report["sample_count"].as_u64() > Some(0), "{report}");
+    let rows = csv::Reader::from_path(balances_path).unwrap().into_deserialize();
+    let parse_row = |(account, _, balance, _): (u64, u32, i64, u64)| (account, balance);
+    assert_eq!(rows.map(|row| parse_row(row.unwrap())).collect::<Vec<_>>(), order.balances);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn directory_outlives_its_writer_and_damage_is_named() {
+    let retention = build_retention(HistoryPolicy::Archive, "archive");
+    let mut cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
+    check_archive(&mut cluster, &Vec::new()).await;
+
+    let blocks = fs::read_dir(cluster.get_directory().get_path().join("archive/blocks")).unwrap();
+    let first_block = blocks.map(|entry| entry.unwrap().path()).min().unwrap();
+    File::options().write(true).open(&first_block).unwrap().set_len(40).unwrap();
+    let name = first_block.file_name().unwrap().to_str().unwrap();
+    for (arguments, exit_code) in [("verify", 1), ("tail --no-follow", 2)] {
+        let (output, message) = run_command(&mut cluster.build_command(arguments), exit_code).await;
+        assert!(message.contains("segments/000") && message.contains(name), "{message}");
+        assert_eq!(output, "");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn tail_of_discarded_history_fails_with_the_earliest_position() {
+    let retention = build_retention(HistoryPolicy::Discard, "");
+    let cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
+    let options = LoadOptions { memo_bytes: 8000, ..LoadOptions::default() };
+    let load = Load::start(&cluster, "discarded", options);
+    let (reader, mut earliest) = (cluster.open_reader(OPERATOR), Position(0));
+    let read_transaction = async |from| {
+        let mut tail = reader.tail(from);
+        while tail.get_next_position() == from {
+            tail.receive().await?;
+        }
+        Ok(())
+    };
+    wait_until("position 0 is discarded", async || read_transaction(earliest).await.is_err()).await;
+    load.finish_calls().await;
+    let (_, message) = run_command(&mut cluster.build_command("tail"), 2).await;
+    assert!(message.contains("the earliest position available is"), "{message}");
+    while let Err(error) = read_transaction(earliest).await {
+        let ClientError::HistoryUnavailable { earliest_position, .. } = error else {
+            panic!("{error}")
+        };
+        assert!(earliest_position > earliest, "{error}");
+        earliest = earliest_position;
+    }
+}
+
+/// SeaweedFS on loopback, with static credentials.
+struct S3Server {
+    variables: Variables,
+    _process: Child,
+    _directory: TempDir,
+    _ports: PortReservation,
+}
+
+impl S3Server {
+    fn start() -> S3Server {
+        let (directory, (ports, addresses)) =
+            (TempDir::new().unwrap(), PortReservation::allocate(8).unwrap());
+        let variables = vec![
+            ("AWS_ACCESS_KEY_ID", "test-key".to_owned()),
+            ("AWS_SECRET_ACCESS_KEY", "test-secret".to_owned()),
+            ("AWS_ENDPOINT_URL_S3", format!("http://{}", addresses[0])),
+            ("AWS_ALLOW_HTTP", "true".to_owned()),
+        ];
+        let port_flags = (["s3", "master", "volume", "filer"].iter())
+            .flat_map(|service| [format!("-{service}.port"), format!("-{service}.port.grpc")])
+            .zip(&addresses)
+            .map(|(flag, address)| format!("{flag}={}", address.rsplit(':').next().unwrap()));
+        let process = Command::new("weed")
+            .args(["server", "-s3", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"])
+            .args(["-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=16"])
+            .args([
+                "-s3.port.iceberg=0",
+                "-s3.localSocket=s3.sock",
+                "-filer.localSocket=filer.sock",
+            ])
+            .args(port_flags)
+            .envs(variables.clone())
+            .current_dir(&directory)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .expect("cannot run weed, the SeaweedFS server");
+        S3Server { variables, _process: process, _directory: directory, _ports: ports }
+    }
+}
+
+/// The cluster gets its archive only after its processes have their endpoint. The server is still
+/// starting then, so the archive begins with a failure and with history from the lanes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs weed"]
+async fn bucket_outlives_its_writer() {
+    let mut cluster = TestCluster::start().await;
+    let server = S3Server::start();
+    let mut config = ClusterConfig::clone(cluster.get_config());
+    config.retention = build_retention(HistoryPolicy::Archive, "s3://bucket/prefix");
+    let names: Vec<_> = config.nodes.iter().map(|node| &node.name).collect();
+    cluster.kill_nodes(&names).unwrap();
+    fs::write(cluster.get_directory().get_config_path(), config.to_toml()).unwrap();
+    for name in names {
+        for (key, value) in &server.variables {
+            cluster.set_node_variable(name, key, value).unwrap();
+        }
+        cluster.restart_node(name).unwrap();
+    }
+    cluster.wait_until_ready().await.unwrap();
+    check_archive(&mut cluster, &server.variables).await;
+}

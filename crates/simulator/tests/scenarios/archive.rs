@@ -1,0 +1,175 @@
+//! The archive under faults, and tails across trimmed logs. The simulator checks each segment and
+//! each frame of a tail against the global order.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ArchiveStatus, ClientId, ErrorKind, HistoryPolicy, NodeId, Position, RetentionConfig, Role,
+};
+use lanecast_simulator::{ArchiveLink, Cluster, Load, RareState, TailState, Topology};
+
+use crate::support::*;
+
+/// Longer than a replica keeps batches in memory.
+const HISTORY_DURATION: Duration = Duration::from_secs(12);
+const UNREACHABLE: ArchiveLink = ArchiveLink { delay_max: Duration::ZERO, failure_ratio: 1.0 };
+
+fn start_loaded_cluster(history: HistoryPolicy) -> (Cluster, Vec<NodeId>) {
+    let retention = RetentionConfig {
+        history,
+        archive_url: Some("memory".to_owned()),
+        log_retention_s: 0.0,
+        snapshot_interval_s: 0.5,
+        checkpoint_interval_s: 0.2,
+    };
+    let topology = Topology { retention, wal_segment_bytes: 16 << 10, ..Topology::default() };
+    let mut cluster = Cluster::start(topology, 1);
+    cluster.start_load(Load::default());
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    (cluster, replicas)
+}
+
+fn get_end(cluster: &Cluster) -> Position {
+    Position(cluster.get_order().len() as u64)
+}
+
+fn get_archive_status(cluster: &Cluster, replica: NodeId) -> ArchiveStatus {
+    cluster.find_replica(replica).unwrap().build_status().archive.unwrap()
+}
+
+fn list_writers(cluster: &Cluster, replicas: &[NodeId]) -> Vec<NodeId> {
+    replicas.iter().copied().filter(|&it| get_archive_status(cluster, it).is_writing).collect()
+}
+
+#[track_caller]
+fn wait_until_archived(cluster: &mut Cluster, timeout_s: u64) {
+    let end = get_end(cluster);
+    cluster.wait_until(Duration::from_secs(timeout_s), "the archive holds the order", |cluster| {
+        cluster.get_archived_position() >= end
+    });
+}
+
+/// Runs a tail until it fails or reaches the current end of the order.
+fn run_tail(cluster: &mut Cluster, replica: NodeId, client: u32, from: Position) -> TailState {
+    let (tail, end) = (cluster.open_tail(replica, ClientId(client), from), get_end(cluster));
+    cluster.wait_until(TIMEOUT, "the tail ends", |cluster| {
+        cluster.get_tail(tail).position >= end || cluster.get_tail(tail).error.is_some()
+    });
+    cluster.get_tail(tail).clone()
+}
+
+#[test]
+fn one_replica_writes_and_another_region_takes_over() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    cluster.run_for(HISTORY_DURATION);
+    wait_until_archived(&mut cluster, 2);
+    assert_eq!(list_writers(&cluster, &replicas), replicas[..1]);
+
+    cluster.isolate_region("east");
+    cluster.set_archive_link(replicas[0], UNREACHABLE);
+    cluster.run_for(Duration::from_secs(2));
+    wait_until_archived(&mut cluster, 6);
+
+    cluster.heal_all();
+    cluster.run_for(HISTORY_DURATION);
+    wait_until_archived(&mut cluster, 2);
+    assert_eq!(list_writers(&cluster, &replicas), replicas[1..2]);
+}
+
+#[test]
+fn unreachable_store_holds_back_only_trimming() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    cluster.run_for(Duration::from_secs(2));
+    replicas.iter().for_each(|&node| cluster.set_archive_link(node, UNREACHABLE));
+    cluster.run_for(2 * HISTORY_DURATION);
+    let (archived, end) = (cluster.get_archived_position(), get_end(&cluster));
+    assert!(archived.0 < end.0 / 4, "archived={archived} end={end}");
+    for &node in &replicas {
+        cluster.wait_until(Duration::from_millis(200), "apply", |it| {
+            it.get_applied_position(node) >= end
+        });
+        assert!(get_archive_status(&cluster, node).failure.is_some());
+    }
+    cluster.heal_all();
+    wait_until_archived(&mut cluster, 5);
+    assert_eq!(get_archive_status(&cluster, replicas[0]).failure, None);
+}
+
+#[test]
+fn replica_that_restored_a_snapshot_continues_the_archive_without_a_gap() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    cluster.run_for(Duration::from_secs(2));
+    replicas.iter().for_each(|&node| cluster.set_archive_link(node, UNREACHABLE));
+    cluster.cut_power(replicas[2]);
+    cluster.wipe_disk(replicas[2]);
+    cluster.run_for(HISTORY_DURATION);
+    cluster.start_node(replicas[2]);
+    cluster.set_archive_link(replicas[2], ArchiveLink::default());
+    wait_until_archived(&mut cluster, 15);
+    assert_eq!(
+        cluster.find_replica(replicas[2]).unwrap().build_status().snapshot.transfer_count,
+        1
+    );
+    assert_eq!(run_tail(&mut cluster, replicas[2], 0, Position(0)).error, None);
+}
+
+#[test]
+fn slow_writer_loses_its_race_without_a_fork() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    for _ in 0..4 {
+        cluster.run_for(Duration::from_secs(2));
+        let writer = list_writers(&cluster, &replicas)[0];
+        let slow_link = ArchiveLink { delay_max: Duration::from_secs(20), failure_ratio: 0.0 };
+        cluster.set_archive_link(writer, slow_link);
+        cluster.run_for(Duration::from_secs(40));
+        cluster.heal_all();
+    }
+    wait_until_archived(&mut cluster, 30);
+    assert!(cluster.get_coverage().get_count(RareState::ArchiveRaceLost) > 0);
+}
+
+#[test]
+fn tail_reads_across_the_archive_and_the_log() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    cluster.run_for(HISTORY_DURATION);
+    cluster.restart_node(replicas[1]);
+    cluster.run_for(Duration::from_secs(1));
+    for &replica in &replicas[..2] {
+        for (client, from) in [(0, 0), (1, 0), (2, 333)] {
+            let read_count = cluster.get_coverage().get_count(RareState::ArchiveRead);
+            assert_eq!(run_tail(&mut cluster, replica, client, Position(from)).error, None);
+            assert!(cluster.get_coverage().get_count(RareState::ArchiveRead) > read_count);
+        }
+    }
+    cluster.set_archive_link(replicas[0], UNREACHABLE);
+    let error = run_tail(&mut cluster, replicas[0], 0, Position(0)).error;
+    assert!(matches!(error, Some(ErrorKind::HistoryUnavailable { .. })), "{error:?}");
+}
+
+#[test]
+fn tail_of_discarded_history_fails_with_a_position_that_works() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Discard);
+    cluster.run_for(HISTORY_DURATION);
+    cluster.restart_node(replicas[1]);
+    cluster.stop_load();
+    cluster.run_for(Duration::from_secs(1));
+    for &replica in &replicas[..2] {
+        let tail = run_tail(&mut cluster, replica, 0, Position(0));
+        let Some(ErrorKind::HistoryUnavailable { earliest_position }) = tail.error else {
+            panic!("{tail:?}");
+        };
+        assert_eq!(tail.position, Position(0));
+        assert_eq!(run_tail(&mut cluster, replica, 0, earliest_position).error, None);
+    }
+}
+
+#[test]
+fn tail_of_a_restored_replica_reads_the_log_before_its_snapshot() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Keep);
+    cluster.run_for(HISTORY_DURATION);
+    cluster.restart_node(replicas[0]);
+    cluster.run_for(Duration::from_secs(1));
+    for from in [0, 333] {
+        assert_eq!(run_tail(&mut cluster, replicas[0], 1, Position(from)).error, None);
+    }
+}
