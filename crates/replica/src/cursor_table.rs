@@ -12,11 +12,13 @@ use crate::stream::StreamCursor;
 /// A new cursor follows this size of entries or this number of rounds, whichever is first.
 const CURSOR_INTERVAL_BYTES: u64 = 4 << 20;
 const CURSOR_INTERVAL_ROUND_COUNT: u64 = 64;
-const CURSOR_COUNT_MAX: usize = 256;
+pub(crate) const CURSOR_COUNT_MAX: usize = 256;
+
+/// Each cursor with the size of the entries before it, ascending.
+pub(crate) type CursorList = Vec<(u64, StreamCursor)>;
 
 pub(crate) struct CursorTable {
-    /// Each cursor with the size of the entries before it, ascending.
-    cursors: Vec<(u64, StreamCursor)>,
+    cursors: CursorList,
     stream_bytes: u64,
     /// The lanes that are known to have trimmed their logs, with their first retained index.
     first_indexes: BTreeMap<LaneId, LogIndex>,
@@ -53,6 +55,23 @@ impl CursorTable {
         if self.cursors.len() > CURSOR_COUNT_MAX {
             self.remove_least_useful_cursor();
         }
+    }
+
+    pub fn list_cursors(&self) -> CursorList {
+        self.cursors.clone()
+    }
+
+    /// Takes what `list_cursors` returned before a restart. The last cursor of this table, at which
+    /// the replica starts, stays its last.
+    pub fn restore_cursors(&mut self, mut stored: CursorList) {
+        let get_round = |(_, cursor): &(u64, StreamCursor)| cursor.checkpoint.round;
+        stored.retain(|it| Some(get_round(it)) < self.cursors.last().map(get_round));
+        let Some(last) = stored.last() else { return };
+        let last_round = get_round(last);
+        self.stream_bytes = last.0;
+        let own = std::mem::replace(&mut self.cursors, stored);
+        (own.into_iter().filter(|it| get_round(it) > last_round))
+            .for_each(|(_, cursor)| self.push_cursor(cursor));
     }
 
     /// Returns the last cursor at or before `position`.
@@ -92,6 +111,27 @@ impl CursorTable {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    fn build_table(rounds: &[u64]) -> CursorTable {
+        let mut table = CursorTable::new(StreamCursor::new(1));
+        for &round in rounds {
+            let mut cursor = StreamCursor::new(1);
+            cursor.checkpoint.round = Round(round);
+            table.push_cursor(cursor);
+        }
+        table
+    }
+
+    #[test]
+    fn restored_cursors_precede_the_start() {
+        for (own, expected) in
+            [(&[][..], &[][..]), (&[5, 20], &[10, 20]), (&[25, 40], &[10, 20, 30, 40])]
+        {
+            let mut table = build_table(own);
+            table.restore_cursors(build_table(&[10, 20, 30]).list_cursors());
+            assert_eq!(table.cursors, build_table(expected).cursors);
+        }
+    }
 
     #[test]
     fn skipped_history_is_a_small_fraction_of_the_distance_to_the_head() {

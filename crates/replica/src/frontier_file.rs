@@ -11,13 +11,13 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::mpsc::{self, SyncSender};
-use std::thread;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterId, LogEnd, LogIndex, Term, Timestamp};
+use lanecast_protocol::{ClusterId, LogEnd, LogIndex, Term};
 use lanecast_storage::disk::{Disk, read_file, write_file_atomically};
 use xxhash_rust::xxh3::xxh3_64;
+
+use crate::periodic_writer::PeriodicWriter;
 
 const FILE_NAME: &str = "frontiers";
 const MAGIC: [u8; 8] = *b"LCFRONTS";
@@ -53,6 +53,10 @@ impl FrontierFile {
         })
     }
 
+    pub fn spawn_writer(self) -> io::Result<PeriodicWriter<Vec<LogEnd>>> {
+        PeriodicWriter::spawn(FILE_NAME, WRITE_INTERVAL, move |it: &Vec<_>| self.write_frontiers(it))
+    }
+
     fn read_frontiers(&self) -> io::Result<Vec<LogEnd>> {
         let expected_bytes = self.header.len() + 16 * self.lane_count + 8;
         let bytes = read_file(&*self.disk, &self.directory.join(FILE_NAME), expected_bytes)?;
@@ -78,44 +82,6 @@ impl FrontierFile {
         bytes.extend(fields.flat_map(u64::to_le_bytes));
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         write_file_atomically(&*self.disk, &self.directory.join(FILE_NAME), &bytes)
-    }
-}
-
-/// Writes the file on its own thread, which ends when this value is dropped.
-pub(crate) struct FrontierWriter {
-    sender: SyncSender<Vec<LogEnd>>,
-    next_write: Timestamp,
-}
-
-impl FrontierWriter {
-    pub fn spawn(file: FrontierFile) -> io::Result<FrontierWriter> {
-        let (sender, receiver) = mpsc::sync_channel::<Vec<LogEnd>>(1);
-        thread::Builder::new().name("frontiers".to_owned()).spawn(move || {
-            let (mut written, mut is_failing) = (Vec::new(), false);
-            for frontiers in receiver {
-                if frontiers == written {
-                    continue;
-                }
-                match file.write_frontiers(&frontiers) {
-                    Ok(()) => (written, is_failing) = (frontiers, false),
-                    Err(_) if is_failing => {}
-                    Err(error) => {
-                        is_failing = true;
-                        let directory = file.directory.display();
-                        tracing::warn!(%directory, %error, "cannot write the frontier file");
-                    }
-                }
-            }
-        })?;
-        Ok(FrontierWriter { sender, next_write: Timestamp(0) })
-    }
-
-    /// Starts a write if one is due. Never blocks: while the disk is stalled, writes are skipped.
-    pub fn poll_write(&mut self, now: Timestamp, build_frontiers: impl FnOnce() -> Vec<LogEnd>) {
-        if now >= self.next_write {
-            self.next_write = now + WRITE_INTERVAL;
-            let _ = self.sender.try_send(build_frontiers());
-        }
     }
 }
 
