@@ -190,10 +190,11 @@ impl LedgerState {
 impl Ledger {
     /// Returns every account, in ascending order.
     pub fn iter_balances(&self) -> impl Iterator<Item = AccountBalance> {
-        let mut ranges: Vec<_> = self.state.accounts.iter_ranges().collect();
-        ranges.sort_unstable_by_key(|(range, _)| range.first);
-        ranges.into_iter().flat_map(|(range, accounts)| {
-            (range.first.0..=range.get_last().0).zip(accounts).map(move |(id, account)| {
+        let table = &self.state.accounts;
+        table.iter_ranges_from(AccountId(0)).flat_map(|stored| {
+            let (range, rows) =
+                (stored.range, &table.get_rows()[stored.first_row_index as usize..]);
+            (range.first.0..=range.get_last().0).zip(rows).map(move |(id, account)| {
                 AccountBalance {
                     account: AccountId(id),
                     owner: range.owner,

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    Batch, Position, ResultCode, Round, SnapshotManifest, StateMachine, StateSample,
+    Batch, OrderChain, Position, ResultCode, Round, SnapshotManifest, StateMachine, StateSample,
 };
 use lanecast_storage::disk::DiskFile;
 
@@ -36,12 +36,11 @@ pub(crate) struct AppliedState<S> {
     pub state_machine: S,
     pub result_log: ResultLog,
     position: Position,
-    chain_hash: [u8; 32],
+    chain: OrderChain,
     recent: VecDeque<OrderedBatch>,
     recent_bytes: usize,
-    /// Buffers that are reused for each batch.
+    /// A buffer that is reused for each batch.
     results: Vec<ResultCode>,
-    chain_input: Vec<u8>,
 }
 
 impl<S: StateMachine> AppliedState<S> {
@@ -50,11 +49,10 @@ impl<S: StateMachine> AppliedState<S> {
             state_machine,
             result_log: ResultLog::new(result_file),
             position: Position(0),
-            chain_hash: [0; 32],
+            chain: OrderChain::default(),
             recent: VecDeque::new(),
             recent_bytes: 0,
             results: Vec::new(),
-            chain_input: Vec::new(),
         }
     }
 
@@ -65,7 +63,7 @@ impl<S: StateMachine> AppliedState<S> {
 
     pub fn build_sample(&self) -> StateSample {
         let state_digest = self.state_machine.compute_digest();
-        StateSample { position: self.position, chain_hash: self.chain_hash, state_digest }
+        StateSample { position: self.position, chain_hash: self.chain.hash, state_digest }
     }
 
     /// Returns the first position that `find_recent_batch` can return.
@@ -122,7 +120,7 @@ impl<S: StateMachine> AppliedState<S> {
         if self.state_machine.compute_digest() != manifest.state_digest {
             return Err(io::Error::other("the restored state does not have the snapshot's digest"));
         }
-        (self.position, self.chain_hash) = (manifest.checkpoint.position, manifest.chain_hash);
+        (self.position, self.chain.hash) = (manifest.checkpoint.position, manifest.chain_hash);
         (self.recent, self.recent_bytes) = Default::default();
         let missing_blocks = *complete_block_count..manifest.result_block_count;
         self.result_log.restore_end(self.position, missing_blocks, &manifest.last_refusals);
@@ -150,22 +148,12 @@ impl<S: StateMachine> AppliedState<S> {
                 refusals.push((position, result));
             }
         }
-        self.extend_chain(&ordered);
+        self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
         self.evict_recent_batches(ordered.round);
         self.recent_bytes += ordered.batch.as_bytes().len();
         let batch = &self.recent.push_back_mut(ordered).batch;
         Ok(AppliedBatch { first_position, batch, results: &self.results })
-    }
-
-    /// The entry's hash stands for its transactions, which are therefore not hashed again.
-    fn extend_chain(&mut self, ordered: &OrderedBatch) {
-        self.chain_input.clear();
-        self.chain_input.extend(self.chain_hash);
-        self.chain_input.extend(ordered.first_position.0.to_le_bytes());
-        self.chain_input.extend(ordered.entry_hash.0.to_le_bytes());
-        self.chain_input.extend(self.results.iter().flat_map(|result| result.0.to_le_bytes()));
-        self.chain_hash = blake3::hash(&self.chain_input).into();
     }
 
     fn evict_recent_batches(&mut self, round: Round) {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use lanecast_archive::ArchiveWorker;
 use lanecast_protocol::{
-    Channel, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, Position, ResultCode, Role,
-    SessionId, StateMachine,
+    Channel, ClusterConfig, Endpoint, LogEnd, NodeConfig, NodeId, Outbox, Position, ResultCode,
+    Role, SessionId, StateMachine,
 };
 use lanecast_storage::disk::{DirectoryLock, Disk, SystemDisk};
 use lanecast_storage::{DataDirectory, DataDirectoryError, NodeIdentity};
@@ -17,7 +17,10 @@ use lanecast_transport::{
 use tokio::time::MissedTickBehavior;
 
 use crate::audit::AuditLog;
-use crate::frontier_file::{FrontierFile, FrontierWriter};
+use crate::cursor_file::CursorFile;
+use crate::cursor_table::CursorList;
+use crate::frontier_file::FrontierFile;
+use crate::periodic_writer::PeriodicWriter;
 use crate::snapshot::worker::SnapshotWorker;
 use crate::{AppliedBatch, Replica, ReplicaError, ReplicaHost, SnapshotStore};
 
@@ -118,7 +121,10 @@ pub fn run_replica<S: StateMachine>(
         config.lanes.len(),
     );
     replica.restore_frontiers(frontier_file.load_frontiers());
-    let frontier_writer = FrontierWriter::spawn(frontier_file).map_err(ReplicaError::Thread)?;
+    let frontier_writer = frontier_file.spawn_writer().map_err(ReplicaError::Thread)?;
+    let cursor_file = CursorFile::new(&directory, config.cluster_id, config.lanes.len());
+    replica.get_cursor_table().restore_cursors(cursor_file.load_cursors().unwrap_or_default());
+    let cursor_writer = cursor_file.spawn_writer().map_err(ReplicaError::Thread)?;
     let archive_worker = (config.retention.get_archive_url())
         .map(|url| ArchiveWorker::spawn(url, config.cluster_id))
         .transpose()
@@ -129,6 +135,7 @@ pub fn run_replica<S: StateMachine>(
             bus: Bus::start(bus),
             audit_log,
             frontier_writer,
+            cursor_writer,
             archive_worker,
             snapshot_worker,
             restored_position: None,
@@ -161,7 +168,8 @@ fn lock_directory(directory: &Path) -> Result<DirectoryLock, ReplicaError> {
 struct Driver {
     bus: Bus,
     audit_log: AuditLog,
-    frontier_writer: FrontierWriter,
+    frontier_writer: PeriodicWriter<Vec<LogEnd>>,
+    cursor_writer: PeriodicWriter<CursorList>,
     archive_worker: Option<ArchiveWorker>,
     snapshot_worker: SnapshotWorker,
     /// The position of a restore for which the audit log has no files yet.
@@ -206,6 +214,7 @@ impl Driver {
             }
             self.bus.send(&mut outbox);
             self.frontier_writer.poll_write(now, || replica.build_frontiers());
+            self.cursor_writer.poll_write(now, || replica.get_cursor_table().list_cursors());
             if has_work {
                 // Lets the connections of this thread read and write between two passes.
                 tokio::task::yield_now().await;

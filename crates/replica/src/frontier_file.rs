@@ -54,7 +54,9 @@ impl FrontierFile {
     }
 
     pub fn spawn_writer(self) -> io::Result<PeriodicWriter<Vec<LogEnd>>> {
-        PeriodicWriter::spawn(FILE_NAME, WRITE_INTERVAL, move |it: &Vec<_>| self.write_frontiers(it))
+        PeriodicWriter::spawn(FILE_NAME, WRITE_INTERVAL, move |it: &Vec<_>| {
+            self.write_frontiers(it)
+        })
     }
 
     fn read_frontiers(&self) -> io::Result<Vec<LogEnd>> {

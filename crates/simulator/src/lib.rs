@@ -32,8 +32,8 @@ mod topology;
 mod trace;
 
 pub use cluster::Cluster;
-pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
 pub use cluster::{ArchiveLink, TailId, TailState};
+pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
 pub use coverage::{Coverage, RareState};
 pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};

@@ -7,6 +7,7 @@ use lanecast_protocol::{ArchiveStatus, LogIndex, Outbox, StateMachine, Timestamp
 
 use super::{Replica, ReplicaHost};
 use crate::archiver::{Archiver, ArchiverContext};
+use crate::cursor_table::CursorTable;
 use crate::history::HistoryReader;
 use crate::stream::OrderedStream;
 
@@ -39,6 +40,10 @@ impl<S: StateMachine> Replica<S> {
     /// Returns `RetentionReport::archived_indexes`.
     pub fn list_archived_indexes(&self) -> Vec<LogIndex> {
         self.archiver.as_ref().map(Archiver::list_archived_indexes).unwrap_or_default()
+    }
+
+    pub(crate) fn get_cursor_table(&mut self) -> &mut CursorTable {
+        &mut self.tails.cursor_table
     }
 
     pub(super) fn build_archive_status(&self) -> Option<ArchiveStatus> {

@@ -209,6 +209,8 @@ impl Cluster {
             Role::Replica => {
                 let role = process.replica.as_mut().expect("the node has the role");
                 let (outbox, oracle) = (&mut effects.outbox, &mut self.oracle);
+                (process.archive_replies.drain(..))
+                    .for_each(|reply| role.replica.handle_archive_reply(now, reply, outbox));
                 let has_work =
                     match role.run_step((time, now), &mut inputs, &machine.disk, outbox, oracle) {
                         Ok(has_work) => has_work,

@@ -27,7 +27,9 @@ mod trimming;
 
 use std::collections::BTreeMap;
 
-use lanecast_protocol::{ClusterConfig, Entry, LaneId, LogIndex, MemberId, Round, SnapshotManifest};
+use lanecast_protocol::{
+    ClusterConfig, Entry, LaneId, LogIndex, MemberId, Round, SnapshotManifest,
+};
 
 use crate::Coverage;
 pub(crate) use answers::PostingKey;

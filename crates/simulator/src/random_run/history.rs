@@ -7,7 +7,7 @@ use rand::RngExt;
 
 use super::injector::FaultInjector;
 use super::{choose_item, draw_duration};
-use crate::{ArchiveLink, Cluster, Random, Topology};
+use crate::{ArchiveLink, Cluster, Random};
 
 /// It covers the last replica's takeover after the longest backoff.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(130);
@@ -15,17 +15,6 @@ const TAIL_TIMEOUT: Duration = Duration::from_secs(30);
 
 fn choose_replica(cluster: &Cluster, random: &mut Random) -> NodeId {
     choose_item(random, &cluster.list_nodes_with_role(Role::Replica))
-}
-
-/// Gives a quarter of the runs an archive.
-pub fn draw_archive(topology: &mut Topology, random: &mut Random) {
-    if random.random_bool(0.25) {
-        let retention = &mut topology.retention;
-        (retention.history, retention.archive_url) =
-            (HistoryPolicy::Archive, Some("memory".into()));
-        retention.snapshot_interval_s = choose_item(random, &[0.1, 0.5, 2.0]);
-        retention.log_retention_s = choose_item(random, &[0.0, 0.0, 1.0]);
-    }
 }
 
 /// Sometimes opens a tail or disturbs the archive, on top of the run's other faults.

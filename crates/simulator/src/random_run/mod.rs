@@ -30,8 +30,7 @@ pub struct RunReport {
 /// Runs `seed`. Panics if a promise is violated, or if the product panics.
 pub fn run_seed(seed: u64) -> RunReport {
     let mut random = Random::seed_from_u64(seed);
-    let (mut topology, load) = (setup::draw_topology(&mut random), setup::draw_load(&mut random));
-    history::draw_archive(&mut topology, &mut random);
+    let (topology, load) = (setup::draw_topology(&mut random), setup::draw_load(&mut random));
     tracing::info!(seed, ?topology, ?load, "run");
     let mut cluster = Cluster::new(topology, random.random());
     setup::add_clients(&mut cluster, &mut random);

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lanecast_client::ClientOptions;
-use lanecast_protocol::{ClientId, RetentionConfig, Role, Settings};
+use lanecast_protocol::{ClientId, HistoryPolicy, RetentionConfig, Role, Settings};
 use lanecast_replica::SnapshotOptions;
 use rand::RngExt;
 
@@ -29,6 +29,8 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         retention: RetentionConfig {
             checkpoint_interval_s: choose_item(random, &[0.05, 0.05, 0.3, 5.0]),
             snapshot_interval_s: choose_item(random, &[0.1, 0.1, 0.5, 60.0]),
+            history: choose_item(random, &[HistoryPolicy::Keep, HistoryPolicy::Archive]),
+            archive_url: Some("memory".to_owned()),
             ..defaults.retention
         },
         settings: Settings {

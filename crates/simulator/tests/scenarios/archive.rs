@@ -92,7 +92,9 @@ fn unreachable_store_holds_back_only_trimming() {
     }
     cluster.heal_all();
     wait_until_archived(&mut cluster, 5);
-    assert_eq!(get_archive_status(&cluster, replicas[0]).failure, None);
+    cluster.wait_until(Duration::from_secs(2), "no replica reports a failure", |cluster| {
+        replicas.iter().all(|&node| get_archive_status(cluster, node).failure.is_none())
+    });
 }
 
 #[test]
@@ -107,7 +109,7 @@ fn replica_that_restored_a_snapshot_continues_the_archive_without_a_gap() {
     cluster.set_archive_link(replicas[2], ArchiveLink::default());
     wait_until_archived(&mut cluster, 15);
     assert_eq!(
-        cluster.find_replica(replicas[2]).unwrap().build_status().snapshot.transfer_count,
+        cluster.find_replica(replicas[2]).unwrap().build_status().snapshots.transfer_count,
         1
     );
     assert_eq!(run_tail(&mut cluster, replicas[2], 0, Position(0)).error, None);
