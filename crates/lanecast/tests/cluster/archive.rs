@@ -21,7 +21,6 @@ fn build_retention(history: HistoryPolicy, archive_url: &str) -> RetentionConfig
         log_retention_s: 0.0,
         snapshot_interval_s: 0.5,
         checkpoint_interval_s: 0.2,
-        ..RetentionConfig::default()
     }
 }
 
@@ -36,19 +35,40 @@ async fn wait_until_archived(cluster: &TestCluster, end: Position) {
     .await;
 }
 
+/// Runs a light load, whose sparse log files are sealed early, until every member has trimmed the
+/// opening of the accounts.
+async fn trim_first_positions(cluster: &TestCluster) -> Vec<Call> {
+    let fetch_status =
+        async || cluster.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
+    let last_index = fetch_status().await.iter_members().map(|(_, it)| it.last_index).max();
+    let load = Load::start(cluster, "trimmed", LoadOptions { rate: 20, ..LoadOptions::default() });
+    wait_until("all members have trimmed their logs", async || {
+        let status = fetch_status().await;
+        status.errors.is_empty()
+            && status.iter_members().all(|(_, it)| Some(it.first_index) > last_index)
+    })
+    .await;
+    load.finish_calls().await
+}
+
+fn restart_replicas(cluster: &mut TestCluster) {
+    for region in ["east", "central", "west"] {
+        cluster.restart_node(&format!("replica-{region}-1")).unwrap();
+    }
+}
+
 /// Kills the writer under load and restarts the replicas from their snapshots. `tail` must then
 /// give the whole order, and `verify` the replicas' hashes and balances.
 async fn check_archive(cluster: &mut TestCluster, variables: &Variables) {
+    let mut calls = trim_first_positions(cluster).await;
     let load = Load::start(cluster, "archived", LoadOptions::default());
     wait_until_archived(cluster, Position(3000)).await;
     cluster.kill_node("replica-east-1").unwrap();
     load.wait_for_acknowledgements(3000).await;
-    let calls = load.finish_calls().await;
+    calls.extend(load.finish_calls().await);
     let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
     wait_until_archived(cluster, end).await;
-    for region in ["east", "central", "west"] {
-        cluster.restart_node(&format!("replica-{region}-1")).unwrap();
-    }
+    restart_replicas(cluster);
     let order = cluster.verify_order(&calls).await;
 
     let balances_path = cluster.get_directory().get_path().join("balances.csv");
@@ -84,30 +104,29 @@ async fn directory_outlives_its_writer_and_damage_is_named() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "slow"]
 async fn tail_of_discarded_history_fails_with_the_earliest_position() {
     let retention = build_retention(HistoryPolicy::Discard, "");
-    let cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
-    let options = LoadOptions { memo_bytes: 8000, ..LoadOptions::default() };
-    let load = Load::start(&cluster, "discarded", options);
-    let (reader, mut earliest) = (cluster.open_reader(OPERATOR), Position(0));
-    let read_transaction = async |from| {
-        let mut tail = reader.tail(from);
-        while tail.get_next_position() == from {
-            tail.receive().await?;
+    let mut cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
+    trim_first_positions(&cluster).await;
+    restart_replicas(&mut cluster);
+    let end = cluster.wait_until_replicas_agree(Position(1)).await;
+    let (output, message) = run_command(&mut cluster.build_command("tail --no-follow"), 2).await;
+    assert!(
+        output.is_empty() && message.contains("the earliest position available is"),
+        "{message}"
+    );
+
+    // The lanes keep trimming, so the position may have moved on when it is tried.
+    let mut tail = cluster.open_reader(OPERATOR).tail(Position(0));
+    while tail.get_next_position() < end {
+        match tail.receive().await {
+            Ok(_) => {}
+            Err(ClientError::HistoryUnavailable { position, earliest_position, .. }) => {
+                assert!(position < earliest_position && earliest_position <= end);
+                tail = cluster.open_reader(OPERATOR).tail(earliest_position);
+            }
+            Err(error) => panic!("{error}"),
         }
-        Ok(())
-    };
-    wait_until("position 0 is discarded", async || read_transaction(earliest).await.is_err()).await;
-    load.finish_calls().await;
-    let (_, message) = run_command(&mut cluster.build_command("tail"), 2).await;
-    assert!(message.contains("the earliest position available is"), "{message}");
-    while let Err(error) = read_transaction(earliest).await {
-        let ClientError::HistoryUnavailable { earliest_position, .. } = error else {
-            panic!("{error}")
-        };
-        assert!(earliest_position > earliest, "{error}");
-        earliest = earliest_position;
     }
 }
 
