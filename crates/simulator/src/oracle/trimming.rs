@@ -42,6 +42,12 @@ impl Oracle {
             "P7",
             "lane={lane} has first_index={first_index} with {history:?} and snapshots={indexes:?}"
         );
+        let archived = self.archived_indexes.get(lane.to_index()).copied().unwrap_or_default();
+        require!(
+            *history != HistoryPolicy::Archive || first_index <= archived.next(),
+            "the archive",
+            "lane={lane} has first_index={first_index}, but the archive ends at index={archived}"
+        );
         self.coverage.record_if(RareState::LogTrimmed, first_index > LogIndex(1));
     }
 }
