@@ -82,7 +82,7 @@ into huge pages gave 2.9 to 3.3 GB/s. They also bypass pages that a failed `fsyn
 A dense index would take 4,300 entries a second per node, or 6 GB a day at 16 bytes each (derived). Each sealed
 segment's locations therefore move to a file. Recovery reads every segment anyway, so it rewrites these
 files; they need no sync and no format of their own. A recovery that skips old segments will need them
-to be durable and self-describing.
+to be durable and self-describing; `log-retention.md` records that change.
 
 ## Checks of the tests
 
