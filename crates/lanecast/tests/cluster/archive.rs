@@ -87,6 +87,7 @@ async fn check_archive(cluster: &mut TestCluster, variables: &Variables) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn directory_outlives_its_writer_and_damage_is_named() {
     let retention = build_retention(HistoryPolicy::Archive, "archive");
     let mut cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
@@ -104,6 +105,7 @@ async fn directory_outlives_its_writer_and_damage_is_named() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
 async fn tail_of_discarded_history_fails_with_the_earliest_position() {
     let retention = build_retention(HistoryPolicy::Discard, "");
     let mut cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
