@@ -71,6 +71,16 @@ define_rare_states! {
     ArchiveRead,
     /// A tail failed with the earliest position available.
     HistoryUnavailable,
+    /// A member replaced its log with the leader's checkpoint.
+    CheckpointInstalled,
+    /// That checkpoint had batches whose positions only later entries state.
+    UnpositionedCheckpoint,
+    /// A member asked for a later chunk of a gap from another donor than the one before.
+    DonorChanged,
+    /// A donor lacked a part of the requested gap.
+    DonorRefused,
+    /// A leader asked for a successor, and had asked for a chunk of IDs in that lane before.
+    LeaderLackedIds,
     /// A gateway looked up a result that was older than its window.
     ResultLookup,
     /// A replica started from its own snapshot.

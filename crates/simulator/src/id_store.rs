@@ -70,6 +70,10 @@ impl MemoryIdStore {
         self.0.borrow().records.keys().filter(|key| key.0 == lane).count()
     }
 
+    pub fn find_record(&self, lane: LaneId, key: IdKey) -> Option<IdRecord> {
+        self.0.borrow().records.get(&(lane, key)).copied()
+    }
+
     pub fn clear_records(&self) {
         self.0.take();
     }

@@ -13,6 +13,7 @@ mod deduplication;
 mod distributed_bench;
 mod expiry;
 mod failover;
+mod installation;
 mod leader_crash;
 mod ledger;
 mod misconfiguration;

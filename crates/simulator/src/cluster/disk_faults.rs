@@ -52,6 +52,13 @@ impl Cluster {
         self.change_disk(node).files.inject_failure(1, ErrorKind::Other);
     }
 
+    /// Kills the process of `node` and empties its ID index, as recovery does with a damaged one.
+    pub fn discard_id_index(&mut self, node: NodeId) {
+        tracing::info!(%node, "ID index discarded");
+        self.crash_node(node);
+        self.change_disk(node).id_store.clear_records();
+    }
+
     /// Ends a stall, a lack of space, a pending sync failure and any changed latency.
     pub fn heal_disk(&mut self, node: NodeId) {
         tracing::info!(%node, "disk healed");

@@ -90,6 +90,11 @@ impl Cluster {
             })
     }
 
+    /// Returns the status of the member of `lane` on `node`, if that has a process.
+    pub fn find_member_status(&self, node: NodeId, lane: LaneId) -> Option<MemberStatus> {
+        self.find_lane_role(node)?.host.iter_statuses().find(|status| status.lane == lane)
+    }
+
     pub fn find_replica(&self, node: NodeId) -> Option<&Replica<Ledger>> {
         Some(&self.find_process(node)?.replica.as_ref()?.replica)
     }

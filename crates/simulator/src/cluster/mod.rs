@@ -5,6 +5,7 @@ mod clients;
 mod connections;
 mod disk_faults;
 mod expiry;
+mod id_checks;
 mod input_queue;
 mod inspection;
 mod load;

@@ -11,6 +11,7 @@ use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, R
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
 use rand::RngExt;
 
+use super::id_checks::ID_HASH_KEY;
 use super::replica_role::ReplicaRole;
 use super::roles::{LaneRole, Process};
 use super::{Cluster, to_index};
@@ -263,7 +264,7 @@ impl Cluster {
         seed: u64,
         now: Timestamp,
     ) -> Result<LaneRole, NodeError> {
-        let (disk, hasher) = (&mut self.nodes[to_index(node.id)].disk, IdHasher::new(&[2; 16]));
+        let (disk, hasher) = (&mut self.nodes[to_index(node.id)].disk, IdHasher::new(&ID_HASH_KEY));
         let segment_bytes = self.topology.wal_segment_bytes;
         let options = StorageOptions {
             disk: Arc::new(disk.files.clone()),

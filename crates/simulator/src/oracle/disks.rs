@@ -12,8 +12,9 @@ use crate::RareState;
 pub struct DiskLogs {
     /// Indexed by lane, then by log index from 1.
     lanes: Vec<Vec<EntryId>>,
-    /// The entries of a sync that has begun. After a crash, any prefix of them may be on the disk.
-    unsynced: Vec<(LaneId, EntryId)>,
+    /// The records of a sync that has begun, each as the consecutive entries that it stands for. After
+    /// a crash, any prefix of them may be on the disk.
+    unsynced: Vec<(LaneId, Vec<EntryId>)>,
     incarnation: Option<Incarnation>,
 }
 
@@ -26,11 +27,12 @@ impl DiskLogs {
         self.lanes[lane.to_index()].get(id.index.0 as usize - 1) == Some(&id)
     }
 
-    /// Returns the entries that `id` replaces.
-    fn put_entry(&mut self, lane: LaneId, id: EntryId) -> Vec<EntryId> {
+    /// Returns the entries that `ids` replace.
+    fn put_entries(&mut self, lane: LaneId, ids: &[EntryId]) -> Vec<EntryId> {
         let log = &mut self.lanes[lane.to_index()];
-        let replaced_ids = log.split_off(id.index.0 as usize - 1);
-        log.push(id);
+        let mut replaced_ids = log.split_off(ids[0].index.0 as usize - 1);
+        log.extend(ids);
+        replaced_ids.retain(|id| log.get(id.index.0 as usize - 1) != Some(id));
         replaced_ids
     }
 }
@@ -63,7 +65,16 @@ impl Oracle {
         let logs = &mut self.disks[usize::from(node.0)].current;
         for record in records {
             match record {
-                WalRecord::Entry(entry) => logs.unsynced.push((entry.lane, entry.compute_id())),
+                WalRecord::Entry(entry) => {
+                    logs.unsynced.push((entry.lane, vec![entry.compute_id()]))
+                }
+                WalRecord::Checkpoint(checkpoint) => {
+                    let ids = &self.lanes[checkpoint.lane.to_index()].committed_ids;
+                    logs.unsynced.push((
+                        checkpoint.lane,
+                        ids[..checkpoint.point.id.index.0 as usize].to_vec(),
+                    ));
+                }
                 &WalRecord::Identity { incarnation, .. } => {
                     if let Some(previous) = logs.incarnation.replace(incarnation) {
                         self.coverage
@@ -79,8 +90,8 @@ impl Oracle {
 
     pub fn finish_sync(&mut self, node: NodeId) {
         let logs = &mut self.disks[usize::from(node.0)].current;
-        for (lane, id) in mem::take(&mut logs.unsynced) {
-            let replaced_ids = logs.put_entry(lane, id);
+        for (lane, ids) in mem::take(&mut logs.unsynced) {
+            let replaced_ids = logs.put_entries(lane, &ids);
             let history = &self.lanes[lane.to_index()];
             let mut replaced = replaced_ids.iter().filter_map(|&id| history.find_entry(id));
             let has_change = replaced.any(|entry| entry.voters.is_some());
@@ -101,9 +112,9 @@ impl Oracle {
         let difference = find_difference(logs);
         self.coverage.record_if(RareState::UnsyncedWriteSurvived, difference.is_some());
         while find_difference(logs).is_some()
-            && let Some((lane, id)) = unsynced.next()
+            && let Some((lane, ids)) = unsynced.next()
         {
-            logs.put_entry(lane, id);
+            logs.put_entries(lane, &ids);
         }
         require!(
             find_difference(logs).is_none(),

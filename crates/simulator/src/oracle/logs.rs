@@ -1,7 +1,9 @@
 //! The entries of each lane, and the one log that it has committed.
 
 use hashbrown::HashMap;
-use lanecast_protocol::{Entry, EntryId, LaneId, MemberId, NodeId, Round, Term, WalRecord};
+use lanecast_protocol::{
+    Entry, EntryId, LaneCheckpoint, LaneId, MemberId, NodeId, Round, Term, WalRecord,
+};
 
 use super::Oracle;
 use crate::RareState;
@@ -11,7 +13,7 @@ pub(super) struct LaneHistory {
     /// Every entry that was ever written, by index from 1. Most indexes have one version.
     versions: Vec<Vec<(EntryId, Entry)>>,
     pub committed: Vec<Entry>,
-    committed_ids: Vec<EntryId>,
+    pub committed_ids: Vec<EntryId>,
     /// The voters at the end of `committed`.
     pub voters: Box<[MemberId]>,
     /// The highest term of any entry.
@@ -71,9 +73,28 @@ impl Oracle {
                     let is_adopted = term.get_owner() == node && entry.term < term;
                     self.coverage.record_if(RareState::AdoptedVoteTail, is_adopted);
                 }
+                WalRecord::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint),
                 _ => {}
             }
         }
+    }
+
+    /// Checks that an installed checkpoint describes the committed log.
+    fn check_checkpoint(&mut self, checkpoint: &LaneCheckpoint) {
+        let LaneCheckpoint { lane, point, totals, .. } = *checkpoint;
+        self.observe_commit(lane, point.id);
+        let entries = &self.lanes[lane.to_index()].committed[..point.id.index.0 as usize];
+        let last_batch = entries.iter().rfind(|entry| !entry.batch.is_empty());
+        let voters = entries.iter().rev().find_map(|entry| entry.voters.as_ref());
+        require!(
+            last_batch.map(|entry| entry.index).unwrap_or_default() == totals.last_batch_index
+                && voters.is_none_or(|voters| *voters == checkpoint.voters),
+            "P2",
+            "{checkpoint:?} differs from the committed log"
+        );
+        let is_unpositioned = last_batch.is_some_and(|it| it.round > totals.checkpoint.round);
+        self.coverage.record_if(RareState::CheckpointInstalled, true);
+        self.coverage.record_if(RareState::UnpositionedCheckpoint, is_unpositioned);
     }
 
     /// Checks a process's claim that `lane` has committed its log through `id`.

@@ -21,6 +21,7 @@ impl Oracle {
         let (source, destination) = (envelope.source.node, envelope.destination.node);
         self.update_digest(now.0 << 16 ^ u64::from(source.0) << 8 ^ u64::from(destination.0));
         self.check_expiry_verdicts(envelope.source, envelope.destination, &envelope.message);
+        self.observe_id_transfer(envelope);
         match &envelope.message {
             NodeMessage::Summary(summary) => self.check_summary(summary),
             NodeMessage::Feed(feed) => self.observe_commit(feed.lane, feed.commit),

@@ -19,6 +19,7 @@ mod answers;
 mod disks;
 mod expiry;
 mod history;
+mod id_transfers;
 mod logs;
 mod messages;
 mod order;
@@ -49,6 +50,7 @@ pub(crate) struct Oracle {
     snapshot_reports: trimming::SnapshotReports,
     /// The end of the archive in each lane; empty before its first segment.
     archived_indexes: Vec<LogIndex>,
+    donors: id_transfers::Donors,
     digest: u64,
 }
 
@@ -66,6 +68,7 @@ impl Oracle {
             manifests: BTreeMap::new(),
             snapshot_reports: trimming::SnapshotReports::new(config),
             archived_indexes: Vec::new(),
+            donors: id_transfers::Donors::default(),
             digest: 0,
         }
     }

@@ -38,6 +38,8 @@ pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     wipe_disk,
     wipe_disk,
     flip_bit,
+    discard_id_index,
+    outlast_retention,
     restore_copy,
     roll_back_disk,
     send_burst,
@@ -221,6 +223,29 @@ fn flip_bit(injector: &mut FaultInjector<'_>, node: NodeId) {
             injector.damaged_nodes.remove(&node);
         });
     }
+}
+
+/// The node rebuilds the index from its log, and copies the IDs of trimmed entries from a peer.
+fn discard_id_index(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if injector.try_lose_data(node) {
+        injector.cluster.discard_id_index(node);
+        schedule_start(injector, node);
+    }
+}
+
+/// Keeps `node` down until a leader has trimmed what follows its log, if the run trims.
+fn outlast_retention(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let lane = choose_item(injector.random, &injector.cluster.list_lanes());
+    let Some(status) = injector.cluster.find_member_status(node, lane) else { return };
+    injector.cluster.cut_power(node);
+    if injector.cluster.get_config().retention.history != HistoryPolicy::Keep {
+        injector.run_until(Duration::from_secs(2), |cluster| {
+            let leader =
+                cluster.find_leader(lane).and_then(|it| cluster.find_member_status(it, lane));
+            leader.is_some_and(|leader| leader.first_index > status.last_index.next())
+        });
+    }
+    schedule_start(injector, node);
 }
 
 fn restore_copy(injector: &mut FaultInjector<'_>, node: NodeId) {

@@ -32,6 +32,7 @@ pub fn check_liveness(cluster: &mut Cluster, load: Load, random: &mut Random) ->
     cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
     check_answers(cluster, random);
     check_replicas(cluster);
+    cluster.check_id_stores();
     resumption_time
 }
 

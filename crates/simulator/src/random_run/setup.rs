@@ -27,9 +27,13 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         gateway_count: choose_item(random, &[0, 0, 2]),
         aggregator_count: choose_item(random, &[0, 0, 2]),
         retention: RetentionConfig {
+            log_retention_s: choose_item(random, &[0.0, 0.0, 0.5]),
             checkpoint_interval_s: choose_item(random, &[0.05, 0.05, 0.3, 5.0]),
             snapshot_interval_s: choose_item(random, &[0.1, 0.1, 0.5, 60.0]),
-            history: choose_item(random, &[HistoryPolicy::Keep, HistoryPolicy::Archive]),
+            history: choose_item(
+                random,
+                &[HistoryPolicy::Keep, HistoryPolicy::Archive, HistoryPolicy::Discard],
+            ),
             archive_url: Some("memory".to_owned()),
             ..defaults.retention
         },

@@ -8,6 +8,7 @@ mod clocks;
 mod disks;
 mod expiry;
 mod gateway_failover;
+mod installation;
 mod latency;
 mod links;
 mod membership;

@@ -29,12 +29,15 @@ impl TestCluster {
         status.iter_members().map(|(_, member)| member.clone()).collect()
     }
 
-    /// Waits until the node `name` votes in all of its lanes, and leads those that prefer it.
+    /// Waits until the node `name` votes and holds the IDs in all of its lanes, and leads those that prefer it.
     pub async fn wait_until_rejoined(&mut self, name: &str) {
         let (config, node) = (self.get_config().clone(), self.get_node_id(name));
         let has_rejoined = |member: &MemberStatus| {
             let is_preferred = config.lanes[member.lane.to_index()].members[0] == node;
-            member.is_voter && member.leader.is_some() && (member.is_admitting || !is_preferred)
+            member.is_voter
+                && member.id_copy_percent.is_none()
+                && member.leader.is_some()
+                && (member.is_admitting || !is_preferred)
         };
         wait_until(&format!("{name} votes and leads again"), async || {
             self.assert_no_unexpected_exit();
