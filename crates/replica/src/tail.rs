@@ -152,7 +152,9 @@ impl Tail {
                 reader.batches.pop_front().map(|it| (it.first_position, it.batch))
             }
             TailHistory::Lanes(reader) => reader.take_batch(bytes_max).map(split_batch),
-            TailHistory::Closed | TailHistory::Probe(..) => None,
+            TailHistory::Closed | TailHistory::Probe(..) | TailHistory::WaitingForHead { .. } => {
+                None
+            }
         };
         if let Some((first_position, batch)) = &next
             && first_position.0 + u64::from(batch.get_count()) > self.position.0

@@ -44,6 +44,11 @@ pub(crate) enum TailHistory {
     Closed,
     Lanes(HistoryReader),
     Archive(ArchiveReader),
+    /// The known head is below the position. A failure of the archive is outdated until this number
+    /// of replies, the last of which is to a request that was sent during the wait.
+    WaitingForHead {
+        head_reply_count: u64,
+    },
     /// The position is discarded. The reader tests that the lanes still have the oldest cursor, at
     /// this checkpoint, before the client is told to continue there.
     Probe(HistoryReader, Checkpoint),
@@ -53,7 +58,9 @@ impl TailHistory {
     pub fn get_lane_reader(&mut self) -> Option<&mut HistoryReader> {
         match self {
             TailHistory::Lanes(reader) | TailHistory::Probe(reader, _) => Some(reader),
-            TailHistory::Closed | TailHistory::Archive(_) => None,
+            TailHistory::Closed | TailHistory::Archive(_) | TailHistory::WaitingForHead { .. } => {
+                None
+            }
         }
     }
 
@@ -84,8 +91,12 @@ impl TailHistory {
             return Ok(());
         }
         if self.poll_exhaustion(now, position, context)? {
+            let awaited_reply_count = match *self {
+                TailHistory::WaitingForHead { head_reply_count } => Some(head_reply_count),
+                _ => None,
+            };
             self.close_source(outbox);
-            *self = open_source(now, position, context)?;
+            *self = open_source(now, position, awaited_reply_count, context)?;
         }
         if let Some(reader) = self.get_lane_reader() {
             reader.stream.poll_sources(now, outbox);
@@ -113,7 +124,7 @@ impl TailHistory {
             }
         }
         match self {
-            TailHistory::Closed => Ok(true),
+            TailHistory::Closed | TailHistory::WaitingForHead { .. } => Ok(true),
             TailHistory::Lanes(reader) | TailHistory::Probe(reader, _) => {
                 let trimmed_lanes = reader.stream.list_trimmed_lanes(now);
                 for &(lane, first_index) in &trimmed_lanes {
@@ -156,6 +167,7 @@ impl HistoryContext<'_> {
 fn open_source(
     now: Timestamp,
     position: Position,
+    awaited_reply_count: Option<u64>,
     context: &mut HistoryContext<'_>,
 ) -> Result<TailHistory, MissingHistory> {
     if let Some(cursor) = context.cursor_table.find_cursor(position) {
@@ -172,7 +184,12 @@ fn open_source(
             return Ok(TailHistory::Lanes(context.source.open_reader(now, &cursor)));
         }
         // Lanes trim only what is archived, so the next head will hold the position.
-        let Some(cause) = link.failure.clone() else { return Ok(TailHistory::Closed) };
+        let head_reply_count = awaited_reply_count.unwrap_or(link.head_reply_count + 2);
+        let Some(cause) =
+            link.failure.clone().filter(|_| link.head_reply_count >= head_reply_count)
+        else {
+            return Ok(TailHistory::WaitingForHead { head_reply_count });
+        };
         let earliest_position = oldest.map_or(context.recent_start, |it| it.checkpoint.position);
         return Err(MissingHistory { earliest_position, cause });
     }

@@ -16,6 +16,8 @@ pub(crate) struct ArchiveLink {
     pub head: Option<Arc<Segment>>,
     /// Whether any reply has told the head, or that the archive is empty.
     pub is_head_known: bool,
+    /// The number of replies that told the head or failed to.
+    pub head_reply_count: u64,
     /// The latest failure since the last success.
     pub failure: Option<String>,
     /// The requests that the replica's caller has not taken yet.

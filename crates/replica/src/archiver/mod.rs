@@ -151,6 +151,7 @@ impl Archiver {
         outbox: &mut Outbox,
     ) {
         self.is_head_request_pending = false;
+        self.link.head_reply_count += 1;
         self.next_head_request = now + self.schedule.segment_interval;
         let head = match result.and_then(|head| self.check_lane_count(head)) {
             Ok(head) => head,
