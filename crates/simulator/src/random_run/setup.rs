@@ -35,7 +35,6 @@ pub fn draw_topology(random: &mut Random) -> Topology {
                 &[HistoryPolicy::Keep, HistoryPolicy::Archive, HistoryPolicy::Discard],
             ),
             archive_url: Some("memory".to_owned()),
-            ..defaults.retention
         },
         settings: Settings {
             round_ms,
