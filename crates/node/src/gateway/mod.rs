@@ -260,6 +260,11 @@ impl Gateway {
             Verdict::Final { relation, position } => {
                 return self.answer_attempt(attempt, relation, Some(position));
             }
+            // A lane that is full because the order has stalled says nothing about capacity.
+            Verdict::Refused(Refusal::Busy) => {
+                let status = SubmitStatus::Refused(self.select_refusal(now));
+                return self.sessions.finish_status(attempt, status);
+            }
             Verdict::Refused(refusal) => {
                 return self.sessions.finish_status(attempt, SubmitStatus::Refused(refusal));
             }
