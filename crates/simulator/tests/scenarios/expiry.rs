@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ConsensusMessage, IdTime, NodeId, NodeMessage, Refusal, SubmitStatus, Verdict,
+    ConsensusMessage, HistoryPolicy, IdTime, NodeId, NodeMessage, Refusal, RetentionConfig,
+    Settings, SubmitStatus, Verdict,
 };
-use lanecast_simulator::{CallId, Cluster, Delivery};
+use lanecast_simulator::{CallId, Cluster, Delivery, Load, Topology};
 
 use crate::support::*;
 
@@ -13,8 +14,8 @@ const TOO_OLD: SubmitStatus = SubmitStatus::Refused(Refusal::TooOld);
 const DAY_MS: u64 = 86_400_000;
 
 /// Returns a cluster that has indexed a UUIDv7, its call, and a horizon one day after its time.
-fn start_with_old_id() -> (Cluster, CallId, IdTime) {
-    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+fn start_with_old_id(topology: Topology) -> (Cluster, CallId, IdTime) {
+    let mut cluster = Cluster::start(topology, 1);
     let horizon = cluster.get_id_time();
     let call = cluster.submit_uuid_to_lane(LANE, IdTime(horizon.0 - DAY_MS));
     cluster.wait_for_result(call, TIMEOUT);
@@ -50,7 +51,7 @@ fn commit_horizon(cluster: &mut Cluster, horizon: IdTime) {
 
 #[test]
 fn horizon_refuses_exactly_the_earlier_uuids_and_drops_their_records() {
-    let (mut cluster, old_call, horizon) = start_with_old_id();
+    let (mut cluster, old_call, horizon) = start_with_old_id(build_single_lane_topology());
     let kept_calls = [cluster.submit_uuid_to_lane(LANE, horizon), cluster.submit_to_lane(LANE)];
     cluster.run_for(Duration::from_secs(1));
     let count_records = |it: &Cluster| get_members(it).map(|node| it.count_id_records(node, LANE));
@@ -69,7 +70,7 @@ fn horizon_refuses_exactly_the_earlier_uuids_and_drops_their_records() {
 
 #[test]
 fn horizon_outlives_a_lower_request_the_replacement_of_every_member_and_a_power_loss() {
-    let (mut cluster, call, horizon) = start_with_old_id();
+    let (mut cluster, call, horizon) = start_with_old_id(build_single_lane_topology());
     commit_horizon(&mut cluster, horizon);
     cluster.request_expiry(cluster.get_leader(LANE), IdTime(1));
     for node in get_members(&cluster) {
@@ -85,11 +86,51 @@ fn horizon_outlives_a_lower_request_the_replacement_of_every_member_and_a_power_
     assert_eq!(cluster.get_expiry_horizon(LANE), horizon);
 }
 
+#[test]
+fn horizon_outlives_the_trimming_of_its_entry_and_the_installation_of_every_member() {
+    let retention = RetentionConfig {
+        history: HistoryPolicy::Discard,
+        log_retention_s: 0.0,
+        snapshot_interval_s: 0.2,
+        checkpoint_interval_s: 0.1,
+        ..RetentionConfig::default()
+    };
+    let settings = Settings { log_cache_mib: 0, ..Topology::default().settings };
+    let topology = Topology {
+        retention,
+        settings,
+        wal_segment_bytes: 16 << 10,
+        ..build_single_lane_topology()
+    };
+    let (mut cluster, old_call, horizon) = start_with_old_id(separate_roles(topology));
+    let kept_call = cluster.submit_uuid_to_lane(LANE, horizon);
+    commit_horizon(&mut cluster, horizon);
+    let horizon_index = cluster.get_committed_entries(LANE).len() as u64;
+    cluster.start_load(Load::default());
+    cluster.wait_until(TIMEOUT, "every member trims the horizon's entry", |cluster| {
+        let mut statuses =
+            get_members(cluster).into_iter().map(|it| cluster.find_member_status(it, LANE));
+        statuses.all(|status| status.is_some_and(|it| it.first_index.0 > horizon_index))
+    });
+    cluster.stop_load();
+    for node in get_members(&cluster) {
+        cluster.wipe_disk(node);
+        cluster.start_node(node);
+        cluster.wait_until(TIMEOUT, "it has all IDs", |it| it.is_full_voter(node));
+        assert_eq!(get_horizon(&cluster, node), horizon);
+    }
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.heal_all();
+    assert_eq!(fetch_retry_status(&mut cluster, old_call), TOO_OLD);
+    let expected = SubmitStatus::Duplicate(cluster.find_position(kept_call).unwrap());
+    assert_eq!(fetch_retry_status(&mut cluster, kept_call), expected);
+}
+
 /// The leader commits a horizon and drops the record, restarts without knowing of that commit, and
 /// leads again while it cannot commit anything.
 #[test]
 fn leader_that_forgot_the_commit_of_a_horizon_does_not_admit_a_dropped_id() {
-    let (mut cluster, call, horizon) = start_with_old_id();
+    let (mut cluster, call, horizon) = start_with_old_id(build_single_lane_topology());
     let [leader, successor, follower] = get_members(&cluster);
     let client = add_client_at(&mut cluster, leader, Default::default());
     cluster.run_for(Duration::from_millis(500));
@@ -127,7 +168,7 @@ fn leader_that_forgot_the_commit_of_a_horizon_does_not_admit_a_dropped_id() {
 
 #[test]
 fn overwritten_horizon_expires_nothing() {
-    let (mut cluster, call, horizon) = start_with_old_id();
+    let (mut cluster, call, horizon) = start_with_old_id(build_single_lane_topology());
     let leader = cluster.get_leader(LANE);
     let client = add_client_at(&mut cluster, leader, Default::default());
     cluster.add_filter(move |envelope| match envelope.message {
@@ -148,7 +189,7 @@ fn overwritten_horizon_expires_nothing() {
 
 #[test]
 fn clock_that_jumps_a_day_ahead_does_not_move_the_horizon() {
-    let (mut cluster, _, horizon) = start_with_old_id();
+    let (mut cluster, _, horizon) = start_with_old_id(build_single_lane_topology());
     commit_horizon(&mut cluster, horizon);
     cluster.step_clock(cluster.get_leader(LANE), Duration::from_millis(DAY_MS));
     cluster.run_for(Duration::from_secs(1));
