@@ -16,11 +16,11 @@ const RESUMPTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// Requires a cluster without faults. Returns the time that delivery took to resume.
 pub fn check_liveness(cluster: &mut Cluster, load: Load, random: &mut Random) -> Duration {
     cluster.stop_load();
-    cluster.wait_until(CONVERGENCE_TIMEOUT, "all damage is found", |cluster| {
+    let scrub_time = cluster.wait_until(CONVERGENCE_TIMEOUT, "all damage is found", |cluster| {
         let nodes = cluster.list_nodes_with_role(Role::Lane);
         !nodes.into_iter().any(|node| cluster.has_unverified_damage(node))
     });
-    cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+    cluster.wait_until_converged(CONVERGENCE_TIMEOUT.saturating_sub(scrub_time));
     cluster.start_load(load);
     // Leadership returns to the preferred leaders after about 3 s.
     let (min_ms, max_ms) = if random.random_bool(0.1) { (2000, 3500) } else { (1, 200) };
@@ -97,9 +97,13 @@ fn check_expired_answers(cluster: &mut Cluster, mut calls: Vec<CallId>) {
     for retry_count in 0.. {
         let too_old = Some(SubmitStatus::Refused(Refusal::TooOld));
         calls.retain(|&call| cluster.get_call(call).status != too_old);
-        let Some(call) = calls.first().map(|&call| cluster.get_call(call)) else { return };
-        assert!(retry_count < 3, "a healthy cluster does not refuse {call:?}");
+        if calls.is_empty() {
+            return;
+        }
         for call in &mut calls {
+            let state = cluster.get_call(*call);
+            let may_repeat = retry_count < 3 && state.status == Some(SubmitStatus::Unknown);
+            assert!(may_repeat, "a healthy cluster does not refuse {state:?}");
             *call = cluster.resubmit_call(*call, cluster.get_call(*call).client);
         }
         cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
