@@ -57,6 +57,7 @@ impl Network {
             regions: REGIONS.map(String::from).into(),
             rtt_ms: Topology::default().get_round_trips_ms(),
             settings: Default::default(),
+            retention: Default::default(),
             proxy: Some(ProxyConfig { address: "127.0.0.1:0".to_owned(), scope: ProxyScope::All }),
             nodes: nodes.collect(),
             lanes: Vec::new(),
