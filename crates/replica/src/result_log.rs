@@ -292,6 +292,60 @@ mod tests {
         assert_eq!(list_unknown_positions(&mut log), [0; 0]);
     }
 
+    /// A read-only file that computes its blocks, in which every position is refused.
+    struct GeneratedFile;
+
+    impl GeneratedFile {
+        fn compute_result(position: u64) -> ResultCode {
+            ResultCode((position % 997 + 1) as u16)
+        }
+    }
+
+    impl DiskFile for GeneratedFile {
+        fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+            let block_index = offset / BLOCK_BYTES as u64;
+            let (records, checksum) = buffer.split_at_mut(BLOCK_BYTES - CHECKSUM_BYTES);
+            let positions = block_index * BLOCK_RECORD_COUNT as u64..;
+            for (record, position) in records.as_chunks_mut().0.iter_mut().zip(positions) {
+                *record = encode_record(Position(position), Self::compute_result(position));
+            }
+            checksum.copy_from_slice(&compute_checksum(records, block_index));
+            Ok(())
+        }
+
+        fn get_length(&self) -> io::Result<u64> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
+        fn set_length(&self, _length: u64) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
+        fn write_at(&self, _bytes: &[u8], _offset: u64) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+
+        fn sync(&self) -> io::Result<()> {
+            Err(ErrorKind::Unsupported.into())
+        }
+    }
+
+    #[test]
+    fn index_stays_bounded_and_results_survive_its_eviction() {
+        let block_count = INDEX_LENGTH_MAX as u64 + 1000;
+        let mut log = ResultLog { block_count, ..ResultLog::new(Arc::new(GeneratedFile)) };
+        let (mut results, mut peak_length) = (Vec::new(), 0);
+        // The first blocks are read again after the eviction.
+        for block_index in (0..block_count).chain(0..1000) {
+            let position = block_index * BLOCK_RECORD_COUNT as u64 + block_index % 300;
+            assert!(log.read_results(Position(position), 1, &mut results).unwrap());
+            assert_eq!(results, [GeneratedFile::compute_result(position)], "position={position}");
+            peak_length = peak_length.max(log.index.len());
+        }
+        assert_eq!(peak_length, INDEX_LENGTH_MAX);
+        assert!(log.index.len() < INDEX_LENGTH_MAX, "the index was never evicted");
+    }
+
     #[test]
     fn damaged_block_becomes_missing() {
         for block_index in [0, 7, 32, 40] {

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::process::Stdio;
 
-use lanecast_client::ClientError;
+use lanecast_client::{ClientError, TailBatch};
 use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, RetentionConfig, Role};
 use lanecast_testbed::cluster::PortReservation;
 use serde_json::Value;
@@ -109,7 +109,7 @@ async fn directory_outlives_its_writer_and_damage_is_named() {
 async fn tail_of_discarded_history_fails_with_the_earliest_position() {
     let retention = build_retention(HistoryPolicy::Discard, "");
     let mut cluster = TestCluster::start_with_options(|it| it.retention = retention).await;
-    trim_first_positions(&cluster).await;
+    let mut calls = trim_first_positions(&cluster).await;
     restart_replicas(&mut cluster);
     let end = cluster.wait_until_replicas_agree(Position(1)).await;
     let (output, message) = run_command(&mut cluster.build_command("tail --no-follow"), 2).await;
@@ -122,13 +122,34 @@ async fn tail_of_discarded_history_fails_with_the_earliest_position() {
     let mut tail = cluster.open_reader(OPERATOR).tail(Position(0));
     while tail.get_next_position() < end {
         match tail.receive().await {
-            Ok(_) => {}
+            Ok(batch) => assert_batch_matches_calls(&batch, &calls),
             Err(ClientError::HistoryUnavailable { position, earliest_position, .. }) => {
                 assert!(position < earliest_position && earliest_position <= end);
                 tail = cluster.open_reader(OPERATOR).tail(earliest_position);
             }
             Err(error) => panic!("{error}"),
         }
+    }
+
+    // The earliest position may be `end`, so only a new transaction is certain to be readable.
+    assert_eq!(tail.receive().await.unwrap().iter().count(), 0);
+    calls.extend(cluster.submit_postings(build_transfers(1, "retained", 1)).await);
+    assert_eq!(calls.last().unwrap().status.get_position(), Some(end));
+    let mut positions = Vec::new();
+    while tail.get_next_position() == end {
+        let batch = tail.receive().await.unwrap();
+        assert_batch_matches_calls(&batch, &calls);
+        positions.extend(batch.iter().map(|(position, ..)| position));
+    }
+    assert_eq!(positions, [end]);
+}
+
+/// Panics unless each transaction in `batch` has the posting and result of the call at its position.
+fn assert_batch_matches_calls(batch: &TailBatch, calls: &[Call]) {
+    for (position, transaction, result) in batch.iter() {
+        let call = calls.iter().find(|call| call.status.get_position() == Some(position));
+        let expected = call.map(|call| (call.posting.as_transaction(), call.result));
+        assert_eq!(Some((transaction, Some(result))), expected, "position={position}");
     }
 }
 

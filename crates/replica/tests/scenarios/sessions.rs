@@ -172,9 +172,9 @@ fn power_loss_at_any_write_changes_no_state_position_or_result() {
         let session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 0);
         cluster.advance_time(200);
         assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 0);
-        let ReplicaStatus { applied, chain_hash, state_digest, .. } =
-            cluster.replica.build_status();
-        ((applied, chain_hash, state_digest), cluster.crash_count)
+        // Snapshot progress is local to a replica, and is not a function of the order.
+        let status = ReplicaStatus { snapshots: Box::default(), ..cluster.replica.build_status() };
+        (status, cluster.crash_count)
     };
     for (interval_round_count, write_count_min) in [(1000, 4), (200, 40)] {
         let (expected, _) = run_cluster(interval_round_count, usize::MAX, 0);

@@ -170,3 +170,17 @@ fn nothing_is_trimmed_while_only_a_minority_holds_the_ids() {
     assert!([leader, node].iter().all(|&it| get_first_index(&cluster, it) <= index), "{cluster}");
     assert_ids_survive(&mut cluster);
 }
+
+/// Two faults exceed what three members tolerate, so only safety is required.
+#[test]
+fn second_data_fault_during_an_id_copy_moves_nothing_acknowledged() {
+    for victim_index in 0..3 {
+        println!("victim_index={victim_index}");
+        let mut cluster = start_cluster(HistoryPolicy::Discard);
+        let members @ [_, _, node] = get_members(&cluster);
+        replace_member(&mut cluster, node, 30);
+        assert!(find_voter_percent(&cluster, node).is_some_and(|percent| percent < 100));
+        cluster.wipe_disk(members[victim_index]);
+        assert_positions_are_stable(&mut cluster);
+    }
+}

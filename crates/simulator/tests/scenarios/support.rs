@@ -170,3 +170,27 @@ pub fn assert_recovery(cluster: &mut Cluster) {
     let hashes: Vec<_> = statuses.map(|status| (status.chain_hash, status.state_digest)).collect();
     assert!(hashes.iter().all(|it| *it == hashes[0]), "the replicas' hashes differ");
 }
+
+/// Ends all faults after more data was lost than the lane tolerates. The lane may stay unavailable,
+/// but a retry of an acknowledged call gets either its original position or none.
+#[track_caller]
+pub fn assert_positions_are_stable(cluster: &mut Cluster) {
+    let calls = cluster.iter_calls().filter(|(_, call)| call.result.is_some());
+    let calls: Vec<_> = calls.map(|(id, call)| (id, call.clone())).collect();
+    assert!(calls.len() >= 100, "only {} calls are acknowledged", calls.len());
+    cluster.heal_all();
+    cluster.run_for(Duration::from_secs(3));
+    cluster.stop_load();
+    cluster.run_for(TIMEOUT);
+    let retries: Vec<_> =
+        calls.iter().map(|(id, call)| cluster.resubmit_call(*id, call.client)).collect();
+    cluster.run_for(TIMEOUT);
+    let answered = retries.iter().filter(|&&retry| cluster.get_call(retry).result.is_some());
+    println!("answered_count={} retry_count={}", answered.count(), retries.len());
+    for ((_, call), retry) in calls.iter().zip(retries) {
+        let status = cluster.get_call(retry).status.filter(|it| it.get_position().is_some());
+        let expected =
+            call.status.and_then(SubmitStatus::get_position).map(SubmitStatus::Duplicate);
+        assert!(status.is_none() || status == expected, "status={status:?} for {call:?}");
+    }
+}
