@@ -75,17 +75,17 @@ The changes after `5471186` were reviewed by reading only.
 | `a852f3f`: a returning leader may stall the order for one tick plus 17 ms | As strict without idle ticks (25 ms), which CI runs. With them the limit is 41 ms. | |
 | `a852f3f`: the pause tests compare the term once, at the end | As strict: terms never fall | |
 | `b91c210`: the throttle's unit test expects 150 attempts instead of 400, and 1,100 more positions before the limit ends | As strict: exact values of a gain of 1.5 instead of 4. The stall and overload tests keep their bounds. | |
-| `334ba02`: `power_loss_at_any_write_changes_no_state_position_or_result` replaces the crash test of the result log | Stricter in its faults: torn writes remain, and power losses and snapshot writes are added. Slightly looser in its comparison, which omits `head_position`, `state_machine`, `differing_peers` and `halt_reason`. | Open: compare them again |
-| `334ba02`: the result log's read-back test | **Loosened**: it no longer limits the index to 4 entries or asserts its size. The log has 41 blocks, so it never reaches `INDEX_LENGTH_MAX`. | Open: test the eviction |
+| `334ba02`: `power_loss_at_any_write_changes_no_state_position_or_result` replaces the crash test of the result log | Stricter in its faults: torn writes remain, and power losses and snapshot writes are added. Slightly looser in its comparison, which omits `head_position`, `state_machine`, `differing_peers` and `halt_reason`. | Restored: it compares the whole status except `snapshots` |
+| `334ba02`: the result log's read-back test | **Loosened**: it no longer limits the index to 4 entries or asserts its size. The log has 41 blocks, so it never reaches `INDEX_LENGTH_MAX`. | Restored: `index_stays_bounded_and_results_survive_its_eviction` reaches the limit |
 | `334ba02`: a damaged result block is missing instead of an error; a replica may stop on an injected I/O error in random runs | As strict: no wrong result is accepted, and the error is the one that lane nodes may stop on | |
-| `9ba42f1`, `937f5ec`: in random runs, a node counts as lost until its scrub and its copy of IDs have ended | **Loosened** in coverage: these nodes use up the budget of data faults for longer. A majority that loses data may stop the order, but safety is not tested there either. | Open: a scripted second data fault during a scrub or a copy |
+| `9ba42f1`, `937f5ec`: in random runs, a node counts as lost until its scrub and its copy of IDs have ended | **Loosened** in coverage: these nodes use up the budget of data faults for longer. A majority that loses data may stop the order, but safety is not tested there either. | Two scripted scenarios wipe a disk during a scrub and during an ID copy, with one seed each. No acknowledged position changes. The lane recovers in the copy scenario and answers no retry in the scrub scenario. |
 | `9ba42f1`: the liveness phase first waits until all damage is found | **Loosened**: such a run has 10 s for the scrub and then 10 s to converge, instead of 10 s in all | Open: one deadline for both |
 | `9ba42f1`: `damaged_or_missing_index_file_is_rebuilt` replaces the index file's test; the fuzz target `wal_cold_files` takes over index files | As strict: five kinds of damage instead of one, and the read must now succeed. The damage precedes the open instead of following it. | |
 | `06a9e7a`: `corruption.rs` damages the open segment instead of the first, and a transaction in every file that holds it | As strict. The index file's test is stricter: it demands the log line of the rebuild. | |
 | `cbca727`: the liveness phase does not demand delivery of a call whose ID has expired | As strict for other IDs. Only the quarter of the runs with expiry is affected, and an oracle checks that each `too_old` verdict is below the horizon. | |
 | `afaa0c0`: a retry of an expired ID is repeated up to 3 times until it is `too_old` | **Loosened**: the first retry had to be `too_old`. Any status is now repeated, although only `unknown` is justified. Stricter for an ID that expires during the retry, which was unchecked. | Open: repeat only `unknown` for an ID that had already expired |
 | `0613105`: the archive's cluster tests start with 20 tx/s until the logs are trimmed | Stricter: the writer is still killed at 3,000 tx/s, and the logs are now certainly trimmed | |
-| `0613105`: the cluster test of discarded history | **Loosened**: 20 tx/s with 200-byte memos instead of 3,000 tx/s with 8,000. No tail runs during the load, the replicas restart first, and the test passes without reading if the earliest position is the end. | Open. Only the simulator has tails during trimming. |
+| `0613105`: the cluster test of discarded history | **Loosened**: 20 tx/s with 200-byte memos instead of 3,000 tx/s with 8,000. No tail runs during the load, the replicas restart first, and the test passes without reading if the earliest position is the end. | Restored in part: it reads at least one transaction, and compares each with its call. Open: the load is still light, and only the simulator has tails during trimming. |
 | `95ccefc`: the archive's reported failure must clear within 2 s instead of at once | Looser in time; stricter in covering every replica instead of one | |
 | `daa9223`, `937f5ec`: the checker and the disk oracle accept a log that continues a snapshot or a checkpoint | As strict: a gap after the start is still a violation, and the oracle compares each checkpoint with the committed log | |
 | `7d22387`, `c629b74`, `747492b`, `f6b234a`, `44320fa`, `7663200`, and the rest of `cbca727`, `334ba02`, `95ccefc` and `937f5ec` | As strict or stricter: changed interfaces and formats, added faults and checks | Each seed now draws a different run |
