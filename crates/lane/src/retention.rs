@@ -2,7 +2,7 @@
 //!
 //! An entry may go once snapshots in two regions cover it, and the archive holds it if there is one.
 //! Each region counts with its most advanced replica, so one that has stopped holds nothing back.
-//! Only a replica that catches up from a snapshot does, for as long as it renews its hold.
+//! A replica that catches up from a snapshot or is briefly behind does, while it renews its hold.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
