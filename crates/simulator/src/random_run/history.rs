@@ -54,11 +54,20 @@ pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
         });
     }
     let (replica, mut from) = (choose_replica(cluster, random), Position(0));
+    // Until then the replica refuses the tail as `Unavailable`, and a client would use another one.
+    let backfill_time = cluster.wait_until(TAIL_TIMEOUT, "the results are backfilled", |cluster| {
+        let status = cluster.find_replica(replica).expect("every node runs").build_status();
+        status.snapshots.missing_result_block_count == 0
+    });
     loop {
         let tail = cluster.open_tail(replica, ClientId::OPERATOR, from);
-        cluster.wait_until(TAIL_TIMEOUT, "the tail ends", |cluster| {
-            cluster.get_tail(tail).position >= end || cluster.get_tail(tail).error.is_some()
-        });
+        cluster.wait_until(
+            TAIL_TIMEOUT.saturating_sub(backfill_time),
+            "the tail ends",
+            |cluster| {
+                cluster.get_tail(tail).position >= end || cluster.get_tail(tail).error.is_some()
+            },
+        );
         match cluster.get_tail(tail).error {
             None => return,
             Some(ErrorKind::HistoryUnavailable { earliest_position })
