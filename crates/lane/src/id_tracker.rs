@@ -31,7 +31,8 @@ impl IdTracker {
     ) {
         let LaneCheckpoint { lane, totals, ref headers, .. } = *checkpoint;
         let last_index = totals.last_batch_index;
-        if last_index <= self.recovered_index {
+        // The entry that states the position of a pending skip may be among those replaced.
+        if last_index <= self.recovered_index && !self.is_skip_pending() {
             return;
         }
         self.recovered_index = last_index;
@@ -63,6 +64,8 @@ impl IdTracker {
             self.last_skipped = None;
         }
         for &(index, first_position) in positions.filter(|item| item.0 > self.recovered_index) {
+            // The store would otherwise claim the skipped IDs, and tell peers that there are none.
+            assert!(!self.is_skip_pending(), "lane={lane} inserts index={index} before a gap");
             let Some(Entry { batch, .. }) =
                 self.unpositioned.pop_front_if(|old| old.index == index)
             else {
@@ -78,5 +81,39 @@ impl IdTracker {
     /// Iterates over the committed batches for which no insert has been issued.
     pub fn iter_unpositioned(&self) -> impl Iterator<Item = &Entry> {
         self.unpositioned.iter()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{Checkpoint, CommittedTotals, LaneId, Round, Term};
+
+    use super::*;
+
+    /// Returns a checkpoint whose last batch is at index 7 and round 7.
+    fn build_checkpoint(positioned_round: u64) -> LaneCheckpoint {
+        let (index, round) = (LogIndex(7), Round(7));
+        let checkpoint = Checkpoint { round: Round(positioned_round), position: Position(50) };
+        LaneCheckpoint {
+            lane: LaneId(0),
+            point: Default::default(),
+            voters: Default::default(),
+            voters_index: LogIndex(0),
+            totals: CommittedTotals { checkpoint, last_batch_index: index, ..Default::default() },
+            headers: vec![BatchHeader { term: Term(1), index, round, count: 1 }],
+        }
+    }
+
+    #[test]
+    fn second_checkpoint_records_the_gap_that_the_first_left_pending() {
+        let (mut tracker, mut commands) = (IdTracker::new(LogIndex(0)), Vec::new());
+        tracker.handle_checkpoint(&build_checkpoint(6), &mut commands);
+        assert!(tracker.is_skip_pending() && commands.is_empty());
+        tracker.handle_checkpoint(&build_checkpoint(8), &mut commands);
+        assert!(!tracker.is_skip_pending());
+        assert!(matches!(
+            commands[..],
+            [IdCommand::Skip { last_index: LogIndex(7), end: Position(50), .. }]
+        ));
     }
 }

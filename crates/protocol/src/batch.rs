@@ -11,7 +11,7 @@ use prefetch_index::prefetch_index;
 use crate::{ClientId, DecodeError};
 
 const RECORD_HEADER_BYTES: usize = 7;
-/// Iteration prefetches this many bytes per record, at this distance; see `journal/cpu-cost.md`.
+/// Iteration prefetches this many bytes per record, at this distance; see `journal/client-cutoff.md`.
 const PREFETCH_BYTES: usize = 320;
 const PREFETCH_DISTANCE_BYTES: usize = 2048;
 const CACHE_LINE_BYTES: usize = 64;
