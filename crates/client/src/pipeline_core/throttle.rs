@@ -48,6 +48,11 @@ impl Throttle {
                 .map_or((PROBE_CREDIT, now + PROBE_INTERVAL), |it| (it.credit, it.probe_time));
             let covers_first_attempts = refusal == Refusal::Busy;
             self.0 = Some(Limit { credit, refused_at: now, probe_time, covers_first_attempts });
+        } else if let (Refusal::Unavailable | Refusal::DiskFull, Some(limit)) =
+            (refusal, &mut self.0)
+        {
+            // A lane without a leader stalls the order, which explains the earlier refusals too.
+            limit.covers_first_attempts = false;
         }
     }
 
