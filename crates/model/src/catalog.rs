@@ -369,7 +369,8 @@ const SIMULATION: &[Configuration] = &[
     },
     Configuration {
         name: "five_random_old_disk",
-        search: FIVE_MEMBER_SEARCH,
+        // The faults leave few executions in which a skip beats a batch.
+        search: Search::Simulation { step_count: 2_000_000 },
         member_count: 5,
         budget: Budget { wipes: 1, promotion_steps: 2, ..RANDOM_OLD_DISK.budget },
         second_faulty_disk: Some(NodeId(0)),
