@@ -79,11 +79,11 @@ The changes after `5471186` were reviewed by reading only.
 | `334ba02`: the result log's read-back test | **Loosened**: it no longer limits the index to 4 entries or asserts its size. The log has 41 blocks, so it never reaches `INDEX_LENGTH_MAX`. | Restored: `index_stays_bounded_and_results_survive_its_eviction` reaches the limit |
 | `334ba02`: a damaged result block is missing instead of an error; a replica may stop on an injected I/O error in random runs | As strict: no wrong result is accepted, and the error is the one that lane nodes may stop on | |
 | `9ba42f1`, `937f5ec`: in random runs, a node counts as lost until its scrub and its copy of IDs have ended | **Loosened** in coverage: these nodes use up the budget of data faults for longer. A majority that loses data may stop the order, but safety is not tested there either. | Two scripted scenarios wipe a disk during a scrub and during an ID copy, with one seed each. No acknowledged position changes. The lane recovers in the copy scenario and answers no retry in the scrub scenario. |
-| `9ba42f1`: the liveness phase first waits until all damage is found | **Loosened**: such a run has 10 s for the scrub and then 10 s to converge, instead of 10 s in all | Open: one deadline for both |
+| `9ba42f1`: the liveness phase first waits until all damage is found | **Loosened**: such a run has 10 s for the scrub and then 10 s to converge, instead of 10 s in all | Restored: one deadline for both |
 | `9ba42f1`: `damaged_or_missing_index_file_is_rebuilt` replaces the index file's test; the fuzz target `wal_cold_files` takes over index files | As strict: five kinds of damage instead of one, and the read must now succeed. The damage precedes the open instead of following it. | |
 | `06a9e7a`: `corruption.rs` damages the open segment instead of the first, and a transaction in every file that holds it | As strict. The index file's test is stricter: it demands the log line of the rebuild. | |
 | `cbca727`: the liveness phase does not demand delivery of a call whose ID has expired | As strict for other IDs. Only the quarter of the runs with expiry is affected, and an oracle checks that each `too_old` verdict is below the horizon. | |
-| `afaa0c0`: a retry of an expired ID is repeated up to 3 times until it is `too_old` | **Loosened**: the first retry had to be `too_old`. Any status is now repeated, although only `unknown` is justified. Stricter for an ID that expires during the retry, which was unchecked. | Open: repeat only `unknown` for an ID that had already expired |
+| `afaa0c0`: a retry of an expired ID is repeated up to 3 times until it is `too_old` | **Loosened**: the first retry had to be `too_old`. Any status is now repeated, although only `unknown` is justified. Stricter for an ID that expires during the retry, which was unchecked. | Restored: only `unknown` is repeated |
 | `0613105`: the archive's cluster tests start with 20 tx/s until the logs are trimmed | Stricter: the writer is still killed at 3,000 tx/s, and the logs are now certainly trimmed | |
 | `0613105`: the cluster test of discarded history | **Loosened**: 20 tx/s with 200-byte memos instead of 3,000 tx/s with 8,000. No tail runs during the load, the replicas restart first, and the test passes without reading if the earliest position is the end. | Restored in part: it reads at least one transaction, and compares each with its call. Open: the load is still light, and only the simulator has tails during trimming. |
 | `95ccefc`: the archive's reported failure must clear within 2 s instead of at once | Looser in time; stricter in covering every replica instead of one | |
@@ -99,9 +99,14 @@ allows one tick plus 17 ms, which is the same bound without idle ticks.
 With the default restored, the stall test then exposed an [overshoot of the client's throttle](overload.md), which was fixed.
 In seed 501, a backlog of expired IDs earned no credit and left at 80 per second. Permanent refusals now earn credit.
 
-**Open:** on a busy machine, `lane_without_a_majority_refuses_promptly_and_recovers` failed in 3 of 4 runs: some calls of the
+On a busy machine, `lane_without_a_majority_refuses_promptly_and_recovers` failed in 3 of 4 runs: some calls of the
 stopped lanes ended as `busy` instead of `unavailable`. In the run that was traced, one client's throttle refused 9 calls
 2.01 to 2.03 s after the fault. Wrong guess: ending the throttle after 750 ms instead of 1 s still failed in 1 of 3 runs.
+Reporting a leader's `busy` as a stall did not cure it either. The throttle now stops covering first attempts at the first
+`unavailable`.
+
+**Not reviewed:** a random run's last tail now waits for the replica's backfill of results, within the tail's own timeout.
+The replica refuses a tail as `Unavailable` until then, which failed about 1 seed in 3,000.
 
 The CPU-limited runs have not passed reliably, and have not been run on an idle machine:
 

@@ -55,3 +55,11 @@ other for ever. Indexes decide whether a donor holds a gap.
 One release run on a busy AMD EPYC virtual machine copied 20 million IDs between two indexes in one process, from
 7 cached runs. A chunk took 0.5 ms to export and 1.1 ms to stage. Writing the run took 20.6 s, which is its pacing.
 One chunk per round trip limits a lane to 550,000 IDs/s at 30 ms and 205,000 at 80 ms (derived).
+
+## A lost gap
+
+Seeds 25222, 56903 and 62867 of 100,000 failed, the second with a voter that lacked an ID. In the one that was
+traced, a member installed a checkpoint whose last batch had no position yet, so its gap was pending. A second
+checkpoint with the same last batch replaced the entry that stated the position, and was ignored as already known.
+The member never recorded the gap, claimed the IDs, and served an empty chunk to a peer. The second checkpoint now
+records it, and an insert before a pending gap stops the node. All three seeds pass.
