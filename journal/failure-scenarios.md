@@ -103,7 +103,7 @@ On a busy machine, `lane_without_a_majority_refuses_promptly_and_recovers` faile
 stopped lanes ended as `busy` instead of `unavailable`. In the run that was traced, one client's throttle refused 9 calls
 2.01 to 2.03 s after the fault. Wrong guess: ending the throttle after 750 ms instead of 1 s still failed in 1 of 3 runs.
 Reporting a leader's `busy` as a stall did not cure it either. The throttle now stops covering first attempts at the first
-`unavailable`.
+`unavailable`, in a client that does not retry; doing so in all clients failed the simulated stall test.
 
 **Not reviewed:** a random run's last tail now waits for the replica's backfill of results, within the tail's own timeout.
 The replica refuses a tail as `Unavailable` until then, which failed about 1 seed in 3,000.

@@ -234,6 +234,12 @@ impl PipelineCore {
         for (attempt, status) in statuses {
             if let SubmitStatus::Refused(refusal) = status {
                 self.throttle.record_refusal(now, refusal);
+                // Without retries, a held call would end as `busy` instead of with its lane's refusal.
+                if !self.options.retry_refusals
+                    && matches!(refusal, Refusal::Unavailable | Refusal::DiskFull)
+                {
+                    self.throttle.record_unavailable_lane();
+                }
             }
             self.calls.handle_status(attempt, status, retry);
         }

@@ -48,12 +48,13 @@ impl Throttle {
                 .map_or((PROBE_CREDIT, now + PROBE_INTERVAL), |it| (it.credit, it.probe_time));
             let covers_first_attempts = refusal == Refusal::Busy;
             self.0 = Some(Limit { credit, refused_at: now, probe_time, covers_first_attempts });
-        } else if let (Refusal::Unavailable | Refusal::DiskFull, Some(limit)) =
-            (refusal, &mut self.0)
-        {
-            // A lane without a leader stalls the order, which explains the earlier refusals too.
-            limit.covers_first_attempts = false;
         }
+    }
+
+    /// Lets first attempts leave. A lane without a leader stalls the order, which explains the
+    /// earlier refusals too.
+    pub fn record_unavailable_lane(&mut self) {
+        self.0.iter_mut().for_each(|limit| limit.covers_first_attempts = false);
     }
 
     /// Starts a limit if `call_count` calls have waited for up to `age`. Sent at once, most of them

@@ -24,9 +24,9 @@ use crate::stream::StreamCursor;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const HOLD_INTERVAL: Duration = Duration::from_millis(100);
-/// A replica that is less far behind holds the lanes' logs, so that a short `log_retention_s` does not
+/// A replica that is this far behind holds the lanes' logs, so that a short `log_retention_s` does not
 /// turn a change of source into a snapshot transfer.
-const BRIEF_LAG_MAX: Duration = Duration::from_secs(2);
+const BRIEF_LAG: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_secs(2);
 
 pub(super) struct Snapshots {
     pub producer: Producer,
@@ -349,7 +349,7 @@ impl<S: StateMachine> Replica<S> {
             self.send_to_lanes(&report, outbox);
         }
         let lag = self.measure_lag().get_duration();
-        let is_briefly_behind = (2 * self.round_duration..BRIEF_LAG_MAX).contains(&lag);
+        let is_briefly_behind = BRIEF_LAG.contains(&lag);
         let is_holding = is_briefly_behind || self.snapshots.fetcher.is_holding_logs(now);
         if self.snapshots.next_hold.map_or(is_holding, |time| now >= time) {
             self.snapshots.next_hold = is_holding.then_some(now + HOLD_INTERVAL);
