@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanecast_node::Gateway;
+use lanecast_gateway::Gateway;
 use lanecast_protocol::*;
 
 use crate::input::{CONFIG, build_batch, build_tagged_chunk, join_chunks, split_tagged_chunks};

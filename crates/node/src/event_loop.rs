@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanecast_gateway::Gateway;
 use lanecast_lane::{Effects, LaneHost, LaneRecovery};
 use lanecast_merge::Aggregator;
 use lanecast_protocol::{
@@ -11,9 +12,9 @@ use lanecast_protocol::{
 use lanecast_replica::{connect_new_standby_peers, connect_standby_peers};
 use lanecast_transport::{Bus, BusHandle, read_clock};
 
+use crate::NodeError;
 use crate::lane_workers::StorageWorkers;
 use crate::timer::Timer;
-use crate::{Gateway, NodeError};
 
 /// The shortest interval between two passes of a gateway over its sockets. The thread sleeps, so that
 /// a frame from one of its hundreds of clients does not cost a wake-up; see `journal/peak-load.md`.

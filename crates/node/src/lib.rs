@@ -2,7 +2,6 @@
 
 mod error;
 mod event_loop;
-mod gateway;
 mod lane_disk_work;
 mod lane_recovery;
 mod lane_workers;
@@ -11,7 +10,6 @@ mod stopped_node;
 mod timer;
 
 pub use error::NodeError;
-pub use gateway::Gateway;
 pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes};
 pub use process::{NodeOptions, run_node};

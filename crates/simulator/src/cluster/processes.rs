@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanecast_gateway::Gateway;
 use lanecast_lane::LaneHost;
 use lanecast_merge::Aggregator;
-use lanecast_node::{Gateway, NodeError, StorageOptions, recover_lanes};
+use lanecast_node::{NodeError, StorageOptions, recover_lanes};
 use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, Role, Timestamp};
 use lanecast_replica::Forwarder;
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};

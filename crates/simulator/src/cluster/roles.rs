@@ -4,9 +4,9 @@ use std::mem;
 use std::time::Duration;
 
 use lanecast_archive::ArchiveReply;
+use lanecast_gateway::Gateway;
 use lanecast_lane::{Effects, LaneHost};
 use lanecast_merge::Aggregator;
-use lanecast_node::Gateway;
 use lanecast_protocol::{
     Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, Round, Timestamp,
 };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanecast_node::Gateway;
+use lanecast_gateway::Gateway;
 use lanecast_protocol::*;
 
 const CLUSTER_FILE: &str = r#"

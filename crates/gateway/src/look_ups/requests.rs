@@ -11,7 +11,7 @@ use lanecast_protocol::{
 
 use super::{Answer, LookUp};
 use crate::Gateway;
-use crate::gateway::quotas::compute_retry_after_ms;
+use crate::quotas::compute_retry_after_ms;
 
 /// A look-up is answered after this long with what is known by then.
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -68,7 +68,7 @@ fn split_ids(batch: &Batch, routers: &[LaneRouter]) -> Vec<Part> {
 }
 
 impl Gateway {
-    pub(in crate::gateway) fn handle_look_up(
+    pub(crate) fn handle_look_up(
         &mut self,
         now: Timestamp,
         session: SessionId,
@@ -88,7 +88,7 @@ impl Gateway {
     }
 
     /// A round is complete only once every lane has closed it, so any one lane bounds the head.
-    pub(in crate::gateway) fn handle_head_request(
+    pub(crate) fn handle_head_request(
         &mut self,
         now: Timestamp,
         session: SessionId,
