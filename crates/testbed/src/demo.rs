@@ -46,6 +46,10 @@ pub fn build_demo_workload(core_count: usize, directory: &Path) -> Result<Worklo
             target: Some(Target::LaneLeader(None)),
             duration_ms: Some(PAUSE_MS),
             delay_ms: None,
+            stop_ms: None,
+            run_ms: None,
+            busy_loop_count: None,
+            megabytes_per_s: None,
         }],
     };
     let usable_bytes = measure_free_bytes(directory)? / 2;

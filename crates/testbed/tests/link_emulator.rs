@@ -180,6 +180,22 @@ fn throttle_limits_the_sum_of_all_connections_to_a_node() {
 }
 
 #[test]
+fn bandwidth_limit_applies_to_what_the_node_sends() {
+    const BYTES_PER_S: u64 = 2_000_000;
+    let mut network = Network::start(Duration::ZERO);
+    let (mut source, destination) = network.connect_hosts(EAST_NODE, OTHER_EAST_NODE);
+    let command =
+        Command::LimitBandwidth { node: EAST_NODE.0.to_owned(), bytes_per_s: BYTES_PER_S };
+    assert_eq!(network.emulator.execute_command(command), Reply::Done);
+    let (bytes, start) = (&generate_bytes(BYTES_PER_S as usize), Instant::now());
+    thread::scope(|scope| {
+        scope.spawn(move || source.write_all(bytes).unwrap());
+        assert_received(&destination, bytes);
+    });
+    assert!(start.elapsed() >= Duration::from_millis(900), "elapsed={:?}", start.elapsed());
+}
+
+#[test]
 fn delays_the_handshake_and_each_direction() {
     let network = Network::start(Duration::ZERO);
     let start = Instant::now();

@@ -9,13 +9,17 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
-use lanecast_protocol::{ClusterConfig, NodeId};
+use lanecast_protocol::{ClusterConfig, NodeId, Role};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tokio::sync::Mutex;
+use tokio::task::JoinHandle;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::estimate_data_bytes;
 use super::rolling_restart::restart_node;
 use super::targets::{list_status_roles, select_nodes};
-use crate::cluster::{LocalCluster, OPERATOR_NAME, RestoreMode, VolumeKind};
+use crate::cluster::{CpuStarvation, LocalCluster, OPERATOR_NAME, RestoreMode, VolumeKind};
 use crate::link_emulator::{Command, IsolationTarget};
 use crate::load::clock::{MILLISECOND, RunClock, RunTime, SECOND, convert_from_seconds};
 use crate::load::{LoadGenerator, OperatorLog, build_interest_run};
@@ -32,17 +36,25 @@ const IMAGE_SPARE_BYTES: u64 = 1 << 30;
 pub struct EventOutcome {
     /// The events that were carried out, in the workload's order.
     pub records: Vec<EventRecord>,
+    /// One element per record.
+    pub leader_change_counts: Vec<Option<u64>>,
     pub operator_logs: Vec<OperatorLog>,
     pub violations: Vec<String>,
 }
 
+/// An event that was carried out, and the task that counts its elections.
+type CountedRecord = (EventRecord, JoinHandle<Option<u64>>);
+
 struct EventRunner<'a> {
+    seed: u64,
     cluster: &'a RefCell<LocalCluster>,
     config: Arc<ClusterConfig>,
     generator: &'a LoadGenerator,
     clock: RunClock,
     phases: Window,
     faulty_nodes: RefCell<Vec<NodeId>>,
+    /// The faulty nodes that would not answer a status request until its timeout.
+    paused_nodes: RefCell<Vec<NodeId>>,
     /// Locked during an interest run, so that business dates are ordered as they were chosen.
     interest_runs: Mutex<Vec<OperatorLog>>,
 }
@@ -71,18 +83,28 @@ pub fn prepare_backups(workload: &Workload, cluster: &LocalCluster) -> Result<()
     cluster.get_config().nodes.iter().try_for_each(|node| cluster.back_up_node(&node.name))
 }
 
-/// Runs `events` at their times within `phases`, and returns once all are undone.
+/// Runs the events of `workload` at their times within `phases`, and returns once all are undone.
 pub async fn run_events(
-    events: &[Event],
+    workload: &Workload,
     cluster: &RefCell<LocalCluster>,
     generator: &LoadGenerator,
     clock: RunClock,
     phases: Window,
 ) -> EventOutcome {
     let config = cluster.borrow().get_config().clone();
-    let (faulty_nodes, interest_runs) = Default::default();
-    let runner =
-        EventRunner { cluster, config, generator, clock, phases, faulty_nodes, interest_runs };
+    let (events, seed) = (&workload.events, workload.seed);
+    let (faulty_nodes, paused_nodes, interest_runs) = Default::default();
+    let runner = EventRunner {
+        seed,
+        cluster,
+        config,
+        generator,
+        clock,
+        phases,
+        faulty_nodes,
+        paused_nodes,
+        interest_runs,
+    };
     let results = join_all(events.iter().map(async |event| {
         let mut records = Vec::new();
         (runner.run_event(event, &mut records).await, records)
@@ -93,7 +115,10 @@ pub async fn run_events(
         ..EventOutcome::default()
     };
     for (index, (event, (result, records))) in events.iter().zip(results).enumerate() {
-        outcome.records.extend(records);
+        for (record, leader_change_count) in records {
+            outcome.records.push(record);
+            outcome.leader_change_counts.push(leader_change_count.await.ok().flatten());
+        }
         if let Err(error) = result {
             outcome.violations.push(format!(
                 "coverage: events[{index}] with action={} did not fire as specified: {error:#}",
@@ -106,30 +131,62 @@ pub async fn run_events(
 
 impl EventRunner<'_> {
     /// Appends to `records` what was carried out, even if the event then fails.
-    async fn run_event(&self, event: &Event, records: &mut Vec<EventRecord>) -> Result<()> {
+    async fn run_event(&self, event: &Event, records: &mut Vec<CountedRecord>) -> Result<()> {
         self.clock.sleep_until(self.phases.start + convert_from_seconds(event.at_s)).await;
         let target = event.target.as_ref().unwrap_or(&Target::All);
+        let election_count = self.fetch_election_count().await;
         let record = match event.action {
             Action::RollingRestart => return self.restart_nodes(event, target, records).await,
             Action::InterestRun => self.run_interest().await?,
             Action::RestartClients => self.restart_clients(event, target).await,
             _ => self.run_node_fault(event, target).await?,
         };
-        records.push(record);
+        records.push(self.start_election_count(record, election_count));
         Ok(())
+    }
+
+    /// Returns the elections so far, if any lane node answers.
+    fn fetch_election_count(&self) -> impl Future<Output = Option<u64>> + use<> {
+        let reader = self.cluster.borrow().get_status_reader().clone();
+        let skipped_nodes = self.paused_nodes.borrow().clone();
+        async move {
+            let status = reader.fetch_cluster_status(&[Role::Lane], &skipped_nodes).await;
+            (!status.answers.is_empty()).then(|| status.count_elections())
+        }
+    }
+
+    /// Counts the elections beyond `first_count` once `record` has settled, or the phases end.
+    fn start_election_count(&self, record: EventRecord, first_count: Option<u64>) -> CountedRecord {
+        let (clock, last_count) = (self.clock, self.fetch_election_count());
+        let end = record.get_unhealthy_window().end.min(self.phases.end);
+        let task = tokio::spawn(async move {
+            clock.sleep_until(end).await;
+            Some(last_count.await?.saturating_sub(first_count?))
+        });
+        (record, task)
     }
 
     async fn restart_nodes(
         &self,
         event: &Event,
         target: &Target,
-        records: &mut Vec<EventRecord>,
+        records: &mut Vec<CountedRecord>,
     ) -> Result<()> {
         let (ids, _) = self.claim_nodes(target).await?;
         let downtime = event.duration_ms.unwrap_or(0) * MILLISECOND;
         for node in self.config.nodes.iter().filter(|node| ids.contains(&node.id)) {
-            restart_node(self.cluster, node, self.clock, downtime, self.phases.end, records)
-                .await?;
+            let (election_count, mut record) = (self.fetch_election_count().await, None);
+            let result = restart_node(
+                self.cluster,
+                node,
+                self.clock,
+                downtime,
+                self.phases.end,
+                &mut record,
+            )
+            .await;
+            records.extend(record.map(|record| self.start_election_count(record, election_count)));
+            result?;
         }
         self.faulty_nodes.borrow_mut().retain(|id| !ids.contains(id));
         Ok(())
@@ -180,14 +237,14 @@ impl EventRunner<'_> {
     async fn run_node_fault(&self, event: &Event, target: &Target) -> Result<EventRecord> {
         let (ids, nodes) = self.claim_nodes(target).await?;
         let start = self.clock.read_time();
-        let injection = self.set_fault(event, &nodes, true);
-        if injection.is_ok() {
-            let end = event.duration_ms.map(|duration_ms| start + duration_ms * MILLISECOND);
-            self.clock.sleep_until(end.unwrap_or(self.phases.end)).await;
-        }
+        let planned_end = event.duration_ms.map(|duration_ms| start + duration_ms * MILLISECOND);
+        let planned_end = planned_end.unwrap_or(self.phases.end);
+        self.paused_nodes.borrow_mut().extend(ids.iter().filter(|_| event.action == Action::Pause));
+        let injection = self.hold_fault(event, &nodes, planned_end).await;
         let end = self.clock.read_time();
         let removal = self.set_fault(event, &nodes, false);
         self.faulty_nodes.borrow_mut().retain(|id| !ids.contains(id));
+        self.paused_nodes.borrow_mut().retain(|id| !ids.contains(id));
         injection.and(removal)?;
 
         let is_group = matches!(target, Target::All | Target::Region(_) | Target::Replicas(_));
@@ -200,6 +257,48 @@ impl EventRunner<'_> {
             banks: isolated_region.map_or(AffectedBanks::None, AffectedBanks::Region),
             period: start..end,
         })
+    }
+
+    /// Injects the fault of `event` into `nodes`, and returns at `end`.
+    async fn hold_fault(&self, event: &Event, nodes: &[String], end: RunTime) -> Result<()> {
+        let mut starvations = Vec::new();
+        match (event.stop_ms.zip(event.run_ms), event.busy_loop_count) {
+            (Some((stop_ms, run_ms)), _) => {
+                let stutters =
+                    nodes.iter().map(|node| self.stutter_node(node, stop_ms, run_ms, end));
+                return join_all(stutters).await.into_iter().collect();
+            }
+            (_, Some(busy_loop_count)) => {
+                for node in nodes {
+                    let pid = self.cluster.borrow().get_node_pid(node)?;
+                    starvations.push(CpuStarvation::start(pid, busy_loop_count)?);
+                }
+            }
+            (None, None) => self.set_fault(event, nodes, true)?,
+        }
+        self.clock.sleep_until(end).await;
+        Ok(())
+    }
+
+    /// Stops and resumes `node` until `end`, independently of all other nodes.
+    async fn stutter_node(
+        &self,
+        node: &str,
+        [stop_min_ms, stop_max_ms]: [u32; 2],
+        run_ms: u32,
+        end: RunTime,
+    ) -> Result<()> {
+        let mut random = SmallRng::seed_from_u64(xxh3_64_with_seed(node.as_bytes(), self.seed));
+        let sleep_for =
+            |duration| self.clock.sleep_until(end.min(self.clock.read_time() + duration));
+        while self.clock.read_time() < end {
+            self.cluster.borrow().pause_node(node)?;
+            sleep_for(random.random_range(stop_min_ms * MILLISECOND..=stop_max_ms * MILLISECOND))
+                .await;
+            self.cluster.borrow().resume_node(node)?;
+            sleep_for(run_ms * MILLISECOND).await;
+        }
+        Ok(())
     }
 
     fn find_region_index(&self, target: &Target) -> Option<usize> {
@@ -249,6 +348,12 @@ impl EventRunner<'_> {
                 let delay_ms = event.delay_ms.filter(|_| enabled).unwrap_or(0).into();
                 cluster.control_links(&Command::Slow { node: node.clone(), delay_ms }).map(drop)
             }
+            (Action::LimitBandwidth, _) => {
+                let megabytes_per_s = event.megabytes_per_s.filter(|_| enabled).unwrap_or(0.0);
+                let (node, bytes_per_s) = (node.clone(), (megabytes_per_s * 1e6) as u64);
+                cluster.control_links(&Command::LimitBandwidth { node, bytes_per_s }).map(drop)
+            }
+            (Action::Stutter | Action::StarveCpu, false) => Ok(()),
             (Action::Isolate, _) => {
                 let target = IsolationTarget::Node(node.clone());
                 cluster.control_links(&Command::Isolate { target, enabled }).map(drop)

@@ -178,8 +178,7 @@ async fn run_load(
         anyhow::Ok(ResourceSample { role_loads, ..sample })
     };
     let load = async {
-        let events =
-            events::run_events(&workload.events, &cluster, &generator, clock, phases.clone());
+        let events = events::run_events(workload, &cluster, &generator, clock, phases.clone());
         let (events, first_sample, last_sample) = tokio::try_join!(
             async { Ok(events.await) },
             take_sample(phases.start),
@@ -219,6 +218,7 @@ async fn run_load(
         drained_at,
         load,
         events: events.records,
+        event_leader_change_counts: events.leader_change_counts,
         samples,
         leader_change_count: count_since_start(ClusterStatus::count_elections),
         false_suspicion_count: count_since_start(ClusterStatus::count_false_suspicions),

@@ -13,7 +13,7 @@ use crate::workload::Action;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Stops `node`, starts it after `downtime`, and waits until it is ready. Appends to `records` if the
+/// Stops `node`, starts it after `downtime`, and waits until it is ready. Sets `record` if the
 /// node was stopped. Fails if it is not ready before `load_end`, because the rest would be untested.
 pub async fn restart_node(
     cluster: &RefCell<LocalCluster>,
@@ -21,7 +21,7 @@ pub async fn restart_node(
     clock: RunClock,
     downtime: RunTime,
     load_end: RunTime,
-    records: &mut Vec<EventRecord>,
+    record: &mut Option<EventRecord>,
 ) -> Result<()> {
     let (name, start) = (&node.name, clock.read_time());
     cluster.borrow_mut().terminate_node(name)?;
@@ -30,7 +30,7 @@ pub async fn restart_node(
     }
     clock.sleep_until(clock.read_time() + downtime).await;
     cluster.borrow_mut().restart_node(name)?;
-    records.push(EventRecord {
+    *record = Some(EventRecord {
         action: Action::RollingRestart,
         subject: name.clone(),
         nodes: vec![name.clone()],

@@ -3,6 +3,7 @@
 //! A node runs from [`LocalCluster::start`] or [`LocalCluster::restart_node`] until it is killed,
 //! and nothing restarts it implicitly. No process outlives the [`LocalCluster`] or its process.
 
+mod cpu_starvation;
 mod directory;
 mod disk_faults;
 mod emulator;
@@ -27,6 +28,7 @@ use serde_json::json;
 
 use crate::link_emulator::{Command, Reply};
 use crate::workload::Topology;
+pub use cpu_starvation::CpuStarvation;
 use directory::OpenDirectory;
 pub use disk_faults::RestoreMode;
 use emulator::EmulatorProcess;

@@ -236,8 +236,9 @@ impl Direction {
             match self.queue.read_from(&sender.stream, pool, || self.link.compute_due_time()) {
                 Ok(transfer) if transfer.byte_count > 0 => {
                     sender.is_readable = !transfer.is_partial || sender.is_closing;
-                    let limiter = self.link.conditions.limiter.as_ref();
-                    self.read_time = limiter.and_then(|it| it.record_read(transfer.byte_count));
+                    self.read_time = (self.link.conditions.limiters.iter().flatten())
+                        .filter_map(|limiter| limiter.record_read(transfer.byte_count))
+                        .max();
                 }
                 Ok(_) if !sender.has_failed => self.close_time = Some(self.link.compute_due_time()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock && !sender.has_failed => {

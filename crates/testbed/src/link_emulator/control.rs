@@ -20,6 +20,11 @@ pub enum Command {
         node: String,
         bytes_per_s: u64,
     },
+    /// Does what `Throttle` does, and gives all that `node` sends a limit of the same rate.
+    LimitBandwidth {
+        node: String,
+        bytes_per_s: u64,
+    },
     /// Silently stops the traffic of `target`, or resumes it if `enabled` is false.
     Isolate {
         target: IsolationTarget,

@@ -133,6 +133,10 @@ impl LinkEmulator {
             Command::Throttle { node, bytes_per_s } => {
                 topology.set_input_rate(&node, bytes_per_s)?
             }
+            Command::LimitBandwidth { node, bytes_per_s } => {
+                topology.set_input_rate(&node, bytes_per_s)?;
+                topology.set_output_rate(&node, bytes_per_s)?;
+            }
             Command::Isolate { target, enabled } => topology.set_isolation(&target, enabled)?,
             Command::GetCounters => {
                 let byte_counts = self.relays.iter().map(RelayHandle::fetch_cross_region_bytes);

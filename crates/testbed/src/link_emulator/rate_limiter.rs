@@ -1,4 +1,4 @@
-//! The limit on the bytes per second that all connections together carry to one node.
+//! The limit on the bytes per second that all connections together carry to or from one node.
 //!
 //! A connection pays for a read afterwards, by waiting until all reads so far fit into the rate.
 //! Busy connections therefore take turns, and their senders see TCP backpressure.

@@ -41,6 +41,7 @@ struct Node {
     socket_address: SocketAddr,
     send_delay: Duration,
     input_limiter: Option<Arc<RateLimiter>>,
+    output_limiter: Option<Arc<RateLimiter>>,
     is_isolated: bool,
 }
 
@@ -60,8 +61,8 @@ pub(super) struct LinkConditions {
     /// The same in both directions.
     pub is_isolated: bool,
     pub is_cross_region: bool,
-    /// Shared by all connections to the receiver.
-    pub limiter: Option<Arc<RateLimiter>>,
+    /// Shared by all connections from the sender, and by all connections to the receiver.
+    pub limiters: [Option<Arc<RateLimiter>>; 2],
 }
 
 impl Topology {
@@ -81,6 +82,7 @@ impl Topology {
                 socket_address: resolve_address(&node.address)?,
                 send_delay: Duration::ZERO,
                 input_limiter: None,
+                output_limiter: None,
                 is_isolated: false,
             });
         }
@@ -117,7 +119,10 @@ impl Topology {
             jitter: if is_cross_region { self.jitter / 2 } else { Duration::ZERO },
             is_isolated: is_isolated(sender) || is_isolated(receiver),
             is_cross_region,
-            limiter: get_node(receiver).and_then(|node| node.input_limiter.clone()),
+            limiters: [
+                get_node(sender).and_then(|node| node.output_limiter.clone()),
+                get_node(receiver).and_then(|node| node.input_limiter.clone()),
+            ],
         }
     }
 
@@ -131,6 +136,13 @@ impl Topology {
     pub fn set_input_rate(&mut self, node_name: &str, bytes_per_s: u64) -> Result<()> {
         let node_index = self.find_node(node_name)?;
         self.nodes[node_index].input_limiter =
+            NonZero::new(bytes_per_s).map(|rate| Arc::new(RateLimiter::new(rate)));
+        Ok(())
+    }
+
+    pub fn set_output_rate(&mut self, node_name: &str, bytes_per_s: u64) -> Result<()> {
+        let node_index = self.find_node(node_name)?;
+        self.nodes[node_index].output_limiter =
             NonZero::new(bytes_per_s).map(|rate| Arc::new(RateLimiter::new(rate)));
         Ok(())
     }

@@ -3,7 +3,10 @@
 //! A posting is outstanding for a replica from its due time until that replica has applied it. A
 //! replica is under a fault from the event's start until it has caught up.
 
+use std::collections::BTreeMap;
+
 use lanecast_checker::Timeline;
+use lanecast_protocol::ClusterConfig;
 use rayon::prelude::*;
 
 use super::window::{EventRecord, Window, measure_longest_part};
@@ -105,14 +108,16 @@ impl<'a> ReplicaProgress<'a> {
         gaps.max().unwrap_or(0)
     }
 
-    /// Measures the first application of each posting whose wait overlaps none of `exclusions`.
-    fn measure_lag(&self, exclusions: &[Window]) -> LatencyHistogram {
+    /// Measures the first application of each posting that is due in `window`, and whose wait
+    /// overlaps none of `exclusions`.
+    fn measure_lag(&self, window: &Window, exclusions: &[Window]) -> LatencyHistogram {
         let mut lag = LatencyHistogram::default();
         let mut applied_end = 0;
         for point in &self.points {
             let started = exclusions.iter().filter(|exclusion| exclusion.start <= point.time);
             let measured_due_times =
-                started.map(|exclusion| exclusion.end).max().unwrap_or(0)..NEVER;
+                started.map(|exclusion| exclusion.end).max().unwrap_or(0).max(window.start)
+                    ..window.end;
             for due_at in self.order.due_at.get(applied_end..point.end).unwrap_or_default() {
                 if measured_due_times.contains(due_at) {
                     lag.record_interval(*due_at, point.time);
@@ -123,7 +128,7 @@ impl<'a> ReplicaProgress<'a> {
         lag
     }
 
-    fn measure_delivery(&self, events: &[EventRecord], run: &Window) -> Delivery {
+    fn measure_delivery(&self, region: usize, events: &[EventRecord], run: &Window) -> Delivery {
         let catch_ups: Vec<_> = events.iter().map(|event| self.find_catch_up(event)).collect();
         let (mut faults, mut recoveries) = (Vec::new(), Vec::new());
         for (event, &catch_up) in events.iter().zip(&catch_ups) {
@@ -134,10 +139,17 @@ impl<'a> ReplicaProgress<'a> {
         }
         let events = events.iter().zip(catch_ups).map(|(event, caught_up_at)| {
             let window = event.period.start..event.get_unhealthy_window().end.min(run.end);
-            EventDelivery { gap: self.measure_gap(&window, &faults), caught_up_at }
+            let settled_window = event.get_settled_window();
+            let settled_lag = if settled_window.is_empty() {
+                LatencyHistogram::default()
+            } else {
+                self.measure_lag(&settled_window, &recoveries)
+            };
+            let settled_lags = BTreeMap::from([(region, settled_lag)]);
+            EventDelivery { gap: self.measure_gap(&window, &faults), caught_up_at, settled_lags }
         });
         let gap = self.measure_gap(run, &faults);
-        Delivery { gap, events: events.collect(), lag: self.measure_lag(&recoveries) }
+        Delivery { gap, events: events.collect(), lag: self.measure_lag(&(0..NEVER), &recoveries) }
     }
 }
 
@@ -149,16 +161,19 @@ pub struct Delivery {
     pub lag: LatencyHistogram,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct EventDelivery {
     pub gap: RunTime,
     /// When the last replica under this fault caught up; `None` if it affected no replica.
     pub caught_up_at: Option<RunTime>,
+    /// The lag in the settled window, by the index of the replicas' region.
+    pub settled_lags: BTreeMap<usize, LatencyHistogram>,
 }
 
 impl Delivery {
     /// Measures `timelines`, which are ordered by replica and incarnation, over the window `run`.
     pub fn measure_replicas(
+        config: &ClusterConfig,
         timelines: &[Timeline],
         order: &OrderTimes,
         events: &[EventRecord],
@@ -172,7 +187,9 @@ impl Delivery {
         };
         (timelines.par_chunk_by(|first, second| first.replica == second.replica))
             .map(|timelines| {
-                ReplicaProgress::new(timelines, order, clock).measure_delivery(events, run)
+                let node = config.nodes.iter().find(|node| node.name == timelines[0].replica);
+                let region = node.map_or(0, |node| config.get_region_index(node.id));
+                ReplicaProgress::new(timelines, order, clock).measure_delivery(region, events, run)
             })
             .reduce(build_empty, Delivery::merge)
     }
@@ -183,6 +200,9 @@ impl Delivery {
         for (event, other) in self.events.iter_mut().zip(other.events) {
             event.gap = event.gap.max(other.gap);
             event.caught_up_at = event.caught_up_at.max(other.caught_up_at);
+            for (region, lag) in other.settled_lags {
+                event.settled_lags.entry(region).or_default().merge(&lag);
+            }
         }
         self
     }

@@ -34,10 +34,10 @@ impl<Log: PostingLog> ExternalRun<Log> {
         let gap =
             (report.ack_gap.values().copied()).fold(AnswerGap::default(), AnswerGap::select_longer);
         let gap = convert_from_seconds(gap.duration_ms / 1000.0);
-        let delivery = EventDelivery { gap, caught_up_at: None };
+        let delivery = EventDelivery { gap, ..EventDelivery::default() };
         let regions = &clients.latencies.regions;
         report.events = (0..events.len())
-            .map(|index| super::build_event_report(events, phases, index, delivery, regions))
+            .map(|index| super::build_event_report(events, phases, index, &delivery, regions))
             .collect();
         report.timeline = TimeSeries::measure_banks(logs, phases);
         report.withhold_invalid_latencies()

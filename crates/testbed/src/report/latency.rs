@@ -37,6 +37,7 @@ pub struct LatencyWindows {
 
 pub struct EventWindows {
     onset: Window,
+    settled: Window,
     recovery: Window,
     unhealthy: Window,
 }
@@ -44,7 +45,7 @@ pub struct EventWindows {
 impl EventWindows {
     pub fn new(event: &EventRecord, recovery: Window) -> EventWindows {
         let (onset, unhealthy) = (event.get_onset_window(), event.get_unhealthy_window());
-        EventWindows { onset, recovery, unhealthy }
+        EventWindows { onset, settled: event.get_settled_window(), recovery, unhealthy }
     }
 }
 
@@ -55,6 +56,7 @@ pub struct RegionLatencies {
     pub healthy_results: LatencyHistogram,
     /// One element per event.
     pub onset_acknowledgements: Vec<LatencyHistogram>,
+    pub settled_acknowledgements: Vec<LatencyHistogram>,
     pub recovery_acknowledgements: Vec<LatencyHistogram>,
 }
 
@@ -77,6 +79,7 @@ impl BankLatencies {
         let per_event = vec![LatencyHistogram::default(); windows.events.len()];
         let region = RegionLatencies {
             onset_acknowledgements: per_event.clone(),
+            settled_acknowledgements: per_event.clone(),
             recovery_acknowledgements: per_event,
             ..RegionLatencies::default()
         };
@@ -131,6 +134,9 @@ impl BankLatencies {
             if event.onset.contains(&due_at) {
                 region.onset_acknowledgements[index].record_interval(due_at, acknowledged_at);
             }
+            if event.settled.contains(&due_at) {
+                region.settled_acknowledgements[index].record_interval(due_at, acknowledged_at);
+            }
             if event.recovery.contains(&due_at) {
                 region.recovery_acknowledgements[index].record_interval(due_at, acknowledged_at);
             }
@@ -155,6 +161,7 @@ impl BankLatencies {
             region.healthy_acknowledgements.merge(&other.healthy_acknowledgements);
             region.healthy_results.merge(&other.healthy_results);
             merge_histograms(&mut region.onset_acknowledgements, &other.onset_acknowledgements);
+            merge_histograms(&mut region.settled_acknowledgements, &other.settled_acknowledgements);
             merge_histograms(
                 &mut region.recovery_acknowledgements,
                 &other.recovery_acknowledgements,

@@ -51,6 +51,8 @@ pub struct RunRecord {
     pub drained_at: RunTime,
     pub load: LoadOutcome,
     pub events: Vec<EventRecord>,
+    /// One element per event.
+    pub event_leader_change_counts: Vec<Option<u64>>,
     /// Taken at the start and at the end of the phases.
     pub samples: [ResourceSample; 2],
     pub leader_change_count: u64,
@@ -129,6 +131,7 @@ impl Report {
             .for_each(|percentiles| *percentiles = Percentiles::default());
         for event in &mut self.events {
             (event.ack_p99_ms, event.ack_max_ms, event.recovery_ack_p99_ms) = (None, None, None);
+            (event.settled_ack_p99_ms, event.settled_replica_lag_p99_ms) = (None, None);
             (event.excluded_ack_p99_ms, event.excluded_ack_max_ms) = (None, None);
             event.unaffected_ack_p99_ms.values_mut().for_each(|p99| *p99 = None);
         }
@@ -180,6 +183,9 @@ pub struct EventReport {
     pub ack_p99_ms: Option<f64>,
     pub ack_max_ms: Option<f64>,
     pub recovery_ack_p99_ms: Option<f64>,
+    pub settled_ack_p99_ms: Option<f64>,
+    pub settled_replica_lag_p99_ms: Option<f64>,
+    pub leader_change_count: Option<u64>,
     pub delivery_gap_ms: f64,
     pub catch_up_s: Option<f64>,
     pub duration_ms: f64,
@@ -197,6 +203,7 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         OrderTimes::new(findings.applied_count, banks.iter().flat_map(BankLog::iter_outcomes));
     let load_window = run.phases.start..run.drained_at;
     let delivery = Delivery::measure_replicas(
+        &run.config,
         &findings.timelines,
         &order,
         &run.events,
@@ -227,7 +234,8 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
         violations: run.violations.iter().cloned().chain(checker_violations).collect(),
         delivery_gap_ms: Some(convert_to_milliseconds(delivery.gap)),
         events: (delivery.events.iter().enumerate())
-            .map(|(index, &delivery)| EventReport {
+            .map(|(index, delivery)| EventReport {
+                leader_change_count: run.event_leader_change_counts[index],
                 unaffected_ack_p99_ms: measure_unaffected_p99s(
                     &run.config,
                     banks,
@@ -264,16 +272,18 @@ fn build_event_report(
     events: &[EventRecord],
     phases: &Window,
     event_index: usize,
-    delivery: EventDelivery,
+    delivery: &EventDelivery,
     regions: &[RegionLatencies],
 ) -> EventReport {
     let event = &events[event_index];
     let (mut onsets, mut recoveries, mut excluded) = (Vec::new(), Vec::new(), Vec::new());
+    let mut settled = Vec::new();
     for (region_index, region) in regions.iter().enumerate() {
         if event.banks.contains_region(region_index) {
             excluded.push(&region.onset_acknowledgements[event_index]);
         } else {
             onsets.push(&region.onset_acknowledgements[event_index]);
+            settled.push(&region.settled_acknowledgements[event_index]);
             recoveries.push(&region.recovery_acknowledgements[event_index]);
         }
     }
@@ -284,6 +294,12 @@ fn build_event_report(
         ack_p99_ms: find_worst_quantile(&onsets, 0.99),
         ack_max_ms: find_worst_quantile(&onsets, 1.0),
         recovery_ack_p99_ms: find_worst_quantile(&recoveries, 0.99),
+        settled_ack_p99_ms: find_worst_quantile(&settled, 0.99),
+        settled_replica_lag_p99_ms: find_worst_quantile(
+            &Vec::from_iter(delivery.settled_lags.values()),
+            0.99,
+        ),
+        leader_change_count: None,
         delivery_gap_ms: convert_to_milliseconds(delivery.gap),
         catch_up_s: delivery.caught_up_at.map(|caught_up_at| match caught_up_at {
             NEVER => INFINITELY_LATE,

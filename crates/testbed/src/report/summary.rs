@@ -25,6 +25,14 @@ impl Display for EventReport {
         if self.catch_up_s.is_some() {
             write!(formatter, "; catch-up {} s", format_figure(self.catch_up_s))?;
         }
+        if let Some(count) = self.leader_change_count {
+            write!(formatter, "; {count} leader changes")?;
+        }
+        if self.settled_ack_p99_ms.is_some() {
+            let [ack, lag] =
+                [self.settled_ack_p99_ms, self.settled_replica_lag_p99_ms].map(format_figure);
+            write!(formatter, "\n{:12}settled: ack p99 {ack} ms, replica lag p99 {lag} ms", "")?;
+        }
         if !self.unaffected_ack_p99_ms.is_empty() {
             let figures = self.unaffected_ack_p99_ms.iter();
             let figures: Vec<_> =

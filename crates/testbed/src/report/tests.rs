@@ -69,6 +69,7 @@ impl TestRun {
             drained_at: phases.end + SECOND,
             load: LoadOutcome { banks: banks.into(), ..LoadOutcome::default() },
             events: Vec::new(),
+            event_leader_change_counts: Vec::new(),
             samples: [0, phases.end].map(|time| ResourceSample {
                 time,
                 nodes: vec![ResourceUsage::default(); 3],
@@ -100,6 +101,7 @@ impl TestRun {
     }
 
     fn add_event(&mut self, node: &str, banks: AffectedBanks, period_ms: Window) {
+        self.run.event_leader_change_counts.push(None);
         self.run.events.push(EventRecord {
             action: Action::Kill,
             subject: node.to_owned(),
@@ -147,6 +149,21 @@ fn unaffected_lanes_are_measured_from_two_seconds_into_the_fault() {
     assert_figure(events[1].unaffected_ack_p99_ms["east"], 140.0);
     assert_eq!(events[1].unaffected_ack_p99_ms["west"], None);
     assert!(events[2].unaffected_ack_p99_ms.is_empty());
+}
+
+#[test]
+fn settled_figures_cover_the_fault_from_its_third_second() {
+    let compute_latency_ms = |due_ms| if (6000..12_000).contains(&due_ms) { 40 } else { 45 };
+    let mut test = TestRun::new(|region_index, due_ms| {
+        Some(due_ms + compute_latency_ms(due_ms) + 10 * region_index as u32)
+    });
+    test.add_timeline("replica", |due_ms| Some(due_ms + compute_latency_ms(due_ms) + 30));
+    test.add_event("lane-node", AffectedBanks::None, 4000..12_000);
+    test.add_event("lane-node", AffectedBanks::None, 15_000..16_000);
+    let events = test.build_report().events;
+    assert_figure(events[0].settled_ack_p99_ms, 50.0);
+    assert_figure(events[0].settled_replica_lag_p99_ms, 70.0);
+    assert_eq!((events[1].settled_ack_p99_ms, events[1].settled_replica_lag_p99_ms), (None, None));
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::window::EventRecord;
 use crate::histogram::LatencyHistogram;
 use crate::load::{AttemptLog, BankLog, TransactionBuffer};
 
-/// Returns each region's p99 acknowledgement latency in those lanes during the settled window. It
+/// Returns each region's p99 acknowledgement latency in those lanes during the steady window. It
 /// is empty if the event has no such window or affects no lane.
 pub fn measure_unaffected_p99s(
     config: &ClusterConfig,
@@ -21,7 +21,7 @@ pub fn measure_unaffected_p99s(
         |&id: &NodeId| config.find_node(id).is_some_and(|node| event.nodes.contains(&node.name));
     let is_affected: Vec<_> =
         config.lanes.iter().map(|lane| lane.members.iter().any(is_faulty)).collect();
-    let window = event.get_settled_window();
+    let window = event.get_steady_window();
     if window.is_empty() || !is_affected.contains(&true) {
         return BTreeMap::new();
     }

@@ -46,10 +46,14 @@ impl EventRecord {
         self.period.start..self.period.start.saturating_add(SETTLING_TIME)
     }
 
-    /// Returns the due times of the postings that meet the fault in a steady state.
+    /// Returns the due times of the postings that meet the fault once the cluster has adapted to it.
     pub fn get_settled_window(&self) -> Window {
-        self.period.start.saturating_add(ADAPTATION_TIME)
-            ..self.period.end.saturating_sub(IN_FLIGHT_TIME)
+        self.period.start.saturating_add(ADAPTATION_TIME)..self.period.end
+    }
+
+    /// Returns the settled window without the postings that are in flight when the fault ends.
+    pub fn get_steady_window(&self) -> Window {
+        self.get_settled_window().start..self.period.end.saturating_sub(IN_FLIGHT_TIME)
     }
 
     /// Returns the time that does not count as healthy.

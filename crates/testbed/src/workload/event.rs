@@ -16,6 +16,14 @@ pub struct Event {
     pub duration_ms: Option<u32>,
     /// The delay that `slow` adds.
     pub delay_ms: Option<u32>,
+    /// The shortest and the longest stop of `stutter`.
+    pub stop_ms: Option<[u32; 2]>,
+    /// The time between two stops of `stutter`.
+    pub run_ms: Option<u32>,
+    /// The busy loops with which `starve_cpu` makes each node share its CPU.
+    pub busy_loop_count: Option<u32>,
+    /// The rate that `limit_bandwidth` leaves in each direction.
+    pub megabytes_per_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,6 +35,9 @@ pub enum Action {
     RestoreOldDisk,
     PowerLoss,
     Slow,
+    Stutter,
+    StarveCpu,
+    LimitBandwidth,
     Isolate,
     InterestRun,
     RestartClients,

@@ -263,7 +263,7 @@ impl Workload {
     /// the extra hop only if an event delays or drops them.
     pub fn select_proxy_scope(&self) -> ProxyScope {
         let affects_local_links = |event: &Event| match event.action {
-            Action::Slow => true,
+            Action::Slow | Action::LimitBandwidth => true,
             Action::Isolate => !matches!(event.target, Some(Target::Region(_))),
             _ => false,
         };

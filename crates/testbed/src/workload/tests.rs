@@ -88,6 +88,10 @@ fn invalid_events_are_refused() {
         ("at_s = 1\naction = 'kill'\ntarget = 'leader'", "unknown target \"leader\""),
         ("at_s = 1\naction = 'kill'\ntarget = 'region:north'", "region \"north\""),
         ("at_s = 1\naction = 'slow'\ntarget = 'all'", "requires delay_ms"),
+        ("at_s = 1\naction = 'stutter'\ntarget = 'all'\nstop_ms = [1, 2]", "requires run_ms"),
+        ("at_s = 1\naction = 'stutter'\nrun_ms = 1\nstop_ms = [9, 2]", "stop_ms[1]=2 is outside"),
+        ("at_s = 1\naction = 'pause'\nbusy_loop_count = 1", "takes no busy_loop_count"),
+        ("at_s = 1\naction = 'limit_bandwidth'\nmegabytes_per_s = 0", "megabytes_per_s=0 is"),
         ("at_s = 1\naction = 'wipe'\ntarget = 'all'", "would erase a majority"),
         (
             "at_s = 1\naction = 'restore_old_disk'\ntarget = 'gateway'\n[topology]\nmember_count = 1",

@@ -148,12 +148,7 @@ fn validate_event(event: &Event, workload: &Workload) -> Result<()> {
         "at_s={at_s} is outside the phases, which last {duration_s} s"
     );
     check_range("duration_ms", event.duration_ms.unwrap_or(0), 0..=EVENT_DURATION_MS_MAX)?;
-    match (action, event.delay_ms) {
-        (Action::Slow, Some(delay_ms)) => check_range("delay_ms", delay_ms, 1..=10_000)?,
-        (Action::Slow, None) => bail!("action=slow requires delay_ms"),
-        (_, Some(_)) => bail!("action={action} takes no delay_ms"),
-        (_, None) => {}
-    }
+    validate_action_parameters(event)?;
     if let Some(region) = event.target.as_ref().and_then(Target::get_region) {
         check_region(region, &workload.topology)?;
     }
@@ -178,6 +173,27 @@ fn validate_event(event: &Event, workload: &Workload) -> Result<()> {
         (_, Some(_)) => Ok(()),
         (_, None) => bail!("action={action} requires a target"),
     }
+}
+
+fn validate_action_parameters(event: &Event) -> Result<()> {
+    let action = event.action;
+    for (key, key_action, is_present) in [
+        ("delay_ms", Action::Slow, event.delay_ms.is_some()),
+        ("stop_ms", Action::Stutter, event.stop_ms.is_some()),
+        ("run_ms", Action::Stutter, event.run_ms.is_some()),
+        ("busy_loop_count", Action::StarveCpu, event.busy_loop_count.is_some()),
+        ("megabytes_per_s", Action::LimitBandwidth, event.megabytes_per_s.is_some()),
+    ] {
+        ensure!(is_present || action != key_action, "action={action} requires {key}");
+        ensure!(!is_present || action == key_action, "action={action} takes no {key}");
+    }
+    let [stop_min_ms, stop_max_ms] = event.stop_ms.unwrap_or([1, 1]);
+    check_range("stop_ms[0]", stop_min_ms, 1..=10_000)?;
+    check_range("stop_ms[1]", stop_max_ms, stop_min_ms..=10_000)?;
+    check_range("run_ms", event.run_ms.unwrap_or(1), 1..=EVENT_DURATION_MS_MAX)?;
+    check_range("delay_ms", event.delay_ms.unwrap_or(1), 1..=10_000)?;
+    check_range("busy_loop_count", event.busy_loop_count.unwrap_or(0), 0..=256)?;
+    check_range("megabytes_per_s", event.megabytes_per_s.unwrap_or(1.0), 0.001..=1e6)
 }
 
 /// Returns whether the lane nodes of `target` can be a majority of one lane's members.
