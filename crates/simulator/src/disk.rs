@@ -12,10 +12,11 @@ use lanecast_lane::{
     Completion, DiskRead, Effects, IdCommand, Maintenance, TransferCommand, WalWrite,
 };
 use lanecast_node::{LaneStorage, NodeError, execute_maintenance, execute_read};
-use lanecast_protocol::{IdHasher, LogEnd, NodeId, Timestamp};
+use lanecast_protocol::{IdHasher, LogEnd, NodeId, Timestamp, WalRecord};
 use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
 use rand::RngExt;
 
+use crate::cluster::compute_service_time;
 use crate::id_store::MemoryIdStore;
 use crate::oracle::{DiskLogs, Oracle};
 use crate::scheduler::{Event, Scheduler};
@@ -49,6 +50,8 @@ pub(crate) struct NodeDisk {
     pub frontiers: Option<Vec<LogEnd>>,
     pub latency: Duration,
     pub id_latency: Duration,
+    /// The rate at which entries are written, on top of `latency`, if it is limited.
+    pub bytes_per_s: Option<u64>,
     pub is_stalled: bool,
     /// Whether less than the reserve is free, so that the write-ahead log waits.
     pub is_nearly_full: bool,
@@ -78,6 +81,10 @@ impl NodeDisk {
         });
         files.collect()
     }
+}
+
+fn count_entry_bytes(record: &WalRecord) -> usize {
+    if let WalRecord::Entry(entry) = record { entry.estimate_bytes() } else { 0 }
 }
 
 struct Worker<T> {
@@ -164,7 +171,12 @@ impl DiskWorkers {
                 schedule_end(now);
             }
             if !is_full {
-                schedule_end(self.writes.start_work(now, disk.latency, random));
+                let end_time = self.writes.start_work(now, disk.latency, random);
+                let records = self.writes.running.iter().flat_map(|write| &write.records);
+                let byte_count = records.map(count_entry_bytes).sum();
+                self.writes.end_time =
+                    end_time + compute_service_time(byte_count, disk.bytes_per_s);
+                schedule_end(self.writes.end_time);
             }
         }
         if self.maintenance.can_start() {

@@ -23,6 +23,7 @@ mod clock;
 mod cluster;
 mod coverage;
 mod disk;
+mod fair_queue;
 mod id_store;
 mod network;
 mod oracle;
@@ -32,7 +33,7 @@ mod topology;
 mod trace;
 
 pub use cluster::Cluster;
-pub use cluster::{ArchiveLink, RawSessionId, TailId, TailState};
+pub use cluster::{ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState};
 pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
 pub use coverage::{Coverage, RareState};
 pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};

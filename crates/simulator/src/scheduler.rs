@@ -38,6 +38,10 @@ pub enum Event {
         node: NodeId,
         start_count: u32,
     },
+    /// The egress of the node has served one connection for a turn.
+    EgressTurnEnd(NodeId),
+    /// A stuttering node stops or resumes.
+    Stutter(NodeId),
     Load,
     /// A request of that process of `node` reaches the archive.
     ArchiveRequest {

@@ -1,12 +1,12 @@
 //! A simulated cluster and its event loop.
 
 mod archive;
+mod capacity;
 mod clients;
 mod connections;
 mod disk_faults;
 mod expiry;
 mod id_checks;
-mod input_queue;
 mod inspection;
 mod load;
 mod moves;
@@ -30,6 +30,8 @@ use crate::oracle::Oracle;
 use crate::scheduler::{Event, Scheduler};
 use crate::{Random, Topology, trace};
 pub use archive::ArchiveLink;
+pub(crate) use capacity::compute_service_time;
+pub use capacity::{NodeLimits, Stutter};
 pub use clients::{Call, CallId, ClientHandle, ClientSetup};
 pub(crate) use connections::Direction;
 pub use expiry::ExpiryLoad;
@@ -164,6 +166,7 @@ impl Cluster {
         self.archive.links.clear();
         for node in self.list_nodes() {
             self.heal_disk(node);
+            self.set_node_limits(node, NodeLimits::default());
             self.set_clock_rate(node, 1.0);
             self.resume_node(node);
             self.start_node(node);
@@ -181,6 +184,8 @@ impl Cluster {
             Event::DialTimeout { connection } => self.handle_dial_timeout(connection),
             Event::ClientTimer(client) => self.handle_client_timer(client),
             Event::InputTurnEnd { node, start_count } => self.finish_input_turn(node, start_count),
+            Event::EgressTurnEnd(node) => self.finish_egress_turn(node),
+            Event::Stutter(node) => self.handle_stutter_timer(node),
             Event::ArchiveRequest { node, start_count, request } => {
                 self.execute_archive_request(node, start_count, request);
             }

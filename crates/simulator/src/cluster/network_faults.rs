@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Cluster, to_index};
+use super::Cluster;
 use crate::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
 
 impl Cluster {
@@ -102,10 +102,5 @@ impl Cluster {
             }
         }
         self.release_held_messages();
-    }
-
-    pub(super) fn transmit_message(&mut self, delayed: (Envelope, Duration)) {
-        let start_count = self.nodes[to_index(delayed.0.destination.node)].start_count;
-        self.network.transmit_message(delayed, start_count, &mut self.scheduler, &mut self.random);
     }
 }

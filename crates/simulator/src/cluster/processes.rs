@@ -13,6 +13,7 @@ use lanecast_replica::Forwarder;
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
 use rand::RngExt;
 
+use super::capacity::NodeCapacity;
 use super::id_checks::ID_HASH_KEY;
 use super::replica_role::ReplicaRole;
 use super::roles::{LaneRole, Process};
@@ -51,6 +52,7 @@ pub(super) struct Node {
     pub start_count: u32,
     pub clock: Clock,
     pub disk: NodeDisk,
+    pub capacity: NodeCapacity,
     pub last_error: Option<NodeError>,
 }
 
@@ -87,6 +89,7 @@ impl Node {
             start_count: 0,
             clock,
             disk,
+            capacity: NodeCapacity::default(),
             last_error: None,
         }
     }

@@ -12,7 +12,7 @@ use lanecast_protocol::{
 };
 use lanecast_replica::Forwarder;
 
-use super::input_queue::InputQueue;
+use super::capacity::InputQueue;
 use super::replica_role::ReplicaRole;
 use super::{Cluster, NodeState, to_index};
 use crate::disk::DiskWorkers;
@@ -108,15 +108,6 @@ impl Cluster {
             && self.is_peer_listed(destination.node, source.node)
         {
             self.deliver_input(destination, Input::Message { source, message });
-        }
-    }
-
-    pub(super) fn deliver_input(&mut self, endpoint: Endpoint, input: Input) {
-        if self.get_input_rate(endpoint.node).is_none() {
-            self.post_input(endpoint, input);
-        } else if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process {
-            process.input_queue.push_input(endpoint.role, input);
-            self.start_input_turn(endpoint.node);
         }
     }
 

@@ -9,7 +9,9 @@ use rand::{RngExt, SeedableRng};
 use super::injector::FaultInjector;
 use super::liveness::CONVERGENCE_TIMEOUT;
 use super::{choose_item, draw_duration};
-use crate::{Delivery, Host, LinkState, NetworkFaults, NodeState, Random, RestoreMode};
+use crate::{
+    Delivery, Host, LinkState, NetworkFaults, NodeLimits, NodeState, Random, RestoreMode, Stutter,
+};
 
 /// No fault delays a message by more than this, on top of its link's delay.
 const MESSAGE_DELAY_MS_MAX: u64 = 400;
@@ -33,6 +35,8 @@ pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     filter_messages,
     disturb_clock,
     disturb_disk,
+    limit_capacity,
+    limit_capacity,
     fill_disks,
     fail_sync,
     wipe_disk,
@@ -186,6 +190,26 @@ fn disturb_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
         _ => injector.cluster.set_id_latency(node, latency),
     }
     injector.schedule_repair(move |injector| injector.cluster.heal_disk(node));
+}
+
+/// Limits the CPU, the disk or the egress of `node` or of all nodes, or makes them stutter.
+fn limit_capacity(injector: &mut FaultInjector<'_>, node: NodeId) {
+    let bytes_per_s = Some(choose_item(injector.random, &[10_000, 40_000, 160_000]));
+    let stop_ms = choose_item(injector.random, &[[1, 20], [20, 120], [100, 400]]);
+    let stutter = Some(Stutter { stop_ms, run_ms: [4, choose_item(injector.random, &[40, 400])] });
+    let none = NodeLimits::default();
+    let limits = [
+        NodeLimits { cpu_bytes_per_s: bytes_per_s, ..none },
+        NodeLimits { disk_bytes_per_s: bytes_per_s, ..none },
+        NodeLimits { egress_bytes_per_s: bytes_per_s, ..none },
+        NodeLimits { stutter, ..none },
+    ];
+    let limits = choose_item(injector.random, &limits);
+    let is_fleet_wide = injector.random.random_bool(0.2);
+    for node in if is_fleet_wide { injector.cluster.list_nodes() } else { vec![node] } {
+        injector.cluster.set_node_limits(node, limits);
+        injector.schedule_repair(move |injector| injector.cluster.set_node_limits(node, none));
+    }
 }
 
 fn fill_disks(injector: &mut FaultInjector<'_>, node: NodeId) {
