@@ -53,6 +53,9 @@ pub struct ClusterConfig {
     #[serde(default)]
     pub access: AccessConfig,
     pub proxy: Option<ProxyConfig>,
+    /// Oldest first. A running node never adopts a change of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restores: Vec<crate::Restore>,
     pub nodes: Vec<NodeConfig>,
     /// The last field, so that a partly copied file has another layout and is never adopted.
     pub lanes: Vec<LaneConfig>,
@@ -276,6 +279,7 @@ impl ClusterConfig {
         }
         self.retention.validate()?;
         self.limits.validate()?;
+        self.validate_restores()?;
         self.validate_regions()?;
         self.validate_nodes()?;
         self.validate_lanes()
