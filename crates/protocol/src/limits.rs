@@ -1,7 +1,7 @@
 //! Size limits that are part of the wire and disk formats.
 
 /// The version of the wire protocol. Peers with different versions refuse to connect.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 /// A transaction ID has 1 to `TRANSACTION_ID_BYTES_MAX` bytes.
 pub const TRANSACTION_ID_BYTES_MAX: usize = 64;
 /// The largest transaction payload.

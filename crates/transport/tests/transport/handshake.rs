@@ -85,7 +85,7 @@ async fn rejects_a_hello_that_the_certificate_does_not_support() {
     let (lane_suffix, replica_suffix) =
         (build_node_suffix(Role::Lane), build_node_suffix(Role::Replica));
     let cases: [(_, &[u8], &[u8], _); 8] = [
-        (&client, &[2], &[], "wire_version=2 is not supported"),
+        (&client, &[1], &[], "wire_version=1 is not supported"),
         (&client, WIRE_VERSION_BYTES, &[], "malformed message fields"),
         (&client, WIRE_VERSION_BYTES, &[0, 3, 0], "does not have target_role=replica"),
         (&client, WIRE_VERSION_BYTES, &lane_suffix, "cannot have source_role=lane"),

@@ -17,7 +17,7 @@ use rustls::{
 
 use crate::cluster::{TEST_TIMEOUT, TestCluster};
 
-pub const WIRE_VERSION_BYTES: &[u8] = &[1];
+pub const WIRE_VERSION_BYTES: &[u8] = &[2];
 /// The fields after `cluster_id`: no layout hash, the gateway role, and no source.
 pub const CLIENT_HELLO_SUFFIX: &[u8] = &[0, 1, 0];
 
