@@ -172,6 +172,7 @@ impl State {
             }
             ConsensusMessage::PreVote { request_term, .. } => request_term >= term_min,
             ConsensusMessage::PreVoteRequest { .. } => true,
+            ConsensusMessage::CorruptEntry { .. } => false,
             ConsensusMessage::TransferRequest { .. } => false,
         }
     }

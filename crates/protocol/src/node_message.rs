@@ -239,6 +239,8 @@ pub enum ConsensusMessage {
     TransferRequest { term: Term },
     /// From the leader, in place of appends that it has trimmed: its log continues after `checkpoint`.
     Install { term: Term, checkpoint: Box<LaneCheckpoint> },
+    /// The reply to an append or vote whose entry at `index` did not match its content checksum.
+    CorruptEntry { index: LogIndex },
 }
 
 /// A batch without its transactions.

@@ -251,7 +251,7 @@ impl Member {
         }
         let tail_end = vote.tail.last().map(|last| LogPoint::from(last).to_log_end());
         if tail_end > Some(self.log.get_last().to_log_end()) {
-            self.merge_entries(vote.tail, output);
+            self.merge_entries(vote.voter.node, vote.tail, output);
         }
         if let State::Candidate { supporters, .. } = &mut self.state
             && self.log.get_last().to_log_end() >= vote.required

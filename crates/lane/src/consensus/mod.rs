@@ -252,6 +252,7 @@ impl Member {
             ConsensusMessage::Install { term, checkpoint } => {
                 self.handle_install(source, term, checkpoint, output);
             }
+            ConsensusMessage::CorruptEntry { index } => self.assert_entry_intact(index),
             // Whether to grant it is a matter of timing, which the caller decides.
             ConsensusMessage::TransferRequest { .. } => {}
         }
@@ -337,10 +338,32 @@ impl Member {
         term == self.term
     }
 
-    /// Makes the log hold the consecutive `entries`, which come from the current leader's log or a
-    /// more up-to-date one. Returns false, with the log unchanged, if they do not connect to it or
-    /// conflict with a committed entry.
-    fn merge_entries(&mut self, entries: Vec<Entry>, output: &mut MemberOutput) -> bool {
+    /// Stops the process if its cached entry at `index` is corrupt, which it would otherwise send
+    /// again for ever. The write-ahead log has the intact entry or none.
+    fn assert_entry_intact(&self, index: LogIndex) {
+        let entry = self.log.iter_after(LogIndex(index.0.saturating_sub(1))).next();
+        assert!(
+            entry.is_none_or(Entry::has_valid_content),
+            "entry lane={} index={index} is corrupt in this process's memory",
+            self.lane
+        );
+    }
+
+    /// Makes the log hold the consecutive `entries` of `source`, whose log is the current leader's
+    /// or a more up-to-date one. Returns false, with the log unchanged, if one of them is corrupt,
+    /// they do not connect to the log, or they conflict with a committed entry.
+    fn merge_entries(
+        &mut self,
+        source: NodeId,
+        entries: Vec<Entry>,
+        output: &mut MemberOutput,
+    ) -> bool {
+        if let Some(&Entry { index, .. }) = entries.iter().find(|entry| !entry.has_valid_content())
+        {
+            tracing::error!(lane = %self.lane, %index, %source, "received a corrupt entry");
+            output.messages.push((source, ConsensusMessage::CorruptEntry { index }));
+            return false;
+        }
         for entry in entries {
             let is_committed = entry.index <= self.log.get_commit_index();
             let is_evicted = is_committed && self.log.get_point(entry.index).is_none();

@@ -264,7 +264,7 @@ impl Member {
         }
         let record_count = output.records.len();
         match entries.last().map(|last| last.index) {
-            Some(last_index) if self.merge_entries(entries, output) => {
+            Some(last_index) if self.merge_entries(source, entries, output) => {
                 self.advance_follower(last_index, LogIndex(0));
             }
             _ => {

@@ -1,5 +1,6 @@
 //! Deterministic scenarios for the consensus members of one lane.
 
+mod corruption;
 mod group;
 mod membership;
 mod restart;

@@ -24,6 +24,8 @@ pub enum WalError {
     Poisoned { cause: String },
     #[error("entry index={index} of lane={lane} leaves a gap after last_index={last_index}")]
     IndexGap { lane: LaneId, index: LogIndex, last_index: LogIndex },
+    #[error("entry index={index} of lane={lane} is corrupt in this process's memory")]
+    CorruptEntry { lane: LaneId, index: LogIndex },
     #[error("entries {first}..={last} of lane={lane} are not within the synced 1..={last_index}")]
     OutOfRange { lane: LaneId, first: LogIndex, last: LogIndex, last_index: LogIndex },
     #[error("entry index={index} of lane={} is trimmed, through {}", base.lane, base.point.id.index)]

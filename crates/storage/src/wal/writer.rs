@@ -199,6 +199,12 @@ impl Wal {
                 assert!(self.group.get_length() > GROUP_HEADER_BYTES, "{record:?} exceeds a group");
                 break;
             };
+            // After the copy into the group, so that the stored checksum covers verified bytes.
+            if let WalRecord::Entry(entry) = record
+                && !entry.has_valid_content()
+            {
+                return Err(WalError::CorruptEntry { lane: entry.lane, index: entry.index });
+            }
             if let Some(change) = LogChange::new(record, offset, record_bytes) {
                 let lane = change.get_lane();
                 let last_index = (self.last_indexes.entry(lane))
