@@ -245,6 +245,11 @@ impl ClusterConfig {
         LaneRouter { seed: u64::from(client.client_id.0), lanes }
     }
 
+    /// Hashes every key and value, so that two files with one revision can be told apart.
+    pub fn compute_content_hash(&self) -> u64 {
+        xxh3_64(self.to_toml().as_bytes())
+    }
+
     /// Hashes what all nodes must agree on and what must never change under stored data: the
     /// cluster ID, the round duration, and each lane's home region and set of founders.
     pub fn compute_layout_hash(&self) -> u64 {

@@ -80,7 +80,7 @@ pub struct ArchiveStatus {
     pub failure: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     /// The end of what this replica has applied.
     pub applied: Checkpoint,

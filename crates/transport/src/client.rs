@@ -14,7 +14,9 @@ use crate::hello::{HelloReply, Source};
 use crate::revocations::{CertificateWatch, Revocations};
 use crate::setup::ClientKey;
 use crate::wire::{Connection, FrameQueue, raise_open_file_limit};
-use crate::{Certificate, ClientCredentials, ConnectError, ReadError, SetupError};
+use crate::{
+    Certificate, ClientCredentials, ClusterFileState, ConnectError, ReadError, SetupError,
+};
 
 /// Opens sessions as one client. If its configuration comes from [`crate::load_cluster_config`], it
 /// exchanges nothing more with a node once that file revokes the node's certificate.
@@ -31,8 +33,7 @@ struct ConnectorState {
 /// The files with which a node runs.
 #[derive(Clone, Debug)]
 pub struct NodeReport {
-    /// The revision of its cluster file.
-    pub revision: u64,
+    pub cluster_file: ClusterFileState,
     pub certificate: Certificate,
     /// The names of the authorities in its trust bundle.
     pub authorities: Vec<String>,
@@ -80,8 +81,8 @@ impl Connector {
         let DialedConnection { certificate, reply, .. } =
             self.dial_endpoint(endpoint, Source::Probe).await?;
         match reply {
-            HelloReply::Report { revision, authorities } => {
-                Ok(NodeReport { revision, certificate, authorities })
+            HelloReply::Report { cluster_file, authorities } => {
+                Ok(NodeReport { cluster_file, certificate, authorities })
             }
             reply => Err(ConnectError::Rejected(format!("expected a report, found {reply:?}"))),
         }

@@ -8,7 +8,7 @@ use lanecast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Identity;
+use crate::{ClusterFileState, Identity};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -37,7 +37,7 @@ pub(crate) enum Source {
     Probe,
 }
 
-/// Its encoding is the same in every version.
+/// The encoding of its refusals is the same in every version.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum HelloReply {
     Accepted,
@@ -45,7 +45,7 @@ pub(crate) enum HelloReply {
     Busy(String),
     Suspended(String),
     Report {
-        revision: u64,
+        cluster_file: ClusterFileState,
         authorities: Vec<String>,
     },
     /// The dialer's certificate, or that of the client for which it acts, is revoked.

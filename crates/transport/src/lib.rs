@@ -26,7 +26,7 @@ pub use client::{Connector, MessageReader, MessageWriter, NodeReport};
 pub use clock::read_clock;
 pub use error::{ConnectError, ReadError, SetupError};
 pub use listener::{NodeNetwork, accept_connections};
-pub use reload::Reloader;
+pub use reload::{ClusterFileState, Reloader};
 pub use setup::{
     Authority, Certificate, ClientCredentials, ClusterDirectory, ClusterEditor,
     EXPIRY_WARNING_DAYS, Holder, Identity, InitOptions, NodeCredentials, Registry, Subject,

@@ -62,7 +62,8 @@ impl NodeNetwork {
             bus_handles.insert(role, BusHandle { role, monitor, view, watch, events });
         }
         let address = listen_address.unwrap_or(&view.node.address).to_owned();
-        let publisher = Arc::new(ViewPublisher { watch, buses });
+        let file_state = Mutex::new(crate::ClusterFileState::new(&watch.borrow().config));
+        let publisher = Arc::new(ViewPublisher { watch, buses, file_state });
         let limits = Mutex::new(ConnectionLimits::new(get_open_file_limit()));
         let acceptor = Acceptor { publisher: publisher.clone(), limits };
         let (stop_sender, stop_receiver) = oneshot::channel();
@@ -227,8 +228,9 @@ impl Acceptor {
         let claim = Box::new(Claim { certificate, source: hello.source });
         if claim.source == Source::Probe {
             claim.authorize_peer(config)?;
-            let (revision, authorities) = (config.revision, credentials.files.list_authorities());
-            return Ok(Admission::Probe(HelloReply::Report { revision, authorities }));
+            let cluster_file = self.publisher.lock_file_state().clone();
+            let authorities = credentials.files.list_authorities();
+            return Ok(Admission::Probe(HelloReply::Report { cluster_file, authorities }));
         }
         let peer = view.authorize_peer(&claim)?;
         let permit = (self.limits.lock().expect("a handshake task panicked"))

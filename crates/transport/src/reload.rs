@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lanecast_protocol::ClusterConfig;
+use serde::{Deserialize, Serialize};
 
 use crate::setup::CREDENTIAL_FILES;
 use crate::view::ViewPublisher;
@@ -16,6 +17,30 @@ use crate::{NodeCredentials, NodeNetwork, NodeView, SetupError, load_cluster_con
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
+
+/// How far a node has applied its cluster file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFileState {
+    /// The revision of the last file that the node adopted.
+    pub revision: u64,
+    /// The [`ClusterConfig::compute_content_hash`] of that file.
+    pub content_hash: u64,
+    /// The keys of that file that take effect only at the next start.
+    pub restart_keys: Vec<String>,
+    /// Why the node ignores the file that is now on its disk, if it does.
+    pub rejection_cause: Option<String>,
+}
+
+impl ClusterFileState {
+    pub(crate) fn new(config: &ClusterConfig) -> ClusterFileState {
+        ClusterFileState {
+            revision: config.revision,
+            content_hash: config.compute_content_hash(),
+            restart_keys: Vec::new(),
+            rejection_cause: None,
+        }
+    }
+}
 
 /// The contents of some files at the last poll. Modification times would miss changes after a step
 /// of the wall clock, and after a copy that preserves them.
@@ -105,7 +130,9 @@ impl Reloader {
             publisher.publish_view(view);
         }
         let adopt = || adopt_config(publisher, load_cluster_config(&self.cluster_path)?);
-        self.cluster_file.adopt_changes(adopt).unwrap_or(true)
+        let has_node = self.cluster_file.adopt_changes(adopt).unwrap_or(true);
+        publisher.lock_file_state().rejection_cause.clone_from(&self.cluster_file.failure);
+        has_node
     }
 }
 
@@ -115,7 +142,7 @@ fn adopt_config(
     mut config: Arc<ClusterConfig>,
 ) -> Result<bool, SetupError> {
     let current = publisher.get_view();
-    let node = current.node.id;
+    let (node, mut file_state) = (current.node.id, ClusterFileState::new(&config));
     let keys = Arc::make_mut(&mut config).restore_startup_keys(&current.config, node);
     if config != current.config {
         current.config.validate_transition(&config)?;
@@ -132,6 +159,8 @@ fn adopt_config(
     if !keys.is_empty() {
         tracing::warn!(?keys, "changed keys of the cluster file take effect at the next start");
     }
+    file_state.restart_keys.extend(keys.into_iter().map(str::to_owned));
+    *publisher.lock_file_state() = file_state;
     Ok(true)
 }
 

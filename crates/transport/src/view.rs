@@ -1,7 +1,7 @@
 //! The cluster file and credentials with which a node currently runs.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Role};
 use rustls::pki_types::CertificateDer;
@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use crate::access::{Claim, Peer};
 use crate::bus::BusEvent;
 use crate::dialer::Dialer;
+use crate::reload::ClusterFileState;
 use crate::{AccessError, Certificate, ClientCertificate, Identity, NodeCredentials, SetupError};
 
 /// Follows a node's view as it reloads its files.
@@ -94,9 +95,14 @@ pub(crate) struct ViewPublisher {
     pub watch: watch::Sender<Arc<NodeView>>,
     /// Connection permits and the operator's changes bound the length of these channels.
     pub buses: BTreeMap<Role, mpsc::UnboundedSender<BusEvent>>,
+    pub file_state: Mutex<ClusterFileState>,
 }
 
 impl ViewPublisher {
+    pub fn lock_file_state(&self) -> MutexGuard<'_, ClusterFileState> {
+        self.file_state.lock().expect("the reloader panicked")
+    }
+
     pub fn get_view(&self) -> Arc<NodeView> {
         self.watch.borrow().clone()
     }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 
-use lanecast_protocol::{Position, Role};
+use lanecast_protocol::{ClusterConfig, Position, Role};
 use lanecast_testbed::cluster::{ClusterStatus, PortReservation, StatusReader};
 use lanecast_transport::load_cluster_config;
 use tokio::process::Child;
@@ -127,4 +127,38 @@ async fn replacement_gets_no_certificate_while_a_lane_node_may_accept_the_old_ma
     cluster.run_operation("certificate revoke --node lane-central-1").await;
     cluster.run_operation(&format!("{arguments} --timeout 30")).await;
     assert!(read_certificate() != old_certificate);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_wait_fails_while_a_node_runs_with_other_content() {
+    let mut cluster = TestCluster::start().await;
+    let path = cluster.get_directory().get_config_path();
+    let write_config = |name: &str, config: &ClusterConfig| {
+        fs::write(path.with_file_name("edited.toml"), config.to_toml()).unwrap();
+        fs::rename(path.with_file_name("edited.toml"), path.with_file_name(name)).unwrap();
+    };
+    let assert_obstacle = async |cluster: &TestCluster, name: &str, expected: &str| {
+        wait_until(expected, async || {
+            let mut command = cluster.build_command("node wait --timeout 0.01 --cluster");
+            run_command(command.arg(path.with_file_name(name)), 1).await.1.contains(expected)
+        })
+        .await;
+    };
+    let mut config = ClusterConfig::clone(cluster.get_config());
+    config.rtt_ms.insert("east-west".to_owned(), 1.5);
+    write_config("uncopied.toml", &config);
+    assert_obstacle(&cluster, "uncopied.toml", "runs with other content under revision 0").await;
+    write_config("cluster.toml", &config);
+    assert_obstacle(&cluster, "cluster.toml", "revision=0 is not above the current 0").await;
+
+    config.revision += 1;
+    write_config("cluster.toml", &config);
+    cluster.run_operation("node wait").await;
+
+    config.revision += 1;
+    config.settings.log_cache_mib += 1;
+    write_config("cluster.toml", &config);
+    assert_obstacle(&cluster, "cluster.toml", "needs a restart to apply log_cache_mib").await;
+    cluster.restart_all_processes().await;
+    cluster.run_operation("node wait").await;
 }

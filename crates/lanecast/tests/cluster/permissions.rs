@@ -230,7 +230,8 @@ async fn reloaded_limits_pace_a_bank_and_a_bulk_look_up_finds_its_postings_after
         Connector::new(cluster.get_config().clone(), &cluster.load_credentials(OPERATOR)).unwrap();
     for node in &cluster.get_config().nodes {
         let has_reloaded = async || {
-            connector.probe_node(node).await.unwrap().revision > cluster.get_config().revision
+            connector.probe_node(node).await.unwrap().cluster_file.revision
+                > cluster.get_config().revision
         };
         wait_until("the node has the new limits", has_reloaded).await;
     }

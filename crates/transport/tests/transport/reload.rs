@@ -219,7 +219,10 @@ async fn a_node_with_a_revoked_certificate_neither_serves_nor_is_dialed() {
     assert!(matches!(error, ConnectError::Busy(_)), "{error}");
 
     let node = &cluster.config.nodes[0];
-    assert_eq!(cluster.create_connector("operator").probe_node(node).await.unwrap().revision, 1);
+    assert_eq!(
+        cluster.create_connector("operator").probe_node(node).await.unwrap().cluster_file.revision,
+        1
+    );
     let error = outdated_connector.probe_node(node).await.unwrap_err();
     assert!(error.to_string().contains("only the operator"), "{error}");
 }

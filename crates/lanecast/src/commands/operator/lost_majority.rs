@@ -103,8 +103,8 @@ fn collect_evidence(
     let (mut nodes, expected) = (prober.config.nodes.clone(), prober.config.revision);
     nodes.retain(|node| node.id != survivor);
     let mut obstacles = prober.list_obstacles(&nodes, |report| {
-        (report.revision != expected)
-            .then(|| format!("runs with revision {}, not {expected}", report.revision))
+        (report.cluster_file.revision != expected)
+            .then(|| format!("runs with revision {}, not {expected}", report.cluster_file.revision))
     });
     if obstacles.is_empty() {
         let roles = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica, Role::Relay];

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_protocol::{NodeConfig, NodeId, Role};
-use lanecast_transport::{ClusterEditor, ConnectError, Holder, NodeReport, Registry, Subject};
+use lanecast_transport::{
+    ClusterEditor, ClusterFileState, ConnectError, Holder, NodeReport, Registry, Subject,
+};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 
@@ -233,15 +235,20 @@ fn list_incomplete_lanes(prober: &Prober, nodes: &[NodeConfig], removed: NodeId)
 }
 
 fn find_outdated_file(report: &NodeReport, prober: &Prober, registry: &Registry) -> Option<String> {
+    let ClusterFileState { revision, restart_keys, rejection_cause, .. } = &report.cluster_file;
     let (certificate, serial) = (&report.certificate, report.certificate.serial);
     if prober.config.access.is_revoked(serial) {
         Some(format!("runs with the revoked certificate {serial}"))
     } else if registry.find_latest_certificate(&certificate.identity.subject) != Some(certificate) {
         Some(format!("runs with the superseded certificate {serial}"))
-    } else if report.revision > prober.config.revision {
-        Some(format!("runs with revision {}, so this directory is outdated", report.revision))
+    } else if *revision > prober.config.revision {
+        Some(format!("runs with revision {revision}, so this directory is outdated"))
+    } else if let Some(obstacle) = find_outdated_revision(report, &prober.config) {
+        Some(obstacle)
+    } else if !restart_keys.is_empty() {
+        Some(format!("needs a restart to apply {}", restart_keys.join(", ")))
     } else {
-        find_outdated_revision(report, &prober.config)
+        rejection_cause.as_ref().map(|cause| format!("ignores its cluster file: {cause}"))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Asks the running nodes for their files and lanes, as the operator.
 
+use std::cmp::Ordering;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use lanecast_protocol::{
 };
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::{
-    ClientCredentials, ConnectError, Connector, NodeReport, load_cluster_config,
+    ClientCredentials, ClusterFileState, ConnectError, Connector, NodeReport, load_cluster_config,
 };
 use tokio::runtime::Runtime;
 
@@ -112,7 +113,18 @@ pub fn wait_until_clear(timeout: Duration, list_obstacles: impl Fn() -> Vec<Stri
     }
 }
 
+/// Returns an obstacle unless the node has adopted `config` or a later revision.
 pub fn find_outdated_revision(report: &NodeReport, config: &ClusterConfig) -> Option<String> {
-    let (actual, expected) = (report.revision, config.revision);
-    (actual < expected).then(|| format!("runs with revision {actual}, not {expected}"))
+    let ClusterFileState { revision, content_hash, rejection_cause, .. } = &report.cluster_file;
+    let obstacle = match revision.cmp(&config.revision) {
+        Ordering::Less => format!("runs with revision {revision}, not {}", config.revision),
+        Ordering::Equal if *content_hash != config.compute_content_hash() => format!(
+            "runs with other content under revision {revision}; raise `revision` and copy the file again"
+        ),
+        Ordering::Equal | Ordering::Greater => return None,
+    };
+    Some(match rejection_cause {
+        Some(cause) => format!("{obstacle} (it ignores its file: {cause})"),
+        None => obstacle,
+    })
 }

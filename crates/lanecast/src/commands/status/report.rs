@@ -22,6 +22,8 @@ pub struct ClusterReport<'a> {
     pub is_ready: bool,
     /// Whether a replica has halted or differs from a peer.
     pub has_divergence: bool,
+    /// Whether a replica of the default state machine is ready, so that submissions get results.
+    pub has_serving_replica: bool,
     pub merge: Option<MergeReport<'a>>,
     pub nodes: Vec<NodeReport<'a>>,
     pub lanes: Vec<LaneReport<'a>>,
@@ -59,7 +61,13 @@ pub fn build_report<'a>(config: &'a ClusterConfig, answers: &'a Answers) -> Clus
         config.nodes.iter().map(|node| build_node_report(config, answers, &lanes, node)).collect();
     let has_divergence =
         nodes.iter().flat_map(|node| node.roles.values()).any(|role| role.report.has_diverged());
+    let has_serving_replica = nodes.iter().flat_map(|node| node.roles.values()).any(|role| {
+        role.not_ready_reason.is_none()
+            && matches!(&role.report, RoleReport::Replica { state_machine, .. }
+                if *state_machine == config.settings.state_machine)
+    });
     let is_healthy = !has_divergence
+        && has_serving_replica
         && merge.as_ref().is_some_and(|merge| !merge.is_stalled)
         && nodes.iter().all(|node| node.is_reachable)
         && lanes.iter().all(|lane| lane.leader.is_some());
@@ -69,6 +77,7 @@ pub fn build_report<'a>(config: &'a ClusterConfig, answers: &'a Answers) -> Clus
         is_healthy,
         is_ready: is_healthy && nodes.iter().all(|node| node.is_ready),
         has_divergence,
+        has_serving_replica,
         merge,
         nodes,
         lanes,

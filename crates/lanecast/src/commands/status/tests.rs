@@ -9,6 +9,7 @@ use super::text::{TableFlags, write_text};
 const HEAD: Checkpoint = Checkpoint { round: Round(1000), position: Position(5) };
 const LANE_COUNT: u16 = 333;
 const AGGREGATOR: Endpoint = Endpoint { node: NodeId(999), role: Role::Aggregator };
+const REPLICA: Endpoint = Endpoint { node: AGGREGATOR.node, role: Role::Replica };
 
 /// Returns a healthy cluster of 1,000 nodes. Node `3 * N` leads lane N, and the next two follow it.
 fn build_cluster() -> (ClusterConfig, Answers) {
@@ -30,6 +31,9 @@ fn build_cluster() -> (ClusterConfig, Answers) {
         config.nodes.push(NodeConfig { id, name, address, roles, ..NodeConfig::default() });
         answers.insert(Endpoint { node: id, role }, Ok((status, Some(ProcessStatus::default()))));
     }
+    config.nodes[usize::from(REPLICA.node.0)].roles.push(Role::Replica);
+    let status = RoleStatus::Replica(build_replica());
+    answers.insert(REPLICA, Ok((status, Some(ProcessStatus::default()))));
     for lane in 0..LANE_COUNT {
         let members = (3 * lane..3 * lane + 3).map(NodeId).collect();
         config.lanes.push(LaneConfig {
@@ -39,6 +43,11 @@ fn build_cluster() -> (ClusterConfig, Answers) {
         });
     }
     (config, answers)
+}
+
+fn build_replica() -> ReplicaStatus {
+    let state_machine = "ledger".to_owned();
+    ReplicaStatus { applied: HEAD, head_round: HEAD.round, state_machine, ..Default::default() }
 }
 
 fn build_member(lane: LaneId) -> MemberStatus {
@@ -95,7 +104,7 @@ fn large_cluster_lists_only_the_exceptions() {
     assert_eq!(Vec::from_iter(names), ["21", "22", "5"], "{text}");
     for expected in [
         "4 DRAINING",
-        "Ready: lane 997/999, aggregator 1/1.",
+        "Ready: lane 997/999, aggregator 1/1, replica 1/1.",
         "STALLED at position=5, 8000 ms behind the round clock. It waits for lane 7:",
         "node-22 (host-22:7400) does not answer",
     ] {
@@ -150,5 +159,20 @@ fn node_is_ready_only_if_its_member_votes_and_has_caught_up() {
             report.is_healthy && !report.is_ready && !report.nodes[1].is_ready,
             "index={index}"
         );
+    }
+}
+
+#[test]
+fn cluster_without_a_serving_replica_is_not_healthy() {
+    let (config, mut answers) = build_cluster();
+    for replica in [
+        ReplicaStatus { applied: Checkpoint::default(), ..build_replica() },
+        ReplicaStatus { head_round: Round(0), ..build_replica() },
+        ReplicaStatus { state_machine: "key-value".to_owned(), ..build_replica() },
+    ] {
+        answers.get_mut(&REPLICA).unwrap().as_mut().unwrap().0 = RoleStatus::Replica(replica);
+        assert!(!build_report(&config, &answers).is_healthy);
+        let text = format_text(&config, &answers, TableFlags::default());
+        assert!(text.contains("no result is served"), "{text}");
     }
 }

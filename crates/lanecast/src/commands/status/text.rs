@@ -166,6 +166,12 @@ fn write_summary(output: &mut impl Write, report: &ClusterReport) -> io::Result<
     if let Some((free_bytes, name)) = disks.min() {
         writeln!(output, "The least free disk is {}, on {name}.", DecimalBytes(free_bytes))?;
     }
+    if !report.has_serving_replica {
+        writeln!(
+            output,
+            "No replica of the default state machine is ready, so no result is served."
+        )?;
+    }
     if report.has_divergence {
         writeln!(output, "A replica has diverged.")?;
     }
