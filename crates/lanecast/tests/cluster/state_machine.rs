@@ -7,10 +7,13 @@ mod key_value;
 use std::env;
 use std::process::Stdio;
 
-use lanecast_protocol::{Position, ResultCode};
+use lanecast_protocol::{Endpoint, Position, ResultCode, Role};
 use lanecast_replica::run_state_machine;
 use lanecast_testbed::cluster::bind_to_parent_process;
+use lanecast_transport::Connector;
+use tokio::net::TcpStream;
 use tokio::process::Command;
+use tokio::time::timeout;
 
 use crate::support::*;
 
@@ -32,7 +35,7 @@ fn key_value_example_runs_as_the_replicas() {
 
 #[tokio::main(worker_threads = 2)]
 async fn use_key_value_cluster() {
-    let mut cluster = TestCluster::start_without_accounts(|_| {}).await;
+    let mut cluster = TestCluster::start_without_accounts(|options| options.http_node_count = 1).await;
     cluster.change_settings(|settings| settings.state_machine = "key-value".into()).await;
     let names = ["replica-east-1", "replica-central-1", "replica-west-1"];
     cluster.kill_nodes(&names).unwrap();
@@ -56,8 +59,23 @@ async fn use_key_value_cluster() {
     assert_eq!(cluster.open_reader(2).query(end, b"color").await.unwrap().response, b"blue");
     let error = cluster.open_reader(3).query(end, b"color").await.unwrap_err();
     assert_eq!(error.to_string(), "key \"color\" is not set");
+    check_node_services(&cluster, names[0]).await;
     for mut replica in replicas {
         assert_eq!(replica.try_wait().unwrap(), None);
         replica.kill().await.unwrap();
     }
+}
+
+/// Requires that the replica `name` runs its role `http`, and adopts the revocation of a bank.
+async fn check_node_services(cluster: &TestCluster, name: &str) {
+    let config = cluster.get_config().clone();
+    let node = config.find_node_by_name(name).unwrap();
+    let endpoint = Endpoint { node: node.id, role: Role::Replica };
+    let connector = Connector::new(config.clone(), &cluster.load_credentials(1)).unwrap();
+    let (mut reader, _writer) = connector.connect(endpoint).await.unwrap();
+    cluster.run_operation("certificate revoke --client bank-1").await;
+    let read_until_closed = async { while let Ok(Some(_)) = reader.read_message().await {} };
+    let is_revoked = timeout(WAIT_TIMEOUT, read_until_closed).await.is_ok();
+    let has_http = TcpStream::connect(node.http_address.as_ref().unwrap()).await.is_ok();
+    assert!(is_revoked && has_http, "is_revoked={is_revoked}, has_http={has_http}");
 }
