@@ -12,6 +12,7 @@ mod forwarder;
 mod look_ups;
 mod quotas;
 mod results;
+mod role_core;
 mod sessions;
 mod submissions;
 mod verdicts;

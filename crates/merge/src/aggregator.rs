@@ -2,9 +2,13 @@
 //!
 //! An aggregator stores nothing and decides nothing; all aggregators state the same order.
 
+use std::convert::Infallible;
+use std::io;
+
 use lanecast_protocol::{
     AggregatorStatus, CalibratedClock, ClockReply, ClusterConfig, Endpoint, Evidence, Input,
-    MemberId, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleStatus, Timestamp,
+    MemberId, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleCore, RoleStatus, Schedule,
+    Timestamp,
 };
 
 use crate::levels::rank_root_aggregators;
@@ -181,5 +185,24 @@ impl Aggregator {
             frontiers,
             clock_round,
         })
+    }
+}
+
+impl RoleCore for Aggregator {
+    type Completion = Infallible;
+
+    fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        Aggregator::handle_input(self, now, input, outbox);
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<Schedule> {
+        Aggregator::poll(self, now, outbox);
+        Ok(Schedule::default())
     }
 }

@@ -3,9 +3,10 @@
 use std::io::ErrorKind;
 
 use lanecast_protocol::{LaneId, LogIndex};
-use lanecast_replica::ReplicaError;
 use lanecast_storage::{DataDirectoryError, IdIndexError, WalError};
 use lanecast_transport::SetupError;
+
+use crate::ReplicaError;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {

@@ -5,27 +5,29 @@
 //! The channels here have no limit of their own: [`lanecast_lane::LaneHost`] bounds the bytes that
 //! it has outstanding on each.
 
-use std::iter::once;
+use std::iter::{from_fn, once};
 use std::path::Path;
 use std::sync::{Arc, mpsc};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use lanecast_lane::{
-    Completion, DiskRead, Effects, IdCommand, IdStore, IdTransferStore, Maintenance,
+    Completion, DiskRead, Effects, IdCommand, IdStore, IdTransferStore, LaneHost, Maintenance,
     TransferCommand, WalWrite,
 };
 use lanecast_metrics::Monitor;
 use lanecast_protocol::{
-    ClusterId, IdChunk, IdGap, IdHasher, IdKey, IdRecord, IdTime, ImportState, LaneId, LogIndex,
-    Position,
+    ClusterId, IdChunk, IdGap, IdHasher, IdKey, IdRecord, IdTime, ImportState, Input, LaneId,
+    LogIndex, Position, RoleCore, Schedule, Timestamp,
 };
 use lanecast_storage::{
     DataDirectory, ID_INDEX_DIRECTORY_NAME, IdIndex, IdIndexError, IdIndexOptions, IdTransfer,
 };
+use lanecast_transport::Bus;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::process::Threads;
-use crate::{LaneStorage, NodeError, execute_maintenance, execute_read};
+use crate::{Executor, LaneStorage, NodeError, execute_maintenance, execute_read};
 
 /// The write-ahead log waits while less than this is free, which leaves room for the ID index and
 /// for a restart.
@@ -123,7 +125,9 @@ pub struct StorageWorkers {
     transfer_commands: mpsc::Sender<TransferCommand>,
     disk_reads: mpsc::Sender<DiskRead>,
     maintenance: mpsc::Sender<Maintenance>,
-    pub completions: UnboundedReceiver<Vec<Completion>>,
+    completion_receiver: UnboundedReceiver<Vec<Completion>>,
+    completions: Vec<Vec<Completion>>,
+    effects: Effects,
 }
 
 impl StorageWorkers {
@@ -135,7 +139,7 @@ impl StorageWorkers {
     ) -> Result<StorageWorkers, NodeError> {
         let LaneStorage { directory, mut wal, wal_reader, mut wal_maintainer, mut id_store } =
             storage;
-        let (completion_sender, completions) = unbounded_channel();
+        let (completion_sender, completion_receiver) = unbounded_channel();
         // A failed send means that the consensus thread has stopped, which ends the node.
         let send_completions = move |completions| drop(completion_sender.send(completions));
 
@@ -203,13 +207,16 @@ impl StorageWorkers {
             transfer_commands,
             disk_reads,
             maintenance,
-            completions,
+            completion_receiver,
+            completions: Vec::new(),
+            effects: Effects::default(),
         })
     }
 
     /// Hands the disk work in `effects` to its threads. A thread that has failed ends the node, so
     /// work sent to it is dropped.
-    pub fn submit_work(&self, effects: &mut Effects) {
+    fn submit_work(&mut self) {
+        let effects = &mut self.effects;
         if !effects.wal_write.records.is_empty() {
             let _ = self.wal_writes.send(std::mem::take(&mut effects.wal_write));
         }
@@ -225,6 +232,30 @@ impl StorageWorkers {
         for read in effects.disk_reads.drain(..) {
             let _ = self.disk_reads.send(read);
         }
+    }
+}
+
+impl Executor<LaneHost> for StorageWorkers {
+    fn poll_completions(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        match self.completion_receiver.poll_recv_many(context, &mut self.completions, usize::MAX) {
+            Poll::Ready(1..) => Poll::Ready(()),
+            Poll::Ready(0) | Poll::Pending => Poll::Pending,
+        }
+    }
+
+    fn execute_step(
+        &mut self,
+        host: &mut LaneHost,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        bus: &mut Bus,
+    ) -> Result<Schedule, NodeError> {
+        self.completions.extend(from_fn(|| self.completion_receiver.try_recv().ok()));
+        let completions = self.completions.drain(..).flatten();
+        let schedule = host.run_step(now, inputs, completions, &mut self.effects)?;
+        self.submit_work();
+        bus.send(&mut self.effects.outbox);
+        Ok(schedule)
     }
 }
 

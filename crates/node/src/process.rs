@@ -6,17 +6,27 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use lanecast_gateway::Gateway;
+use lanecast_lane::LaneHost;
+use lanecast_merge::Aggregator;
 use lanecast_metrics::Monitor;
-use lanecast_protocol::{ClusterConfig, ResultCode, Role, StateMachine};
-use lanecast_replica::{ReplicaOptions, open_replica_directory, run_relay, run_replica};
+use lanecast_protocol::{ClusterConfig, Outbox, Role};
 use lanecast_storage::disk::sync_tree;
-use lanecast_transport::{NodeCredentials, NodeNetwork, Reloader, SetupError, bind_listener};
+use lanecast_transport::{
+    BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, Reloader, SetupError, bind_listener,
+    read_clock,
+};
 
-use crate::event_loop::{run_aggregator, run_gateway, run_lanes};
 use crate::lane_workers::{DiskIdStore, StorageWorkers};
-use crate::{NodeError, StorageOptions, recover_lanes};
+use crate::{
+    NodeError, RoleRunner, StorageOptions, drive_role, open_replica_directory, recover_lanes,
+};
+
+/// A frame from one of a gateway's hundreds of clients must not cost a wake-up; see
+/// `journal/peak-load.md`.
+const GATEWAY_STEP_INTERVAL: Duration = Duration::from_micros(400);
 
 pub struct NodeOptions {
     /// The node's name in the cluster file.
@@ -29,14 +39,24 @@ pub struct NodeOptions {
     pub listen_address: Option<String>,
     /// Defaults to the node's `http_address`.
     pub http_listen_address: Option<String>,
-    /// See [`ReplicaOptions`] for this field and the next three.
-    pub trace_directory: Option<PathBuf>,
-    pub is_trace_hashed: bool,
-    pub history_directory: Option<PathBuf>,
-    pub get_result_name: fn(ResultCode) -> &'static str,
 }
 
-/// Spawns threads whose failure ends [`run_node`].
+impl NodeOptions {
+    /// Returns the paths that `lanecast init` chooses for the node `name` beside `cluster_path`.
+    pub fn new(cluster_path: PathBuf, name: &str) -> NodeOptions {
+        let directory = ClusterDirectory::from_config_path(&cluster_path);
+        NodeOptions {
+            name: name.to_owned(),
+            cluster_path,
+            credentials_directory: directory.get_node_credentials_path(name),
+            data_directory: directory.get_node_data_path(name),
+            listen_address: None,
+            http_listen_address: None,
+        }
+    }
+}
+
+/// Spawns threads whose failure ends [`run_roles`].
 pub(crate) struct Threads {
     outcomes: mpsc::Sender<Result<(), NodeError>>,
 }
@@ -62,11 +82,12 @@ impl Threads {
 /// Runs all roles of a node until one of them fails, the cluster file no longer has the node, or the
 /// node has handed over its lanes after SIGTERM. The process must then exit.
 ///
-/// `state_machine` is used only if the node has the role `replica`.
-pub fn run_node<S: StateMachine>(
+/// `run_replica` and `run_relay` are called only if the node has their roles.
+pub fn run_roles(
     config: Arc<ClusterConfig>,
     options: NodeOptions,
-    state_machine: S,
+    run_replica: RoleRunner,
+    run_relay: RoleRunner,
 ) -> Result<(), NodeError> {
     let node = config.find_node_by_name(&options.name).cloned();
     let node = node.ok_or_else(|| NodeError::UnknownNode(options.name.clone()))?;
@@ -121,18 +142,9 @@ pub fn run_node<S: StateMachine>(
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
         let workers = StorageWorkers::spawn(storage, hasher, &threads, monitor.clone())?;
         threads.spawn_thread("lane", move || {
-            run_lanes(config, &node, recovery, hasher, workers, bus)
+            let host = LaneHost::new(config, &node, recovery, hasher, rand::random(), read_clock());
+            drive_role(bus, host, workers, Duration::ZERO)
         })?;
-    }
-    if node.roles.contains(&Role::Aggregator) {
-        let (config, node, bus) =
-            (config.clone(), node.clone(), network.take_bus_handle(Role::Aggregator));
-        threads.spawn_thread("aggregator", move || run_aggregator(&config, &node, bus))?;
-    }
-    if node.roles.contains(&Role::Gateway) {
-        let (config, node, bus) =
-            (config.clone(), node.clone(), network.take_bus_handle(Role::Gateway));
-        threads.spawn_thread("gateway", move || run_gateway(config, &node, bus))?;
     }
     if let Some(address) = &node.http_address {
         let address = options.http_listen_address.as_ref().unwrap_or(address).clone();
@@ -141,34 +153,30 @@ pub fn run_node<S: StateMachine>(
         let (view, bus) = (network.watch_view(), network.take_bus_handle(Role::Http));
         threads.spawn_thread("http", move || Ok(lanecast_http::run_http(listener, view, bus)?))?;
     }
-    if node.roles.contains(&Role::Relay) {
-        let (config, node, bus) =
-            (config.clone(), node.clone(), network.take_bus_handle(Role::Relay));
-        threads.spawn_thread("relay", move || Ok(run_relay(&config, &node, bus)?))?;
-    }
-    if node.roles.contains(&Role::Replica) {
-        let bus = network.take_bus_handle(Role::Replica);
-        let NodeOptions {
-            data_directory,
-            trace_directory,
-            is_trace_hashed,
-            history_directory,
-            get_result_name,
-            ..
-        } = options;
-        let options = ReplicaOptions {
-            data_directory,
-            trace_directory,
-            is_trace_hashed,
-            history_directory,
-            get_result_name,
-        };
-        let node = node.id;
-        threads.spawn_thread("replica", move || {
-            Ok(run_replica(config, node, bus, state_machine, options)?)
-        })?;
+    let runners: [(Role, &str, RoleRunner); 4] = [
+        (Role::Aggregator, "aggregator", Box::new(run_aggregator)),
+        (Role::Gateway, "gateway", Box::new(run_gateway)),
+        (Role::Relay, "relay", run_relay),
+        (Role::Replica, "replica", run_replica),
+    ];
+    for (role, name, run_role) in runners {
+        if node.roles.contains(&role) {
+            let bus = network.take_bus_handle(role);
+            threads.spawn_thread(name, move || run_role(bus))?;
+        }
     }
     tracing::info!(name = node.name, address = node.address, roles = ?node.roles, "node started");
     drop(threads);
     first_outcome.recv().unwrap_or(Ok(()))
+}
+
+fn run_aggregator(bus: BusHandle) -> Result<(), NodeError> {
+    let aggregator = Aggregator::new(&bus.get_view().config, &bus.get_view().node, read_clock());
+    drive_role(bus, aggregator, Outbox::default(), Duration::ZERO)
+}
+
+fn run_gateway(bus: BusHandle) -> Result<(), NodeError> {
+    let (view, first_request_id) = (bus.get_view(), rand::random::<u64>() >> 1);
+    let gateway = Gateway::new(view.config.clone(), &view.node, first_request_id, read_clock());
+    drive_role(bus, gateway, Outbox::default(), GATEWAY_STEP_INTERVAL)
 }

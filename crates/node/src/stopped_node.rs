@@ -5,7 +5,6 @@ use std::path::Path;
 
 use lanecast_lane::{ClusterEvidence, LaneRecovery, RecoveryPlan};
 use lanecast_protocol::{ClusterConfig, Incarnation, NodeId};
-use lanecast_replica::load_stored_frontiers;
 use lanecast_transport::NodeCredentials;
 
 use crate::lane_recovery::replay_directory;
@@ -14,7 +13,7 @@ use crate::{LaneStorage, NodeError, StorageOptions};
 
 /// Holds the directory's lock, so the node cannot start meanwhile.
 pub struct StoppedNode {
-    /// Starts with what a replica on this node has stored. Add the status of every other node.
+    /// Add what a replica on this node has stored, and the status of every other node.
     pub evidence: ClusterEvidence,
     recovery: LaneRecovery,
     storage: LaneStorage<DiskIdStore>,
@@ -31,9 +30,7 @@ impl StoppedNode {
         let options = StorageOptions::for_system_disk(path, credentials)?;
         let open_id_store = |_| DiskIdStore::open(path, config.cluster_id);
         let (storage, recovery) = replay_directory(config, node, &options, false, open_id_store)?;
-        let mut evidence = ClusterEvidence::default();
-        evidence.add_frontiers(node, load_stored_frontiers(config, path));
-        Ok(StoppedNode { evidence, recovery, storage })
+        Ok(StoppedNode { evidence: ClusterEvidence::default(), recovery, storage })
     }
 
     /// Plans the recovery, and makes it durable if it has any lane and `confirm_plan` accepts it.

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::time::Duration;
 
 use lanecast_protocol::Timestamp;
 use rustix::time::{
@@ -11,6 +12,9 @@ use rustix::time::{
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+
+/// A deadline that is postponed by at most this much stays armed, which saves a system call.
+const EARLY_EXPIRY_MAX: Duration = Duration::from_millis(2);
 
 pub struct Timer {
     descriptor: AsyncFd<OwnedFd>,
@@ -29,10 +33,12 @@ impl Timer {
         Ok(Timer { descriptor, armed_for: None })
     }
 
-    /// Waits until `deadline` on [`lanecast_transport::read_clock`], or less: an earlier deadline
-    /// stays armed, which saves a system call each time a deadline is postponed. Cancel-safe.
-    pub async fn wait_until(&mut self, deadline: Timestamp) -> io::Result<()> {
-        if self.armed_for.is_none_or(|armed_for| deadline < armed_for) {
+    /// Waits until `deadline` on [`lanecast_transport::read_clock`], or up to `EARLY_EXPIRY_MAX`
+    /// less, and without limit if it is `None`. Cancel-safe.
+    pub async fn wait_until(&mut self, deadline: Option<Timestamp>) -> io::Result<()> {
+        let Some(deadline) = deadline else { return std::future::pending().await };
+        let is_armed = |time| (time..=time + EARLY_EXPIRY_MAX).contains(&deadline);
+        if !self.armed_for.is_some_and(is_armed) {
             let it_value = Timespec {
                 tv_sec: (deadline.0 / 1_000_000) as i64,
                 tv_nsec: (deadline.0 % 1_000_000 * 1000).max(1) as i64,

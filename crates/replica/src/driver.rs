@@ -1,30 +1,32 @@
-//! Runs a [`Replica`] on the network and the file system.
+//! Runs a [`Replica`] or a [`Relay`] on the network and the file system.
 
 use std::io;
+use std::iter::from_fn;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 use lanecast_archive::ArchiveWorker;
-use lanecast_metrics::Monitor;
+use lanecast_node::{Executor, NodeError, NodeOptions, drive_role, run_roles};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, LogEnd, NodeConfig, NodeId, Outbox, Position, ResultCode, Role,
-    SessionId, StateMachine,
+    ClusterConfig, Input, LogEnd, NodeConfig, NodeId, Outbox, Position, ResultCode, Role, RoleCore,
+    Schedule, SessionId, StateMachine, Timestamp,
 };
 use lanecast_storage::disk::{DirectoryLock, Disk, SystemDisk};
-use lanecast_storage::{DataDirectory, DataDirectoryError, NodeIdentity};
-use lanecast_transport::{
-    Bus, BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, load_cluster_config, read_clock,
-};
+use lanecast_transport::{Bus, BusHandle, ClusterDirectory, load_cluster_config, read_clock};
 
 use crate::audit::AuditLog;
 use crate::cursor_file::CursorFile;
 use crate::cursor_table::CursorList;
 use crate::frontier_file::FrontierFile;
-use crate::pass_timer::PassTimer;
 use crate::periodic_writer::PeriodicWriter;
-use crate::relay_driver::{connect_new_standby_peers, connect_standby_peers};
 use crate::snapshot::worker::SnapshotWorker;
-use crate::{AppliedBatch, Replica, ReplicaError, ReplicaHost, SnapshotStore};
+use crate::{
+    AppliedBatch, DiskCompletion, Forwarder, Relay, Replica, ReplicaCompletion, ReplicaEffects,
+    ReplicaError, ReplicaHost, SnapshotStore,
+};
 
 /// Where a replica keeps its files.
 #[derive(Clone, Debug)]
@@ -57,55 +59,65 @@ impl ReplicaOptions {
     }
 }
 
-/// Runs `state_machine` as the replica `name` of the cluster that `lanecast init` wrote to
-/// `cluster_directory`, instead of `lanecast node`. Blocks, and returns only on an error.
+/// Runs the node `name` of the cluster that `lanecast init` wrote to `cluster_directory`, with
+/// `state_machine` as its replica, instead of `lanecast node`. Returns as [`run_node`] does.
 pub fn run_state_machine(
     cluster_directory: impl AsRef<Path>,
     name: &str,
     state_machine: impl StateMachine,
-) -> Result<(), ReplicaError> {
-    let directory = ClusterDirectory::new(cluster_directory);
-    let config = load_cluster_config(directory.get_config_path())?;
-    let node = require_replica(config.find_node_by_name(name), || format!("name={name:?}"))?;
-    let credentials = NodeCredentials::load(directory.get_node_credentials_path(name))?;
-    let options = ReplicaOptions::new(directory.get_node_data_path(name));
-    let _locked_directory = open_replica_directory(&config, node, &options.data_directory)?;
-    let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, None)?;
-    let monitor = Monitor::start(&config, node, &options.data_directory);
-    monitor.map_err(ReplicaError::Thread)?.attach_roles(&network);
-    let bus = network.take_bus_handle(Role::Replica);
-    run_replica(config.clone(), node.id, bus, state_machine, options)
+) -> Result<(), NodeError> {
+    let options =
+        NodeOptions::new(ClusterDirectory::new(cluster_directory).get_config_path(), name);
+    let config = load_cluster_config(&options.cluster_path)?;
+    require_replica(config.find_node_by_name(name), || format!("name={name:?}"))?;
+    let replica_options = ReplicaOptions::new(&options.data_directory);
+    run_node(config, options, replica_options, state_machine)
 }
 
-/// Locks the data directory of the replica `node`, and refuses that of another node, whose committed
-/// frontiers it would overwrite. An empty or damaged directory is initialized again, unless `node`
-/// has the role `lane`: only lane recovery may replace a write-ahead log.
-pub fn open_replica_directory(
-    config: &ClusterConfig,
-    node: &NodeConfig,
-    path: &Path,
-) -> Result<DataDirectory, DataDirectoryError> {
-    let identity = NodeIdentity::new(config, node.id);
-    match DataDirectory::open(path, identity) {
-        Err(error) if error.is_data_loss() && !node.roles.contains(&Role::Lane) => {
-            tracing::warn!(%error, "initializing the replica's data directory");
-            DataDirectory::replace_on_disk(Arc::new(SystemDisk), path, identity, rand::random())?;
-            DataDirectory::open(path, identity)
-        }
-        result => result,
-    }
+/// Runs all roles of a node until one of them fails, the cluster file no longer has the node, or the
+/// node has drained after SIGTERM. The process must then exit.
+///
+/// `replica_options` and `state_machine` are used only if the node has the role `replica`.
+pub fn run_node(
+    config: Arc<ClusterConfig>,
+    options: NodeOptions,
+    replica_options: ReplicaOptions,
+    state_machine: impl StateMachine,
+) -> Result<(), NodeError> {
+    let run_own_replica = move |bus: BusHandle| {
+        let (config, node) = (bus.get_view().config.clone(), bus.get_view().node.id);
+        run_replica(config, node, bus, state_machine, replica_options)
+    };
+    run_roles(config, options, Box::new(run_own_replica), Box::new(run_relay))
+}
+
+fn run_relay(bus: BusHandle) -> Result<(), NodeError> {
+    let (view, stream_id) = (bus.get_view().clone(), rand::random::<u32>().into());
+    let relay = Relay {
+        forwarder: Forwarder::new(read_clock(), &view.config, &view.node, Role::Relay, stream_id),
+        round_duration: view.config.get_round_duration(),
+    };
+    drive_role(bus, relay, Outbox::default(), compute_step_interval(&view.config, &view.node))
+}
+
+/// Returns half a round on a machine with more nodes than cores, where each wake-up finds cold CPU
+/// caches; see `journal/many-processes.md`.
+fn compute_step_interval(config: &ClusterConfig, node: &NodeConfig) -> Duration {
+    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+    let is_oversubscribed = config.count_nodes_on_machine(node) > core_count;
+    if is_oversubscribed { config.get_round_duration() / 2 } else { Duration::ZERO }
 }
 
 /// Runs the replica role of `node` on the calling thread, from the initial `state_machine`.
 /// Blocks, and returns only on an error. The caller holds the lock on `options.data_directory`; see
-/// [`open_replica_directory`].
+/// [`crate::open_replica_directory`].
 pub fn run_replica<S: StateMachine>(
     config: Arc<ClusterConfig>,
     node: NodeId,
     bus: BusHandle,
     state_machine: S,
     options: ReplicaOptions,
-) -> Result<(), ReplicaError> {
+) -> Result<(), NodeError> {
     let node = require_replica(config.find_node(node), || format!("id={node}"))?;
     let directory = options.data_directory.join("replica");
     let _lock = lock_directory(&directory)?;
@@ -140,23 +152,19 @@ pub fn run_replica<S: StateMachine>(
         .map(|url| ArchiveWorker::spawn(url, config.cluster_id))
         .transpose()
         .map_err(ReplicaError::Runtime)?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(ReplicaError::Runtime)?.block_on(async {
-        let driver = Driver {
-            bus: Bus::start(bus),
-            endpoint: Endpoint { node: node.id, role: Role::Replica },
-            audit_log,
-            frontier_writer,
-            cursor_writer,
-            archive_worker,
-            snapshot_worker,
-            restored_position: None,
-            name: node.name.clone(),
-            options,
-            directory,
-        };
-        driver.run_loop(&config, node, replica).await
-    })
+    let executor = ReplicaExecutor {
+        outbox: Outbox::default(),
+        audit_log,
+        frontier_writer,
+        cursor_writer,
+        archive_worker,
+        snapshot_worker,
+        disk_completions: Vec::new(),
+        name: node.name.clone(),
+        options,
+        directory,
+    };
+    drive_role(bus, replica, executor, compute_step_interval(&config, node))
 }
 
 fn require_replica(
@@ -177,85 +185,69 @@ fn lock_directory(directory: &Path) -> Result<DirectoryLock, ReplicaError> {
     })
 }
 
-struct Driver {
-    bus: Bus,
-    endpoint: Endpoint,
+struct ReplicaExecutor {
+    outbox: Outbox,
     audit_log: AuditLog,
     frontier_writer: PeriodicWriter<Vec<LogEnd>>,
     cursor_writer: PeriodicWriter<CursorList>,
     archive_worker: Option<ArchiveWorker>,
     snapshot_worker: SnapshotWorker,
-    /// The position of a restore for which the audit log has no files yet.
-    restored_position: Option<Position>,
+    disk_completions: Vec<DiskCompletion>,
     name: String,
     options: ReplicaOptions,
     directory: PathBuf,
 }
 
-impl Driver {
-    async fn run_loop(
-        mut self,
-        config: &ClusterConfig,
-        node: &NodeConfig,
-        mut replica: Replica<impl StateMachine>,
-    ) -> Result<(), ReplicaError> {
-        connect_standby_peers(&mut self.bus, config, self.endpoint);
-        let mut timer = PassTimer::new(config, node);
-        let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
-        let mut completions = Vec::new();
-        loop {
-            connect_new_standby_peers(&mut self.bus, &inputs, self.endpoint);
-            let now = read_clock();
-            let has_work = (inputs.drain(..))
-                .try_for_each(|input| replica.handle_input(now, input, &mut outbox))
-                .and_then(|()| {
-                    completions
-                        .drain(..)
-                        .try_for_each(|it| replica.handle_completion(now, it, &mut outbox))
-                })
-                .and_then(|()| replica.forward_entries(now, &mut outbox))
-                .map(|_| self.bus.send(&mut outbox))
-                .and_then(|()| replica.run_pass(now, &mut self, &mut outbox))
-                .map_err(ReplicaError::wrap_file_error(&self.directory))?;
-            self.write_audit_log()?;
-            replica.take_disk_tasks().for_each(|task| self.snapshot_worker.submit_task(task));
-            if let Some(worker) = &self.archive_worker {
-                (worker.take_replies())
-                    .for_each(|reply| replica.handle_archive_reply(now, reply, &mut outbox));
-                replica.take_archive_requests().for_each(|it| worker.submit_request(it));
-            }
-            self.bus.send(&mut outbox);
-            self.frontier_writer.poll_write(now, || replica.build_frontiers());
-            self.cursor_writer.poll_write(now, || replica.get_cursor_table().list_cursors());
-            if has_work {
-                // Lets the connections of this thread read and write between two passes.
-                tokio::task::yield_now().await;
-            } else {
-                timer.finish_pass(now).await;
-            }
-            completions
-                .extend(std::iter::from_fn(|| self.snapshot_worker.completions.try_recv().ok()));
-            tokio::select! {
-                biased;
-                () = self.bus.receive(&mut inputs) => {}
-                () = std::future::ready(()), if has_work || !completions.is_empty() => {}
-                Some(completion) = self.snapshot_worker.completions.recv() => completions.push(completion),
-                () = timer.wait_for_timeout() => {}
-            }
-        }
+impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
+    fn poll_completions(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let Poll::Ready(Some(completion)) = self.snapshot_worker.completions.poll_recv(context)
+        else {
+            return Poll::Pending;
+        };
+        self.disk_completions.push(completion);
+        Poll::Ready(())
     }
 
-    fn write_audit_log(&mut self) -> Result<(), ReplicaError> {
+    fn execute_step(
+        &mut self,
+        replica: &mut Replica<S>,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        bus: &mut Bus,
+    ) -> Result<Schedule, NodeError> {
+        self.disk_completions.extend(from_fn(|| self.snapshot_worker.completions.try_recv().ok()));
+        let archive_replies = self.archive_worker.iter().flat_map(ArchiveWorker::take_replies);
+        let completions = (self.disk_completions.drain(..).map(ReplicaCompletion::Disk))
+            .chain(archive_replies.map(ReplicaCompletion::Archive));
+        let mut host = StepHost { bus, audit_log: &mut self.audit_log, restored_position: None };
+        let mut effects = ReplicaEffects { outbox: &mut self.outbox, host: &mut host };
+        let schedule = (replica.run_step(now, inputs, completions, &mut effects))
+            .map_err(ReplicaError::wrap_file_error(&self.directory))?;
+        let restored_position = host.restored_position;
         self.audit_log.write_records()?;
-        if let Some(position) = self.restored_position.take() {
+        if let Some(position) = restored_position {
             self.audit_log = AuditLog::create(&self.name, &self.options)?;
             self.audit_log.record_start(position, read_clock())?;
         }
-        Ok(())
+        replica.take_disk_tasks().for_each(|task| self.snapshot_worker.submit_task(task));
+        if let Some(worker) = &self.archive_worker {
+            replica.take_archive_requests().for_each(|request| worker.submit_request(request));
+        }
+        bus.send(&mut self.outbox);
+        self.frontier_writer.poll_write(now, || replica.build_frontiers());
+        self.cursor_writer.poll_write(now, || replica.get_cursor_table().list_cursors());
+        Ok(schedule)
     }
 }
 
-impl ReplicaHost for Driver {
+struct StepHost<'a> {
+    bus: &'a mut Bus,
+    audit_log: &'a mut AuditLog,
+    /// The position of a restore for which the audit log has no files yet.
+    restored_position: Option<Position>,
+}
+
+impl ReplicaHost for StepHost<'_> {
     fn get_queued_bytes(&self, session: SessionId) -> usize {
         self.bus.get_queued_bytes(session)
     }
@@ -266,5 +258,9 @@ impl ReplicaHost for Driver {
 
     fn record_restore(&mut self, position: Position) {
         self.restored_position = Some(position);
+    }
+
+    fn flush_outbox(&mut self, outbox: &mut Outbox) {
+        self.bus.send(outbox);
     }
 }

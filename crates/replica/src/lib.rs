@@ -1,8 +1,8 @@
 //! The replica role: merges the lanes into the global order and applies it to a [`StateMachine`].
 //!
 //! To run an application, implement [`StateMachine`] and pass it to [`run_state_machine`];
-//! `examples/key_value.rs` is a complete one. [`run_replica`] runs the role inside a node, and
-//! [`Replica`] is its logic without I/O, for tests and simulation. The relay role is a replica's
+//! `examples/key_value.rs` is a complete one. [`run_node`] takes explicit paths, and
+//! [`Replica`] is the logic without I/O, for tests and simulation. The relay role is a replica's
 //! [`Forwarder`] alone.
 
 mod applied_state;
@@ -12,18 +12,16 @@ mod comparator;
 mod cursor_file;
 mod cursor_table;
 mod driver;
-mod error;
 mod field_file;
 mod forwarder;
 mod frontier_file;
 mod history;
-mod pass_timer;
 mod periodic_writer;
 mod query_limiter;
 mod query_queue;
-mod relay_driver;
 mod replica;
 mod result_log;
+mod role_core;
 mod sample_history;
 mod snapshot;
 mod stream;
@@ -33,13 +31,13 @@ mod tail_index;
 mod tail_set;
 
 pub use applied_state::AppliedBatch;
-pub use driver::{ReplicaOptions, open_replica_directory, run_replica, run_state_machine};
-pub use error::ReplicaError;
+pub use driver::{ReplicaOptions, run_node, run_replica, run_state_machine};
 pub use forwarder::Forwarder;
 pub use frontier_file::load_stored_frontiers;
+pub use lanecast_node::{NodeError, NodeOptions, ReplicaError, open_replica_directory};
 pub use lanecast_protocol::{
     Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
 };
-pub use relay_driver::{connect_new_standby_peers, connect_standby_peers, run_relay};
 pub use replica::{Replica, ReplicaHost};
+pub use role_core::{Relay, ReplicaCompletion, ReplicaEffects};
 pub use snapshot::{DiskCompletion, DiskTask, SnapshotOptions, SnapshotStore};

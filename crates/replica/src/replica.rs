@@ -56,6 +56,9 @@ pub trait ReplicaHost {
     /// Observes that a peer's snapshot has replaced the state. The next batch is at `position`, and
     /// in a later pass.
     fn record_restore(&mut self, _position: Position) {}
+
+    /// May send `outbox` in the middle of a pass, so that forwarded entries do not wait for apply.
+    fn flush_outbox(&mut self, _outbox: &mut Outbox) {}
 }
 
 struct Session {
@@ -96,7 +99,7 @@ pub struct Replica<S> {
     /// Whether the state machine is the cluster's `settings.state_machine`.
     is_primary: bool,
     comparator: Comparator,
-    round_duration: Duration,
+    pub(crate) round_duration: Duration,
     next_verification: Timestamp,
     halt_reason: Option<String>,
     sessions: BTreeMap<SessionId, Session>,
@@ -250,6 +253,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
         self.forward_entries(now, outbox)?;
+        host.flush_outbox(outbox);
         if self.halt_reason.is_some() {
             return Ok(false);
         }

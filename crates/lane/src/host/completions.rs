@@ -6,7 +6,7 @@ use super::LaneHost;
 use crate::effects::{Completion, Consumer, DiskRead, Effects, WriteToken};
 
 impl LaneHost {
-    pub fn handle_completion(
+    pub(super) fn route_completion(
         &mut self,
         now: Timestamp,
         completion: Completion,
@@ -74,17 +74,16 @@ impl LaneHost {
         }
     }
 
+    pub(super) fn refill_catch_up_budget(&mut self) {
+        self.catch_up.refill_budget(self.shared.ticks.get_round_count(), |lane| {
+            let index = self.lane_indexes[lane.to_index()].expect("the lane is hosted");
+            let log = self.lanes[index].0.get_member().get_log();
+            log.iter_after(LogIndex(0)).next_back().map_or(0, Entry::estimate_bytes)
+        });
+    }
+
     /// Starts the reads that the catch-up budget allows. Those of cached entries finish at once.
-    pub(super) fn start_catch_up_reads(&mut self, is_tick_due: bool, effects: &mut Effects) {
-        if is_tick_due {
-            self.catch_up.refill_budget(self.shared.ticks.get_round_count(), |lane| {
-                let index = self.lane_indexes[lane.to_index()].expect("the lane is hosted");
-                let log = self.lanes[index].0.get_member().get_log();
-                log.iter_after(LogIndex(0)).next_back().map_or(0, Entry::estimate_bytes)
-            });
-            // The round's appends leave first. Their sync causes the next call.
-            return;
-        }
+    pub(super) fn start_catch_up_reads(&mut self, effects: &mut Effects) {
         while let Some(read) = self.catch_up.take_read() {
             let (lane, _) = self.find_lane(read.lane).expect("the read is of a hosted lane");
             match lane.get_member().get_log().read_cache(read.first_index, read.bytes_max) {

@@ -10,7 +10,7 @@ use crate::id_query::IdSearch;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 
 impl LaneHost {
-    pub fn handle_input(&mut self, now: Timestamp, input: Input, effects: &mut Effects) {
+    pub(super) fn route_input(&mut self, now: Timestamp, input: Input, effects: &mut Effects) {
         let has_rate_changed = self.clock.handle_input(now, &input, &mut effects.outbox);
         let now = self.clock.read_time(now);
         if has_rate_changed {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use lanecast_ledger::{Ledger, get_result_name};
-use lanecast_node::{NodeOptions, run_node};
 use lanecast_protocol::{ClusterConfig, Role};
-use lanecast_transport::{ClusterDirectory, load_cluster_config};
+use lanecast_replica::{NodeOptions, ReplicaOptions, run_node};
+use lanecast_transport::load_cluster_config;
 
 use super::operator;
 use crate::memory::prefault_memory;
@@ -63,17 +63,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let (cluster_path, name) = arguments.cluster.zip(arguments.name).expect("both are required");
     let config = load_cluster_config(&cluster_path)?;
-    let directory = ClusterDirectory::from_config_path(&cluster_path);
     prefault_memory(compute_prefault_bytes(&config, &name));
+    let defaults = NodeOptions::new(cluster_path, &name);
     let options = NodeOptions {
-        credentials_directory: (arguments.credentials)
-            .unwrap_or_else(|| directory.get_node_credentials_path(&name)),
-        data_directory: (arguments.data_directory)
-            .unwrap_or_else(|| directory.get_node_data_path(&name)),
-        name,
-        cluster_path,
+        credentials_directory: arguments.credentials.unwrap_or(defaults.credentials_directory),
+        data_directory: arguments.data_directory.unwrap_or(defaults.data_directory),
         listen_address: arguments.listen,
         http_listen_address: arguments.http_listen,
+        ..defaults
+    };
+    let replica_options = ReplicaOptions {
+        data_directory: options.data_directory.clone(),
         trace_directory: arguments.trace_dir,
         is_trace_hashed: arguments.hash_trace,
         history_directory: arguments.history_dir,
@@ -81,7 +81,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     };
     // Once an upgrade has replaced the file, this call returns a path that does not exist.
     let binary = std::env::current_exe();
-    match run_node(config, options, Ledger::default()) {
+    match run_node(config, options, replica_options, Ledger::default()) {
         Err(error) if error.is_cured_by_restart() => {
             let error = format!("{:#}", anyhow::Error::new(error));
             tracing::error!(%error, "restarting this process");

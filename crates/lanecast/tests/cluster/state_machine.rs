@@ -35,7 +35,8 @@ fn key_value_example_runs_as_the_replicas() {
 
 #[tokio::main(worker_threads = 2)]
 async fn use_key_value_cluster() {
-    let mut cluster = TestCluster::start_without_accounts(|options| options.http_node_count = 1).await;
+    let mut cluster =
+        TestCluster::start_without_accounts(|options| options.http_node_count = 1).await;
     cluster.change_settings(|settings| settings.state_machine = "key-value".into()).await;
     let names = ["replica-east-1", "replica-central-1", "replica-west-1"];
     cluster.kill_nodes(&names).unwrap();

@@ -105,7 +105,7 @@ impl Cluster {
 
     /// Returns the forwarder of the relay or replica `node`, if that has a process.
     pub fn find_forwarder(&self, node: NodeId) -> Option<&Forwarder> {
-        let relay = self.find_process(node)?.relay.as_ref();
+        let relay = self.find_process(node)?.relay.as_ref().map(|relay| &relay.forwarder);
         relay.or_else(|| self.find_replica(node).map(Replica::get_forwarder))
     }
 

@@ -9,7 +9,7 @@ use lanecast_lane::LaneHost;
 use lanecast_merge::Aggregator;
 use lanecast_node::{NodeError, StorageOptions, recover_lanes};
 use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, Role, Timestamp};
-use lanecast_replica::Forwarder;
+use lanecast_replica::{Forwarder, Relay};
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
 use rand::RngExt;
 
@@ -242,8 +242,9 @@ impl Cluster {
             let seed: u64 = self.random.random();
             match role {
                 Role::Relay => {
+                    let forwarder = Forwarder::new(now, &config, node_config, Role::Relay, seed);
                     process.relay =
-                        Some(Forwarder::new(now, &config, node_config, Role::Relay, seed));
+                        Some(Relay { forwarder, round_duration: config.get_round_duration() });
                 }
                 Role::Http => unreachable!("no simulated node has the role {role}"),
                 Role::Lane => {

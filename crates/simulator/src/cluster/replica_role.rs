@@ -5,15 +5,16 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use lanecast_archive::ArchiveReply;
 use lanecast_ledger::Ledger;
 use lanecast_node::NodeError;
 use lanecast_protocol::{
-    ClusterConfig, Input, NodeConfig, NodeId, Outbox, Position, SessionId, SnapshotStatus,
-    Timestamp,
+    ClusterConfig, Input, NodeConfig, NodeId, Outbox, Position, RoleCore, Schedule, SessionId,
+    SnapshotStatus, Timestamp,
 };
 use lanecast_replica::{
-    AppliedBatch, DiskCompletion, DiskTask, Replica, ReplicaError, ReplicaHost, SnapshotOptions,
-    SnapshotStore,
+    AppliedBatch, DiskCompletion, DiskTask, Replica, ReplicaCompletion, ReplicaEffects,
+    ReplicaError, ReplicaHost, SnapshotOptions, SnapshotStore,
 };
 use lanecast_storage::disk::Disk;
 use rand::RngExt;
@@ -58,7 +59,7 @@ fn get_replica_path() -> PathBuf {
     Path::new(DATA_PATH).join("replica")
 }
 
-fn wrap_error(source: io::Error) -> NodeError {
+pub(super) fn wrap_error(source: io::Error) -> NodeError {
     ReplicaError::File { path: get_replica_path(), source }.into()
 }
 
@@ -93,33 +94,33 @@ impl ReplicaRole {
         })
     }
 
-    /// Runs one step at the simulation's `time`, which is `now` on the node's clock. Returns whether
-    /// work remains.
+    /// Runs one step at the simulation's `time`, which is `now` on the node's clock.
     pub fn run_step(
         &mut self,
         (time, now): (Timestamp, Timestamp),
         inputs: &mut Vec<Input>,
+        archive_replies: Vec<ArchiveReply>,
         disk: &NodeDisk,
         outbox: &mut Outbox,
         oracle: &mut Oracle,
-    ) -> Result<bool, NodeError> {
-        for input in inputs.drain(..) {
-            self.replica.handle_input(now, input, outbox).map_err(wrap_error)?;
-        }
+    ) -> io::Result<Schedule> {
+        let mut completions =
+            Vec::from_iter(archive_replies.into_iter().map(ReplicaCompletion::Archive));
         while let Some((_, task)) = self.tasks.pop_front_if(|it| it.0 <= time && !disk.is_stalled) {
             let Some(completion) = self.store.execute_task(task) else { continue };
             observe_completion(&completion, oracle);
-            self.replica.handle_completion(now, completion, outbox).map_err(wrap_error)?;
+            completions.push(ReplicaCompletion::Disk(completion));
         }
         let mut log =
             AppliedLog { oracle, position: &mut self.applied_position, has_restored: false };
-        let has_work = self.replica.run_pass(now, &mut log, outbox).map_err(wrap_error)?;
+        let mut effects = ReplicaEffects { outbox, host: &mut log };
+        let schedule = self.replica.run_step(now, inputs, completions, &mut effects)?;
         if log.has_restored {
             oracle.check_state(self.applied_position, self.replica.build_status().state_digest);
             oracle.coverage.record_if(RareState::SnapshotTransfer, true);
         }
         self.tasks.extend(self.replica.take_disk_tasks().map(|task| (time + disk.latency, task)));
-        Ok(has_work)
+        Ok(schedule)
     }
 
     /// Lets the tasks in progress run for some disk operations, as their process dies.

@@ -1,4 +1,4 @@
-//! Drives each role as its thread in `lanecast node` does: inputs, then one poll, then outputs.
+//! Drives each role through [`RoleCore`], as its thread in `lanecast node` does.
 
 use std::mem;
 use std::time::Duration;
@@ -8,12 +8,12 @@ use lanecast_gateway::Gateway;
 use lanecast_lane::{Effects, LaneHost};
 use lanecast_merge::Aggregator;
 use lanecast_protocol::{
-    Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, Round, Timestamp,
+    Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, RoleCore, Round, Timestamp,
 };
-use lanecast_replica::Forwarder;
+use lanecast_replica::Relay;
 
 use super::capacity::InputQueue;
-use super::replica_role::ReplicaRole;
+use super::replica_role::{ReplicaRole, wrap_error};
 use super::{Cluster, NodeState, to_index};
 use crate::disk::DiskWorkers;
 use crate::network::draw_us;
@@ -44,7 +44,7 @@ pub(super) struct Process {
     pub gateway: Option<Gateway>,
     pub aggregator: Option<Aggregator>,
     pub replica: Option<ReplicaRole>,
-    pub relay: Option<Forwarder>,
+    pub relay: Option<Relay>,
     pub archive_replies: Vec<ArchiveReply>,
     pub input_queue: InputQueue,
     next_frontier_write: Timestamp,
@@ -57,14 +57,6 @@ pub(super) struct Process {
 impl LaneRole {
     pub fn new(host: LaneHost, workers: DiskWorkers) -> LaneRole {
         LaneRole { checked_indexes: Vec::new(), host, workers }
-    }
-
-    fn run_step(&mut self, now: Timestamp, inputs: &mut Vec<Input>, effects: &mut Effects) {
-        inputs.drain(..).for_each(|input| self.host.handle_input(now, input, effects));
-        for completion in self.workers.completions.drain(..) {
-            self.host.handle_completion(now, completion, effects);
-        }
-        self.host.poll(now, effects);
     }
 
     fn check_step(&mut self, node: NodeId, effects: &Effects, oracle: &mut Oracle) {
@@ -83,16 +75,7 @@ impl LaneRole {
 }
 
 impl Process {
-    fn run_aggregator(
-        &mut self,
-        now: Timestamp,
-        inputs: &mut Vec<Input>,
-        outbox: &mut Outbox,
-        oracle: &mut Oracle,
-    ) {
-        let aggregator = self.aggregator.as_mut().expect("the node has the role");
-        inputs.drain(..).for_each(|input| aggregator.handle_input(now, input, outbox));
-        aggregator.poll(now, outbox);
+    fn observe_summaries(&mut self, outbox: &Outbox, oracle: &mut Oracle) {
         if let Some((_, NodeMessage::Summary(summary))) = outbox.messages.last() {
             let is_first = mem::replace(&mut self.summarized_round, summary.end.round) == Round(0);
             let is_from_floor = is_first && summary.after_round > Round(0);
@@ -180,50 +163,49 @@ impl Cluster {
         if reads_inputs {
             mem::swap(&mut inputs, &mut process.mailboxes[role as usize].inputs);
         }
-        let deadline = match role {
+        let result = match role {
             Role::Relay => {
                 let relay = process.relay.as_mut().expect("the node has the role");
-                inputs.drain(..).for_each(|it| relay.handle_input(now, it, &mut effects.outbox));
-                relay.poll(now, &mut effects.outbox);
-                Some(now + self.config.get_round_duration())
+                relay.run_step(now, &mut inputs, [], &mut effects.outbox)
             }
             Role::Http => unreachable!("no simulated node has the role {role}"),
             Role::Lane => {
                 let lane = process.lane.as_mut().expect("the node has the role");
-                lane.run_step(now, &mut inputs, effects);
+                let completions = lane.workers.completions.drain(..);
+                let result = lane.host.run_step(now, &mut inputs, completions, effects);
                 lane.check_step(node, effects, &mut self.oracle);
                 lane.workers.submit_work(effects);
                 lane.workers.start_work(&machine.disk, &mut self.scheduler, &mut self.random);
-                Some(lane.host.get_next_tick())
+                result
             }
             Role::Gateway => {
                 let gateway = process.gateway.as_mut().expect("the node has the role");
-                inputs.drain(..).for_each(|it| gateway.handle_input(now, it, &mut effects.outbox));
-                gateway.poll(now, &mut effects.outbox);
-                Some(gateway.get_next_poll())
+                gateway.run_step(now, &mut inputs, [], &mut effects.outbox)
             }
             Role::Aggregator => {
-                process.run_aggregator(now, &mut inputs, &mut effects.outbox, &mut self.oracle);
-                None
+                let aggregator = process.aggregator.as_mut().expect("the node has the role");
+                let result = aggregator.run_step(now, &mut inputs, [], &mut effects.outbox);
+                process.observe_summaries(&effects.outbox, &mut self.oracle);
+                result
             }
             Role::Replica => {
                 let role = process.replica.as_mut().expect("the node has the role");
                 let (outbox, oracle) = (&mut effects.outbox, &mut self.oracle);
-                (process.archive_replies.drain(..))
-                    .for_each(|reply| role.replica.handle_archive_reply(now, reply, outbox));
-                let has_work =
-                    match role.run_step((time, now), &mut inputs, &machine.disk, outbox, oracle) {
-                        Ok(has_work) => has_work,
-                        Err(error) => {
-                            *outbox = Outbox::default();
-                            return self.fail_process(node, error);
-                        }
-                    };
-                if now >= process.next_frontier_write {
+                let replies = mem::take(&mut process.archive_replies);
+                let result =
+                    role.run_step((time, now), &mut inputs, replies, &machine.disk, outbox, oracle);
+                if result.is_ok() && now >= process.next_frontier_write {
                     process.next_frontier_write = now + FRONTIER_WRITE_INTERVAL;
                     machine.disk.frontiers = Some(role.replica.build_frontiers());
                 }
-                Some(if has_work { now } else { now + self.config.get_round_duration() })
+                result
+            }
+        };
+        let deadline = match result {
+            Ok(schedule) => schedule.deadline,
+            Err(error) => {
+                effects.outbox = Outbox::default();
+                return self.fail_process(node, wrap_error(error));
             }
         };
         let mailbox = &mut process.mailboxes[role as usize];

@@ -60,6 +60,16 @@ pub struct BusHandle {
     pub(crate) events: mpsc::UnboundedReceiver<BusEvent>,
 }
 
+impl BusHandle {
+    pub fn get_view(&self) -> &Arc<NodeView> {
+        &self.view
+    }
+
+    pub fn get_endpoint(&self) -> Endpoint {
+        Endpoint { node: self.view.node.id, role: self.role }
+    }
+}
+
 /// Sends and receives the messages of one role. Dropping it closes its connections.
 pub struct Bus {
     handle: BusHandle,

@@ -8,6 +8,7 @@ use lanecast_archive::{Archive, list_variables};
 use lanecast_lane::{ClusterEvidence, Conflict, RecoveryPlan};
 use lanecast_node::StoppedNode;
 use lanecast_protocol::{ClusterConfig, HistoryPolicy, NodeId, Role, Round};
+use lanecast_replica::load_stored_frontiers;
 use lanecast_transport::NodeCredentials;
 
 use super::OperatorFlags;
@@ -51,6 +52,7 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
     let mut stopped_node =
         StoppedNode::open(config, node.id, &NodeCredentials::load(&credentials)?, &path)
             .with_context(|| format!("{name} must be stopped, with an intact data directory"))?;
+    stopped_node.evidence.add_frontiers(node.id, load_stored_frontiers(config, &path));
     collect_evidence(&prober, node.id, &mut stopped_node.evidence)?;
     let archived_round = read_archived_round(config, archive)
         .context("nothing was changed: cannot read the archive; see --archive")?;

@@ -3,9 +3,6 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use lanecast_storage::DataDirectoryError;
-use lanecast_transport::SetupError;
-
 /// The reason why a replica stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum ReplicaError {
@@ -19,15 +16,11 @@ pub enum ReplicaError {
     Runtime(#[source] io::Error),
     #[error("cannot start a thread of the replica")]
     Thread(#[source] io::Error),
-    #[error(transparent)]
-    Setup(#[from] SetupError),
-    #[error(transparent)]
-    DataDirectory(#[from] DataDirectoryError),
 }
 
 impl ReplicaError {
     /// Returns a function that attributes an I/O error to `path`.
-    pub(crate) fn wrap_file_error(path: &Path) -> impl FnOnce(io::Error) -> ReplicaError {
+    pub fn wrap_file_error(path: &Path) -> impl FnOnce(io::Error) -> ReplicaError {
         move |source| ReplicaError::File { path: path.to_owned(), source }
     }
 }

@@ -1,0 +1,194 @@
+//! The phases of one poll of a node's lanes.
+
+use std::io;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    Input, NodeMessage, RoleCore, Round, SUBSCRIPTION_RENEWAL, Schedule, Timestamp, WalRecord,
+};
+
+use super::LaneHost;
+use crate::effects::{Completion, Effects};
+use crate::id_command::IdCommand;
+use crate::limits::DEFERRED_MESSAGE_COUNT_MAX;
+use crate::maintenance::NodeState;
+use crate::shared::Shared;
+
+impl RoleCore<Effects> for LaneHost {
+    type Completion = Completion;
+
+    fn handle_input(
+        &mut self,
+        now: Timestamp,
+        input: Input,
+        effects: &mut Effects,
+    ) -> io::Result<()> {
+        self.route_input(now, input, effects);
+        Ok(())
+    }
+
+    fn handle_completion(
+        &mut self,
+        now: Timestamp,
+        completion: Completion,
+        effects: &mut Effects,
+    ) -> io::Result<()> {
+        self.route_completion(now, completion, effects);
+        Ok(())
+    }
+
+    fn poll(&mut self, now: Timestamp, effects: &mut Effects) -> io::Result<Schedule> {
+        let now = self.clock.poll(now, &mut effects.outbox);
+        let new_identity = self.poll_disk_check(now, effects);
+        let leader_timeout = self.poll_leader_timeouts(now);
+        if now >= self.shared.ticks.get_next_tick() {
+            self.run_tick(now, new_identity, effects);
+        } else {
+            self.poll_between_ticks(now, new_identity, effects);
+        }
+        let next_tick = self.shared.ticks.get_next_tick();
+        let deadline = leader_timeout.map_or(next_tick, |timeout| next_tick.min(now + timeout));
+        Ok(Schedule::with_deadline(self.clock.convert_deadline(deadline)))
+    }
+}
+
+impl LaneHost {
+    /// Ends a round: leaders close it, and all that waited for it is written and sent.
+    fn run_tick(&mut self, now: Timestamp, new_identity: Option<WalRecord>, effects: &mut Effects) {
+        let lateness = now.duration_since(self.shared.ticks.get_next_tick());
+        let was_paused = lateness > self.pause_threshold;
+        let ended_round = self.shared.clock_sync.get_ended_round(now);
+        self.shared.is_write_urgent = !self.shared.wal_write.records.is_empty();
+        self.has_synced = false;
+        // The round's appends leave first. Their sync causes the poll that starts the reads.
+        self.refill_catch_up_budget();
+        let has_leadership_changed = self.update_leaderships(now, ended_round, was_paused);
+        if self.disk_check.is_none() {
+            for (lane, _) in &mut self.lanes {
+                lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
+                lane.poll_backfill(now, &mut self.shared, effects);
+                lane.poll_retirement(now, &mut effects.outbox);
+            }
+        }
+        self.drain_lanes(now, true, effects);
+        self.submit_urgent_write(new_identity, effects);
+        let Shared { ticks, order, clock_sync, .. } = &mut self.shared;
+        ticks.finish_tick(now, order.get_end(), clock_sync);
+        clock_sync.poll(now, &mut effects.outbox);
+        order.poll(now, &mut effects.outbox);
+        self.poll_maintenance(now, effects);
+        self.id_queries.start_search(now, &mut self.shared, effects);
+        effects.outbox.messages.append(&mut self.shared.deferred_messages);
+        if has_leadership_changed || now >= self.next_announcement {
+            self.announce_leaderships(now, has_leadership_changed, effects);
+        }
+    }
+
+    /// Outputs the work that inputs and completions have caused, unless it can wait for the tick.
+    fn poll_between_ticks(
+        &mut self,
+        now: Timestamp,
+        new_identity: Option<WalRecord>,
+        effects: &mut Effects,
+    ) {
+        let ended_round = self.shared.clock_sync.get_ended_round(now);
+        self.shared.is_write_urgent = false;
+        // No replica can apply an entry before some member has synced it.
+        let is_feed_due = std::mem::take(&mut self.has_synced);
+        self.start_catch_up_reads(effects);
+        let has_leadership_changed = self.update_leaderships(now, ended_round, false);
+        self.drain_lanes(now, is_feed_due, effects);
+        self.submit_urgent_write(new_identity, effects);
+        if self.id_queue_bytes == 0 {
+            self.id_queries.start_search(now, &mut self.shared, effects);
+        }
+        if self.shared.deferred_messages.len() > DEFERRED_MESSAGE_COUNT_MAX {
+            effects.outbox.messages.append(&mut self.shared.deferred_messages);
+        }
+        if has_leadership_changed {
+            self.announce_leaderships(now, true, effects);
+        }
+    }
+
+    /// Starts a failover in each lane whose leader has timed out. Returns the time until the next
+    /// leader would.
+    fn poll_leader_timeouts(&mut self, now: Timestamp) -> Option<Duration> {
+        let Shared { peers, ticks, .. } = &mut self.shared;
+        peers.advance_clock(now, ticks.get_interval());
+        self.lanes.iter_mut().filter_map(|(lane, _)| lane.poll_leader(peers)).min()
+    }
+
+    /// Returns whether this node has gained or lost the leadership of a lane.
+    fn update_leaderships(&mut self, now: Timestamp, ended_round: Round, was_paused: bool) -> bool {
+        let mut has_any_changed = false;
+        for (lane, _) in &mut self.lanes {
+            let has_changed = lane.update_leadership(now, ended_round, &self.shared);
+            if has_changed && lane.get_member().is_leader() {
+                let inherited_round = lane.get_member().get_log().get_last().round;
+                self.shared.clock_sync.advance_to_round(now, inherited_round);
+            }
+            has_any_changed |= has_changed;
+            lane.update_lookahead(now, was_paused, &self.shared);
+        }
+        has_any_changed
+    }
+
+    /// Moves each lane's pending messages, records, ID commands and reads to `effects` or `shared`.
+    fn drain_lanes(&mut self, now: Timestamp, is_feed_due: bool, effects: &mut Effects) {
+        let id_command_count = effects.id_commands.len();
+        for (lane, feed) in &mut self.lanes {
+            let read_count = effects.disk_reads.len();
+            if let Some(index) = lane.drain_output(&mut self.shared, effects) {
+                feed.cursors.handle_truncation(index);
+            }
+            self.id_queries.send_replies(now, lane.get_member(), &mut effects.outbox);
+            let log = lane.get_member().get_log();
+            feed.poll(now, is_feed_due, log, effects);
+            for read in effects.disk_reads.split_off(read_count) {
+                effects.disk_reads.extend(self.catch_up.queue_read(read, log));
+            }
+        }
+        for command in &effects.id_commands[id_command_count..] {
+            if let IdCommand::Insert { batch, .. } = command {
+                self.id_queue_bytes += batch.as_bytes().len();
+            }
+        }
+    }
+
+    /// Hands the gathered records to the write-ahead log as one group commit, if any is urgent.
+    fn submit_urgent_write(&mut self, new_identity: Option<WalRecord>, effects: &mut Effects) {
+        // The identity follows the records that make it safe to use this directory under it.
+        self.shared.record_count += u64::from(new_identity.is_some());
+        self.shared.is_write_urgent |= new_identity.is_some();
+        self.shared.wal_write.records.extend(new_identity);
+        if self.shared.is_write_urgent {
+            effects.wal_write.records.append(&mut self.shared.wal_write.records);
+            effects.wal_write.tokens.append(&mut self.shared.wal_write.tokens);
+        }
+    }
+
+    fn poll_maintenance(&mut self, now: Timestamp, effects: &mut Effects) {
+        if self.disk_check.is_none() {
+            let Shared { stamp, record_count, .. } = self.shared;
+            let directory_fingerprint = self.directory_fingerprint;
+            let node = NodeState { stamp, record_count, directory_fingerprint };
+            self.maintenance.poll(now, node, self.lanes.iter().map(|it| &it.0), effects);
+        }
+    }
+
+    fn announce_leaderships(&mut self, now: Timestamp, has_changed: bool, effects: &mut Effects) {
+        self.next_announcement = now + SUBSCRIPTION_RENEWAL;
+        let leaderships: Vec<_> = (self.iter_members().filter(|member| member.is_leader()))
+            .map(|member| (member.get_lane(), member.get_term()))
+            .collect();
+        if leaderships.is_empty() && !has_changed && !self.is_disk_full {
+            return;
+        }
+        for &gateway in &self.gateways {
+            let (leaderships, is_disk_full) = (leaderships.clone(), self.is_disk_full);
+            effects
+                .outbox
+                .send_message(gateway, NodeMessage::Leaderships { leaderships, is_disk_full });
+        }
+    }
+}

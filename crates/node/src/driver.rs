@@ -1,0 +1,87 @@
+//! The loop of every role: wait for inputs, completions or a deadline, and run one step.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use lanecast_protocol::{Input, Outbox, RoleCore, Schedule, Timestamp};
+use lanecast_transport::{Bus, BusHandle, read_clock};
+
+use crate::NodeError;
+use crate::standby_links::connect_standby_links;
+use crate::timer::Timer;
+
+/// Executes the effects of the role `Core` on the network and the disk.
+pub trait Executor<Core> {
+    /// Returns `Ready` if completions wait for the next step.
+    fn poll_completions(&mut self, _context: &mut Context<'_>) -> Poll<()> {
+        Poll::Pending
+    }
+
+    /// Calls [`RoleCore::run_step`], and starts the execution of its effects.
+    fn execute_step(
+        &mut self,
+        core: &mut Core,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        bus: &mut Bus,
+    ) -> Result<Schedule, NodeError>;
+}
+
+/// The executor of a role that only sends.
+impl<Core: RoleCore> Executor<Core> for Outbox {
+    fn execute_step(
+        &mut self,
+        core: &mut Core,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        bus: &mut Bus,
+    ) -> Result<Schedule, NodeError> {
+        let schedule = core.run_step(now, inputs, [], self)?;
+        bus.send(self);
+        Ok(schedule)
+    }
+}
+
+/// Runs `core` on the calling thread. Blocks, and returns only on an error.
+///
+/// Unless the role has work left, its steps start at least `step_interval_min` apart. The thread
+/// sleeps meanwhile, so that inputs accumulate: a wake-up costs far more than a message.
+pub fn drive_role<Core>(
+    handle: BusHandle,
+    mut core: Core,
+    mut executor: impl Executor<Core>,
+    step_interval_min: Duration,
+) -> Result<(), NodeError> {
+    let (endpoint, config) = (handle.get_endpoint(), handle.get_view().config.clone());
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let (mut bus, mut timer, mut inputs) = (Bus::start(handle), Timer::new()?, Vec::new());
+        connect_standby_links(&mut bus, &config, endpoint);
+        loop {
+            let now = read_clock();
+            let Schedule { deadline } =
+                executor.execute_step(&mut core, now, &mut inputs, &mut bus)?;
+            let has_work = deadline.is_some_and(|deadline| deadline <= now);
+            let delay = (now + step_interval_min).duration_since(read_clock());
+            if !has_work {
+                std::thread::sleep(delay);
+            }
+            if has_work || !delay.is_zero() {
+                // Lets the runtime find the sockets that have become readable or writable.
+                tokio::task::yield_now().await;
+            }
+            tokio::select! {
+                biased;
+                () = bus.receive(&mut inputs) => {}
+                () = poll_fn(|context| executor.poll_completions(context)) => {}
+                () = std::future::ready(()), if has_work => {}
+                result = timer.wait_until(deadline) => result?,
+            }
+            for input in &inputs {
+                if let Input::ConfigChanged(config) = input {
+                    connect_standby_links(&mut bus, config, endpoint);
+                }
+            }
+        }
+    })
+}
