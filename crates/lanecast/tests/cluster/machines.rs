@@ -145,7 +145,7 @@ async fn node_wait_fails_while_a_node_runs_with_other_content() {
         .await;
     };
     let mut config = ClusterConfig::clone(cluster.get_config());
-    config.rtt_ms.insert("east-west".to_owned(), 1.5);
+    config.limits.in_flight_kib += 1;
     write_config("uncopied.toml", &config);
     assert_obstacle(&cluster, "uncopied.toml", "runs with other content under revision 0").await;
     write_config("cluster.toml", &config);
