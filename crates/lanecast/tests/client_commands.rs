@@ -4,6 +4,7 @@
 mod mock_cluster;
 
 use std::io::{BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 
@@ -20,6 +21,10 @@ struct SerialOrder {
     /// One batch per transaction.
     log: Vec<Batch>,
     results: Vec<ResultCode>,
+    /// Order the transactions of each request last to first, as different lanes may.
+    reverses_requests: bool,
+    omits_results: bool,
+    refused_id: Option<&'static [u8]>,
 }
 
 impl SerialOrder {
@@ -28,6 +33,9 @@ impl SerialOrder {
     }
 
     fn order_transaction(&mut self, new: Transaction<'_>) -> SubmitStatus {
+        if self.refused_id == Some(new.id) {
+            return SubmitStatus::Refused(Refusal::Unavailable);
+        }
         let has_same_id = |old: &Transaction| (old.client_id, old.id) == (new.client_id, new.id);
         if let Some((position, old)) = self.iter_transactions().find(|it| has_same_id(&it.1)) {
             let build_status =
@@ -44,9 +52,14 @@ impl SerialOrder {
         let end = Position(self.log.len() as u64);
         match request {
             Request::Submit { tags, batch } => {
-                let statuses = batch.iter().map(|transaction| self.order_transaction(transaction));
-                let statuses: Vec<_> = tags.into_iter().zip(statuses).collect();
-                let results = (statuses.iter().filter(|(_, status)| status.is_acknowledged()))
+                let mut calls: Vec<_> = tags.into_iter().zip(batch.iter()).collect();
+                if self.reverses_requests {
+                    calls.reverse();
+                }
+                let order_call = |(tag, transaction)| (tag, self.order_transaction(transaction));
+                let statuses: Vec<_> = calls.into_iter().map(order_call).collect();
+                let results = (statuses.iter())
+                    .filter(|(_, status)| status.is_acknowledged() && !self.omits_results)
                     .map(|(tag, it)| (*tag, self.results[it.get_position().unwrap().0 as usize]))
                     .collect();
                 Response::Answers { statuses, results }
@@ -84,6 +97,7 @@ impl SerialOrder {
 struct Fixture {
     _nodes: [MockNode; 2],
     cluster: MockCluster,
+    order: Arc<Mutex<SerialOrder>>,
 }
 
 impl Fixture {
@@ -97,17 +111,52 @@ impl Fixture {
                 vec![order.lock().unwrap().answer_request(client_id, request)]
             })
         });
-        let fixture = Fixture { _nodes, cluster };
+        let fixture = Fixture { _nodes, cluster, order };
         let output = fixture.run_command("submit", OPENING);
         assert_eq!(read_stdout(&output, 0), "\"open\" ordered at position 0: posted\n");
         fixture
     }
 
+    /// Also opens the accounts of the files in `inputs/`, and copies those to the working directory.
+    fn start_with_inputs() -> Fixture {
+        let fixture = Fixture::start();
+        let openings = "transaction_id,operation,first,count,owner,overdraft_limit\n\
+            a,open_accounts,700,1,1,1000000\nb,open_accounts,720,1,1,0\nc,open_accounts,100,2,2,0\n";
+        read_stdout(&fixture.run_command("submit", openings), 0);
+        let inputs = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/inputs"));
+        for input in inputs.unwrap().map(Result::unwrap) {
+            std::fs::copy(input.path(), fixture.get_path(input.file_name())).unwrap();
+        }
+        fixture.order.lock().unwrap().reverses_requests = true;
+        fixture
+    }
+
+    fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.cluster.directory.get_path().join(name)
+    }
+
+    fn get_balance(&self, account: u64) -> Value {
+        let output = self.run_command(&format!("balance {account} --format jsonl"), "");
+        read_objects(&output, 0)[0]["balance"].clone()
+    }
+
+    /// Submits as bank-1, and returns the field `field` of each answer.
+    fn submit_rows(&self, arguments: &str, input: &str, exit_code: i32, field: &str) -> Vec<Value> {
+        let arguments = format!("submit --client bank-1 --format jsonl {arguments}");
+        let objects = read_objects(&self.run_command(&arguments, input), exit_code);
+        objects.iter().map(|object| object[field].clone()).collect()
+    }
+
     fn spawn_command(&self, arguments: &str) -> Child {
+        self.build_command(arguments).spawn().unwrap()
+    }
+
+    fn build_command(&self, arguments: &str) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_lanecast"));
         command.args(arguments.split(' ')).current_dir(self.cluster.directory.get_path());
         command.env("LANECAST_CLUSTER", "cluster.toml").env_remove("LANECAST_CLIENT");
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command
     }
 
     fn run_command(&self, arguments: &str, input: &str) -> Output {
@@ -139,7 +188,8 @@ fn submit_reports_every_line_in_order_and_continues_after_an_invalid_one() {
     let lines = [("a", 60), ("", 1), ("b", 60), ("a", 60), ("a", 61)];
     let input = lines.map(|(id, amount)| format_transfer(id, amount)).concat();
     std::fs::write(fixture.cluster.directory.get_path().join("postings.jsonl"), input).unwrap();
-    let arguments = "submit postings.jsonl --client bank-1 --format jsonl --sequential";
+    let arguments =
+        "submit postings.jsonl --client bank-1 --format jsonl --sequential --no-precheck";
     let output = fixture.run_command(arguments, "");
     let fields = ["line", "transaction_id", "status", "position", "result"];
     let rows: Vec<Value> =
@@ -165,6 +215,76 @@ fn submit_answers_each_line_while_its_input_is_open() {
         assert!(lines.next().unwrap().unwrap().starts_with(&format!("{id:?} ordered")));
     }
     assert!(child.wait().unwrap().success());
+}
+
+#[test]
+fn submit_refuses_a_whole_file_with_an_invalid_row() {
+    let fixture = Fixture::start_with_inputs();
+    assert_eq!(fixture.submit_rows("excel-major-units.csv", "", 1, "line"), [2, 4]);
+    let file = std::fs::File::open(fixture.get_path("excel-major-units.csv")).unwrap();
+    read_stdout(&fixture.build_command("submit --client bank-1").stdin(file).output().unwrap(), 1);
+    assert_eq!(fixture.get_balance(100), 0);
+
+    let results = fixture.submit_rows("excel-major-units.csv --decimal-places 2", "", 0, "result");
+    assert_eq!(results, ["posted"; 4]);
+    assert_eq!(fixture.get_balance(100), 1250 + 10_000 + 9999 + 250_000);
+}
+
+#[test]
+fn submit_stops_piped_csv_at_an_invalid_row() {
+    let fixture = Fixture::start_with_inputs();
+    let input = include_str!("inputs/excel-major-units.csv");
+    let statuses = fixture.submit_rows("-", input, 1, "status");
+    assert_eq!(statuses, ["invalid", "unavailable", "invalid", "unavailable"]);
+    assert_eq!(fixture.get_balance(100), 0);
+    let statuses = fixture.submit_rows("--no-precheck", input, 1, "status");
+    assert_eq!(statuses, ["invalid", "ordered", "invalid", "ordered"]);
+}
+
+#[test]
+fn submit_refuses_a_whole_file_in_which_an_id_has_two_payloads() {
+    let fixture = Fixture::start_with_inputs();
+    for arguments in ["repeated-id.csv", "repeated-id.csv --check"] {
+        let errors = fixture.submit_rows(arguments, "", 1, "error");
+        assert_eq!(errors, ["transaction_id \"D-2\" has a different payload on line 4"]);
+    }
+    assert_eq!(fixture.get_balance(100), 0);
+}
+
+#[test]
+fn submit_refuses_an_unknown_column() {
+    let fixture = Fixture::start_with_inputs();
+    let output = fixture.run_command("submit --client bank-1 currency-code-value-date.csv", "");
+    read_stdout(&output, 2);
+    let message = String::from_utf8(output.stderr).unwrap();
+    assert!(message.contains(r#""Currency Code", "Value Date", "Status""#), "{message}");
+    assert_eq!(fixture.get_balance(100), 0);
+}
+
+#[test]
+fn submit_orders_a_row_after_the_row_that_funds_it() {
+    let fixture = Fixture::start_with_inputs();
+    assert_eq!(fixture.submit_rows("fund-then-pay.csv", "", 0, "result"), ["posted"; 11]);
+}
+
+#[test]
+fn submit_withholds_the_rows_whose_funding_is_not_acknowledged() {
+    let fixture = Fixture::start_with_inputs();
+    fixture.order.lock().unwrap().refused_id = Some(b"fund-720");
+    let input = include_str!("inputs/fund-then-pay.csv").to_owned() + "other,700,101,5,x\n";
+    let errors = fixture.submit_rows("--timeout 3", &input, 1, "error");
+    assert_eq!(errors[1..11], ["it depends on line 2, which was not acknowledged"; 10]);
+    assert_eq!(fixture.get_balance(101), 5);
+    fixture.order.lock().unwrap().refused_id = None;
+    assert_eq!(fixture.submit_rows("-", &input, 0, "result"), ["posted"; 12]);
+}
+
+#[test]
+fn submit_fails_if_an_acknowledged_row_has_no_result() {
+    let fixture = Fixture::start();
+    fixture.order.lock().unwrap().omits_results = true;
+    let results = fixture.submit_rows("--timeout 3", &format_transfer("a", 1), 1, "result");
+    assert_eq!(results, [Value::Null]);
 }
 
 #[test]

@@ -6,11 +6,13 @@ use crate::csv_cells::Cells;
 use crate::field::Field;
 use crate::posting::Fields;
 use crate::spreadsheet::{APOSTROPHE_ENCODING, describe_altered_id, get_excess_digits};
-use crate::text::quote_excerpt;
-use crate::{InvalidPosting, ReadOptions};
+use crate::text::{quote_excerpt, truncate_text};
+use crate::{InvalidPosting, ReadOptions, TRANSACTION_COLUMNS};
 
 /// In ascending order of preference.
 pub(crate) const SEPARATORS: [char; 4] = ['|', '\t', ';', ','];
+const UNKNOWN_COLUMN_ADVICE: &str =
+    "remove what is not part of the postings, or pass --ignore-unknown-fields";
 const ALTERED_VALUE_ADVICE: &str = "restore it from its source with the column formatted as text, or pass --trust-ids if it is right";
 
 /// Compares names without regard to letter case, spaces and punctuation.
@@ -44,8 +46,9 @@ pub(crate) struct Header {
     columns: Vec<Column>,
     /// The index of `client_id`, if the file is an export.
     client_id_index: Option<usize>,
-    /// The quoted names of the columns that are not fields.
+    /// The quoted names of the columns that are neither fields nor written by an export.
     pub unknown_names: Vec<String>,
+    unnamed_indexes: Vec<usize>,
 }
 
 impl Header {
@@ -57,6 +60,7 @@ impl Header {
             columns: vec![Column { field: Field::TransactionId, index: 0, is_exact: false }],
             client_id_index: None,
             unknown_names: Vec::new(),
+            unnamed_indexes: Vec::new(),
         }
     }
 
@@ -67,20 +71,25 @@ impl Header {
             columns: Vec::new(),
             client_id_index: find_column(cells, "position").and(find_column(cells, "client_id")),
             unknown_names: Vec::new(),
+            unnamed_indexes: Vec::new(),
         };
-        for (index, cell) in cells.iter().enumerate().filter(|(_, cell)| !cell.trim().is_empty()) {
+        let export_names = if header.client_id_index.is_some() { TRANSACTION_COLUMNS } else { &[] };
+        for (index, cell) in cells.iter().enumerate() {
             match Field::ALL.iter().find(|field| is_same_name(cell, field.get_name())) {
                 Some(&field) if header.find_index(field).is_some() => {
                     return Err(format!("the header has the column {field} twice"));
                 }
                 Some(&field) => header.columns.push(Column { field, index, is_exact: false }),
+                None if cell.trim().is_empty() => header.unnamed_indexes.push(index),
+                None if export_names.iter().any(|name| is_same_name(cell, name)) => {}
                 None => header.unknown_names.push(quote_excerpt(cell.trim())),
             }
         }
         Ok(header)
     }
 
-    /// Checks that the columns suffice for postings, and that no ignored one can matter.
+    /// Checks that the columns suffice for postings, and that none is unknown: it could state a
+    /// currency, a value date or a cancellation.
     pub fn check_posting_columns(&self, options: &ReadOptions) -> Result<(), String> {
         let is_missing = |field| self.find_index(field).is_none();
         let mut transfer_fields = [Field::Debit, Field::Credit, Field::Amount].into_iter();
@@ -89,19 +98,12 @@ impl Header {
         {
             return Err(format!("the header has no column {field}"));
         }
-        for name in self.unknown_names.iter().filter(|_| !options.ignores_unknown_fields) {
-            let cause = if is_same_name(name, "currency") || is_same_name(name, "ccy") {
-                "the ledger has one currency and converts nothing"
-            } else if is_missing(Field::Memo) {
-                "if it is the memo, name it memo"
-            } else {
-                continue;
-            };
-            return Err(format!(
-                "unknown column {name}: {cause}; to ignore it, pass --ignore-unknown-fields"
-            ));
+        if self.unknown_names.is_empty() || options.ignores_unknown_fields {
+            return Ok(());
         }
-        Ok(())
+        let names = truncate_text(&self.unknown_names.join(", "), 512).into_owned();
+        let memo_advice = if is_missing(Field::Memo) { "name the memo column memo, " } else { "" };
+        Err(format!("unknown columns {names}; {memo_advice}{UNKNOWN_COLUMN_ADVICE}"))
     }
 
     /// Removes all columns but those of the ID.
@@ -147,6 +149,7 @@ impl Header {
             }
         }
         self.check_client_id(cells, options)?;
+        self.check_unnamed_cells(cells, options)?;
         let has_apostrophe = self.has_apostrophe(cells, Field::TransactionId);
         let mut outcome = Ok(());
         for column in self.columns.iter_mut().filter(|_| !options.trusts_ids) {
@@ -198,6 +201,19 @@ impl Header {
                 quote_excerpt(text)
             ))),
         }
+    }
+
+    fn check_unnamed_cells(&self, cells: &Cells, options: &ReadOptions) -> Result<(), String> {
+        for &index in self.unnamed_indexes.iter().filter(|_| !options.ignores_unknown_fields) {
+            let text = cells.get_cell(index).trim();
+            if !text.is_empty() {
+                let (column_number, text) = (index + 1, quote_excerpt(text));
+                return Err(format!(
+                    "column {column_number} has no name, but the value {text}; {UNKNOWN_COLUMN_ADVICE}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// Refuses another client's row of an export: IDs are unique only per client.

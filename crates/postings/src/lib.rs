@@ -16,22 +16,28 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod amount;
 mod csv_cells;
 mod csv_input;
 mod csv_output;
 mod field;
+mod id_conflicts;
 mod json_input;
 mod line_reader;
 mod posting;
 mod record;
 mod row_reader;
+mod schedule;
 mod spreadsheet;
 mod text;
 
+pub use amount::MajorUnits;
 pub use csv_output::{CsvWriter, TRANSACTION_COLUMNS};
 pub use encoding_rs::Encoding;
+pub use id_conflicts::IdConflictFinder;
 pub use json_input::{parse_json_posting, parse_portable_json_posting};
 pub use posting::{InvalidPosting, Posting, parse_id};
 pub use record::{IntegerStyle, JsonRecord, Record, Value};
 pub use row_reader::{InputError, ReadOptions, Row, RowReader};
+pub use schedule::{Decision, Schedule};
 pub use text::{QuotedBytes, escape_message, write_json_line};

@@ -8,6 +8,7 @@ use lanecast_protocol::limits::TRANSACTION_ID_BYTES_MAX;
 use lanecast_protocol::{ClientId, Refusal};
 use serde_json::value::RawValue;
 
+use crate::MajorUnits;
 use crate::field::Field;
 use crate::json_input::{describe_json_error, read_json_fields};
 use crate::text::quote_excerpt;
@@ -71,9 +72,14 @@ pub(crate) struct Fields<'a> {
     texts: [Option<Cow<'a, str>>; Field::NAMES.len()],
     /// Whether a JSON number above 2^53 - 1 is an error.
     pub requires_safe_numbers: bool,
+    major_units: Option<MajorUnits>,
 }
 
 impl<'a> Fields<'a> {
+    pub fn with_units(major_units: Option<MajorUnits>) -> Fields<'a> {
+        Fields { major_units, ..Fields::default() }
+    }
+
     pub fn set_text(&mut self, field: Field, text: Cow<'a, str>) {
         self.texts[field as usize] = Some(text);
     }
@@ -120,11 +126,11 @@ impl<'a> Fields<'a> {
                 first: AccountId(self.take_integer(Field::First)?),
                 count: self.take_integer(Field::Count)?,
                 owner: ClientId(self.take_integer(Field::Owner)?),
-                overdraft_limit: self.take_integer(Field::OverdraftLimit)?,
+                overdraft_limit: self.take_amount(Field::OverdraftLimit)?,
             },
             "set_limit" => Operation::SetLimit {
                 account: AccountId(self.take_integer(Field::Account)?),
-                overdraft_limit: self.take_integer(Field::OverdraftLimit)?,
+                overdraft_limit: self.take_amount(Field::OverdraftLimit)?,
             },
             "interest_run" => self.take_interest_run()?,
             _ => {
@@ -158,7 +164,7 @@ impl<'a> Fields<'a> {
         Ok(Leg {
             debit: AccountId(self.take_integer(Field::Debit)?),
             credit: AccountId(self.take_integer(Field::Credit)?),
-            amount: self.take_integer(Field::Amount)?,
+            amount: self.take_amount(Field::Amount)?,
         })
     }
 
@@ -172,6 +178,13 @@ impl<'a> Fields<'a> {
         self.texts[field as usize]
             .take()
             .ok_or_else(|| field.build_error(format!("missing field `{field}`")))
+    }
+
+    fn take_amount(&mut self, field: Field) -> Result<u64, InvalidPosting> {
+        let Some(major_units) = self.major_units else { return self.take_integer(field) };
+        let text = self.take_text(field)?;
+        (major_units.parse_amount(&text))
+            .map_err(|cause| field.build_error(format!("{field} {} {cause}", quote_excerpt(&text))))
     }
 
     /// Accepts only decimal digits: `1.250`, `1,250` and `1250.00` each have two readings.
@@ -222,9 +235,9 @@ impl<'a> Fields<'a> {
             let cause = describe_json_error(&error);
             Field::Legs.build_error(format!("legs is not a JSON array: {cause}"))
         })?;
-        let requires_safe_numbers = self.requires_safe_numbers;
+        let Fields { requires_safe_numbers, major_units, .. } = *self;
         let parse_leg = |object: &RawValue| {
-            let mut fields = Fields { requires_safe_numbers, ..Fields::default() };
+            let mut fields = Fields { requires_safe_numbers, major_units, ..Fields::default() };
             read_json_fields(object.get(), false, &mut fields)?;
             let leg = fields.take_leg()?;
             fields.require_all_used("a leg").map(|()| leg)

@@ -14,7 +14,7 @@ use crate::json_input::read_json_fields;
 use crate::line_reader::{LINE_BYTES_MAX, Line, LineError, LineReader};
 use crate::posting::Fields;
 use crate::text::quote_excerpt;
-use crate::{InvalidPosting, Posting};
+use crate::{InvalidPosting, MajorUnits, Posting};
 
 /// The most lines, blank ones aside, that are searched for a CSV header or a JSON object.
 const PREAMBLE_LINE_COUNT_MAX: usize = 32;
@@ -24,6 +24,8 @@ pub struct ReadOptions {
     /// The encoding of input without a byte-order mark. The default is UTF-8.
     pub encoding: Option<&'static Encoding>,
     pub ignores_unknown_fields: bool,
+    /// `None` if amounts are in minor units.
+    pub major_units: Option<MajorUnits>,
     /// Accept CSV IDs and account numbers that look altered by a spreadsheet.
     pub trusts_ids: bool,
     /// Accept a last CSV row that ends in a number or an ID without a line break.
@@ -117,6 +119,10 @@ impl<R: Read, T> RowReader<R, T> {
         &self.notices
     }
 
+    pub fn is_csv(&self) -> bool {
+        self.header.is_some()
+    }
+
     fn detect_format(&mut self) -> Result<(), InputError> {
         while self.unread_lines.len() < PREAMBLE_LINE_COUNT_MAX
             && let Some(line) = self.lines.read_line()?
@@ -164,7 +170,7 @@ impl<R: Read, T> RowReader<R, T> {
         self.cells.start_row(&line.text, separator).expect("this separator has split the line");
         let mut header = self.parse_header(line, separator)?;
         for title in std::mem::take(&mut self.unread_lines) {
-            let mut fields = Fields::default();
+            let mut fields = Fields::with_units(self.options.major_units);
             let is_posting = self.cells.start_row(&title.text, separator).is_ok()
                 && header.read_fields(&self.cells, false, &self.options, &mut fields).is_ok()
                 && fields.into_posting().is_ok();
@@ -216,7 +222,7 @@ impl<R: Read, T> RowReader<R, T> {
         if let Some(error) = line.error {
             return Err(error.to_string().into());
         }
-        let mut fields = Fields::default();
+        let mut fields = Fields::with_units(self.options.major_units);
         match read_json_fields(&line.text, self.options.ignores_unknown_fields, &mut fields) {
             Ok(()) => (self.convert_fields)(fields),
             Err(error) => Err(fields.attach_id(error)),
@@ -266,7 +272,7 @@ impl<R: Read, T> RowReader<R, T> {
         let header = self.header.as_mut().expect("the input is CSV");
         let may_be_truncated =
             !(has_line_break || self.cells.is_last_cell_quoted() || self.options.trusts_last_row);
-        let mut fields = Fields::default();
+        let mut fields = Fields::with_units(self.options.major_units);
         match header.read_fields(&self.cells, may_be_truncated, &self.options, &mut fields) {
             Ok(()) => (self.convert_fields)(fields),
             Err(error) => Err(fields.attach_id(error)),

@@ -1,8 +1,12 @@
 //! The input file of `submit` and `lookup`. A thread parses it while the command calls the cluster.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
+use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::SystemTime;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
@@ -42,6 +46,7 @@ pub struct InputRow<T> {
     pub row: Row<T>,
     /// The number of input bytes that had been read when the row was parsed.
     pub read_bytes: u64,
+    pub is_csv: bool,
 }
 
 /// The rows of an input. An error is the last item.
@@ -49,28 +54,61 @@ pub type RowReceiver<T> = mpsc::Receiver<Result<InputRow<T>, InputError>>;
 type ByteStream = Box<dyn Read + Send>;
 type OpenReader<T> = fn(ByteStream, ReadOptions) -> Result<RowReader<ByteStream, T>, InputError>;
 
+/// Reads a regular file, and fails if it has changed since it was opened. Each clone has its own
+/// offset.
+#[derive(Clone)]
+pub struct StableFile {
+    file: Arc<File>,
+    offset: u64,
+    length: u64,
+    modified_at: SystemTime,
+}
+
+impl StableFile {
+    /// Reading starts at the current offset of `file`.
+    pub fn new(mut file: File) -> io::Result<StableFile> {
+        let (offset, metadata) = (file.stream_position()?, file.metadata()?);
+        let (length, modified_at) = (metadata.len(), metadata.modified()?);
+        Ok(StableFile { file: Arc::new(file), offset, length, modified_at })
+    }
+}
+
+impl Read for StableFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.file.read_at(buffer, self.offset)?;
+        let metadata = self.file.metadata()?;
+        if (metadata.len(), metadata.modified()?) != (self.length, self.modified_at) {
+            return Err(io::Error::other("the file was modified while it was being read"));
+        }
+        self.offset += byte_count as u64;
+        Ok(byte_count)
+    }
+}
+
 pub struct Input {
-    stream: ByteStream,
+    pub stream: ByteStream,
     /// Its unit is input bytes. It is hidden unless the input is a regular file.
     pub progress: ProgressBar,
-    pub is_regular_file: bool,
+    /// The same bytes as `stream`, if they are in a regular file.
+    pub regular_file: Option<StableFile>,
 }
 
 impl Input {
     /// Opens `path`, or standard input if it is `None` or `-`.
     pub fn open(path: Option<&Path>) -> anyhow::Result<Input> {
-        let (stream, progress) = (Box::new(io::stdin()), ProgressBar::hidden());
-        let mut input = Input { stream, progress, is_regular_file: false };
-        if let Some(path) = path.filter(|&path| path != "-") {
-            let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
-            let metadata = file.metadata()?;
-            anyhow::ensure!(!metadata.is_dir(), "{path:?} is a directory");
-            (input.stream, input.is_regular_file) = (Box::new(file), metadata.is_file());
-            if input.is_regular_file {
-                input.progress = start_progress_bar(metadata.len());
-            }
+        let file = match path.filter(|&path| path != "-") {
+            Some(path) => File::open(path).with_context(|| format!("cannot open {path:?}"))?,
+            None => File::from(io::stdin().as_fd().try_clone_to_owned()?),
+        };
+        let metadata = file.metadata()?;
+        anyhow::ensure!(!metadata.is_dir(), "{:?} is a directory", path.unwrap_or("-".as_ref()));
+        if !metadata.is_file() {
+            let (stream, progress) = (Box::new(file), ProgressBar::hidden());
+            return Ok(Input { stream, progress, regular_file: None });
         }
-        Ok(input)
+        let file = StableFile::new(file)?;
+        let (stream, progress) = (Box::new(file.clone()), start_progress_bar(metadata.len()));
+        Ok(Input { stream, progress, regular_file: Some(file) })
     }
 
     pub fn spawn_parser<T: Send + 'static>(
@@ -85,11 +123,10 @@ impl Input {
                 let byte_counter = ProgressBar::hidden();
                 let mut reader =
                     open_reader(Box::new(byte_counter.wrap_read(self.stream)), options)?;
-                for notice in reader.get_notices() {
-                    print_message(&self.progress, &format!("note: {}", escape_message(notice)));
-                }
+                print_notices(&reader, &self.progress);
                 while let Some(row) = reader.read_row()? {
-                    let row = InputRow { row, read_bytes: byte_counter.position() };
+                    let (read_bytes, is_csv) = (byte_counter.position(), reader.is_csv());
+                    let row = InputRow { row, read_bytes, is_csv };
                     if sender.blocking_send(Ok(row)).is_err() {
                         break;
                     }
@@ -102,5 +139,11 @@ impl Input {
             }
         });
         receiver
+    }
+}
+
+pub fn print_notices<T>(reader: &RowReader<impl Read, T>, progress: &ProgressBar) {
+    for notice in reader.get_notices() {
+        print_message(progress, &format!("note: {}", escape_message(notice)));
     }
 }

@@ -82,7 +82,7 @@ async fn check_spreadsheet_file(fixture: &Fixture) {
     let rows = fixture.read_rows("lookup 007 c", 1).await;
     assert_eq!(select_column(&rows, "status"), ["not_seen"; 2]);
 
-    let rows = fixture.read_rows("submit --sequential march.csv", 1).await;
+    let rows = fixture.read_rows("submit --sequential --no-precheck march.csv", 1).await;
     assert_eq!(select_column(&rows, "line"), ["4", "5", "6", "7"]);
     assert_eq!(select_column(&rows, "position"), ["7", "", "", "8"]);
     assert!(rows[1]["error"].contains("spreadsheet") && rows[2]["error"].contains("minor units"));

@@ -1,4 +1,4 @@
-use lanecast_postings::Encoding;
+use lanecast_postings::{Encoding, MajorUnits};
 
 use super::*;
 
@@ -22,8 +22,8 @@ fn a_file_as_people_save_it_gives_the_same_postings() {
         replace_separator("\t"),
         replace_separator("|"),
         replace_separator(" , "),
-        ",memo,amount,credit,debit,Note,operation,transaction_id,\n\
-         0,\"x, \"\"é\"\"\ny\",1250,2,1,urgent,Transfer,a,\n1,,7,2,1,,transfer,b,\n"
+        ",memo,amount,credit,debit,,operation,transaction_id,\n\
+         ,\"x, \"\"é\"\"\ny\",1250,2,1,,Transfer,a,\n,,7,2,1,,transfer,b,\n"
             .to_owned(),
         CLEAN.replace("b,1,2,7,", "\u{feff}transaction_id,credit,debit,amount\nb,2,1,7"),
     ];
@@ -127,8 +127,11 @@ fn an_ambiguous_file_stops_the_reader() {
         ("[{\"transaction_id\":\"a\"}]".into(), "JSON array"),
         ("transaction_id,debit,credit,Amount (EUR)\n".into(), "no column amount"),
         ("transaction_id,debit,credit,amount,Amount\n".into(), "amount twice"),
-        ("transaction_id,debit,credit,amount,mem\n".into(), "if it is the memo"),
-        ("transaction_id,debit,credit,amount,memo,Currency\n".into(), "one currency"),
+        ("transaction_id,debit,credit,amount,mem\n".into(), "name the memo column"),
+        (
+            "transaction_id,debit,credit,amount,memo,Currency\n".into(),
+            "unknown columns \"Currency\"",
+        ),
         (format!("a,1,2,5,\n{HEADER}"), "line 1: a posting is above the header"),
         (format!("{HEADER}a,1,2,5,\"x\nb,1,2,5,y\n"), "line 2: a quoted cell"),
         (format!("{HEADER}a,1,2,5,\"x\nb,1,2,5,\"y\"\n"), "line 2: a quoted cell"),
@@ -150,4 +153,61 @@ fn ids_are_read_from_a_list_or_from_any_file_with_their_field() {
         assert_eq!(ids.collect::<Vec<_>>(), [b"a", b"b"], "{input:?}");
     }
     assert!(RowReader::open_ids(&b"id;amount\na;5\n"[..], ReadOptions::default()).is_err());
+}
+
+#[test]
+fn unknown_and_unnamed_columns_are_ignored_only_on_request() {
+    let named = "transaction_id,debit,credit,amount,memo,Status\na,1,2,5,,CANCELLED\n";
+    let unnamed = named.replace("Status", "");
+    assert!(try_read_rows(named.as_bytes(), ReadOptions::default()).is_err());
+    assert_invalid(&read_rows(&unnamed)[0], 2, "column 6 has no name");
+    for input in [named, &unnamed] {
+        let options = ReadOptions { ignores_unknown_fields: true, ..ReadOptions::default() };
+        assert_eq!(read_postings(input, options), [build_transfer("a", 5, "")]);
+    }
+}
+
+#[test]
+fn major_units_are_converted_exactly_or_refused() {
+    let cases = [
+        ("100", 2, None, Ok(10_000)),
+        ("12.5", 2, None, Ok(1250)),
+        ("12,50", 2, None, Ok(1250)),
+        ("184467440737095516.15", 2, None, Ok(u64::MAX)),
+        ("0.250", 3, None, Ok(250)),
+        ("1.250", 3, Some('.'), Ok(1250)),
+        ("1.250", 3, None, Err("--decimal-separator")),
+        ("1.250", 3, Some(','), Err("not a number")),
+        ("1.000", 2, None, Err("more than 2 decimal places")),
+        ("1.0", 0, None, Err("more than 0 decimal places")),
+        ("1,250.00", 2, None, Err("not a number")),
+        ("12.", 2, None, Err("not a number")),
+        ("-1", 2, None, Err("not a number")),
+        ("184467440737095516.16", 2, None, Err("exceeds")),
+    ];
+    for (text, decimal_places, decimal_separator, expected) in cases {
+        let major_units = Some(MajorUnits { decimal_places, decimal_separator });
+        let options = ReadOptions { major_units, ..ReadOptions::default() };
+        let rows =
+            try_read_rows(format!("{HEADER}a,1,2,\"{text}\",\n").as_bytes(), options).unwrap();
+        match expected {
+            Ok(amount) => assert_eq!(rows[0].content, Ok(build_transfer("a", amount, ""))),
+            Err(message) => assert_invalid(&rows[0], 2, message),
+        }
+    }
+}
+
+#[test]
+fn major_units_apply_to_legs_and_limits() {
+    let template = r#"{"transaction_id":"a","operation":"set_limit","account":1,"overdraft_limit":N}
+{"transaction_id":"b","operation":"multi_transfer","legs":[{"debit":1,"credit":2,"amount":N}]}
+{"transaction_id":"c","operation":"open_accounts","first":1,"count":2,"owner":3,"overdraft_limit":N}"#;
+    let major_units = Some(MajorUnits { decimal_places: 2, decimal_separator: None });
+    assert_eq!(
+        read_postings(
+            template.replace('N', "12.5"),
+            ReadOptions { major_units, ..Default::default() }
+        ),
+        read_postings(template.replace('N', "1250"), ReadOptions::default())
+    );
 }

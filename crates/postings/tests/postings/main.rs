@@ -1,6 +1,7 @@
 mod csv_input;
 mod json_input;
 mod output;
+mod schedule;
 
 use lanecast_ledger::{AccountId, Operation};
 use lanecast_postings::{InputError, Posting, ReadOptions, Row, RowReader};

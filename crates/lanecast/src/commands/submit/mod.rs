@@ -1,0 +1,120 @@
+//! `lanecast submit`: submits the rows of a file together, and prints their outcomes in input order.
+
+mod file_check;
+mod submission;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use lanecast_client::open_pipeline;
+use lanecast_postings::{MajorUnits, ReadOptions, RowReader};
+
+use self::file_check::FileCheck;
+use self::submission::Submission;
+use super::client_flags::{ClientFlags, build_runtime};
+use super::posting_input::{Input, InputFlags};
+use super::row_output::{RowFormat, print_message};
+
+/// A cluster that is down is reported after this time, before any line is read.
+const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// The most rows that are parsed ahead. A row has at most 32 KiB.
+const QUEUED_ROW_COUNT_MAX: usize = 2048;
+const COLUMNS: &[&str] =
+    &["line", "transaction_id", "status", "position", "result", "error", "transaction_id_encoding"];
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Each row is one posting, with its amount in minor units. As CSV:
+  transaction_id,debit,credit,amount,memo
+  pay-1,1,2,250,rent
+As JSON Lines:
+  {"transaction_id":"pay-1","operation":"transfer","debit":1,"credit":2,"amount":250,"memo":"rent"}
+
+Submitting a row again is safe: its ID is ordered at most once.
+Nothing of a file is submitted if a row is invalid, or an ID has two payloads.
+Exits with 1 unless every row is acknowledged and has its result from the ledger."#)]
+pub struct Arguments {
+    /// A CSV or JSON Lines file. Without it, or with -, standard input is read.
+    file: Option<PathBuf>,
+    /// The format of the answers. That of the input is detected.
+    #[arg(long, value_enum, default_value_t = RowFormat::Text)]
+    format: RowFormat,
+    /// Submit each row after the previous one has its outcome. By default a row waits only for
+    /// the earlier rows that open, fund or change the limit of its accounts.
+    #[arg(long)]
+    sequential: bool,
+    /// Let no row wait for another. A payment may then be ordered before its funding.
+    #[arg(long, conflicts_with = "sequential")]
+    unordered: bool,
+    /// Report the invalid rows, and submit nothing.
+    #[arg(long)]
+    check: bool,
+    /// Submit each valid row as it is read, even if other rows are invalid or repeat its ID.
+    #[arg(long, conflicts_with = "check")]
+    no_precheck: bool,
+    #[command(flatten)]
+    input: InputFlags,
+    /// Amounts and limits are in major units with this many decimal places. With 2, 12.5 is 1250
+    /// minor units and 100 is 10000.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=18))]
+    decimal_places: Option<u8>,
+    /// Required for an amount such as 1.250, whose separator could mark thousands.
+    #[arg(long, value_name = "CHARACTER", requires = "decimal_places",
+        value_parser = PossibleValuesParser::new([".", ","]).try_map(|text| text.parse::<char>()))]
+    decimal_separator: Option<char>,
+    /// Ignore all CSV columns and JSON fields that are not part of a posting.
+    #[arg(long)]
+    ignore_unknown_fields: bool,
+    /// Accept a last CSV row that ends in a number or an ID without a line break, and so may be
+    /// truncated.
+    #[arg(long)]
+    trust_last_row: bool,
+    #[command(flatten)]
+    client: ClientFlags,
+}
+
+pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    build_runtime()?.block_on(submit_input(arguments))
+}
+
+async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    let input = Input::open(arguments.file.as_deref())?;
+    let (config, credentials) = arguments.client.identity.load_files()?;
+    let decimal_separator = arguments.decimal_separator;
+    let read_options = ReadOptions {
+        ignores_unknown_fields: arguments.ignore_unknown_fields,
+        major_units: (arguments.decimal_places)
+            .map(|decimal_places| MajorUnits { decimal_places, decimal_separator }),
+        trusts_last_row: arguments.trust_last_row,
+        ..arguments.input.build_options(credentials.get_identity().client_id)
+    };
+    let progress = input.progress.clone();
+    if arguments.check {
+        let check = FileCheck::scan_input(input, read_options)?;
+        check.print_report(arguments.format)?;
+        return Ok(if check.is_valid() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+    }
+    if let Some(file) = input.regular_file.clone().filter(|_| !arguments.no_precheck) {
+        let check = FileCheck::scan_file(file, read_options.clone(), progress.clone());
+        let check = check.context("nothing was submitted")?;
+        if !check.is_valid() {
+            check.print_report(arguments.format)?;
+            return Ok(ExitCode::FAILURE);
+        }
+    }
+    let options = arguments.client.build_options();
+    let deadline = options.deadline;
+    let (submitter, events) = open_pipeline(config, &credentials, options)?;
+    submitter.connect_within(deadline.min(CONNECT_TIMEOUT_MAX)).await?;
+
+    let is_regular_file = input.regular_file.is_some();
+    let mut submission = Submission::new(submitter, deadline, is_regular_file, &arguments)?;
+    let rows = input.spawn_parser(RowReader::open_postings, read_options, QUEUED_ROW_COUNT_MAX);
+    let outcome = submission.submit_rows(rows, events, &progress).await;
+    progress.finish_and_clear();
+    print_message(&progress, &submission.format_summary());
+    outcome?;
+    Ok(if submission.has_all_results { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

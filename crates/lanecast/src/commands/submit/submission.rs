@@ -1,0 +1,293 @@
+//! Keeps a window of rows in flight, and prints their outcomes in input order.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use lanecast_client::{Event, EventReceiver, Outcome, SubmitWindow, Submitter, TrySubmitError};
+use lanecast_ledger::get_result_name;
+use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value};
+use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
+
+use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
+use crate::commands::posting_input::{InputRow, RowReceiver};
+use crate::commands::row_output::AnswerPrinter;
+
+/// The limit on the payloads of the rows that wait for another row or for the pipeline.
+const WAITING_BYTES_MAX: usize = 32 << 20;
+
+/// The reason why a valid row was not submitted.
+#[derive(Clone, Copy)]
+enum Withholding {
+    Dependency { line_number: u64 },
+    InvalidRow { line_number: u64 },
+}
+
+impl Withholding {
+    fn format_message(self) -> String {
+        match self {
+            Withholding::Dependency { line_number } => {
+                format!("it depends on line {line_number}, which was not acknowledged")
+            }
+            Withholding::InvalidRow { line_number } => {
+                format!("line {line_number} is invalid; to submit later rows, pass --no-precheck")
+            }
+        }
+    }
+}
+
+/// A row that has not been printed. Its payload is dropped when it is submitted.
+struct WindowRow {
+    input: InputRow<Posting>,
+    outcome: Outcome,
+    withholding: Option<Withholding>,
+    is_finished: bool,
+}
+
+pub struct Submission {
+    submitter: Submitter,
+    window: SubmitWindow,
+    schedule: Schedule,
+    is_sequential: bool,
+    /// False for a stream, whose later rows may arrive after the cluster has recovered.
+    stops_at_stall: bool,
+    /// Whether a row was answered without `schedule` during a stall. Any later row may depend on it.
+    has_skipped_row: bool,
+    /// The rows of a CSV stream share their units and layout, so an invalid one puts all in doubt.
+    stops_at_invalid_csv_row: bool,
+    /// Applies to all later rows.
+    withholding: Option<Withholding>,
+    queued_rows: VecDeque<InputRow<Posting>>,
+    /// They have consecutive tags from `first_tag`.
+    window_rows: VecDeque<WindowRow>,
+    first_tag: u64,
+    /// The size of the payloads in `window_rows`.
+    waiting_bytes: usize,
+    /// The submitted rows that are not finished.
+    call_count: usize,
+    printer: AnswerPrinter,
+    /// The acknowledged postings that the ledger refused.
+    rejected_count: u64,
+    /// The acknowledged postings whose result did not arrive.
+    missing_result_count: u64,
+    pub has_all_results: bool,
+}
+
+impl Submission {
+    pub fn new(
+        submitter: Submitter,
+        deadline: Duration,
+        is_regular_file: bool,
+        arguments: &Arguments,
+    ) -> io::Result<Submission> {
+        Ok(Submission {
+            submitter,
+            window: SubmitWindow::new(Instant::now(), deadline),
+            schedule: Schedule::new(arguments.unordered),
+            is_sequential: arguments.sequential,
+            stops_at_stall: is_regular_file,
+            has_skipped_row: false,
+            stops_at_invalid_csv_row: !arguments.no_precheck,
+            withholding: None,
+            queued_rows: VecDeque::new(),
+            window_rows: VecDeque::new(),
+            first_tag: 0,
+            waiting_bytes: 0,
+            call_count: 0,
+            printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
+            rejected_count: 0,
+            missing_result_count: 0,
+            has_all_results: true,
+        })
+    }
+
+    /// Returns an error of the input only after all rows before it have their answers.
+    pub async fn submit_rows(
+        &mut self,
+        mut rows: RowReceiver<Posting>,
+        mut receiver: EventReceiver,
+        progress: &ProgressBar,
+    ) -> anyhow::Result<()> {
+        let (mut new_rows, mut events) = (Vec::new(), Vec::new());
+        let (mut is_input_open, mut input_outcome) = (true, Ok(()));
+        loop {
+            let start_outcome = self.start_calls();
+            if self.window_rows.front().is_some_and(|row| row.is_finished) {
+                let read_bytes = (progress.suspend(|| self.print_finished_rows()))
+                    .context("cannot write outcomes; later rows may not have been submitted")?;
+                progress.set_position(read_bytes);
+                continue;
+            }
+            if start_outcome.is_err() {
+                // The submitted rows behind a row that was not submitted still get their answers.
+                self.window_rows.iter_mut().for_each(|row| row.is_finished = true);
+                progress.suspend(|| self.print_finished_rows())?;
+                return Ok(start_outcome?);
+            }
+            let needs_rows = is_input_open && self.queued_rows.is_empty();
+            tokio::select! {
+                row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
+                    is_input_open = row_count > 0;
+                    for row in new_rows.drain(..) {
+                        input_outcome = row.map(|row| self.queued_rows.push_back(row));
+                    }
+                }
+                event_count = receiver.receive(&mut events), if self.call_count > 0 => {
+                    event_count?;
+                    events.drain(..).for_each(|event| self.handle_event(event));
+                }
+                else => return input_outcome.context("the rest of the input was not submitted"),
+            }
+        }
+    }
+
+    /// Moves rows from `queued_rows` to `window_rows` while there is room, and submits those that
+    /// wait for no other row.
+    fn start_calls(&mut self) -> Result<(), TrySubmitError> {
+        let row_count_max = if self.is_sequential { 1 } else { self.window.get_call_count_max() };
+        while self.apply_decisions()?
+            && self.window_rows.len() < row_count_max
+            && self.waiting_bytes < WAITING_BYTES_MAX
+            && let Some(input) = self.queued_rows.pop_front()
+        {
+            self.add_row(input);
+        }
+        Ok(())
+    }
+
+    fn add_row(&mut self, mut input: InputRow<Posting>) {
+        let (line_number, mut is_finished) = (input.row.line_number, true);
+        let is_stalled = self.is_stalled();
+        match &mut input.row.content {
+            Ok(posting) if self.withholding.is_some() || is_stalled => posting.payload = Vec::new(),
+            Ok(posting) => {
+                let tag = self.first_tag + self.window_rows.len() as u64;
+                self.schedule.add_posting(tag, line_number, posting);
+                self.waiting_bytes += posting.payload.len();
+                is_finished = false;
+            }
+            Err(_) if input.is_csv && self.stops_at_invalid_csv_row => {
+                self.withholding.get_or_insert(Withholding::InvalidRow { line_number });
+            }
+            Err(_) => {}
+        }
+        self.has_skipped_row |= is_stalled;
+        let outcome = Outcome { status: SubmitStatus::Refused(Refusal::Unavailable), result: None };
+        let withholding = self.withholding;
+        self.window_rows.push_back(WindowRow { input, outcome, withholding, is_finished });
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.stops_at_stall && (self.has_skipped_row || self.window.is_stalled())
+    }
+
+    /// Submits or withholds each row that `schedule` releases. Returns false if the pipeline is full.
+    fn apply_decisions(&mut self) -> Result<bool, TrySubmitError> {
+        while let Some((tag, decision)) = self.schedule.peek_decision() {
+            let row = &mut self.window_rows[(tag - self.first_tag) as usize];
+            let posting = row.input.row.content.as_mut().expect("a scheduled row is valid");
+            match decision {
+                Decision::Submit => {
+                    if let Err(error) =
+                        self.submitter.try_submit(tag, &posting.id, &posting.payload)
+                    {
+                        // An empty pipeline is never full. A failed one still ends its calls.
+                        return if self.call_count == 0 { Err(error) } else { Ok(false) };
+                    }
+                    self.call_count += 1;
+                }
+                Decision::Withhold { blocker_label: line_number } => {
+                    row.withholding = Some(Withholding::Dependency { line_number });
+                    row.is_finished = true;
+                    self.schedule.record_status(tag, &posting.id, false);
+                }
+            }
+            self.waiting_bytes -= std::mem::take(&mut posting.payload).len();
+            self.schedule.consume_decision();
+        }
+        Ok(true)
+    }
+
+    fn handle_event(&mut self, event: Event) {
+        let (Event::Status { tag, .. } | Event::Result { tag, .. }) = event;
+        let row = &mut self.window_rows[(tag - self.first_tag) as usize];
+        match event {
+            Event::Status { status, .. } => {
+                (row.outcome.status, row.is_finished) = (status, !status.is_acknowledged());
+                let posting = row.input.row.content.as_ref().expect("a submitted row is valid");
+                self.schedule.record_status(tag, &posting.id, status.is_acknowledged());
+            }
+            Event::Result { result, .. } => (row.outcome.result, row.is_finished) = (result, true),
+        }
+        self.call_count -= usize::from(row.is_finished);
+    }
+
+    /// Prints the finished rows before the first unfinished one, and returns their `read_bytes`.
+    fn print_finished_rows(&mut self) -> io::Result<u64> {
+        let (now, mut read_bytes) = (Instant::now(), 0);
+        while let Some(row) = self.window_rows.pop_front_if(|row| row.is_finished) {
+            self.first_tag += 1;
+            read_bytes = row.input.read_bytes;
+            if row.input.row.content.is_ok() && row.withholding.is_none() {
+                self.window.record_status(now, row.outcome.status);
+            }
+            self.print_row(&row)?;
+        }
+        self.printer.writer.flush().map(|()| read_bytes)
+    }
+
+    fn print_row(&mut self, row: &WindowRow) -> io::Result<()> {
+        let (Outcome { status, result }, line_number) = (row.outcome, row.input.row.line_number);
+        self.rejected_count += u64::from(result.is_some_and(|code| code != ResultCode::SUCCESS));
+        self.missing_result_count += u64::from(status.is_acknowledged() && result.is_none());
+        self.has_all_results &= result.is_some();
+        let id = match &row.input.row.content {
+            Ok(posting) => &posting.id,
+            Err(error) => return self.printer.print_invalid_row(line_number, error),
+        };
+        let mut record = Record::from_outcome(id, status, result);
+        let message = row.withholding.map(Withholding::format_message);
+        record.0.extend(message.as_deref().map(|message| ("error", Value::Text(message.into()))));
+        self.printer.print_answer(line_number, status.get_name(), record, |output| match &message {
+            Some(message) => {
+                writeln!(
+                    output,
+                    "{} {}: not recorded; {message}",
+                    QuotedBytes(id),
+                    status.get_name()
+                )
+            }
+            None => write_text_line(output, id, row.outcome),
+        })
+    }
+
+    pub fn format_summary(&self) -> String {
+        let mut summary = self.printer.format_summary("postings");
+        if self.rejected_count > 0 {
+            summary += &format!("; refused by the ledger: {}", self.rejected_count);
+        }
+        if self.missing_result_count > 0 {
+            summary += &format!("; without a result, submit again: {}", self.missing_result_count);
+        }
+        summary
+    }
+}
+
+fn write_text_line(output: &mut impl Write, id: &[u8], outcome: Outcome) -> io::Result<()> {
+    write!(output, "{} {}", QuotedBytes(id), outcome.status.get_name())?;
+    match outcome.status {
+        SubmitStatus::Ordered(position) | SubmitStatus::Duplicate(position) => {
+            let result = outcome.result.map_or("no result before the timeout", get_result_name);
+            writeln!(output, " at position {position}: {result}")
+        }
+        SubmitStatus::Conflict(position) => {
+            writeln!(output, ": this ID is at position {position} with a different payload")
+        }
+        SubmitStatus::Refused(refusal) => writeln!(output, ": not recorded; {refusal}"),
+        SubmitStatus::Unknown => {
+            writeln!(output, ": possibly recorded; submit the same line again")
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Decides when each posting of a sequence may be submitted.
+//!
+//! Transactions in flight together may be ordered either way, and a refusal by the ledger is final.
+//! A posting is therefore submitted only after the earlier postings that it depends on have been
+//! acknowledged:
+//!
+//! | Posting | Depends on each earlier |
+//! |---|---|
+//! | Debit of an account | Credit and `set_limit` of that account |
+//! | `set_limit` | Debit and `set_limit` of that account |
+//! | Any but `open_accounts` | `open_accounts` |
+//! | Barrier: `interest_run`, or `open_accounts` that overlaps an earlier one | Posting |
+//! | Any | Barrier |
+//!
+//! Invariant: if no posting exceeds an overdraft limit in input order, none does in any order that
+//! these rules allow. Among the debits of an account that have been applied, take the last in input
+//! order: all credits before it have been applied, and no debit after it.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+
+use lanecast_ledger::Operation;
+
+use crate::Posting;
+
+/// The most claims that are retained for unacknowledged postings. Beyond it, every later posting is
+/// withheld.
+const FAILED_CLAIM_COUNT_MAX: usize = 1 << 19;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
+    Submit,
+    /// The posting depends on the one with `blocker_label`, which was not acknowledged.
+    Withhold {
+        blocker_label: u64,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Access {
+    Credit,
+    Debit,
+    SetLimit,
+    Open,
+    Barrier,
+}
+
+/// A posting that has not been acknowledged.
+struct Entry {
+    tag: u64,
+    label: u64,
+    operation: Operation,
+    is_barrier: bool,
+    is_failed: bool,
+    /// The ranks of the entries to evaluate again when this one has a status.
+    waiting_ranks: Vec<u64>,
+}
+
+impl Entry {
+    /// Calls `visit` with each access and its account, which is 0 for `Open` and `Barrier`.
+    fn visit_claims(&self, mut visit: impl FnMut(Access, u64)) {
+        match &self.operation {
+            Operation::Transfer { debit, credit, .. } => {
+                visit(Access::Debit, debit.0);
+                visit(Access::Credit, credit.0);
+            }
+            Operation::MultiTransfer { legs } => legs.iter().for_each(|leg| {
+                visit(Access::Debit, leg.debit.0);
+                visit(Access::Credit, leg.credit.0);
+            }),
+            Operation::SetLimit { account, .. } => visit(Access::SetLimit, account.0),
+            Operation::OpenAccounts { .. } if !self.is_barrier => visit(Access::Open, 0),
+            Operation::OpenAccounts { .. } | Operation::InterestRun { .. } => {
+                visit(Access::Barrier, 0);
+            }
+        }
+    }
+
+    fn count_claims(&self) -> usize {
+        let mut claim_count = 0;
+        self.visit_claims(|_, _| claim_count += 1);
+        claim_count
+    }
+}
+
+/// A posting's rank is its tag, or that of the failed posting which it repeats.
+#[derive(Default)]
+pub struct Schedule {
+    ignores_dependencies: bool,
+    entries: BTreeMap<u64, Entry>,
+    /// For each `Access`, the `(account, rank)` of all entries.
+    claims: [BTreeSet<(u64, u64)>; 5],
+    /// The first and last account of each entry with `Access::Open`. The ranges are disjoint.
+    open_ranges: BTreeMap<u64, u64>,
+    /// The ranks to evaluate.
+    candidate_ranks: VecDeque<u64>,
+    next_decision: Option<(u64, Decision)>,
+    failed_ranks_by_id: HashMap<Vec<u8>, u64>,
+    retry_ranks_by_tag: BTreeMap<u64, u64>,
+    failed_claim_count: usize,
+    /// The label of the posting that exceeded `FAILED_CLAIM_COUNT_MAX`.
+    overflow_label: Option<u64>,
+}
+
+impl Schedule {
+    pub fn new(ignores_dependencies: bool) -> Schedule {
+        Schedule { ignores_dependencies, ..Schedule::default() }
+    }
+
+    /// Appends `posting`. Tags must ascend. `label` names it in the decisions of other postings.
+    pub fn add_posting(&mut self, tag: u64, label: u64, posting: &Posting) {
+        if self.ignores_dependencies {
+            return self.candidate_ranks.push_back(tag);
+        }
+        let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
+        if let Some(&rank) = self.failed_ranks_by_id.get(&posting.id)
+            && let Some(entry) = self.entries.get_mut(&rank)
+            && entry.operation == operation
+        {
+            (entry.tag, entry.label, entry.is_failed) = (tag, label, false);
+            self.failed_claim_count -= entry.count_claims();
+            self.failed_ranks_by_id.remove(&posting.id);
+            self.retry_ranks_by_tag.insert(tag, rank);
+            return self.candidate_ranks.push_back(rank);
+        }
+        let is_barrier = match operation {
+            Operation::OpenAccounts { first, count, .. } => !self.insert_open_range(first.0, count),
+            _ => matches!(operation, Operation::InterestRun { .. }),
+        };
+        let waiting_ranks = Vec::new();
+        let entry = Entry { tag, label, operation, is_barrier, is_failed: false, waiting_ranks };
+        entry.visit_claims(|access, account| {
+            self.claims[access as usize].insert((account, tag));
+        });
+        self.entries.insert(tag, entry);
+        self.candidate_ranks.push_back(tag);
+    }
+
+    /// Returns false, and inserts nothing, if the range overlaps one of `open_ranges`.
+    fn insert_open_range(&mut self, first: u64, count: u32) -> bool {
+        let last = first.saturating_add(count.saturating_sub(1).into());
+        let previous_range = self.open_ranges.range(..=last).next_back();
+        previous_range.is_none_or(|(_, &previous_last)| previous_last < first)
+            && self.open_ranges.insert(first, last).is_none()
+    }
+
+    /// Returns the next tag whose posting no longer waits. Each posting has one decision, which is
+    /// returned until `consume_decision` is called.
+    pub fn peek_decision(&mut self) -> Option<(u64, Decision)> {
+        while self.next_decision.is_none() {
+            let rank = self.candidate_ranks.pop_front()?;
+            self.next_decision = self.evaluate_entry(rank);
+        }
+        self.next_decision
+    }
+
+    /// The caller must later call `record_status` for the tag, also if it is withheld.
+    pub fn consume_decision(&mut self) {
+        self.next_decision = None;
+    }
+
+    fn evaluate_entry(&mut self, rank: u64) -> Option<(u64, Decision)> {
+        if self.ignores_dependencies {
+            return Some((rank, Decision::Submit));
+        }
+        let entry = &self.entries[&rank];
+        let tag = entry.tag;
+        if let Some(blocker_label) = self.overflow_label {
+            return Some((tag, Decision::Withhold { blocker_label }));
+        }
+        let Some(blocker_rank) = self.find_latest_blocker(rank, entry) else {
+            return Some((tag, Decision::Submit));
+        };
+        let blocker = self.entries.get_mut(&blocker_rank).expect("each claim has an entry");
+        if blocker.is_failed {
+            return Some((tag, Decision::Withhold { blocker_label: blocker.label }));
+        }
+        blocker.waiting_ranks.push(rank);
+        None
+    }
+
+    /// Returns the highest rank below `rank` that `entry` depends on.
+    fn find_latest_blocker(&self, rank: u64, entry: &Entry) -> Option<u64> {
+        if entry.is_barrier {
+            return self.entries.range(..rank).next_back().map(|(&blocker_rank, _)| blocker_rank);
+        }
+        let find_claim = |access: Access, account: u64| {
+            let claim = self.claims[access as usize].range(..(account, rank)).next_back();
+            claim.filter(|&&(claimed, _)| claimed == account).map(|&(_, claim_rank)| claim_rank)
+        };
+        let mut blocker_rank = find_claim(Access::Barrier, 0);
+        entry.visit_claims(|access, account| {
+            let conflicts: &[_] = match access {
+                Access::Debit => &[Access::Credit, Access::SetLimit],
+                Access::SetLimit => &[Access::Debit, Access::SetLimit],
+                Access::Credit => &[],
+                Access::Open | Access::Barrier => return,
+            };
+            let ranks = conflicts.iter().map(|&conflict| find_claim(conflict, account));
+            blocker_rank = ranks.fold(blocker_rank.max(find_claim(Access::Open, 0)), Option::max);
+        });
+        blocker_rank
+    }
+
+    /// Records the final status of the posting with `tag` and `id`. Unless `is_acknowledged`, its
+    /// dependents are withheld until a later posting repeats its ID and operation.
+    pub fn record_status(&mut self, tag: u64, id: &[u8], is_acknowledged: bool) {
+        let rank = self.retry_ranks_by_tag.remove(&tag).unwrap_or(tag);
+        let Some(mut entry) = self.entries.remove(&rank) else { return };
+        self.candidate_ranks.extend(std::mem::take(&mut entry.waiting_ranks));
+        if !is_acknowledged && self.overflow_label.is_none() {
+            self.failed_claim_count += entry.count_claims();
+            if self.failed_claim_count > FAILED_CLAIM_COUNT_MAX {
+                self.overflow_label = Some(entry.label);
+            }
+            self.failed_ranks_by_id.insert(id.to_vec(), rank);
+            self.entries.insert(rank, Entry { is_failed: true, ..entry });
+            return;
+        }
+        entry.visit_claims(|access, account| {
+            self.claims[access as usize].remove(&(account, rank));
+        });
+        if let Operation::OpenAccounts { first, .. } = entry.operation
+            && !entry.is_barrier
+        {
+            self.open_ranges.remove(&first.0);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+use lanecast_ledger::{BusinessDate, Ledger, Leg, encode_balance_query};
+use lanecast_postings::{Decision, Schedule};
+use lanecast_protocol::{Batch, ClientId, Position, ResultCode, StateMachine, Transaction};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+
+const ACCOUNT_COUNT: u64 = 6;
+
+fn build_posting(id: u64, operation: &Operation) -> Posting {
+    Posting::new(id.to_string().into(), operation, b"").unwrap()
+}
+
+fn build_payment(id: u64, debit: u64, credit: u64) -> Posting {
+    let (debit, credit) = (AccountId(debit), AccountId(credit));
+    build_posting(id, &Operation::Transfer { debit, credit, amount: 1 })
+}
+
+fn take_decisions(schedule: &mut Schedule) -> Vec<(u64, Decision)> {
+    std::iter::from_fn(|| schedule.peek_decision().inspect(|_| schedule.consume_decision()))
+        .collect()
+}
+
+fn is_posted(ledger: &mut Ledger, Posting { id, payload }: &Posting) -> bool {
+    let batch = Batch::from_iter([Transaction { client_id: ClientId(0), id, payload }]);
+    let mut results = Vec::new();
+    ledger.apply_batch(Position(0), &batch, &mut results);
+    results == [ResultCode::SUCCESS]
+}
+
+fn generate_operation(rng: &mut StdRng, day: u16) -> Operation {
+    let generate_leg = |rng: &mut StdRng| {
+        let [debit, credit] = [(); 2].map(|()| AccountId(rng.random_range(0..ACCOUNT_COUNT)));
+        Leg { debit, credit, amount: rng.random_range(1..100) }
+    };
+    let Leg { debit, credit, amount } = generate_leg(rng);
+    match rng.random_range(0..40) {
+        0 => Operation::InterestRun {
+            rate_ppb: 300_000_000,
+            business_date: BusinessDate(day),
+            funding_account: debit,
+        },
+        1..8 => Operation::OpenAccounts {
+            first: debit,
+            count: 1,
+            owner: ClientId(0),
+            overdraft_limit: amount,
+        },
+        8..12 => Operation::SetLimit { account: debit, overdraft_limit: amount },
+        12..16 => Operation::MultiTransfer { legs: vec![generate_leg(rng), generate_leg(rng)] },
+        _ => Operation::Transfer { debit, credit, amount },
+    }
+}
+
+/// Returns whether postings that all post in input order give the same ledger when those in flight
+/// are ordered at random.
+fn is_random_order_equivalent(seed: u64, mut schedule: Schedule) -> bool {
+    let (mut rng, mut expected, mut actual) =
+        (StdRng::seed_from_u64(seed), Ledger::default(), Ledger::default());
+    let postings: Vec<_> = (0..400)
+        .map(|index| build_posting(index.into(), &generate_operation(&mut rng, index)))
+        .filter(|posting| is_posted(&mut expected, posting))
+        .collect();
+    (0..).zip(&postings).for_each(|(tag, posting)| schedule.add_posting(tag, tag, posting));
+    let (mut in_flight, mut is_all_posted) = (Vec::new(), true);
+    for _ in &postings {
+        in_flight.extend(take_decisions(&mut schedule));
+        let (tag, decision) = in_flight.swap_remove(rng.random_range(0..in_flight.len()));
+        assert_eq!(decision, Decision::Submit);
+        is_all_posted &= is_posted(&mut actual, &postings[tag as usize]);
+        schedule.record_status(tag, &postings[tag as usize].id, true);
+    }
+    let query = encode_balance_query(&(0..ACCOUNT_COUNT).map(AccountId).collect::<Vec<_>>());
+    let [actual, expected] =
+        [actual, expected].map(|ledger| ledger.answer_query(ClientId(0), &query).ok());
+    is_all_posted && actual == expected
+}
+
+#[test]
+fn postings_that_post_in_input_order_post_in_every_scheduled_order() {
+    for seed in 0..500 {
+        assert!(is_random_order_equivalent(seed, Schedule::new(false)), "seed={seed}");
+        assert!(!is_random_order_equivalent(seed, Schedule::new(true)), "seed={seed}");
+    }
+}
+
+#[test]
+fn a_waiting_posting_delays_no_independent_one() {
+    let mut schedule = Schedule::new(false);
+    let accounts = [(1, 2), (2, 9), (1, 3), (3, 9), (2, 8), (1, 9)];
+    for (tag, (debit, credit)) in (0..).zip(accounts) {
+        schedule.add_posting(tag, tag, &build_payment(tag, debit, credit));
+    }
+    assert_eq!(take_decisions(&mut schedule), [0, 2, 5].map(|tag| (tag, Decision::Submit)));
+    schedule.record_status(0, b"0", true);
+    assert_eq!(take_decisions(&mut schedule), [1, 4].map(|tag| (tag, Decision::Submit)));
+}
+
+#[test]
+fn only_overlapping_openings_wait_for_each_other() {
+    let mut schedule = Schedule::new(false);
+    for (tag, first) in (0..).zip([10, 20, 0, 29].map(AccountId)) {
+        let opening =
+            Operation::OpenAccounts { first, count: 10, owner: ClientId(1), overdraft_limit: 0 };
+        schedule.add_posting(tag, tag, &build_posting(tag, &opening));
+    }
+    assert_eq!(take_decisions(&mut schedule), [0, 1, 2].map(|tag| (tag, Decision::Submit)));
+}
+
+#[test]
+fn the_dependents_of_a_failed_posting_are_withheld_until_it_is_repeated() {
+    let mut schedule = Schedule::new(false);
+    let (funding, refund) = (build_payment(0, 1, 2), build_payment(1, 2, 1));
+    schedule.add_posting(0, 100, &funding);
+    assert_eq!(take_decisions(&mut schedule), [(0, Decision::Submit)]);
+    schedule.record_status(0, &funding.id, false);
+    schedule.add_posting(1, 101, &refund);
+    assert_eq!(take_decisions(&mut schedule), [(1, Decision::Withhold { blocker_label: 100 })]);
+    schedule.record_status(1, &refund.id, false);
+
+    schedule.add_posting(2, 102, &funding);
+    schedule.add_posting(3, 103, &refund);
+    assert_eq!(take_decisions(&mut schedule), [(2, Decision::Submit)]);
+    schedule.record_status(2, &funding.id, true);
+    assert_eq!(take_decisions(&mut schedule), [(3, Decision::Submit)]);
+}
+
+#[test]
+fn every_posting_is_withheld_after_too_many_failures() {
+    let mut schedule = Schedule::new(false);
+    let first_withheld_tag = (0..1 << 20).find(|&tag| {
+        let posting = build_payment(tag, 1, 2);
+        schedule.add_posting(tag, tag, &posting);
+        let decisions = take_decisions(&mut schedule);
+        schedule.record_status(tag, &posting.id, false);
+        decisions != [(tag, Decision::Submit)]
+    });
+    assert_eq!(first_withheld_tag, Some((1 << 18) + 1));
+}
