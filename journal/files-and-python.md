@@ -11,7 +11,7 @@ A payment file passes through spreadsheets and interrupted copies. Each ambiguou
 | The same | Always refuse | Hand-typed files often end so, and usually in a memo | A memo is accepted |
 | An extra empty cell | Ignore it | `a,1,2,1,250,` would pay 1 with the memo `250` | Invalid row |
 | 16 digits or more, ending in zeros | Always refuse | One in ten sequence numbers ends in 0 | Refuse until the column has shown an exact value |
-| Unknown columns | Always refuse (the first plan) | People add notes | Ignore, unless the column may be a misnamed memo or a currency |
+| Unknown columns | Ignore, unless the column may be a misnamed memo or a currency (the first release) | A list of dangerous names is never complete: `Currency Code` and `Status` = `CANCELLED` were posted | Refuse |
 | `'007` | Strip the apostrophe | An ID may really start with one, and either guess can pay twice | An encoding column says so; otherwise invalid |
 
 The `csv` crate writes, but does not read. It accepts any quoting, so an unclosed quote in a memo would send the following rows to the
