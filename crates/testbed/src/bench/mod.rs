@@ -28,7 +28,10 @@ use crate::cluster::{ClusterOptions, ClusterStatus, LocalCluster, OPERATOR_NAME}
 use crate::load::clock::{
     MILLISECOND, RunClock, RunTime, convert_from_seconds, convert_to_seconds,
 };
-use crate::load::{AccountLayout, LoadGenerator, MachineUse, OperatorLog, compute_flood_limit};
+use crate::load::{
+    AccountLayout, AttemptLog, LoadGenerator, MachineUse, OperatorLog, Subscribers,
+    compute_flood_limit,
+};
 use crate::progress::Progress;
 use crate::report::{Report, ResourceSample, RunRecord, Window};
 use crate::workload::Workload;
@@ -85,6 +88,9 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
     let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
     let bank_indexes = Vec::from_iter(0..workload.traffic.bank_count as usize);
+    let (subscriber_count, from) = (workload.traffic.subscriber_count, find_end(&[&openings]));
+    let subscribers =
+        Subscribers::connect_banks(subscriber_count, from, &config, &layout, clock).await?;
     let generator = LoadGenerator::connect_banks(
         workload,
         &bank_indexes,
@@ -96,14 +102,17 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     .await?;
     cluster.wait_until_ready().await?;
 
-    let (run, mut operator_logs) = run_load(workload, cluster, generator, clock, &progress).await?;
+    let (run, mut operator_logs) =
+        run_load(workload, cluster, generator, subscribers, clock, &progress).await?;
     operator_logs.insert(0, openings);
     progress.begin_stage("Checking every transaction".to_owned());
     let history_directory = options.history_directory.clone();
+    let account_layout = AccountLayout::new(&workload.traffic);
     tokio::task::spawn_blocking(move || {
         verification::verify_run(
             &run,
             &operator_logs,
+            account_layout,
             &trace_directory,
             history_directory.as_deref(),
         )
@@ -160,6 +169,7 @@ async fn run_load(
     workload: &Workload,
     cluster: LocalCluster,
     generator: LoadGenerator,
+    subscribers: Subscribers,
     clock: RunClock,
     progress: &Progress,
 ) -> Result<(RunRecord, Vec<OperatorLog>)> {
@@ -202,10 +212,11 @@ async fn run_load(
     let mut cluster = cluster.into_inner();
     let mut violations = events.violations;
     violations.extend(list_unexpected_exits(&mut cluster));
-    let records = load.banks.iter().flat_map(|bank| &bank.records);
-    let last_position = records.filter_map(|record| record.status.get_position()).max();
-    let acknowledged_end = Position(last_position.map_or(0, |position| position.0 + 1));
+    let operator_logs = events.operator_logs.iter().map(|log| log as &dyn AttemptLog);
+    let logs = Vec::from_iter(operator_logs.chain(load.banks.iter().map(|log| log as _)));
+    let acknowledged_end = find_end(&logs);
     violations.extend(convergence::check_convergence(&cluster, acknowledged_end).await);
+    let subscribers = subscribers.finish_logs(acknowledged_end, DRAIN_TIMEOUT).await?;
     let final_status = fetch_lane_status(&cluster).await;
     let count_since_start = |count: fn(&ClusterStatus) -> u64| {
         count(&final_status).saturating_sub(count(&initial_status))
@@ -217,6 +228,7 @@ async fn run_load(
         phases,
         drained_at,
         load,
+        subscribers,
         events: events.records,
         event_leader_change_counts: events.leader_change_counts,
         samples,
@@ -225,6 +237,13 @@ async fn run_load(
         violations,
     };
     Ok((run, events.operator_logs))
+}
+
+/// Returns the position after the last one that an answer in `logs` names.
+fn find_end(logs: &[&dyn AttemptLog]) -> Position {
+    let records = logs.iter().flat_map(|log| log.get_records());
+    let last_position = records.filter_map(|record| record.status.get_position()).max();
+    Position(last_position.map_or(0, |position| position.0 + 1))
 }
 
 async fn fetch_lane_status(cluster: &LocalCluster) -> ClusterStatus {

@@ -13,8 +13,8 @@ use rayon::prelude::*;
 
 use super::history::write_history;
 use crate::load::clock::{RunClock, RunTime};
-use crate::load::{AttemptLog, AttemptRecord, OperatorLog, TransactionBuffer};
-use crate::report::{Report, RunRecord, build_report};
+use crate::load::{AccountLayout, AttemptLog, AttemptRecord, OperatorLog, TransactionBuffer};
+use crate::report::{Report, RunRecord, SubscriberFindings, build_report};
 
 /// The fewest records that are worth a parallel task.
 const CHUNK_RECORD_COUNT: usize = 1 << 10;
@@ -23,6 +23,7 @@ const CHUNK_RECORD_COUNT: usize = 1 << 10;
 pub fn verify_run(
     run: &RunRecord,
     operator_logs: &[OperatorLog],
+    layout: AccountLayout,
     trace_directory: &Path,
     history_directory: Option<&Path>,
 ) -> Result<Report> {
@@ -32,7 +33,10 @@ pub fn verify_run(
     let replica_names: Vec<&str> = replicas.map(|node| node.name.as_str()).collect();
 
     let findings = check_traces(&list_attempts(&logs, run.clock), trace_directory, &replica_names)?;
-    let mut report = build_report(run, &findings);
+    let event_starts = Vec::from_iter(run.events.iter().map(|event| event.period.start));
+    let subscribers = (!run.subscribers.is_empty())
+        .then(|| SubscriberFindings::check_rows(&run.subscribers, &logs, layout, &event_starts));
+    let mut report = build_report(run, &findings, subscribers.as_ref());
     report.violations.extend(find_unexpected_answers(&logs));
     if let Some(directory) = history_directory {
         write_history(directory, &logs, &run.events, run.clock)?;

@@ -45,6 +45,16 @@ impl AccountLayout {
         self.get_first_account(bank_index)..self.get_first_account(bank_index + 1)
     }
 
+    /// Returns the index of the bank that owns `account`, which must not be the operator's.
+    pub fn find_owner_index(&self, account: u64) -> u32 {
+        let offset = account as u32 - 1;
+        if account < self.get_first_account(self.larger_bank_count) {
+            offset / (self.accounts_per_bank + 1)
+        } else {
+            (offset - self.larger_bank_count) / self.accounts_per_bank
+        }
+    }
+
     /// Returns the account with popularity `rank`. Ranks rotate over the banks.
     #[inline]
     pub fn get_ranked_account(&self, rank: u32) -> u64 {

@@ -11,6 +11,7 @@ mod operator;
 mod pacing;
 mod posting;
 mod record;
+mod subscribers;
 mod worker;
 
 use std::sync::atomic::Ordering;
@@ -31,6 +32,7 @@ pub use operator::OperatorLog;
 pub use pacing::MachineUse;
 pub use posting::{PostingGenerator, TransactionBuffer};
 pub use record::{AttemptKind, AttemptLog, AttemptRecord, BankLog, PostingOutcome, record_event};
+pub use subscribers::{FrameRecord, SubscriberLog, Subscribers, compute_row_hash};
 use worker::{Control, SharedState};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -158,7 +160,7 @@ fn join_thread(thread: JoinHandle<Result<LoadOutcome>>) -> Result<LoadOutcome> {
 
 /// Returns a workload of 3 uniform postings in 1 s, with the given keys of `[traffic]`.
 #[cfg(test)]
-fn parse_test_workload(traffic: &str) -> Workload {
+pub(crate) fn parse_test_workload(traffic: &str) -> Workload {
     let phases = "phases = [{ duration_s = 1, rate = 3, arrival = 'uniform' }]";
     Workload::from_toml(&format!("seed = 1\n{phases}\n[traffic]\n{traffic}")).unwrap()
 }

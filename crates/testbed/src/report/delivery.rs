@@ -15,7 +15,7 @@ use crate::load::PostingOutcome;
 use crate::load::clock::{NEVER, RunClock, RunTime, SECOND};
 
 /// A replica has caught up once it lacks nothing that was acknowledged longer ago than this.
-const CATCH_UP_DISTANCE: RunTime = SECOND;
+pub(super) const CATCH_UP_DISTANCE: RunTime = SECOND;
 
 /// The times of the postings, by position. Each vector has one more element than the applied order,
 /// for the postings outside it.

@@ -8,6 +8,7 @@ mod flood;
 mod latency;
 mod resources;
 mod role_load;
+mod subscribers;
 mod summary;
 #[cfg(test)]
 mod tests;
@@ -24,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::histogram::{INFINITELY_LATE, LatencyHistogram};
 use crate::load::clock::{NEVER, RunClock, RunTime, convert_to_milliseconds, convert_to_seconds};
-use crate::load::{BankLog, LoadOutcome};
+use crate::load::{BankLog, LoadOutcome, SubscriberLog};
 use crate::workload::Action;
 pub use answer_gap::AnswerGap;
 pub use clients::ClientMeasurements;
@@ -35,6 +36,7 @@ pub use latency::PostingLog;
 use latency::{EventWindows, LatencyWindows, RegionLatencies};
 pub use resources::{CpuCores, ResourceSample};
 pub use role_load::RoleLoadReport;
+pub use subscribers::SubscriberFindings;
 pub use time_series::TimeSeries;
 use unaffected_lanes::measure_unaffected_p99s;
 pub use window::{AffectedBanks, EventRecord, Window};
@@ -50,6 +52,7 @@ pub struct RunRecord {
     /// When the clients stopped.
     pub drained_at: RunTime,
     pub load: LoadOutcome,
+    pub subscribers: Vec<SubscriberLog>,
     pub events: Vec<EventRecord>,
     /// One element per event.
     pub event_leader_change_counts: Vec<Option<u64>>,
@@ -75,6 +78,7 @@ pub struct Report {
     pub delivery_gap_ms: Option<f64>,
     pub events: Vec<EventReport>,
     pub replica_lag_ms: Percentiles,
+    pub subscriber_lag_ms: Option<Percentiles>,
     pub cpu_cores: Option<CpuCores>,
     pub role_load: BTreeMap<Role, RoleLoadReport>,
     pub peak_rss_mib: Option<BTreeMap<String, u64>>,
@@ -106,6 +110,7 @@ pub struct DiagnosticLatencies {
     pub result_latency_ms: BTreeMap<String, Percentiles>,
     pub events: Vec<EventReport>,
     pub replica_lag_ms: Percentiles,
+    pub subscriber_lag_ms: Option<Percentiles>,
     pub ack_latency_ms_by_second: Vec<Percentiles>,
     pub timeline: TimeSeries,
 }
@@ -121,6 +126,7 @@ impl Report {
             result_latency_ms: self.result_latency_ms.clone(),
             events: self.events.clone(),
             replica_lag_ms: std::mem::take(&mut self.replica_lag_ms),
+            subscriber_lag_ms: self.subscriber_lag_ms.as_mut().map(std::mem::take),
             ack_latency_ms_by_second: self.ack_latency_ms_by_second.clone(),
             timeline: self.timeline.clone(),
         });
@@ -188,14 +194,20 @@ pub struct EventReport {
     pub leader_change_count: Option<u64>,
     pub delivery_gap_ms: f64,
     pub catch_up_s: Option<f64>,
+    pub subscriber_catch_up_s: Option<f64>,
     pub duration_ms: f64,
     pub excluded_ack_p99_ms: Option<f64>,
     pub excluded_ack_max_ms: Option<f64>,
     pub unaffected_ack_p99_ms: BTreeMap<String, Option<f64>>,
 }
 
-/// Computes the report from the clients' records and the checker's `findings`.
-pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
+/// Computes the report from the clients' records, the checker's `findings`, and the check of the
+/// subscribers if there are any.
+pub fn build_report(
+    run: &RunRecord,
+    findings: &Findings,
+    subscribers: Option<&SubscriberFindings>,
+) -> Report {
     let banks = &run.load.banks;
     let (banks, flooding_banks) =
         banks.split_at(banks.partition_point(|it| !it.generator.is_flooding()));
@@ -231,7 +243,13 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
     let [first_sample, last_sample] = &run.samples;
     let checker_violations = findings.violations.iter().map(ToString::to_string);
     let report = Report {
-        violations: run.violations.iter().cloned().chain(checker_violations).collect(),
+        violations: run
+            .violations
+            .iter()
+            .cloned()
+            .chain(checker_violations)
+            .chain(subscribers.into_iter().flat_map(|check| check.violations.clone()))
+            .collect(),
         delivery_gap_ms: Some(convert_to_milliseconds(delivery.gap)),
         events: (delivery.events.iter().enumerate())
             .map(|(index, delivery)| EventReport {
@@ -241,10 +259,13 @@ pub fn build_report(run: &RunRecord, findings: &Findings) -> Report {
                     banks,
                     &run.events[index],
                 ),
+                subscriber_catch_up_s: subscribers
+                    .map(|check| check.get_catch_up_s(run.events[index].period.start)),
                 ..build_event_report(&run.events, &run.phases, index, delivery, &latencies.regions)
             })
             .collect(),
         replica_lag_ms: Percentiles::from(&delivery.lag),
+        subscriber_lag_ms: subscribers.map(|check| Percentiles::from(&check.lag)),
         cpu_cores: Some(last_sample.compute_cpu_cores(first_sample, &run.config.nodes)),
         role_load: role_load::summarize_role_loads(
             &first_sample.role_loads,
@@ -305,6 +326,7 @@ fn build_event_report(
             NEVER => INFINITELY_LATE,
             _ => convert_to_seconds(caught_up_at - event.period.end),
         }),
+        subscriber_catch_up_s: None,
         duration_ms: convert_to_milliseconds(event.period.end - event.period.start),
         excluded_ack_p99_ms: find_worst_quantile(&excluded, 0.99),
         excluded_ack_max_ms: find_worst_quantile(&excluded, 1.0),

@@ -33,6 +33,10 @@ impl Display for EventReport {
                 [self.settled_ack_p99_ms, self.settled_replica_lag_p99_ms].map(format_figure);
             write!(formatter, "\n{:12}settled: ack p99 {ack} ms, replica lag p99 {lag} ms", "")?;
         }
+        if self.subscriber_catch_up_s.is_some() {
+            let duration_s = format_figure(self.subscriber_catch_up_s);
+            write!(formatter, "; subscribers current after {duration_s} s")?;
+        }
         if !self.unaffected_ack_p99_ms.is_empty() {
             let figures = self.unaffected_ack_p99_ms.iter();
             let figures: Vec<_> =
@@ -130,6 +134,11 @@ impl Display for Report {
         self.flood.iter().try_for_each(|flood| writeln!(formatter, "Flood       {flood}"))?;
         self.write_latencies(formatter)?;
         self.events.iter().try_for_each(|event| writeln!(formatter, "Event       {event}"))?;
+        let diagnostic_lag = self.diagnostic_latencies.as_ref().map(|late| late.subscriber_lag_ms);
+        if let Some(lag) = diagnostic_lag.unwrap_or(self.subscriber_lag_ms) {
+            let [p50, p99, max] = [lag.p50, lag.p99, lag.max].map(format_figure);
+            writeln!(formatter, "Subscribers lag p50 {p50} ms, p99 {p99} ms, max {max} ms")?;
+        }
         self.write_cluster_figures(formatter)?;
         if self.violations.is_empty() {
             let count = HumanCount(self.applied_count);

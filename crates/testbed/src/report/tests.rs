@@ -68,6 +68,7 @@ impl TestRun {
             config: Arc::new(ClusterConfig::from_toml(CLUSTER_FILE).unwrap()),
             drained_at: phases.end + SECOND,
             load: LoadOutcome { banks: banks.into(), ..LoadOutcome::default() },
+            subscribers: Vec::new(),
             events: Vec::new(),
             event_leader_change_counts: Vec::new(),
             samples: [0, phases.end].map(|time| ResourceSample {
@@ -112,7 +113,7 @@ impl TestRun {
     }
 
     fn build_report(&self) -> Report {
-        build_report(&self.run, &self.findings)
+        build_report(&self.run, &self.findings, None)
     }
 }
 

@@ -110,6 +110,8 @@ pub struct Traffic {
     pub retry_from_other_region: bool,
     pub conflict_ratio: f64,
     pub wait_for_results: bool,
+    /// The banks 1 to this number also hold a live subscription.
+    pub subscriber_count: u32,
     pub flood: Option<Flood>,
 }
 
@@ -140,6 +142,7 @@ impl Default for Traffic {
             retry_from_other_region: false,
             conflict_ratio: 0.0,
             wait_for_results: true,
+            subscriber_count: 0,
             flood: None,
         }
     }

@@ -88,6 +88,7 @@ fn validate_traffic(workload: &Workload) -> Result<()> {
     // Each bank owns an account, a transfer needs two, and the operator opens one more.
     let account_counts = u64::from(traffic.bank_count).max(2)..=ACCOUNT_COUNT_MAX as u64 - 1;
     check_range("traffic.account_count", traffic.account_count, account_counts)?;
+    check_range("traffic.subscriber_count", traffic.subscriber_count, 0..=traffic.bank_count)?;
     check_range("traffic.bank_zipf", traffic.bank_zipf, 0.0..=10.0)?;
     check_range("traffic.account_zipf", traffic.account_zipf, 0.0..=10.0)?;
     let [bytes_min, bytes_max] = traffic.payload_bytes;

@@ -134,6 +134,10 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
 
 fn validate_workload(workload: &Workload, config: &ClusterConfig) -> Result<()> {
     ensure!(
+        workload.traffic.subscriber_count == 0,
+        "traffic.subscriber_count requires a cluster that the benchmark starts itself"
+    );
+    ensure!(
         workload.events.is_empty(),
         "the workload has {} events, but bench injects no faults into an existing cluster",
         workload.events.len()
