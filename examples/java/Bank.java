@@ -81,15 +81,15 @@ public final class Bank {
         Files.delete(getPendingPath(id));
     }
 
-    /** A real bank stores each effect and `next_position` in one database transaction. */
+    /** A real bank stores each effect, `next_position` and `epoch` in one database transaction. */
     private void printTransactions(boolean follow) throws Exception {
-        Path cursor = stateDirectory.resolve("next-position");
-        client.readStream(Files.exists(cursor) ? Files.readString(cursor) : "0", follow, line -> {
+        Path cursor = stateDirectory.resolve("cursor");
+        client.readStream(Files.exists(cursor) ? Files.readString(cursor) : "from=0", follow, line -> {
             if (line.get("type").equals("transaction")) {
                 System.out.println(line.get("position") + " client=" + line.get("client_id")
                     + " id=" + Json.quoteString((String) line.get("transaction_id")) + " " + line.get("result"));
             }
-            writeDurably(cursor, (String) line.get("next_position"));
+            writeDurably(cursor, LanecastClient.formatCursor(line));
         });
     }
 

@@ -64,17 +64,22 @@ final class LanecastClient {
         return (List<?>) retryAttempts(() -> postJson("/v1/lookups", body)).get("answers");
     }
 
-    /** Passes each line from the position `from` to `handler`, and resumes after a failure. */
-    void readStream(String from, boolean follow, LineHandler handler) throws IOException, InterruptedException {
-        String[] nextPosition = {from};
+    /** Returns the query parameters that resume a stream after `line`. */
+    static String formatCursor(Map<?, ?> line) {
+        return "from=" + line.get("next_position") + "&epoch=" + line.get("epoch");
+    }
+
+    /** Passes each line from `start` to `handler`, and resumes after a failure other than a restore. */
+    void readStream(String start, boolean follow, LineHandler handler) throws IOException, InterruptedException {
+        String[] cursor = {start};
         retryAttempts(() -> {
-            InputStream body = sendRequest("/v1/stream?from=" + nextPosition[0] + "&follow=" + follow, null);
+            InputStream body = sendRequest("/v1/stream?" + cursor[0] + "&follow=" + follow, null);
             try (var lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
                 for (String text; (text = lines.readLine()) != null; failureCount = 0) {
                     Map<?, ?> line = Json.parseObject(text);
                     if (line.get("type").equals("error")) throw new IOException(text);
                     handler.handleLine(line);
-                    nextPosition[0] = (String) line.get("next_position");
+                    cursor[0] = formatCursor(line);
                     if (line.get("type").equals("end")) return null;
                 }
             }

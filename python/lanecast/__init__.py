@@ -9,6 +9,7 @@ from .errors import (
     HistoryUnavailableError,
     InvalidRequestError,
     LanecastError,
+    RestoredError,
     UnauthorizedError,
     UnavailableError,
 )
@@ -47,6 +48,7 @@ __all__ = [
     "Operation",
     "Outcome",
     "Posting",
+    "RestoredError",
     "SetLimit",
     "SubmitStatus",
     "Subscription",

@@ -55,9 +55,14 @@ class AsyncSubscription(BaseSubscription):
     """Like `Subscription`. Cancelling a wait for the next transaction loses none."""
 
     def __init__(
-        self, connection: _native.Connection, dispatcher: Dispatcher, start: int, stop: int | None
+        self,
+        connection: _native.Connection,
+        dispatcher: Dispatcher,
+        start: int,
+        stop: int | None,
+        epoch: int,
     ) -> None:
-        super().__init__(connection, start, stop)
+        super().__init__(connection, start, stop, epoch)
         self._dispatcher = dispatcher
 
     def __aiter__(self) -> Self:
@@ -111,6 +116,12 @@ class AsyncClient(BaseClient):
         """See `Client.fetch_head_position`."""
         return await self._dispatcher.wait_for_call(self._connection.fetch_head_position())
 
-    def subscribe(self, start: int = 0, stop: int | None = None) -> AsyncSubscription:
+    async def fetch_epoch(self) -> int:
+        """See `Client.fetch_epoch`."""
+        return await self._dispatcher.wait_for_call(self._connection.fetch_epoch())
+
+    def subscribe(
+        self, start: int = 0, stop: int | None = None, *, epoch: int = 0
+    ) -> AsyncSubscription:
         """See `Client.subscribe`."""
-        return AsyncSubscription(self._connection, self._dispatcher, start, stop)
+        return AsyncSubscription(self._connection, self._dispatcher, start, stop, epoch)

@@ -91,19 +91,30 @@ class BaseClient:
 
 
 class BaseSubscription:
-    def __init__(self, connection: _native.Connection, start: int, stop: int | None) -> None:
-        if not 0 <= start < 2**64 or (stop is not None and stop < start):
-            raise InvalidRequestError(f"start={start} and stop={stop} are not a range of positions")
+    def __init__(
+        self, connection: _native.Connection, start: int, stop: int | None, epoch: int
+    ) -> None:
+        for name, value in ("start", start), ("epoch", epoch):
+            if not 0 <= value < 2**64:
+                raise InvalidRequestError(f"{name}={value} is outside the range of u64")
         self._connection = connection
         self._stream: _native.Stream | None = _native.Stream()
         self._stop = 2**64 if stop is None else stop
         self._received_end = start
+        self._epoch = epoch
+        # Even an empty range needs one batch, because that detects a restore.
+        self._has_received_batch = False
         self._transactions: deque[Transaction] = deque()
 
     @property
     def next_position(self) -> int:
         """The `start` of a subscription that continues after the last yielded transaction."""
         return self._transactions[0].position if self._transactions else self._received_end
+
+    @property
+    def epoch(self) -> int:
+        """The `epoch` to store and to pass with `next_position`."""
+        return self._epoch
 
     def close(self) -> None:
         """Releases the connection. It is also released at `stop`, and with this object."""
@@ -112,22 +123,26 @@ class BaseSubscription:
     def _start_receive(self) -> Request[None] | None:
         """Returns `None` if a transaction is buffered, or the subscription has reached `stop`."""
         start = self._received_end
-        if self._transactions or start == self._stop:
+        if self._transactions or (start == self._stop and self._has_received_batch):
             return None
         if self._stream is None:
             raise ClosedError("the subscription is closed")
 
-        def store_batch(batch: tuple[list[dict[str, Any]], int]) -> None:
-            rows, end = batch
+        def store_batch(batch: tuple[list[dict[str, Any]], int, int]) -> None:
+            rows, end, epoch = batch
+            if self._stop < start:
+                raise InvalidRequestError(f"stop={self._stop} is below start={start}")
+            self._has_received_batch = True
             items = deque(build_transaction(row) for row in rows if row["position"] < self._stop)
             end = min(end, self._stop)
             # A concurrent consumer may have stored this range already.
             if self._received_end == start:
-                self._transactions, self._received_end = items, end
+                self._transactions, self._received_end, self._epoch = items, end, epoch
             if self._received_end == self._stop:
                 self.close()
 
-        return Request(self._connection.receive_transactions(self._stream, start), store_batch)
+        call = self._connection.receive_transactions(self._stream, start, self._epoch)
+        return Request(call, store_batch)
 
 
 def build_transaction(fields: dict[str, Any]) -> Transaction:

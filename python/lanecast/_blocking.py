@@ -63,6 +63,13 @@ class Client(BaseClient):
         """Returns a position above that of every posting acknowledged before this call."""
         return self._connection.fetch_head_position().wait_for_result()
 
-    def subscribe(self, start: int = 0, stop: int | None = None) -> Subscription:
-        """Returns the transactions that this client may read, with `start <= position < stop`."""
-        return Subscription(self._connection, start, stop)
+    def fetch_epoch(self) -> int:
+        """Returns the current epoch. Call it before obtaining the position that it describes."""
+        return self._connection.fetch_epoch().wait_for_result()
+
+    def subscribe(self, start: int = 0, stop: int | None = None, *, epoch: int = 0) -> Subscription:
+        """Returns the transactions that this client may read, with `start <= position < stop`.
+
+        Iteration raises `RestoredError` if the order below `start` has changed since `epoch`.
+        """
+        return Subscription(self._connection, start, stop, epoch)

@@ -36,5 +36,21 @@ class HistoryUnavailableError(LanecastError):
         return str(self.args[0])
 
 
+class RestoredError(LanecastError):
+    """A restore of the cluster has changed the order below a subscription's position.
+
+    Undo the effects of all positions from `resume_position` on, and subscribe there with
+    `epoch=resume_epoch`.
+    """
+
+    def __init__(self, message: str, resume_position: int, resume_epoch: int) -> None:
+        super().__init__(message, resume_position, resume_epoch)
+        self.resume_position = resume_position
+        self.resume_epoch = resume_epoch
+
+    def __str__(self) -> str:
+        return str(self.args[0])
+
+
 class ClosedError(LanecastError):
     """The client is closed. Postings that were in flight may have been recorded."""

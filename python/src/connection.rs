@@ -11,7 +11,9 @@ use lanecast_ledger::{
     AccountId, QUERY_ACCOUNT_COUNT_MAX, decode_balance_response, encode_balance_query,
 };
 use lanecast_postings::{Posting, Record};
-use lanecast_protocol::{ClientId, ClusterConfig, Position, Refusal, SubmitStatus, validate_name};
+use lanecast_protocol::{
+    ClientId, ClusterConfig, Epoch, Position, Refusal, SubmitStatus, validate_name,
+};
 use lanecast_transport::{ClientCredentials, ClusterDirectory, load_cluster_config};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
@@ -214,24 +216,31 @@ impl Connection {
         Ok(Call::spawn(&runtime, future, |py, position| position.0.into_py_any(py)))
     }
 
-    /// Returns the next transactions from `start`, and the position after them. The caller holds
-    /// the position, so a batch that a cancelled call discards is read again.
-    fn receive_transactions(&self, stream: &Stream, start: u64) -> PyResult<Call> {
+    fn fetch_epoch(&self) -> PyResult<Call> {
+        let (runtime, session) = self.get_session()?;
+        let future = async move { session.open_reader()?.fetch_epoch().await };
+        Ok(Call::spawn(&runtime, future, |py, epoch| epoch.0.into_py_any(py)))
+    }
+
+    /// Returns the next transactions from `start`, the position after them and its epoch. The caller
+    /// holds both, so a batch that a cancelled call discards is read again.
+    fn receive_transactions(&self, stream: &Stream, start: u64, epoch: u64) -> PyResult<Call> {
+        let (start, epoch) = (Position(start), Epoch(epoch));
         let ((runtime, session), shared_tail) = (self.get_session()?, stream.0.clone());
         let future = async move {
             let mut slot = shared_tail.lock().await;
-            let tail = match slot.take().filter(|tail| tail.get_next_position().0 == start) {
+            let tail = match slot.take().filter(|tail| tail.get_next_position() == start) {
                 Some(tail) => slot.insert(tail),
-                None => slot.insert(session.open_reader()?.tail(Position(start))),
+                None => slot.insert(session.open_reader()?.tail_in_epoch(start, epoch)),
             };
-            Ok((tail.receive().await?, tail.get_next_position()))
+            Ok((tail.receive().await?, tail.get_next_position(), tail.get_epoch()))
         };
-        Ok(Call::spawn(&runtime, future, |py, (batch, end)| {
+        Ok(Call::spawn(&runtime, future, |py, (batch, end, epoch)| {
             let mut converter = RecordConverter::new(py);
             let rows = batch.iter().map(|(position, transaction, result)| {
                 converter.build_dict(Record::from_transaction(position, transaction, result))
             });
-            (rows.collect::<PyResult<Vec<_>>>()?, end.0).into_py_any(py)
+            (rows.collect::<PyResult<Vec<_>>>()?, end.0, epoch.0).into_py_any(py)
         }))
     }
 

@@ -14,6 +14,7 @@ import_exception!(lanecast.errors, ClosedError);
 import_exception!(lanecast.errors, ConfigurationError);
 import_exception!(lanecast.errors, HistoryUnavailableError);
 import_exception!(lanecast.errors, InvalidRequestError);
+import_exception!(lanecast.errors, RestoredError);
 import_exception!(lanecast.errors, UnauthorizedError);
 import_exception!(lanecast.errors, UnavailableError);
 
@@ -33,6 +34,9 @@ pub fn convert_error(error: ClientError) -> PyErr {
         | ClientError::DeadlineExceeded { .. } => UnavailableError::new_err(message),
         ClientError::HistoryUnavailable { earliest_position, .. } => {
             HistoryUnavailableError::new_err((message, earliest_position.0))
+        }
+        ClientError::Restored { resume_position, resume_epoch } => {
+            RestoredError::new_err((message, resume_position.0, resume_epoch.0))
         }
         ClientError::Closed => ClosedError::new_err("the client is closed"),
     }

@@ -1,5 +1,6 @@
 """One real cluster for all tests, from the `lanecast` command on PATH."""
 
+import contextlib
 import itertools
 import shutil
 import subprocess
@@ -29,9 +30,8 @@ class Accounts:
         return [Posting(f"{prefix}-{index}", transfer) for index in range(count)]
 
 
-@pytest.fixture(scope="session")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    directory = tmp_path_factory.mktemp("lanecast") / "cluster"
+@contextlib.contextmanager
+def run_cluster(directory: Path) -> Iterator[Path]:
     command = ["lanecast", "local", "start", "--dir", str(directory)]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
@@ -40,6 +40,13 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
             yield directory / "cluster.toml"
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("lanecast") / "cluster"
+    with run_cluster(directory) as path:
+        yield path
     shutil.rmtree(directory)
 
 

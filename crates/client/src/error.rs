@@ -3,7 +3,7 @@
 use std::error::Error;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, ErrorKind, Position, Role};
+use lanecast_protocol::{ClusterConfig, Endpoint, Epoch, ErrorKind, Position, Role};
 
 /// The reason why a client cannot do what was asked. A refused or unanswered transaction is not an
 /// error, but a [`lanecast_protocol::SubmitStatus`].
@@ -29,6 +29,14 @@ pub enum ClientError {
          {earliest_position}"
     )]
     HistoryUnavailable { position: Position, earliest_position: Position, cause: String },
+    /// A tail has read positions that a restore has assigned anew. Undo the effects of all positions
+    /// from `resume_position` on, and continue there with [`crate::Reader::tail_in_epoch`].
+    #[error(
+        "the cluster was restored, and {}; undo what was read from position {resume_position} on, \
+         and resume there with epoch={resume_epoch}",
+        describe_valid_positions(*resume_position)
+    )]
+    Restored { resume_position: Position, resume_epoch: Epoch },
     #[error("the pipeline is closed")]
     Closed,
 }
@@ -40,6 +48,13 @@ pub enum TrySubmitError {
     Full,
     #[error(transparent)]
     Failed(#[from] ClientError),
+}
+
+fn describe_valid_positions(end: Position) -> String {
+    match end.0.checked_sub(1) {
+        Some(last_position) => format!("the last position that still holds is {last_position}"),
+        None => "no position still holds".to_owned(),
+    }
 }
 
 /// Returns the message of `error`, followed by those of its sources.

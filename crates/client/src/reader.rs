@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    Batch, ClientId, ClusterConfig, ErrorKind, IdStatus, Position, Request, Response, ResultCode,
-    Role, Transaction,
+    Batch, ClientId, ClusterConfig, Epoch, ErrorKind, IdStatus, Position, Request, Response,
+    ResultCode, Role, Transaction,
 };
 use lanecast_transport::ClientCredentials;
 
@@ -86,12 +86,30 @@ impl Reader {
         Ok(answer)
     }
 
-    /// Returns a stream of the transactions that this client may read, from position `from`.
+    /// Returns a stream of the transactions that this client may read, from position `from` of
+    /// epoch 0. So it fails with [`ClientError::Restored`] if any restore can have changed the order
+    /// below `from`.
     pub fn tail(&self, from: Position) -> Tail {
+        self.tail_in_epoch(from, Epoch(0))
+    }
+
+    /// Does what [`Reader::tail`] does, for a position `from` that was obtained in `epoch`.
+    pub fn tail_in_epoch(&self, from: Position, epoch: Epoch) -> Tail {
         Tail {
             link: self.replica_link.clone_disconnected(),
             next_position: from,
+            epoch,
             misses: Vec::new(),
+        }
+    }
+
+    /// Returns the current epoch. Call it before obtaining the position that it is to describe.
+    pub async fn fetch_epoch(&self) -> Result<Epoch, ClientError> {
+        // The highest position survives no restore, and a tail from it reads no history.
+        match self.tail(Position(u64::MAX)).receive().await {
+            Ok(_) => Ok(Epoch(0)),
+            Err(ClientError::Restored { resume_epoch, .. }) => Ok(resume_epoch),
+            Err(error) => Err(error),
         }
     }
 
@@ -134,6 +152,8 @@ impl TailBatch {
 pub struct Tail {
     link: NodeLink,
     next_position: Position,
+    /// An epoch whose order has all that was yielded. It rises if a restore has kept all of that.
+    epoch: Epoch,
     /// The earliest position and the cause from each replica that lacks `next_position`.
     misses: Vec<(Position, String)>,
 }
@@ -144,10 +164,16 @@ impl Tail {
         self.next_position
     }
 
+    /// Returns the epoch of the last batch and of the next position. Store it with the position.
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
+    }
+
     /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
     /// the stream can be read again, and continues where it was. Cancel-safe.
     ///
-    /// Fails with [`ClientError::HistoryUnavailable`] if several replicas lack the next position.
+    /// Fails with [`ClientError::HistoryUnavailable`] if several replicas lack the next position,
+    /// and at every call with [`ClientError::Restored`] if a restore has changed the order below it.
     pub async fn receive(&mut self) -> Result<TailBatch, ClientError> {
         while self.misses.len() < self.link.count_nodes().min(HISTORY_ATTEMPT_COUNT_MAX) {
             match self.receive_frame().await {
@@ -155,6 +181,16 @@ impl Tail {
                     kind: ErrorKind::HistoryUnavailable { earliest_position },
                     message,
                 }) => self.misses.push((earliest_position, message)),
+                Err(ClientError::Request {
+                    kind: ErrorKind::Restored { resume_position, epoch },
+                    ..
+                }) if epoch > self.epoch => {
+                    if self.next_position > resume_position {
+                        return Err(ClientError::Restored { resume_position, resume_epoch: epoch });
+                    }
+                    self.epoch = epoch;
+                    self.misses.clear();
+                }
                 result => return result,
             }
         }
@@ -177,8 +213,8 @@ impl Tail {
             }
             Ok((TailBatch { outcomes, batch }, end))
         };
-        let (batch, end) =
-            self.link.receive_answer(&Request::Tail { from }, parse_response).await?;
+        let request = Request::Tail { from, epoch: self.epoch };
+        let (batch, end) = self.link.receive_answer(&request, parse_response).await?;
         // A replica that is behind `from` reports its own end.
         if end > from {
             self.next_position = end;

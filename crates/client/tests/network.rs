@@ -230,7 +230,7 @@ async fn a_query_may_wait_longer_than_the_silence_timeout_of_a_tail() {
 /// Returns a replica that streams the even positions below `end`, and then is silent.
 fn stream_even_positions(end: u64) -> impl FnMut(ClientId, Request) -> Vec<Response> {
     move |client_id, request| {
-        let Request::Tail { from } = request else { panic!("{request:?}") };
+        let Request::Tail { from, .. } = request else { panic!("{request:?}") };
         let positions = (from.0..end).filter(|position| position % 2 == 0);
         let outcomes: Vec<_> = positions.map(|position| (Position(position), POSTED)).collect();
         let transaction = Transaction { client_id, id: b"id", payload: b"" };

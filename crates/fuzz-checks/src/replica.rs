@@ -95,7 +95,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     let mut chunks: Vec<_> = build_operations().into_iter().map(build_chunk).collect();
     let request = encode_balance_query(&[AccountId(4)]);
     let requests = [
-        Request::Tail { from: Position(1) },
+        Request::Tail { from: Position(1), epoch: Epoch(0) },
         Request::Query { min_position: Position(5), request },
         Request::Status,
     ];
@@ -129,7 +129,7 @@ impl Harness {
             let identity = ClientIdentity { client_id, home_region: "east".to_owned() };
             self.deliver_input(Input::SessionOpened { session: id, identity });
         }
-        let tail_start = if let Request::Tail { from } = request { Some(from) } else { None };
+        let tail_start = if let Request::Tail { from, .. } = request { Some(from) } else { None };
         let has_response = !matches!(request, Request::SelectStateMachine { .. });
         let Session { id, responses, .. } = &self.sessions[&client_id];
         let response_count = responses.len();

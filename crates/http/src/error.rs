@@ -30,6 +30,12 @@ pub(crate) struct ErrorBody {
     /// The first position that a subscription can start from.
     #[serde(skip_serializing_if = "Option::is_none")]
     earliest_position: Option<String>,
+    /// After a restore: the positions below this one still hold. Undo the others, and resume here.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume_position: Option<String>,
+    /// The `epoch` to pass with `resume_position`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    resume_epoch: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -84,6 +90,12 @@ impl From<ClientError> for ApiError {
             ClientError::HistoryUnavailable { earliest_position, .. } => {
                 let mut error = build_error(StatusCode::GONE);
                 error.body.earliest_position = Some(earliest_position.to_string());
+                error
+            }
+            ClientError::Restored { resume_position, resume_epoch } => {
+                let mut error = build_error(StatusCode::PRECONDITION_FAILED);
+                error.body.resume_position = Some(resume_position.to_string());
+                error.body.resume_epoch = Some(resume_epoch.to_string());
                 error
             }
             _ => build_error(StatusCode::SERVICE_UNAVAILABLE),

@@ -168,22 +168,25 @@ pub(crate) struct OrderedTransaction {
     memo_encoding: Option<Encoding>,
 }
 
-/// One line of a subscription. To resume after any line, pass its `next_position` as `from`.
+/// One line of a subscription. To resume after any line, pass its `next_position` as `from`, and its
+/// `epoch`.
 #[derive(ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub(crate) enum StreamLine {
     Transaction {
         next_position: Integer64,
+        epoch: Integer64,
         #[serde(flatten)]
         transaction: OrderedTransaction,
     },
     /// Sent about once per second while no transaction is.
-    Progress { next_position: Integer64 },
+    Progress { next_position: Integer64, epoch: Integer64 },
     /// The last line of a complete range.
-    End { next_position: Integer64 },
+    End { next_position: Integer64, epoch: Integer64 },
     /// The last line of a subscription that cannot continue.
     Error {
         next_position: Integer64,
+        epoch: Integer64,
         #[serde(flatten)]
         error: ErrorBody,
     },

@@ -84,7 +84,7 @@ impl SerialOrder {
             | Request::LookUp { .. } => {
                 panic!("unexpected request {request:?}")
             }
-            Request::Tail { from } => {
+            Request::Tail { from, .. } => {
                 let iter_suffix = || self.iter_transactions().skip(from.0 as usize);
                 let outcomes = iter_suffix().map(|(it, _)| (it, self.results[it.0 as usize]));
                 let batch = iter_suffix().map(|(_, transaction)| transaction).collect();

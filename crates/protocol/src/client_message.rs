@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
 use crate::{
-    Batch, IdStatus, IdTime, Message, Position, ProcessStatus, ResultCode, RoleStatus, Round,
-    SnapshotManifest, Timestamp,
+    Batch, Epoch, IdStatus, IdTime, Message, Position, ProcessStatus, ResultCode, RoleStatus,
+    Round, SnapshotManifest, Timestamp,
 };
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
@@ -32,7 +32,8 @@ pub enum Request {
     /// `min_position`. Queries of one session are answered in order.
     Query { min_position: Position, request: Vec<u8> },
     /// To a replica: stream the visible transactions from position `from` until the session closes.
-    Tail { from: Position },
+    /// `epoch` must be the current one; an earlier one gets [`ErrorKind::Restored`].
+    Tail { from: Position, epoch: Epoch },
     /// To a replica, without a response: this session's later queries and tails are for the state
     /// machine `name`, not the cluster's `settings.state_machine`.
     SelectStateMachine { name: String },
@@ -115,6 +116,11 @@ pub enum ErrorKind {
     /// A rate limit is reached. Repeat the request after this delay.
     RateLimited {
         retry_after_ms: u16,
+    },
+    /// A tail's epoch has ended. The order of the current `epoch` equals it below `resume_position`.
+    Restored {
+        resume_position: Position,
+        epoch: Epoch,
     },
 }
 

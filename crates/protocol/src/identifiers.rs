@@ -40,6 +40,8 @@ define_integer_types! {
     Round(u64);
     /// The dense index of a transaction in the global order, from 0.
     Position(u64);
+    /// The time between two restores of the cluster, in which no position is assigned twice.
+    Epoch(u64);
     /// A hash over a lane's log from its start through one entry. The empty log has hash 0.
     ChainHash(u64);
     /// A state machine's result for one transaction.

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use lanecast_merge::{Subscribers, Subscription, rank_summary_sources};
 use lanecast_protocol::{
-    Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, ErrorKind, Evidence, Input, LaneId,
-    LogEnd, NodeConfig, NodeMessage, Outbox, Position, ReplicaStatus, Request, Response,
+    Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, Epoch, ErrorKind, Evidence, Input,
+    LaneId, LogEnd, NodeConfig, NodeMessage, Outbox, Position, ReplicaStatus, Request, Response,
     ResultCode, Role, RoleStatus, Round, SessionId, StateMachine, StateSample, Summary, Timestamp,
 };
 
@@ -435,14 +435,38 @@ impl<S: StateMachine> Replica<S> {
                 queue.push_query(now, min_position, request);
                 self.answer_queries(now, session..=session, outbox);
             }
-            Request::Tail { from } => match self.describe_tail_refusal(session, from) {
-                None => self.tails.open_tail(session, client_id, from, outbox),
-                Some(message) => {
-                    let kind = ErrorKind::Unavailable;
-                    outbox.send_response(session, Response::Error { kind, message });
+            Request::Tail { from, epoch } => {
+                let refusal = self.check_tail_epoch(epoch).err().or_else(|| {
+                    Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?))
+                });
+                match refusal {
+                    None => self.tails.open_tail(session, client_id, from, outbox),
+                    Some((kind, message)) => {
+                        outbox.send_response(session, Response::Error { kind, message });
+                    }
                 }
-            },
+            }
         }
+    }
+
+    /// A tail runs only in the current epoch, so its client knows the epoch of every frame.
+    fn check_tail_epoch(&self, Epoch(requested): Epoch) -> Result<(), (ErrorKind, String)> {
+        let epoch = self.config.get_epoch();
+        let is_known =
+            requested == 0 || self.config.restores.iter().any(|restore| restore.epoch == requested);
+        let kind = match self.config.find_first_reassigned_position(requested) {
+            None if is_known => return Ok(()),
+            // This replica may be the one that is outdated.
+            None => ErrorKind::Unavailable,
+            Some(resume_position) if is_known => {
+                ErrorKind::Restored { resume_position, epoch: Epoch(epoch) }
+            }
+            Some(_) => {
+                let message = format!("epoch={requested} is not an epoch of this cluster");
+                return Err((ErrorKind::Invalid, message));
+            }
+        };
+        Err((kind, format!("epoch={requested} differs from the replica's epoch={epoch}")))
     }
 
     fn describe_tail_refusal(&self, session: SessionId, from: Position) -> Option<String> {

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use futures_util::StreamExt;
 use lanecast_client::{Tail, TailBatch};
 use lanecast_postings::{IntegerStyle, JsonRecord, Record};
-use lanecast_protocol::Position;
+use lanecast_protocol::{Epoch, Position};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -38,6 +38,9 @@ struct Parameters {
     /// The first position. Positions start at 0.
     #[param(value_type = schemas::Integer64)]
     from: u64,
+    /// The `epoch` of the line that `from` was taken from. The default is 0.
+    #[param(value_type = Option<schemas::Integer64>)]
+    epoch: Option<u64>,
     /// End after this position.
     #[param(value_type = Option<schemas::Integer64>)]
     to: Option<u64>,
@@ -50,6 +53,7 @@ struct Line<'a> {
     #[serde(flatten)]
     content: Content<'a>,
     next_position: std::fmt::Arguments<'a>,
+    epoch: std::fmt::Arguments<'a>,
 }
 
 #[derive(Serialize)]
@@ -67,13 +71,14 @@ enum Content<'a> {
 #[utoipa::path(get, path = "/v1/stream", params(Parameters), responses(
     (status = 200, body = schemas::StreamLine, content_type = "application/x-ndjson", description = "One object per line."),
     (status = 410, body = ErrorBody, description = "`from` is below `earliest_position`."),
+    (status = 412, body = ErrorBody, description = "Since `epoch`, a restore has changed the order below `from`."),
     (status = "default", body = ErrorBody, description = "The request is refused."),
 ))]
 pub(super) async fn stream_transactions(
     Extension(caller): Extension<Caller>,
     uri: Uri,
 ) -> Result<Response, ApiError> {
-    let Parameters { from, to, follow } = parse_query(&uri)?;
+    let Parameters { from, epoch, to, follow } = parse_query(&uri)?;
     let to = to.unwrap_or(u64::MAX);
     if to < from {
         return Err(ApiError::from_invalid_field("to", format!("to={to} is below from={from}")));
@@ -87,13 +92,17 @@ pub(super) async fn stream_transactions(
             limit_duration(CALL_TIMEOUT, "the search for the end of the order", search).await?;
         end = head.clamp(Position(from), end);
     }
-    let mut tail = backend.open_reader()?.tail(Position(from));
+    let mut tail = backend.open_reader()?.tail_in_epoch(Position(from), Epoch(epoch.unwrap_or(0)));
     // A failure of the first frame still gets a status code.
     let first_batch = tail.receive().await?;
 
     let (chunks, mut receiver) = mpsc::channel(1);
-    let writer =
-        LineWriter { chunks: chunks.clone(), buffer: Vec::new(), progress_time: Instant::now() };
+    let writer = LineWriter {
+        chunks: chunks.clone(),
+        buffer: Vec::new(),
+        progress_time: Instant::now(),
+        epoch: tail.get_epoch(),
+    };
     tokio::spawn(async move {
         tokio::select! {
             () = writer.write_subscription(tail, first_batch, end) => {}
@@ -111,6 +120,8 @@ struct LineWriter {
     buffer: Vec<u8>,
     /// When a `progress` line is due.
     progress_time: Instant,
+    /// The epoch of the last batch.
+    epoch: Epoch,
 }
 
 impl LineWriter {
@@ -126,7 +137,10 @@ impl LineWriter {
                 self.flush_lines().await;
             }
             match tail.receive().await {
-                Ok(batch) => self.write_transactions(batch, end).await,
+                Ok(batch) => {
+                    self.epoch = tail.get_epoch();
+                    self.write_transactions(batch, end).await;
+                }
                 Err(error) => break Content::Error(ApiError::from(error).body),
             }
         };
@@ -150,10 +164,9 @@ impl LineWriter {
     }
 
     fn append_line(&mut self, content: Content<'_>, next_position: Position) {
-        append_json_line(
-            &mut self.buffer,
-            &Line { content, next_position: format_args!("{next_position}") },
-        );
+        let (next_position, epoch) = (format_args!("{next_position}"), self.epoch);
+        let line = Line { content, next_position, epoch: format_args!("{epoch}") };
+        append_json_line(&mut self.buffer, &line);
     }
 
     async fn flush_lines(&mut self) {

@@ -8,22 +8,21 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use lanecast_postings::TRANSACTION_COLUMNS;
-use lanecast_protocol::Position;
+use lanecast_protocol::{Epoch, Position};
 use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
 
 use super::client_flags::ClientFlags;
 use super::output::ignore_closed_pipe;
 use super::row_output::{RowFormat, RowWriter, start_progress_bar};
-use super::tail::write_transactions;
+use super::tail::{StartFlags, write_transactions};
 
 /// Ends a stream after a failure. The unclosed quote makes it invalid as CSV and as JSON.
 const FAILURE_LINE: &[u8] = b"\"INCOMPLETE: the export failed\n";
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The first position. Positions start at 0.
-    #[arg(long, value_name = "POSITION", default_value_t = 0)]
-    from: u64,
+    #[command(flatten)]
+    start: StartFlags,
     /// The last position [default: the last one of the current order].
     #[arg(long, value_name = "POSITION")]
     to: Option<u64>,
@@ -49,8 +48,14 @@ impl Arguments {
     }
 }
 
+/// Where the next export starts.
+struct RangeEnd {
+    position: Position,
+    epoch: Epoch,
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let (from, to) = (arguments.from, arguments.to.unwrap_or(u64::MAX));
+    let (from, to) = (arguments.start.from, arguments.to.unwrap_or(u64::MAX));
     ensure!(from <= to, "--to {to} is below --from {from}");
     ensure!(!arguments.bom || arguments.get_format() == RowFormat::Csv, "--bom requires CSV");
     let end = match arguments.output.as_deref().filter(|&path| path != "-") {
@@ -59,13 +64,15 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             export_to_path(&arguments, path).with_context(|| format!("cannot export to {path:?}"))
         }
     };
-    ignore_closed_pipe(end.map(|end| {
-        eprintln!("exported from position {from}; continue with --from {end}");
+    ignore_closed_pipe(end.map(|RangeEnd { position, epoch }| {
+        let epoch_flag =
+            if epoch == Epoch(0) { String::new() } else { format!(" --epoch {epoch}") };
+        eprintln!("exported from position {from}; continue with --from {position}{epoch_flag}");
         ExitCode::SUCCESS
     }))
 }
 
-fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<Position> {
+fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd> {
     // A rename would replace a device or a pipe, instead of writing to it.
     if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
         return export_to_stream(arguments, File::options().write(true).open(path)?);
@@ -81,7 +88,7 @@ fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<Position
     Ok(end)
 }
 
-fn export_to_stream(arguments: &Arguments, mut output: impl Write) -> anyhow::Result<Position> {
+fn export_to_stream(arguments: &Arguments, mut output: impl Write) -> anyhow::Result<RangeEnd> {
     export_until_interrupted(arguments, &mut output).inspect_err(|_| {
         // If this write fails too, only the exit code reports the failure.
         let _ = output.write_all(FAILURE_LINE);
@@ -91,7 +98,7 @@ fn export_to_stream(arguments: &Arguments, mut output: impl Write) -> anyhow::Re
 fn export_until_interrupted(
     arguments: &Arguments,
     output: &mut dyn Write,
-) -> anyhow::Result<Position> {
+) -> anyhow::Result<RangeEnd> {
     match run_until_interrupted(write_range(arguments, output))? {
         Completion::Finished(end) => Ok(end),
         Completion::Interrupted { signal_number } => {
@@ -100,16 +107,17 @@ fn export_until_interrupted(
     }
 }
 
-/// Returns the position after the range.
-async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::Result<Position> {
+async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::Result<RangeEnd> {
     let reader = arguments.client.open_reader()?;
-    let start = Position(arguments.from);
+    let mut tail = arguments.start.open_tail(&reader);
+    let start = tail.get_next_position();
     let head = reader.fetch_head_position().await.context("cannot read the end of the order")?;
     let end = arguments.to.map_or(head, |to| Position(to.saturating_add(1)));
-    ensure!(
-        start.max(end) <= head,
-        "the range is incomplete: the order ends before position {head}"
-    );
+    if start.max(end) > head {
+        // If a restore has shortened the order, this names it as the cause.
+        tail.receive().await?;
+        anyhow::bail!("the range is incomplete: the order ends before position {head}");
+    }
     if arguments.bom {
         output.write_all("\u{feff}".as_bytes())?;
     }
@@ -119,6 +127,6 @@ async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::R
     } else {
         start_progress_bar(end.0 - start.0)
     };
-    write_transactions(reader.tail(start), end, u64::MAX, &mut writer, &progress).await?;
-    Ok(end)
+    write_transactions(&mut tail, end, u64::MAX, &mut writer, &progress).await?;
+    Ok(RangeEnd { position: end, epoch: tail.get_epoch() })
 }

@@ -4,20 +4,36 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use indicatif::ProgressBar;
-use lanecast_client::Tail;
+use lanecast_client::{Reader, Tail};
 use lanecast_ledger::Leg;
 use lanecast_postings::{QuotedBytes, Record, TRANSACTION_COLUMNS, Value};
-use lanecast_protocol::Position;
+use lanecast_protocol::{Epoch, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
 use super::row_output::{RowFormat, RowWriter};
 
 #[derive(clap::Args)]
-pub struct Arguments {
+pub struct StartFlags {
     /// The first position. Positions start at 0.
     #[arg(long, value_name = "POSITION", default_value_t = 0)]
-    from: u64,
+    pub from: u64,
+    /// The epoch in which the first position was obtained. The command fails if a later restore
+    /// has changed the order below that position.
+    #[arg(long, default_value_t = 0)]
+    epoch: u64,
+}
+
+impl StartFlags {
+    pub fn open_tail(&self, reader: &Reader) -> Tail {
+        reader.tail_in_epoch(Position(self.from), Epoch(self.epoch))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    start: StartFlags,
     /// Stop after this position.
     #[arg(long, value_name = "POSITION")]
     to: Option<u64>,
@@ -38,8 +54,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn print_transactions(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { from, to, count, no_follow, format, client } = arguments;
-    let to = to.unwrap_or(u64::MAX);
+    let Arguments { start, to, count, no_follow, format, client } = arguments;
+    let (from, to) = (start.from, to.unwrap_or(u64::MAX));
     anyhow::ensure!(from <= to, "--to {to} is below --from {from}");
     let reader = client.open_reader()?;
     let mut end = Position(to.saturating_add(1));
@@ -47,15 +63,15 @@ async fn print_transactions(arguments: Arguments) -> anyhow::Result<ExitCode> {
         end = end.min(reader.fetch_head_position().await?);
     }
     let mut writer = RowWriter::new(io::stdout().lock(), format, TRANSACTION_COLUMNS)?;
-    let (tail, count) = (reader.tail(Position(from)), count.unwrap_or(u64::MAX));
-    write_transactions(tail, end, count, &mut writer, &ProgressBar::hidden()).await?;
+    let (mut tail, count) = (start.open_tail(&reader), count.unwrap_or(u64::MAX));
+    write_transactions(&mut tail, end, count, &mut writer, &ProgressBar::hidden()).await?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// Writes and flushes at most `remaining_count` transactions below `end`. The unit of `progress` is
-/// positions.
+/// positions. An empty range is read too, because that detects a restore.
 pub async fn write_transactions(
-    mut tail: Tail,
+    tail: &mut Tail,
     end: Position,
     mut remaining_count: u64,
     writer: &mut RowWriter<impl Write>,
@@ -63,7 +79,7 @@ pub async fn write_transactions(
 ) -> anyhow::Result<()> {
     let start = tail.get_next_position();
     writer.flush()?;
-    while remaining_count > 0 && tail.get_next_position() < end {
+    loop {
         for (position, transaction, result) in tail.receive().await?.iter() {
             if remaining_count == 0 || position >= end {
                 break;
@@ -74,9 +90,11 @@ pub async fn write_transactions(
             writer.write_row(record, |output, record| write_text_line(output, record, payload))?;
         }
         writer.flush()?;
-        progress.set_position(tail.get_next_position().min(end).0 - start.0);
+        progress.set_position(tail.get_next_position().min(end).0.saturating_sub(start.0));
+        if remaining_count == 0 || tail.get_next_position() >= end {
+            return Ok(());
+        }
     }
-    Ok(())
 }
 
 fn write_text_line(output: &mut impl Write, record: Record<'_>, payload: &[u8]) -> io::Result<()> {

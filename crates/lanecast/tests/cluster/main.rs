@@ -14,6 +14,7 @@ mod credentials;
 mod deduplication;
 mod distributed_bench;
 mod doc_examples;
+mod epochs;
 mod expiry;
 mod failover;
 mod fan_out;

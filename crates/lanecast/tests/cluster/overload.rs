@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
-use lanecast_protocol::{Position, Request, Role};
+use lanecast_protocol::{Epoch, Position, Request, Role};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -28,7 +28,7 @@ async fn stopped_replica_and_slow_subscriber_do_not_grow_their_peers() {
     let credentials = cluster.get_directory().get_client_path("operator");
     let node = cluster.get_config().find_node_by_name("replica-west-1").unwrap();
     let mut subscriber = RawConnection::open(&cluster, &credentials, node, Role::Replica).unwrap();
-    let request = postcard::to_vec(&Request::Tail { from: Position(0) }).unwrap();
+    let request = postcard::to_vec(&Request::Tail { from: Position(0), epoch: Epoch(0) }).unwrap();
     subscriber.0.write_all(&encode_frame(&request)).unwrap();
     let expected_count = load.get_acknowledged_count() + 30_000;
     wait_until("480 MB are acknowledged", async || {

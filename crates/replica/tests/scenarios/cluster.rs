@@ -253,6 +253,11 @@ impl Cluster {
         self.restart_replica();
     }
 
+    pub fn restart_with_restores(&mut self, restores: Vec<Restore>) {
+        Arc::make_mut(&mut self.config).restores = restores;
+        self.restart_replica();
+    }
+
     pub fn set_snapshot_interval(&mut self, round_count: u64) {
         let config = Arc::make_mut(&mut self.config);
         config.retention.snapshot_interval_s =

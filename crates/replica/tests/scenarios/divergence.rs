@@ -110,7 +110,7 @@ fn replica_with_other_results_halts_and_serves_nothing() {
     replicas.run_rounds(SECOND);
     let cluster = &mut replicas.clusters[1];
     let query = Request::Query { min_position: Position(u64::MAX), request: vec![1] };
-    let requests = [Request::Tail { from: Position(0) }, query];
+    let requests = [Request::Tail { from: Position(0), epoch: Epoch(0) }, query];
     for (session, request) in (0..).zip(requests.clone()) {
         let session = cluster.open_session(session, ClientId(1));
         cluster.send_request(session, request);
@@ -219,7 +219,7 @@ fn other_state_machine_is_not_compared_and_serves_only_clients_that_select_it() 
         }
         cluster
             .send_request(session, Request::Query { min_position: Position(0), request: vec![] });
-        cluster.send_request(session, Request::Tail { from: Position(0) });
+        cluster.send_request(session, Request::Tail { from: Position(0), epoch: Epoch(0) });
         cluster.advance_time(1);
         let responses = cluster.take_responses(session);
         assert_eq!(responses.iter().map(is_unavailable).collect::<Vec<_>>(), [!is_served; 2]);

@@ -30,7 +30,7 @@ fn assert_complete_tail(cluster: &mut Cluster, session: SessionId, client_id: Cl
 
 fn start_tail(cluster: &mut Cluster, session: u64, client_id: ClientId, from: u64) -> SessionId {
     let session = cluster.open_session(session, client_id);
-    cluster.send_request(session, Request::Tail { from: Position(from) });
+    cluster.send_request(session, Request::Tail { from: Position(from), epoch: Epoch(0) });
     session
 }
 
@@ -335,7 +335,7 @@ fn tails_are_limited_per_session_client_and_replica() {
         start_tail(&mut cluster, session, ClientId(session as u32 / 8), 0);
     }
     assert!(cluster.responses.is_empty());
-    cluster.send_request(SessionId(0), Request::Tail { from: Position(0) });
+    cluster.send_request(SessionId(0), Request::Tail { from: Position(0), epoch: Epoch(0) });
     assert_eq!(take_answers(&mut cluster, SessionId(0)), [Err(ErrorKind::Invalid)]);
     let session = start_tail(&mut cluster, 1024, ClientId(999), 0);
     assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Unavailable)]);
@@ -363,4 +363,25 @@ fn tails_of_hundreds_of_clients_take_turns_in_history_and_have_no_gap() {
     for session in sessions {
         assert_complete_tail(&mut cluster, session, ClientId(session.0 as u32), session.0);
     }
+}
+
+#[test]
+fn tail_of_an_earlier_epoch_gets_the_lowest_position_of_all_later_restores() {
+    let mut cluster = Cluster::new(3, 0);
+    let restores = [(10, 70), (20, 50), (30, 90)]
+        .map(|(epoch, position)| Restore { epoch, first_position: Position(position) });
+    cluster.restart_with_restores(restores.into());
+    let mut request_tail = |epoch| {
+        let session = cluster.open_session(epoch, ClientId::OPERATOR);
+        cluster.send_request(session, Request::Tail { from: Position(0), epoch: Epoch(epoch) });
+        take_answers(&mut cluster, session).pop().map(Result::unwrap_err)
+    };
+    for (epoch, expected) in [(0, 50), (10, 50), (20, 90)] {
+        let restored =
+            ErrorKind::Restored { resume_position: Position(expected), epoch: Epoch(30) };
+        assert_eq!(request_tail(epoch), Some(restored));
+    }
+    assert_eq!(request_tail(25), Some(ErrorKind::Invalid));
+    assert_eq!(request_tail(30), None);
+    assert_eq!(request_tail(40), Some(ErrorKind::Unavailable));
 }

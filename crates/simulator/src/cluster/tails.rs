@@ -1,8 +1,8 @@
 //! Tails, each on a perfect connection to one replica. The oracle checks every frame.
 
 use lanecast_protocol::{
-    ClientId, ClientIdentity, Endpoint, ErrorKind, Input, NodeId, Position, Request, Response,
-    Role, SessionId,
+    ClientId, ClientIdentity, Endpoint, Epoch, ErrorKind, Input, NodeId, Position, Request,
+    Response, Role, SessionId,
 };
 
 use super::Cluster;
@@ -31,7 +31,8 @@ impl Cluster {
         let session = SessionId(FIRST_SESSION + tail.0 as u64);
         let identity = ClientIdentity { client_id, home_region: self.config.regions[0].clone() };
         self.post_input(endpoint, Input::SessionOpened { session, identity });
-        self.post_input(endpoint, Input::Request { session, request: Request::Tail { from } });
+        let request = Request::Tail { from, epoch: Epoch(self.config.get_epoch()) };
+        self.post_input(endpoint, Input::Request { session, request });
         tail
     }
 

@@ -106,7 +106,10 @@ pub async fn check_waiting_and_resuming(cluster: &TestCluster) {
         for id in ["first", "second", "third"] {
             let mut subscription = payee.open_stream(&format!("from={from}")).await;
             let mut line = subscription.read_line().await.unwrap();
-            assert_eq!(line, json!({"type": "progress", "next_position": from.to_string()}));
+            assert_eq!(
+                line,
+                json!({"type": "progress", "next_position": from.to_string(), "epoch": "0"})
+            );
             payer.post_json("transactions", &build_transfer(id, 30, 40, 1), 200).await;
             while line["type"] == "progress" {
                 validate_line(&line);

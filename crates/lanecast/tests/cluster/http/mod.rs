@@ -1,7 +1,7 @@
 //! The HTTP API against a real cluster. The checks of a test share its cluster.
 
 mod access;
-mod api;
+pub mod api;
 mod bad_input;
 mod endpoints;
 #[path = "../../../../http/examples/http_benchmark/https_client.rs"]

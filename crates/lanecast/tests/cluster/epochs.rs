@@ -1,0 +1,129 @@
+//! Subscribers and exports that resume after a restore of the whole cluster.
+
+use std::fs;
+
+use lanecast_client::{ClientError, Tail};
+use lanecast_protocol::{Epoch, Position, Restore};
+use lanecast_transport::ClusterEditor;
+use tokio::process::Command;
+
+use crate::http::api::{Api, select_field, validate_line};
+use crate::monitoring::wait_until_all_ready;
+use crate::support::*;
+
+fn list_node_names(cluster: &TestCluster) -> Vec<String> {
+    cluster.get_config().nodes.iter().map(|node| node.name.clone()).collect()
+}
+
+async fn start_nodes(cluster: &mut TestCluster) {
+    list_node_names(cluster).iter().for_each(|name| cluster.restart_node(name).unwrap());
+    wait_until_all_ready(cluster).await;
+}
+
+async fn back_up_cluster(cluster: &mut TestCluster) {
+    wait_until_all_ready(cluster).await;
+    let names = list_node_names(cluster);
+    cluster.kill_nodes(&names).unwrap();
+    for name in names {
+        let path = cluster.get_directory().get_node_data_path(&name);
+        let backup_path = path.with_extension("backup");
+        run_command(Command::new("cp").arg("-r").arg(path).arg(backup_path), 0).await;
+    }
+    start_nodes(cluster).await;
+}
+
+async fn restore_cluster(cluster: &mut TestCluster, resume_position: Position) {
+    let names = list_node_names(cluster);
+    cluster.kill_nodes(&names).unwrap();
+    for name in names {
+        let path = cluster.get_directory().get_node_data_path(&name);
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(path.with_extension("backup"), path).unwrap();
+    }
+    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
+    editor.config.restores.push(Restore { epoch: 1, first_position: resume_position });
+    editor.commit_change().unwrap();
+    start_nodes(cluster).await;
+}
+
+/// Orders five transfers, and returns the end of the order.
+async fn submit_transfers(cluster: &TestCluster, id_prefix: &str) -> Position {
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, id_prefix, 5)).await);
+    cluster.open_reader(1).fetch_head_position().await.unwrap()
+}
+
+async fn read_ids(tail: &mut Tail, end: Position) -> Result<Vec<String>, ClientError> {
+    let mut ids = Vec::new();
+    while tail.get_next_position() < end {
+        for (_, transaction, _) in tail.receive().await?.iter() {
+            ids.push(String::from_utf8_lossy(transaction.id).into());
+        }
+    }
+    Ok(ids)
+}
+
+/// Checks that the commands refuse `stale_position`, and accept `resume_position`.
+async fn check_commands(
+    cluster: &TestCluster,
+    stale_position: Position,
+    resume_position: Position,
+) {
+    let expected = format!("the last position that still holds is {};", resume_position.0 - 1);
+    for command in ["export", "tail --no-follow", "tail"] {
+        let arguments = format!("{command} --client bank-1 --from {stale_position}");
+        let (stdout, stderr) = run_command(&mut cluster.build_command(&arguments), 2).await;
+        assert!(stderr.contains(&expected) && !stdout.contains("posted"), "{stdout}{stderr}");
+    }
+    let arguments = format!("export --client bank-1 --from {resume_position}");
+    let (_, stderr) = run_command(&mut cluster.build_command(&arguments), 0).await;
+    let (_, flags) = stderr.split_once("continue with").unwrap();
+    assert!(flags.contains("--epoch 1"), "{stderr}");
+    run_command(&mut cluster.build_command(&format!("export --client bank-1 {flags}")), 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn subscriber_learns_of_a_restore_on_every_interface_and_resumes() {
+    let mut cluster = TestCluster::start_with_options(|options| options.http_node_count = 1).await;
+    let resume_position = submit_transfers(&cluster, "kept").await;
+    let reader = cluster.open_reader(1);
+    assert_eq!(reader.fetch_epoch().await, Ok(Epoch(0)));
+    let mut unaffected_tail = reader.tail(Position(0));
+    read_ids(&mut unaffected_tail, resume_position).await.unwrap();
+    back_up_cluster(&mut cluster).await;
+    let stale_position = submit_transfers(&cluster, "lost").await;
+    let mut live_tail = reader.tail(resume_position);
+    assert_eq!(read_ids(&mut live_tail, stale_position).await.unwrap().len(), 5);
+    restore_cluster(&mut cluster, resume_position).await;
+
+    // The end of the order is first below the stored position, then at it, and then above it.
+    check_commands(&cluster, stale_position, resume_position).await;
+    assert_eq!(submit_transfers(&cluster, "new-a").await, stale_position);
+    check_commands(&cluster, stale_position, resume_position).await;
+    let end = submit_transfers(&cluster, "new-b").await;
+    check_commands(&cluster, stale_position, resume_position).await;
+
+    let expected = Err(ClientError::Restored { resume_position, resume_epoch: Epoch(1) });
+    assert_eq!(read_ids(&mut reader.tail(stale_position), end).await, expected);
+    for _ in 0..2 {
+        assert_eq!(read_ids(&mut live_tail, end).await, expected);
+        assert_eq!(live_tail.get_epoch(), Epoch(0));
+    }
+    let ids = read_ids(&mut unaffected_tail, end).await.unwrap();
+    assert!(ids.len() == 10 && ids.iter().all(|id| id.starts_with("new-")), "{ids:?}");
+    assert_eq!((unaffected_tail.get_epoch(), reader.fetch_epoch().await), (Epoch(1), Ok(Epoch(1))));
+    let mut resumed_tail = reader.tail_in_epoch(stale_position, Epoch(1));
+    assert_eq!(read_ids(&mut resumed_tail, end).await.unwrap(), ids[5..]);
+
+    let api = Api::open(&cluster, "bank-1");
+    for follow in [true, false] {
+        let path = format!("stream?from={stale_position}&follow={follow}");
+        let error = api.get_json(&path, 412).await;
+        assert_eq!(error["resume_position"], resume_position.to_string());
+        assert_eq!(error["resume_epoch"], "1");
+    }
+    let line = api.open_stream(&format!("from={resume_position}")).await.read_line().await.unwrap();
+    validate_line(&line);
+    assert_eq!(line["epoch"], "1");
+    let lines = api.read_stream(&format!("from={stale_position}&epoch=1&follow=false")).await;
+    assert_eq!(select_field(lines, "transaction_id"), serde_json::json!(ids[5..]));
+}

@@ -1,0 +1,60 @@
+"""Subscriptions across a restore of the cluster."""
+
+import asyncio
+import pickle
+import shutil
+from pathlib import Path
+
+import pytest
+from conftest import run_cluster
+
+from lanecast import AsyncClient, Client, InvalidRequestError, Posting, RestoredError, Transfer
+
+
+def submit_transfers(bank: Client, id_prefix: str) -> int:
+    """Orders five transfers, and returns the end of the order."""
+    transfer = Transfer(debit=1, credit=2, amount=1)
+    bank.submit_many(Posting(f"{id_prefix}-{index}", transfer) for index in range(5))
+    return bank.fetch_head_position()
+
+
+def restore_cluster(directory: Path, backup_directory: Path, first_position: int) -> None:
+    shutil.rmtree(directory / "nodes")
+    backup_directory.rename(directory / "nodes")
+    with (directory / "cluster.toml").open("a") as file:
+        file.write(f"[[restores]]\nepoch = 1\nfirst_position = {first_position}\n")
+
+
+async def count_transactions(cluster: Path, start: int, stop: int) -> int:
+    async with AsyncClient(cluster, "bank-1") as bank:
+        subscription = bank.subscribe(start, stop, epoch=await bank.fetch_epoch())
+        return len([transaction async for transaction in subscription])
+
+
+def test_a_subscription_reports_a_restore_and_resumes(tmp_path: Path) -> None:
+    directory, backup_directory = tmp_path / "cluster", tmp_path / "backup"
+    with run_cluster(directory) as cluster, Client(cluster, "bank-1") as bank:
+        kept_end = submit_transfers(bank, "kept")
+    shutil.copytree(directory / "nodes", backup_directory)
+    with run_cluster(directory), Client(cluster, "bank-1") as bank:
+        stale_end = submit_transfers(bank, "lost")
+        subscription = bank.subscribe(0, stale_end)
+        assert (len(list(subscription)), subscription.epoch, bank.fetch_epoch()) == (10, 0, 0)
+    restore_cluster(directory, backup_directory, kept_end)
+
+    with run_cluster(directory), Client(cluster, "bank-1") as bank:
+        epoch = bank.fetch_epoch()
+        for stop in None, stale_end, kept_end:
+            stale = bank.subscribe(stale_end, stop)
+            with pytest.raises(RestoredError, match=f"still holds is {kept_end - 1};") as raised:
+                next(stale)
+            error = pickle.loads(pickle.dumps(raised.value))
+            assert (error.resume_position, error.resume_epoch, stale.epoch) == (kept_end, epoch, 0)
+
+        end = submit_transfers(bank, "new")
+        resumed = bank.subscribe(kept_end, end)
+        assert (len(list(resumed)), resumed.epoch) == (5, epoch)
+        assert asyncio.run(count_transactions(cluster, end - 1, end)) == 1
+        with pytest.raises(InvalidRequestError, match="is below start"):
+            next(bank.subscribe(end + 1, end, epoch=epoch))
+    shutil.rmtree(directory)
