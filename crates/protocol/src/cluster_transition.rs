@@ -17,8 +17,8 @@ impl ClusterConfig {
             format!("revision={} is not above the current {}", next.revision, self.revision)
         } else if next.compute_layout_hash() != self.compute_layout_hash() {
             "round_ms and the fixed keys of lanes cannot change".to_owned()
-        } else if next.restores != self.restores {
-            format!("restores cannot change in a process of epoch={}", self.get_epoch())
+        } else if !next.restores.starts_with(&self.restores) {
+            format!("restores lacks or changes an entry up to epoch={}", self.get_epoch())
         } else if next.regions != self.regions {
             format!("regions={:?} differs from {:?}", next.regions, self.regions)
         } else if let Some(node) = changed_node {

@@ -1,4 +1,4 @@
-//! The restores of the whole cluster from a backup. Each one starts an epoch of the order.
+//! The restores of the whole cluster and the forced recoveries. Each one starts an epoch of the order.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,7 @@
 //! The operator moves lane members, and recovers lanes that have lost their majority.
 
-use lanecast_protocol::{HistoryPolicy, Refusal, SubmitStatus};
+use lanecast_client::ClientError;
+use lanecast_protocol::{Epoch, HistoryPolicy, Position, Refusal, SubmitStatus};
 use lanecast_testbed::cluster::{PortReservation, RestoreMode};
 use tokio::process::Child;
 
@@ -118,7 +119,13 @@ async fn survivor_continues_its_lanes_unless_it_lacks_a_committed_entry() {
     let mut calls = lose_majority(&mut cluster, "first").await;
     cluster.kill_node(SURVIVOR).unwrap();
     cluster.assert_refused_operation(RECOVER, "remove these nodes first").await;
+    let last_position = calls.iter().filter_map(|call| call.status.get_position()).max().unwrap();
+    let resume_position = Position(last_position.0 + 1);
+    // This subscriber has read further, from a replica that is lost.
+    let mut stale_tail = cluster.open_reader(OPERATOR).tail(Position(resume_position.0 + 5));
     recover_lanes(&mut cluster).await;
+    let expected = ClientError::Restored { resume_position, resume_epoch: Epoch(1) };
+    assert_eq!(stale_tail.receive().await, Err(expected));
 
     calls.extend(lose_majority(&mut cluster, "copy").await);
     cluster.kill_node(SURVIVOR).unwrap();

@@ -49,6 +49,9 @@ impl<S: StateMachine> Replica<S> {
         if aggregators != rank_summary_sources(&self.config, &self.node) {
             self.aggregators = Subscription::new(aggregators, now);
         }
+        if config.get_epoch() != self.config.get_epoch() {
+            self.tails.end_all_tails("a new epoch has started", outbox);
+        }
         self.stream.feeds.update_config(&config, node);
         self.forwarder.update_config(&config);
         self.iter_history_readers().for_each(|it| it.stream.feeds.update_config(&config, node));

@@ -253,9 +253,9 @@ impl Cluster {
         self.restart_replica();
     }
 
-    pub fn restart_with_restores(&mut self, restores: Vec<Restore>) {
+    pub fn announce_restores(&mut self, restores: Vec<Restore>) {
         Arc::make_mut(&mut self.config).restores = restores;
-        self.restart_replica();
+        self.deliver_input(Input::ConfigChanged(self.config.clone()));
     }
 
     pub fn set_snapshot_interval(&mut self, round_count: u64) {

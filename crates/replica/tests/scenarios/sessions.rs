@@ -370,7 +370,9 @@ fn tail_of_an_earlier_epoch_gets_the_lowest_position_of_all_later_restores() {
     let mut cluster = Cluster::new(3, 0);
     let restores = [(10, 70), (20, 50), (30, 90)]
         .map(|(epoch, position)| Restore { epoch, first_position: Position(position) });
-    cluster.restart_with_restores(restores.into());
+    let open_session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 100);
+    cluster.announce_restores(restores.into());
+    assert_eq!(take_answers(&mut cluster, open_session), [Err(ErrorKind::Unavailable)]);
     let mut request_tail = |epoch| {
         let session = cluster.open_session(epoch, ClientId::OPERATOR);
         cluster.send_request(session, Request::Tail { from: Position(0), epoch: Epoch(epoch) });

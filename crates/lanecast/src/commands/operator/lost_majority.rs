@@ -2,18 +2,21 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanecast_archive::{Archive, list_variables};
 use lanecast_lane::{ClusterEvidence, Conflict, RecoveryPlan};
 use lanecast_node::StoppedNode;
-use lanecast_protocol::{ClusterConfig, HistoryPolicy, NodeId, Role, Round};
+use lanecast_protocol::{
+    ClusterConfig, HistoryPolicy, NodeConfig, Position, Restore, Role, RoleStatus, Round,
+};
 use lanecast_replica::load_stored_frontiers;
 use lanecast_transport::NodeCredentials;
 
 use super::OperatorFlags;
-use super::probe::Prober;
-use crate::commands::client_flags::build_runtime;
+use super::probe::{Prober, find_outdated_revision, wait_until_clear};
+use crate::commands::client_flags::{build_runtime, parse_timeout};
 
 #[derive(clap::Args)]
 #[command(
@@ -36,13 +39,23 @@ pub struct Arguments {
     /// Where this machine reads the archive [default: the cluster file's archive_url].
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
+    /// How long to wait until all other nodes have the cluster file with the new epoch.
+    #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_timeout)]
+    timeout: Duration,
     #[command(flatten)]
     flags: OperatorFlags,
 }
 
 pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { name, accept_loss_after_round, credentials, data_directory, archive, flags } =
-        arguments;
+    let Arguments {
+        name,
+        accept_loss_after_round,
+        credentials,
+        data_directory,
+        archive,
+        timeout,
+        flags,
+    } = arguments;
     let (prober, directory) = (Prober::open(&flags)?, flags.get_directory());
     let config = &*prober.config;
     let node = (config.find_node_by_name(&name))
@@ -53,7 +66,9 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
         StoppedNode::open(config, node.id, &NodeCredentials::load(&credentials)?, &path)
             .with_context(|| format!("{name} must be stopped, with an intact data directory"))?;
     stopped_node.evidence.add_frontiers(node.id, load_stored_frontiers(config, &path));
-    collect_evidence(&prober, node.id, &mut stopped_node.evidence)?;
+    let mut other_nodes = config.nodes.clone();
+    other_nodes.retain(|other_node| other_node.id != node.id);
+    let known_end = collect_evidence(&prober, &other_nodes, &mut stopped_node.evidence)?;
     let archived_round = read_archived_round(config, archive)
         .context("nothing was changed: cannot read the archive; see --archive")?;
 
@@ -74,7 +89,7 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
             accept_loss_after_round == Some(round),
             "nothing was changed: to accept this, add --accept-loss-after-round {round}"
         );
-        Ok(())
+        start_epoch(&prober, &flags, &other_nodes, known_end, timeout)
     })?;
     println!(
         "{name} is now the only voter of {} lanes. Start it and run `lanecast lane wait`. They refuse \
@@ -82,6 +97,48 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
         plan.lanes.len()
     );
     Ok(if plan.conflicts.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Positions from `first_position` on may be assigned anew. A replica must know that before it
+/// applies one, so that it refuses the subscribers who have read them from a lost replica.
+fn start_epoch(
+    prober: &Prober,
+    flags: &OperatorFlags,
+    other_nodes: &[NodeConfig],
+    first_position: Position,
+    timeout: Duration,
+) -> Result<()> {
+    let mut editor = flags.open_editor()?;
+    let epoch = editor.config.get_epoch() + 1;
+    editor.config.restores.push(Restore { epoch, first_position });
+    editor.commit_change()?;
+    let config = editor.config.clone();
+    drop(editor);
+    println!(
+        "Wrote revision {} of the cluster file, which starts epoch {epoch} at position \
+         {first_position}. Copy it to the operator's directory and to every node now; waiting for them.",
+        config.revision
+    );
+    let list_obstacles =
+        || prober.list_obstacles(other_nodes, |report| find_outdated_revision(report, &config));
+    ensure!(
+        wait_until_clear(timeout, list_obstacles) == ExitCode::SUCCESS,
+        "no lane was recovered: copy the cluster file to every node, and run this command again"
+    );
+    Ok(())
+}
+
+/// Returns the end of the rounds that the recovery checks against this role, and therefore keeps.
+fn find_known_end(status: &RoleStatus) -> Option<Position> {
+    match status {
+        RoleStatus::Lane(members) => {
+            members.iter().map(|member| member.membership.checkpoint.position).max()
+        }
+        RoleStatus::Gateway(gateway) => Some(gateway.head.position),
+        RoleStatus::Aggregator(aggregator) => Some(aggregator.head.position),
+        RoleStatus::Replica(replica) => Some(replica.applied.position),
+        RoleStatus::Relay(_) | RoleStatus::Http(_) => None,
+    }
 }
 
 /// Returns the last round of the archive, which outlives the replicas that wrote it, or 0.
@@ -96,23 +153,25 @@ fn read_archived_round(config: &ClusterConfig, url: Option<String>) -> Result<Ro
 }
 
 /// A silent node may be a voter that returns, or know of later entries. One with another revision may
-/// still accept a lost voter.
+/// still accept a lost voter. Returns the end of the order that `nodes` know.
 fn collect_evidence(
     prober: &Prober,
-    survivor: NodeId,
+    nodes: &[NodeConfig],
     evidence: &mut ClusterEvidence,
-) -> Result<()> {
-    let (mut nodes, expected) = (prober.config.nodes.clone(), prober.config.revision);
-    nodes.retain(|node| node.id != survivor);
-    let mut obstacles = prober.list_obstacles(&nodes, |report| {
+) -> Result<Position> {
+    let (expected, mut known_end) = (prober.config.revision, Position(0));
+    let mut obstacles = prober.list_obstacles(nodes, |report| {
         (report.cluster_file.revision != expected)
             .then(|| format!("runs with revision {}, not {expected}", report.cluster_file.revision))
     });
     if obstacles.is_empty() {
         let roles = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica, Role::Relay];
-        for answer in prober.fetch_statuses(&nodes, &roles) {
+        for answer in prober.fetch_statuses(nodes, &roles) {
             match answer {
-                Ok((node, status)) => evidence.add_status(node, status),
+                Ok((node, status)) => {
+                    known_end = known_end.max(find_known_end(&status).unwrap_or_default());
+                    evidence.add_status(node, status);
+                }
                 Err(obstacle) => obstacles.push(obstacle),
             }
         }
@@ -122,7 +181,7 @@ fn collect_evidence(
         "nothing was changed: start, update, replace or remove these nodes first:\n  {}",
         obstacles.join("\n  ")
     );
-    Ok(())
+    Ok(known_end)
 }
 
 fn print_plan(config: &ClusterConfig, name: &str, plan: &RecoveryPlan) {
