@@ -50,7 +50,9 @@ pub struct LaneHost {
     id_queries: IdQueries,
     operator_sessions: OperatorSessions,
     /// It only grows: a former member stays, as a retired one.
-    lanes: Vec<(Lane, Feed)>,
+    lanes: Vec<Lane>,
+    /// One per element of `lanes`.
+    feeds: Vec<Feed>,
     unhosted_lanes: Vec<(Member, IdTracker)>,
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
@@ -94,6 +96,7 @@ impl LaneHost {
             id_queries: IdQueries::default(),
             operator_sessions: OperatorSessions::default(),
             lanes: Vec::new(),
+            feeds: Vec::new(),
             lane_indexes: vec![None; config.lanes.len()],
             unhosted_lanes: recovery.lanes,
             catch_up: CatchUpScheduler::new(config.get_round_duration()),
@@ -133,13 +136,13 @@ impl LaneHost {
     }
 
     pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
-        self.lanes.iter().map(|(lane, _)| lane.get_member())
+        self.lanes.iter().map(|lane| lane.get_member())
     }
 
     /// Leaves out the retired members.
     pub fn iter_statuses(&self) -> impl Iterator<Item = MemberStatus> {
-        let lanes = self.lanes.iter().filter(|(lane, _)| !lane.get_member().is_retired());
-        lanes.map(|(lane, _)| {
+        let lanes = self.lanes.iter().filter(|lane| !lane.get_member().is_retired());
+        lanes.map(|lane| {
             lane.get_status(self.shared.order.get_end().round, self.get_disk_standing())
         })
     }
@@ -147,7 +150,7 @@ impl LaneHost {
     /// Calls `update` if this node hosts `lane`.
     fn update_backfill(&mut self, lane: LaneId, update: impl FnOnce(&mut IdBackfill)) {
         let look_up_count = self.shared.look_up_count;
-        if let Some((lane, _)) = self.find_lane(lane) {
+        if let Some(lane) = self.find_lane(lane) {
             update(&mut lane.backfill);
             lane.update_admission(look_up_count);
         }
@@ -157,7 +160,7 @@ impl LaneHost {
         *self.lane_indexes.get(lane.to_index())?
     }
 
-    fn find_lane(&mut self, lane: LaneId) -> Option<&mut (Lane, Feed)> {
+    fn find_lane(&mut self, lane: LaneId) -> Option<&mut Lane> {
         self.find_lane_index(lane).map(|index| &mut self.lanes[index])
     }
 }

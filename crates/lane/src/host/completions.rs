@@ -20,11 +20,10 @@ impl LaneHost {
             Completion::Trimmed { lane, first_index } => {
                 self.find_lane(lane)
                     .expect("the log is of a hosted lane")
-                    .0
                     .handle_trimmed(first_index);
             }
             Completion::ReadTrimmed { read, base } => {
-                let (lane, _) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+                let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
                 lane.handle_trimmed_read(read.consumer, &base);
                 self.finish_read(read, Vec::new(), effects);
             }
@@ -32,7 +31,7 @@ impl LaneHost {
                 self.maintenance.handle_maintained(is_scrubbed)
             }
             Completion::DurableIndexes(indexes) => {
-                let members = self.lanes.iter().map(|(lane, _)| lane.get_member());
+                let members = self.lanes.iter().map(|lane| lane.get_member());
                 self.maintenance.handle_durable_indexes(&indexes, members)
             }
             Completion::LookedUp(reply) => {
@@ -40,7 +39,7 @@ impl LaneHost {
                 self.admit_transactions(now, reply);
             }
             Completion::Searched(search) => {
-                let lane = self.find_lane_index(search.get_lane()).map(|it| &mut self.lanes[it].0);
+                let lane = self.find_lane_index(search.get_lane()).map(|it| &mut self.lanes[it]);
                 self.id_queries.finish_search(
                     now,
                     &search,
@@ -51,8 +50,7 @@ impl LaneHost {
             }
             Completion::Inserted { lane, index, byte_count } => {
                 self.id_queue_bytes -= byte_count;
-                if let Some(admission) =
-                    self.find_lane(lane).and_then(|lane| lane.0.get_admission())
+                if let Some(admission) = self.find_lane(lane).and_then(|lane| lane.get_admission())
                 {
                     admission.release_batches(index);
                 }
@@ -77,7 +75,7 @@ impl LaneHost {
     pub(super) fn refill_catch_up_budget(&mut self) {
         self.catch_up.refill_budget(self.shared.ticks.get_round_count(), |lane| {
             let index = self.lane_indexes[lane.to_index()].expect("the lane is hosted");
-            let log = self.lanes[index].0.get_member().get_log();
+            let log = self.lanes[index].get_member().get_log();
             log.iter_after(LogIndex(0)).next_back().map_or(0, Entry::estimate_bytes)
         });
     }
@@ -85,7 +83,7 @@ impl LaneHost {
     /// Starts the reads that the catch-up budget allows. Those of cached entries finish at once.
     pub(super) fn start_catch_up_reads(&mut self, effects: &mut Effects) {
         while let Some(read) = self.catch_up.take_read() {
-            let (lane, _) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+            let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
             match lane.get_member().get_log().read_cache(read.first_index, read.bytes_max) {
                 Some(entries) => self.finish_read(read, entries, effects),
                 None => effects.disk_reads.push(read),
@@ -95,7 +93,8 @@ impl LaneHost {
 
     fn finish_read(&mut self, read: DiskRead, entries: Vec<Entry>, effects: &mut Effects) {
         self.catch_up.finish_read(&read, &entries);
-        let (lane, feed) = self.find_lane(read.lane).expect("the read is of a hosted lane");
+        let index = self.find_lane_index(read.lane).expect("the read is of a hosted lane");
+        let (lane, feed) = (&mut self.lanes[index], &mut self.feeds[index]);
         match read.consumer {
             Consumer::Follower(node) => lane.handle_follower_read(node, entries),
             Consumer::Feed(stream) => {
@@ -110,7 +109,7 @@ impl LaneHost {
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
             self.shared.stamp.record_count = token.record_count;
-            let (lane, _) = self.find_lane(token.lane).expect("the token is of a hosted lane");
+            let lane = self.find_lane(token.lane).expect("the token is of a hosted lane");
             lane.handle_synced(token);
             reports.extend(lane.take_mark_report());
         }

@@ -21,7 +21,7 @@ impl LaneHost {
         }
         let incarnation = self.shared.stamp.incarnation;
         tracing::info!(?origin, %incarnation, "disk check finished");
-        for (lane, _) in &mut self.lanes {
+        for lane in &mut self.lanes {
             let evidence = disk_check.get_lane_evidence(lane.get_member().get_lane());
             lane.start_voting(&self.shared.config, now, incarnation, evidence);
         }

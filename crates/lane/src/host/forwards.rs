@@ -67,7 +67,7 @@ impl LaneHost {
         self.id_queue_bytes -= request.batch.as_bytes().len();
         let mut verdicts = Vec::with_capacity(records.len());
         for (index, transaction) in request.batch.iter().enumerate() {
-            let lane = self.find_lane(request.lanes[index]).map(|found| &mut found.0);
+            let lane = self.find_lane(request.lanes[index]);
             let (hashes, record) = (hashes[index], records[index]);
             verdicts.push(decide_verdict(lane, request.sequence, transaction, hashes, record));
         }

@@ -18,7 +18,7 @@ impl LaneHost {
             self.shared.clock_sync.discard_round_trips(now);
         }
         if let Some(horizon) = self.operator_sessions.handle_input(&input, &mut effects.outbox) {
-            self.lanes.iter_mut().for_each(|(lane, _)| lane.request_expiry(horizon));
+            self.lanes.iter_mut().for_each(|lane| lane.request_expiry(horizon));
         }
         match input {
             Input::Message { source, message } => {
@@ -53,7 +53,7 @@ impl LaneHost {
                 let sender = (MemberId { node: source.node, incarnation }, readiness);
                 let is_full = self.id_queue_bytes > ID_QUEUE_BYTES_MAX;
                 if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {
-                    self.lanes[index].0.handle_message(now, sender, message, &self.shared, is_full);
+                    self.lanes[index].handle_message(now, sender, message, &self.shared, is_full);
                 }
             }
             NodeMessage::EvidenceRequest { nonce, incarnation } => {
@@ -69,7 +69,7 @@ impl LaneHost {
                 self.handle_forward(source, request_id, lanes, batch, effects);
             }
             NodeMessage::IdQuery(query) => {
-                let lane = self.find_lane_index(query.lane).map(|index| &mut self.lanes[index].0);
+                let lane = self.find_lane_index(query.lane).map(|index| &mut self.lanes[index]);
                 let search = IdSearch::new(source, query);
                 self.id_queries.handle_query(now, search, lane, &self.shared, &mut effects.outbox);
             }
@@ -85,7 +85,7 @@ impl LaneHost {
             }
             NodeMessage::MarkRequest { lane, after_round } if self.disk_check.is_none() => {
                 let (node, stamp) = (self.node, self.shared.stamp);
-                let member = self.find_lane(lane).map(|(lane, _)| lane.get_member());
+                let member = self.find_lane(lane).map(|lane| lane.get_member());
                 if let Some(report) =
                     member.and_then(|member| member.build_mark_report(after_round))
                 {
@@ -104,17 +104,17 @@ impl LaneHost {
                 self.update_backfill(lane, |it| it.handle_reply(now, source.node, chunk, effects));
             }
             NodeMessage::VotersRequest { lane } => {
-                if let Some((lane, _)) = self.find_lane(lane) {
+                if let Some(lane) = self.find_lane(lane) {
                     effects.outbox.send_message(source, lane.build_voters_reply());
                 }
             }
             NodeMessage::Voters { lane, commit_index, voters } if self.disk_check.is_none() => {
                 if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {
-                    self.lanes[index].0.handle_voters(commit_index, &voters, &mut self.shared);
+                    self.lanes[index].handle_voters(commit_index, &voters, &mut self.shared);
                 }
             }
             NodeMessage::SuccessorRequest { lane } => {
-                self.find_lane(lane).into_iter().for_each(|(lane, _)| lane.request_transfer());
+                self.find_lane(lane).into_iter().for_each(|lane| lane.request_transfer());
             }
             NodeMessage::RetentionHold { last_indexes } => {
                 self.maintenance.retention.handle_hold(now, source.node, last_indexes);
@@ -127,7 +127,7 @@ impl LaneHost {
                 self.maintenance.id_quorum.handle_report(source.node, &indexes);
             }
             NodeMessage::FeedRequest { stream_id, cursors } => {
-                for (lane, feed) in &mut self.lanes {
+                for (lane, feed) in self.lanes.iter_mut().zip(&mut self.feeds) {
                     let lane = lane.get_member().get_lane();
                     let cursor = cursors.iter().find(|cursor| cursor.lane == lane);
                     feed.cursors.handle_request(now, (source, stream_id), cursor);

@@ -64,7 +64,7 @@ impl LaneHost {
         self.refill_catch_up_budget();
         let has_leadership_changed = self.update_leaderships(now, ended_round, was_paused);
         if self.disk_check.is_none() {
-            for (lane, _) in &mut self.lanes {
+            for lane in &mut self.lanes {
                 lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
                 lane.poll_backfill(now, &mut self.shared, effects);
                 lane.poll_retirement(now, &mut effects.outbox);
@@ -115,13 +115,13 @@ impl LaneHost {
     fn poll_leader_timeouts(&mut self, now: Timestamp) -> Option<Duration> {
         let Shared { peers, ticks, .. } = &mut self.shared;
         peers.advance_clock(now, ticks.get_interval());
-        self.lanes.iter_mut().filter_map(|(lane, _)| lane.poll_leader(peers)).min()
+        self.lanes.iter_mut().filter_map(|lane| lane.poll_leader(peers)).min()
     }
 
     /// Returns whether this node has gained or lost the leadership of a lane.
     fn update_leaderships(&mut self, now: Timestamp, ended_round: Round, was_paused: bool) -> bool {
         let mut has_any_changed = false;
-        for (lane, _) in &mut self.lanes {
+        for lane in &mut self.lanes {
             let has_changed = lane.update_leadership(now, ended_round, &self.shared);
             if has_changed && lane.get_member().is_leader() {
                 let inherited_round = lane.get_member().get_log().get_last().round;
@@ -136,7 +136,7 @@ impl LaneHost {
     /// Moves each lane's pending messages, records, ID commands and reads to `effects` or `shared`.
     fn drain_lanes(&mut self, now: Timestamp, is_feed_due: bool, effects: &mut Effects) {
         let id_command_count = effects.id_commands.len();
-        for (lane, feed) in &mut self.lanes {
+        for (lane, feed) in self.lanes.iter_mut().zip(&mut self.feeds) {
             let read_count = effects.disk_reads.len();
             if let Some(index) = lane.drain_output(&mut self.shared, effects) {
                 feed.cursors.handle_truncation(index);
@@ -172,7 +172,7 @@ impl LaneHost {
             let Shared { stamp, record_count, .. } = self.shared;
             let directory_fingerprint = self.directory_fingerprint;
             let node = NodeState { stamp, record_count, directory_fingerprint };
-            self.maintenance.poll(now, node, self.lanes.iter().map(|it| &it.0), effects);
+            self.maintenance.poll(now, node, self.lanes.iter(), effects);
         }
     }
 

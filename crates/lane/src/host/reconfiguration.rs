@@ -20,7 +20,7 @@ impl LaneHost {
         self.maintenance.retention.update_config(&config);
         self.maintenance.id_quorum.update_config(&config);
         self.update_peers(node);
-        self.lanes.iter_mut().for_each(|(lane, _)| lane.update_config(&config));
+        self.lanes.iter_mut().for_each(|lane| lane.update_config(&config));
         self.unhosted_lanes.iter_mut().for_each(|(member, _)| configure_member(member, &config));
         if self.disk_check.is_none() {
             self.join_lanes(now);
@@ -43,7 +43,7 @@ impl LaneHost {
         let (hosted_count, incarnation) = (self.lanes.len(), self.shared.stamp.incarnation);
         self.unhosted_lanes.iter_mut().for_each(|(member, _)| member.set_incarnation(incarnation));
         self.start_lanes(now, Member::is_listed);
-        for (lane, _) in &mut self.lanes[hosted_count..] {
+        for lane in &mut self.lanes[hosted_count..] {
             tracing::info!(lane = %lane.get_member().get_lane(), "lane joined");
             lane.renew_identity(&mut self.shared);
         }
@@ -51,9 +51,9 @@ impl LaneHost {
 
     pub(super) fn start_lanes(&mut self, now: Timestamp, is_selected: impl Fn(&Member) -> bool) {
         for (member, id_tracker) in self.unhosted_lanes.extract_if(.., |it| is_selected(&it.0)) {
-            let feed = Feed::new(member.get_lane());
+            self.feeds.push(Feed::new(member.get_lane()));
             self.lane_indexes[member.get_lane().to_index()] = Some(self.lanes.len());
-            self.lanes.push((Lane::new(&self.shared.config, member, id_tracker, now), feed));
+            self.lanes.push(Lane::new(&self.shared.config, member, id_tracker, now));
         }
     }
 }
