@@ -29,6 +29,7 @@ struct Mailbox {
     inputs: Vec<Input>,
     timer: Option<Timestamp>,
     busy_until: Timestamp,
+    step_count: u64,
 }
 
 pub(super) struct LaneRole {
@@ -85,6 +86,12 @@ impl Process {
 }
 
 impl Cluster {
+    /// Returns the number of steps that `role` has run in all present processes.
+    pub fn get_step_count(&self, role: Role) -> u64 {
+        let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
+        processes.map(|process| process.mailboxes[role as usize].step_count).sum()
+    }
+
     pub(super) fn deliver_message(&mut self, envelope: Envelope, start_count: Option<u32>) {
         let Envelope { source, destination, message } = envelope;
         if start_count.is_none_or(|it| it == self.nodes[to_index(destination.node)].start_count)
@@ -212,6 +219,7 @@ impl Cluster {
         if reads_inputs {
             mailbox.inputs = inputs;
         }
+        mailbox.step_count += 1;
         mailbox.busy_until.0 = time.0 + draw_us(&mut self.random, self.topology.step_duration_max);
         if let Some(time) = deadline.and_then(|it| machine.clock.convert_deadline(time, it)) {
             self.scheduler.arm_timer(&mut mailbox.timer, time, Event::RoleTimer(endpoint));
