@@ -4,12 +4,37 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::{
-    ClientIdentity, ClusterConfig, Endpoint, ErrorKind, NodeMessage, Request, Response, RoleStatus,
+    Channel, ClientIdentity, ClusterConfig, Endpoint, ErrorKind, NodeMessage, Request, Response,
+    RoleStatus,
 };
 
 /// One client connection to one role. Never reused within a process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId(pub u64);
+
+/// The kind of connection on which an input arrives. Each has its own share of a step, so none
+/// can starve another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TrafficClass {
+    Control,
+    Bulk,
+    Session,
+}
+
+impl TrafficClass {
+    /// The order in which the classes are read and written.
+    pub const ALL: [TrafficClass; 3] =
+        [TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Session];
+}
+
+impl From<Channel> for TrafficClass {
+    fn from(channel: Channel) -> TrafficClass {
+        match channel {
+            Channel::Control => TrafficClass::Control,
+            Channel::Bulk => TrafficClass::Bulk,
+        }
+    }
+}
 
 /// Something that arrived for a role.
 #[derive(Debug)]

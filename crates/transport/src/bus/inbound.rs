@@ -8,12 +8,14 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanecast_protocol::{CertificateSerial, ErrorKind, Input, Response, SessionId, decode_message};
+use lanecast_protocol::{
+    CertificateSerial, ErrorKind, Input, Response, SessionId, TrafficClass, decode_message,
+};
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use super::AcceptedConnection;
-use super::ready_list::{ReadyList, TrafficClass};
+use super::ready_list::ReadyList;
 use super::shared_connection::SharedConnection;
 use crate::access::{Claim, Peer};
 use crate::admission::Permit;

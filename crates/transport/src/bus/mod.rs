@@ -17,6 +17,7 @@ use std::task::{Context, Poll};
 use hashbrown::HashMap;
 use lanecast_protocol::{
     CertificateSerial, Channel, Endpoint, ErrorKind, Input, Outbox, Response, Role, SessionId,
+    TrafficClass,
 };
 use tokio::sync::mpsc;
 
@@ -24,7 +25,7 @@ use self::inbound::{InboundConnection, Turn};
 use self::link::Link;
 pub use self::monitor::RoleProbe;
 pub(crate) use self::monitor::{BusMonitor, RECEIVED_BYTES, SENT_BYTES};
-use self::ready_list::{ReadyList, TrafficClass};
+use self::ready_list::ReadyList;
 use self::shared_connection::SharedConnection;
 use crate::access::{Claim, Peer};
 use crate::admission::Permit;

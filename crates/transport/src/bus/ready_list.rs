@@ -5,30 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 
-use lanecast_protocol::{Channel, SessionId};
-
-/// Each class has its own share of a `receive` call, so none can starve another.
-#[derive(Clone, Copy)]
-pub(super) enum TrafficClass {
-    Control,
-    Bulk,
-    Session,
-}
-
-impl TrafficClass {
-    /// The order in which the classes are read and written.
-    pub const ALL: [TrafficClass; 3] =
-        [TrafficClass::Control, TrafficClass::Bulk, TrafficClass::Session];
-}
-
-impl From<Channel> for TrafficClass {
-    fn from(channel: Channel) -> TrafficClass {
-        match channel {
-            Channel::Control => TrafficClass::Control,
-            Channel::Bulk => TrafficClass::Bulk,
-        }
-    }
-}
+use lanecast_protocol::{SessionId, TrafficClass};
 
 #[derive(Default)]
 pub(super) struct ReadyList(Mutex<State>);
