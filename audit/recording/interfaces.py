@@ -123,7 +123,7 @@ class CommandLineInterface:
 
     def submit_postings(self, postings: list[JsonObject]) -> list[JsonObject]:
         text = "".join(json.dumps(posting) + "\n" for posting in postings)
-        outcomes = self._run_command("submit", stdin=text)
+        outcomes = self._run_command("submit", "--unordered", stdin=text)
         return outcomes + [{"status": "unknown"}] * (len(postings) - len(outcomes))
 
     def look_up_ids(self, owner_id: int, transaction_ids: list[str]) -> list[JsonObject]:

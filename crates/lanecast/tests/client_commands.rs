@@ -251,6 +251,22 @@ fn submit_refuses_a_whole_file_in_which_an_id_has_two_payloads() {
     assert_eq!(fixture.get_balance(100), 0);
 }
 
+/// The file is checked in parts. Its second half has the columns of its second header.
+#[test]
+fn submit_finds_a_conflict_between_distant_rows() {
+    let fixture = Fixture::start();
+    let memo = "m".repeat(1000);
+    let rows: String = (0..1500).map(|index| format!("row-{index},1,2,1,{memo}\n")).collect();
+    let head = format!("transaction_id,debit,credit,amount,memo\na,1,2,1,\n{rows}");
+    let second_header = "transaction_id,credit,debit,amount,memo\n";
+    let other_rows = rows.replace("row", "other");
+    for tail in ["a,1,2,2,\n".into(), format!("{second_header}{other_rows}a,1,2,1,\n")] {
+        std::fs::write(fixture.get_path("large.csv"), format!("{head}{tail}")).unwrap();
+        assert_eq!(fixture.submit_rows("large.csv", "", 1, "transaction_id"), ["a"]);
+    }
+    assert_eq!(fixture.get_balance(2), 0);
+}
+
 #[test]
 fn submit_refuses_an_unknown_column() {
     let fixture = Fixture::start_with_inputs();

@@ -39,8 +39,10 @@ impl Cells {
             {
                 (line, self.is_quote_open) = (rest, true);
             }
-            let terminator = if self.is_quote_open { '"' } else { separator };
-            let (text, mut rest) = line.split_at(line.find(terminator).unwrap_or(line.len()));
+            // Each separator is ASCII.
+            let terminator = if self.is_quote_open { b'"' } else { separator as u8 };
+            let length = memchr::memchr(terminator, line.as_bytes()).unwrap_or(line.len());
+            let (text, mut rest) = line.split_at(length);
             self.text.push_str(text);
             self.is_last_cell_quoted = self.is_quote_open;
             if self.is_quote_open {
@@ -53,10 +55,11 @@ impl Cells {
                 (rest, self.is_quote_open) = (after_quote.trim_start_matches(' '), false);
             }
             self.ends.push(self.text.len());
-            if rest.is_empty() {
-                return Ok(());
+            match rest.bytes().next() {
+                None => return Ok(()),
+                Some(byte) if byte == separator as u8 => line = &rest[1..],
+                Some(_) => return Err(QuotingError),
             }
-            line = rest.strip_prefix(separator).ok_or(QuotingError)?;
         }
     }
 

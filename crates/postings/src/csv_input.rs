@@ -33,6 +33,7 @@ pub(crate) fn is_header(cells: &Cells) -> bool {
         && find_column(cells, Field::TransactionId.get_name()).is_some()
 }
 
+#[derive(Clone)]
 struct Column {
     field: Field,
     index: usize,
@@ -40,6 +41,7 @@ struct Column {
     is_exact: bool,
 }
 
+#[derive(Clone)]
 pub(crate) struct Header {
     pub separator: char,
     cell_count: usize,

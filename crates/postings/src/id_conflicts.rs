@@ -15,7 +15,7 @@ const CONFLICT_COUNT_MAX: usize = 1 << 16;
 
 /// The two halves of the ID's hash, the line number and the payload's hash.
 type HashRecord = [u64; 4];
-type SortedRun = Box<dyn Iterator<Item = io::Result<HashRecord>>>;
+pub type SortedRun = Box<dyn Iterator<Item = io::Result<HashRecord>> + Send>;
 
 pub struct IdConflictFinder {
     run_record_count_max: usize,
@@ -24,14 +24,13 @@ pub struct IdConflictFinder {
     run_files: Vec<File>,
 }
 
-impl Default for IdConflictFinder {
-    fn default() -> IdConflictFinder {
-        let run_record_count_max = RUN_RECORD_COUNT_MAX;
+impl IdConflictFinder {
+    /// Creates one of `finder_count` finders that share the memory limit.
+    pub fn new(finder_count: usize) -> IdConflictFinder {
+        let run_record_count_max = RUN_RECORD_COUNT_MAX / finder_count;
         IdConflictFinder { run_record_count_max, records: Vec::new(), run_files: Vec::new() }
     }
-}
 
-impl IdConflictFinder {
     pub fn add_posting(&mut self, line_number: u64, posting: &Posting) -> io::Result<()> {
         if self.records.len() == self.run_record_count_max {
             self.records.sort_unstable();
@@ -48,9 +47,8 @@ impl IdConflictFinder {
         Ok(())
     }
 
-    /// Maps each line whose payload differs from that of its ID's first line to that first line.
-    /// Returns only the first `CONFLICT_COUNT_MAX` such lines.
-    pub fn find_conflicts(mut self) -> io::Result<BTreeMap<u64, u64>> {
+    /// Sorts the remaining records.
+    pub fn into_runs(mut self) -> Vec<SortedRun> {
         self.records.sort_unstable();
         let mut runs: Vec<SortedRun> = vec![Box::new(self.records.into_iter().map(Ok))];
         for mut reader in self.run_files.into_iter().map(BufReader::new) {
@@ -60,6 +58,12 @@ impl IdConflictFinder {
             };
             runs.push(Box::new((0..self.run_record_count_max).map(read_record)));
         }
+        runs
+    }
+
+    /// Maps each line whose payload differs from that of its ID's first line to that first line.
+    /// Returns only the first `CONFLICT_COUNT_MAX` such lines.
+    pub fn find_conflicts(mut runs: Vec<SortedRun>) -> io::Result<BTreeMap<u64, u64>> {
         let mut heads = BinaryHeap::new();
         for (run_index, run) in runs.iter_mut().enumerate() {
             heads.extend(run.next().transpose()?.map(|record| Reverse((record, run_index))));
@@ -89,13 +93,14 @@ mod tests {
     #[test]
     fn conflicts_are_found_within_and_across_runs() {
         for run_record_count_max in [1, 7, 1000] {
-            let mut finder = IdConflictFinder { run_record_count_max, ..Default::default() };
+            let mut finder = IdConflictFinder { run_record_count_max, ..IdConflictFinder::new(1) };
             let rows = (0..100).map(|id| (id, 0)).chain([(3, 0), (3, 1), (99, 1), (3, 0)]);
             for (line_number, (id, payload)) in (1..).zip(rows) {
                 let posting = Posting { id: vec![id], payload: vec![payload] };
                 finder.add_posting(line_number, &posting).unwrap();
             }
-            assert_eq!(finder.find_conflicts().unwrap(), [(102, 4), (103, 100)].into());
+            let conflicts = IdConflictFinder::find_conflicts(finder.into_runs()).unwrap();
+            assert_eq!(conflicts, [(102, 4), (103, 100)].into());
         }
     }
 }

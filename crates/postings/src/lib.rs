@@ -34,7 +34,7 @@ mod text;
 pub use amount::MajorUnits;
 pub use csv_output::{CsvWriter, TRANSACTION_COLUMNS};
 pub use encoding_rs::Encoding;
-pub use id_conflicts::IdConflictFinder;
+pub use id_conflicts::{IdConflictFinder, SortedRun};
 pub use json_input::{parse_json_posting, parse_portable_json_posting};
 pub use posting::{InvalidPosting, Posting, parse_id};
 pub use record::{IntegerStyle, JsonRecord, Record, Value};

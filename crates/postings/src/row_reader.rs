@@ -18,6 +18,7 @@ use crate::{InvalidPosting, MajorUnits, Posting};
 
 /// The most lines, blank ones aside, that are searched for a CSV header or a JSON object.
 const PREAMBLE_LINE_COUNT_MAX: usize = 32;
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
@@ -66,6 +67,7 @@ pub struct RowReader<R, T> {
     is_id_only: bool,
     /// `None` for JSON Lines.
     header: Option<Header>,
+    has_second_header: bool,
     cells: Cells,
     notices: Vec<String>,
 }
@@ -101,12 +103,13 @@ impl<R: Read, T> RowReader<R, T> {
             .utf8_passthru(encoding.is_none())
             .build(input);
         let mut reader = RowReader {
-            lines: LineReader::new(BufReader::with_capacity(64 << 10, decoder)),
+            lines: LineReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, decoder)),
             unread_lines: VecDeque::new(),
             options,
             convert_fields,
             is_id_only,
             header: None,
+            has_second_header: false,
             cells: Cells::default(),
             notices: Vec::new(),
         };
@@ -121,6 +124,25 @@ impl<R: Read, T> RowReader<R, T> {
 
     pub fn is_csv(&self) -> bool {
         self.header.is_some()
+    }
+
+    pub fn has_second_header(&self) -> bool {
+        self.has_second_header
+    }
+
+    /// Returns a reader with this one's format for `input`, which is a later part of the same UTF-8
+    /// file and starts with a row. Its line numbers start at 1.
+    pub fn open_part(&self, input: R) -> RowReader<R, T> {
+        let decoder = DecodeReaderBytesBuilder::new().bom_sniffing(false).build(input);
+        RowReader {
+            lines: LineReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, decoder)),
+            unread_lines: VecDeque::new(),
+            options: self.options.clone(),
+            header: self.header.clone(),
+            cells: Cells::default(),
+            notices: Vec::new(),
+            ..*self
+        }
     }
 
     fn detect_format(&mut self) -> Result<(), InputError> {
@@ -260,6 +282,7 @@ impl<R: Read, T> RowReader<R, T> {
         // The next of several concatenated files may order its columns differently.
         if is_header(&self.cells) {
             self.header = Some(self.parse_header(line, separator)?);
+            self.has_second_header = true;
             return Ok(None);
         }
         Ok(Some(match line_error {

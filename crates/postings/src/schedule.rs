@@ -16,8 +16,10 @@
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
 //! order: all credits before it have been applied, and no debit after it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use hashbrown::HashMap;
+use hashbrown::hash_map::Entry as MapEntry;
 use lanecast_ledger::Operation;
 
 use crate::Posting;
@@ -86,6 +88,12 @@ impl Entry {
 #[derive(Default)]
 pub struct Schedule {
     ignores_dependencies: bool,
+    /// The latest postings, by tag from `first_unindexed_tag`, while none of them has had to wait.
+    /// Independent transfers thus never enter the trees, which would double the cost of a row.
+    unindexed_entries: VecDeque<Option<Entry>>,
+    first_unindexed_tag: u64,
+    /// The number of `Access::Credit` claims on each account, indexed or not.
+    credit_counts: HashMap<u64, u32>,
     entries: BTreeMap<u64, Entry>,
     /// For each `Access`, the `(account, rank)` of all entries.
     claims: [BTreeSet<(u64, u64)>; 5],
@@ -128,11 +136,47 @@ impl Schedule {
         };
         let waiting_ranks = Vec::new();
         let entry = Entry { tag, label, operation, is_barrier, is_failed: false, waiting_ranks };
+        let is_independent = self.overflow_label.is_none() && self.is_independent(&entry);
         entry.visit_claims(|access, account| {
-            self.claims[access as usize].insert((account, tag));
+            if access == Access::Credit {
+                *self.credit_counts.entry(account).or_default() += 1;
+            }
         });
-        self.entries.insert(tag, entry);
+        if self.unindexed_entries.is_empty() {
+            self.first_unindexed_tag = tag;
+        }
+        self.unindexed_entries.resize_with((tag - self.first_unindexed_tag) as usize, || None);
+        self.unindexed_entries.push_back(Some(entry));
+        if !is_independent {
+            self.index_entries();
+        }
         self.candidate_ranks.push_back(tag);
+    }
+
+    /// Returns true only if `entry` transfers money and depends on no posting.
+    fn is_independent(&self, entry: &Entry) -> bool {
+        let mut is_independent = [Access::SetLimit, Access::Open, Access::Barrier]
+            .iter()
+            .all(|&access| self.claims[access as usize].is_empty());
+        entry.visit_claims(|access, account| {
+            is_independent &= access == Access::Credit
+                || (access == Access::Debit && !self.credit_counts.contains_key(&account));
+        });
+        is_independent
+    }
+
+    /// Moves `unindexed_entries` to `entries` and `claims`.
+    fn index_entries(&mut self) {
+        for entry in self.unindexed_entries.drain(..).flatten() {
+            entry.visit_claims(|access, account| {
+                self.claims[access as usize].insert((account, entry.tag));
+            });
+            self.entries.insert(entry.tag, entry);
+        }
+    }
+
+    fn is_unindexed(&self, rank: u64) -> bool {
+        !self.unindexed_entries.is_empty() && rank >= self.first_unindexed_tag
     }
 
     /// Returns false, and inserts nothing, if the range overlaps one of `open_ranges`.
@@ -159,7 +203,7 @@ impl Schedule {
     }
 
     fn evaluate_entry(&mut self, rank: u64) -> Option<(u64, Decision)> {
-        if self.ignores_dependencies {
+        if self.ignores_dependencies || self.is_unindexed(rank) {
             return Some((rank, Decision::Submit));
         }
         let entry = &self.entries[&rank];
@@ -205,6 +249,16 @@ impl Schedule {
     /// dependents are withheld until a later posting repeats its ID and operation.
     pub fn record_status(&mut self, tag: u64, id: &[u8], is_acknowledged: bool) {
         let rank = self.retry_ranks_by_tag.remove(&tag).unwrap_or(tag);
+        if !is_acknowledged {
+            self.index_entries();
+        }
+        if self.is_unindexed(rank) {
+            let entry = self.unindexed_entries[(rank - self.first_unindexed_tag) as usize].take();
+            while self.unindexed_entries.pop_front_if(|entry| entry.is_none()).is_some() {
+                self.first_unindexed_tag += 1;
+            }
+            return self.release_credits(&entry.expect("a posting has one status"));
+        }
         let Some(mut entry) = self.entries.remove(&rank) else { return };
         self.candidate_ranks.extend(std::mem::take(&mut entry.waiting_ranks));
         if !is_acknowledged && self.overflow_label.is_none() {
@@ -224,5 +278,16 @@ impl Schedule {
         {
             self.open_ranges.remove(&first.0);
         }
+        self.release_credits(&entry);
+    }
+
+    fn release_credits(&mut self, entry: &Entry) {
+        entry.visit_claims(|access, account| {
+            if access == Access::Credit
+                && let MapEntry::Occupied(count) = self.credit_counts.entry(account)
+            {
+                count.replace_entry_with(|_, count| (count > 1).then(|| count - 1));
+            }
+        });
     }
 }

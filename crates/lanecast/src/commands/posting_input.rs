@@ -1,7 +1,7 @@
 //! The input file of `submit` and `lookup`. A thread parses it while the command calls the cluster.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, BufRead, BufReader, Read, Seek};
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -70,6 +70,24 @@ impl StableFile {
         let (offset, metadata) = (file.stream_position()?, file.metadata()?);
         let (length, modified_at) = (metadata.len(), metadata.modified()?);
         Ok(StableFile { file: Arc::new(file), offset, length, modified_at })
+    }
+
+    /// Splits the unread bytes after line feeds, into at most `part_count_max` parts of at least
+    /// `part_bytes_min`.
+    pub fn split_lines(
+        &self,
+        part_count_max: u64,
+        part_bytes_min: u64,
+    ) -> io::Result<Vec<io::Take<StableFile>>> {
+        let part_bytes = self.length.div_ceil(part_count_max).max(part_bytes_min);
+        let (mut parts, mut offset) = (Vec::new(), self.offset);
+        while offset < self.length {
+            let rest = StableFile { offset: offset + part_bytes, ..self.clone() };
+            let byte_count = part_bytes + BufReader::new(rest).skip_until(b'\n')? as u64;
+            parts.push(StableFile { offset, ..self.clone() }.take(byte_count));
+            offset += byte_count;
+        }
+        Ok(parts)
     }
 }
 

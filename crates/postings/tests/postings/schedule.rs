@@ -62,9 +62,14 @@ fn is_random_order_equivalent(seed: u64, mut schedule: Schedule) -> bool {
         .map(|index| build_posting(index.into(), &generate_operation(&mut rng, index)))
         .filter(|posting| is_posted(&mut expected, posting))
         .collect();
-    (0..).zip(&postings).for_each(|(tag, posting)| schedule.add_posting(tag, tag, posting));
+    let mut unadded_postings = (0..).zip(&postings);
     let (mut in_flight, mut is_all_posted) = (Vec::new(), true);
     for _ in &postings {
+        let added_count =
+            rng.random_range(0..2 + seed as usize % 4).max(in_flight.is_empty().into());
+        for (tag, posting) in unadded_postings.by_ref().take(added_count) {
+            schedule.add_posting(tag, tag, posting);
+        }
         in_flight.extend(take_decisions(&mut schedule));
         let (tag, decision) = in_flight.swap_remove(rng.random_range(0..in_flight.len()));
         assert_eq!(decision, Decision::Submit);
@@ -79,10 +84,10 @@ fn is_random_order_equivalent(seed: u64, mut schedule: Schedule) -> bool {
 
 #[test]
 fn postings_that_post_in_input_order_post_in_every_scheduled_order() {
-    for seed in 0..500 {
+    for seed in 0..1000 {
         assert!(is_random_order_equivalent(seed, Schedule::new(false)), "seed={seed}");
-        assert!(!is_random_order_equivalent(seed, Schedule::new(true)), "seed={seed}");
     }
+    assert!(!(0..10).all(|seed| is_random_order_equivalent(seed, Schedule::new(true))));
 }
 
 #[test]

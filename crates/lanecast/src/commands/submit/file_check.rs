@@ -1,18 +1,21 @@
 //! Validates a whole input without submitting it.
 
 use std::collections::BTreeMap;
-use std::io::{self, Seek};
+use std::io::{self, Read, Seek};
+use std::thread;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
 use lanecast_postings::{
-    IdConflictFinder, InvalidPosting, Posting, QuotedBytes, ReadOptions, Row, RowReader,
+    IdConflictFinder, InvalidPosting, Posting, QuotedBytes, ReadOptions, Row, RowReader, SortedRun,
 };
 
 use super::COLUMNS;
 use crate::commands::posting_input::{Input, StableFile, print_notices};
 use crate::commands::row_output::{AnswerPrinter, RowFormat, print_message};
 
+const PART_COUNT_MAX: usize = 8;
+const PART_BYTES_MIN: u64 = 1 << 20;
 const SORT_ERROR: &str = "cannot sort the IDs in a temporary file; set TMPDIR to another directory";
 const UNIT_NOTE: &str =
     "note: if the amounts are in major units, pass --decimal-places, for example with 2 for cents";
@@ -35,15 +38,9 @@ impl FileCheck {
     ) -> anyhow::Result<FileCheck> {
         let mut reader =
             RowReader::open_postings(progress.wrap_read(file.clone()), options.clone())?;
-        let (mut has_invalid_row, mut finder) = (false, IdConflictFinder::default());
-        while let Some(row) = reader.read_row()? {
-            match row.content {
-                Ok(posting) => finder.add_posting(row.line_number, &posting).context(SORT_ERROR)?,
-                Err(_) => has_invalid_row = true,
-            }
-        }
+        let (has_invalid_row, runs) = scan_rows(&mut reader, 1)?;
         progress.reset();
-        let conflicts = finder.find_conflicts().context(SORT_ERROR)?;
+        let conflicts = IdConflictFinder::find_conflicts(runs).context(SORT_ERROR)?;
         Ok(FileCheck { file, options, progress, has_invalid_row, conflicts })
     }
 
@@ -102,4 +99,50 @@ impl FileCheck {
         );
         Err(InvalidPosting { id: Some(id), field: Some("transaction_id"), message })
     }
+}
+
+/// Returns whether a row of `reader` is invalid, and the hashes of the valid ones.
+fn scan_rows(
+    reader: &mut RowReader<impl Read, Posting>,
+    reader_count: usize,
+) -> anyhow::Result<(bool, Vec<SortedRun>)> {
+    let (mut has_invalid_row, mut finder) = (false, IdConflictFinder::new(reader_count));
+    while let Some(row) = reader.read_row()? {
+        match row.content {
+            Ok(posting) => finder.add_posting(row.line_number, &posting).context(SORT_ERROR)?,
+            Err(_) => has_invalid_row = true,
+        }
+    }
+    Ok((has_invalid_row, finder.into_runs()))
+}
+
+/// Reads parts of `file` in parallel. Returns true only if [`FileCheck`] would find it valid.
+///
+/// It also returns false if the parts cannot be read separately. A part that ends inside a quoted
+/// cell fails, so if none fails, each has started with a row. A later part of UTF-16 is not valid.
+pub fn is_valid_in_parts(file: &StableFile, options: &ReadOptions, progress: &ProgressBar) -> bool {
+    let check_parts = || {
+        let part_count_max = thread::available_parallelism()?.get().min(PART_COUNT_MAX);
+        let parts = file.split_lines(part_count_max as u64, PART_BYTES_MIN)?;
+        let (part_count, mut parts) = (parts.len(), parts.into_iter());
+        let first_part = parts.next().filter(|_| options.encoding.is_none()).context("no part")?;
+        let first = RowReader::open_postings(progress.wrap_read(first_part), options.clone())?;
+        let mut readers =
+            Vec::from_iter(parts.map(|part| first.open_part(progress.wrap_read(part))));
+        readers.push(first);
+        let scan_part = |mut reader| {
+            let (has_invalid_row, runs) = scan_rows(&mut reader, part_count).ok()?;
+            (!has_invalid_row && !reader.has_second_header()).then_some(runs)
+        };
+        let runs: Option<Vec<_>> = thread::scope(|scope| {
+            let spawn_scan = |reader| scope.spawn(move || scan_part(reader));
+            let scans = Vec::from_iter(readers.into_iter().map(spawn_scan));
+            scans.into_iter().map(|scan| scan.join().expect("a scan does not panic")).collect()
+        });
+        let runs = runs.context("a part is invalid")?.into_iter().flatten().collect();
+        anyhow::Ok(IdConflictFinder::find_conflicts(runs)?.is_empty())
+    };
+    let is_valid = check_parts().unwrap_or(false);
+    progress.reset();
+    is_valid
 }

@@ -12,7 +12,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use lanecast_client::open_pipeline;
 use lanecast_postings::{MajorUnits, ReadOptions, RowReader};
 
-use self::file_check::FileCheck;
+use self::file_check::{FileCheck, is_valid_in_parts};
 use self::submission::Submission;
 use super::client_flags::{ClientFlags, build_runtime};
 use super::posting_input::{Input, InputFlags};
@@ -96,7 +96,9 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
         check.print_report(arguments.format)?;
         return Ok(if check.is_valid() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
-    if let Some(file) = input.regular_file.clone().filter(|_| !arguments.no_precheck) {
+    if let Some(file) = input.regular_file.clone().filter(|_| !arguments.no_precheck)
+        && !is_valid_in_parts(&file, &read_options, &progress)
+    {
         let check = FileCheck::scan_file(file, read_options.clone(), progress.clone());
         let check = check.context("nothing was submitted")?;
         if !check.is_valid() {

@@ -51,8 +51,7 @@ pub struct Submission {
     window: SubmitWindow,
     schedule: Schedule,
     is_sequential: bool,
-    /// False for a stream, whose later rows may arrive after the cluster has recovered.
-    stops_at_stall: bool,
+    is_regular_file: bool,
     /// Whether a row was answered without `schedule` during a stall. Any later row may depend on it.
     has_skipped_row: bool,
     /// The rows of a CSV stream share their units and layout, so an invalid one puts all in doubt.
@@ -87,7 +86,7 @@ impl Submission {
             window: SubmitWindow::new(Instant::now(), deadline),
             schedule: Schedule::new(arguments.unordered),
             is_sequential: arguments.sequential,
-            stops_at_stall: is_regular_file,
+            is_regular_file,
             has_skipped_row: false,
             stops_at_invalid_csv_row: !arguments.no_precheck,
             withholding: None,
@@ -179,8 +178,9 @@ impl Submission {
         self.window_rows.push_back(WindowRow { input, outcome, withholding, is_finished });
     }
 
+    /// A stream never stalls: its later rows may arrive after the cluster has recovered.
     fn is_stalled(&self) -> bool {
-        self.stops_at_stall && (self.has_skipped_row || self.window.is_stalled())
+        self.is_regular_file && (self.has_skipped_row || self.window.is_stalled())
     }
 
     /// Submits or withholds each row that `schedule` releases. Returns false if the pipeline is full.
@@ -217,7 +217,14 @@ impl Submission {
             Event::Status { status, .. } => {
                 (row.outcome.status, row.is_finished) = (status, !status.is_acknowledged());
                 let posting = row.input.row.content.as_ref().expect("a submitted row is valid");
-                self.schedule.record_status(tag, &posting.id, status.is_acknowledged());
+                // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
+                let is_final = match status {
+                    SubmitStatus::Refused(refusal) => !refusal.is_transient(),
+                    _ => status != SubmitStatus::Unknown,
+                };
+                let is_json_stream = !self.is_regular_file && !row.input.is_csv;
+                let releases_dependents = status.is_acknowledged() || (is_final && is_json_stream);
+                self.schedule.record_status(tag, &posting.id, releases_dependents);
             }
             Event::Result { result, .. } => (row.outcome.result, row.is_finished) = (result, true),
         }
