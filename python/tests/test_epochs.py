@@ -3,6 +3,7 @@
 import asyncio
 import pickle
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -21,8 +22,9 @@ def submit_transfers(bank: Client, id_prefix: str) -> int:
 def restore_cluster(directory: Path, backup_directory: Path, first_position: int) -> None:
     shutil.rmtree(directory / "nodes")
     backup_directory.rename(directory / "nodes")
-    with (directory / "cluster.toml").open("a") as file:
-        file.write(f"[[restores]]\nepoch = 1\nfirst_position = {first_position}\n")
+    command = ["lanecast", "restore", "--new-epoch", "--cluster", str(directory / "cluster.toml")]
+    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    assert f"below position {first_position}." in output
 
 
 async def count_transactions(cluster: Path, start: int, stop: int) -> int:

@@ -1,143 +1,140 @@
 //! Decides whether a restarted node's disk still holds all that the node has promised.
 //!
 //! Until the check ends, the node neither votes, confirms entries nor writes. It asks its
-//! *witnesses*: its lane peers, the aggregators and the nearest replicas.
+//! *witnesses*: its lane peers, the aggregators and some replicas of each region.
 //!
-//! - If a witness saw the node claim more records than the disk has, the disk is old. The node
-//!   becomes a new incarnation.
-//! - If the data directory is a copy, or has never been used, the witnesses' silence proves nothing.
-//!   The node waits for all of its lane peers and moves past their terms; see [`CopyCheck`].
-//! - Otherwise it proceeds once all witnesses have answered, or after a timeout. A disk that was
-//!   rolled back in place while no witness is reachable cannot be told from an intact one.
+//! - A copy never votes under its old incarnation. It takes a new one as soon as one of its lanes has
+//!   a majority without it, and stays unchanged until then, so that the operator can restore it.
+//! - A directory that was never used counts as a copy, unless it is a founder of the generation.
+//! - If a witness saw the node claim more records than the disk has, the disk was rolled back in
+//!   place. The node takes a new incarnation.
+//! - Otherwise it votes once a quorum of witnesses has answered; see [`DiskCheck::has_quorum`]. No
+//!   timeout replaces those answers.
 //!
 //! In every case the node then helps to elect only logs that hold the witnesses' committed frontiers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, DiskStamp, Endpoint, Evidence, LaneId, LogEnd, NodeConfig, NodeMessage, Outbox,
-    Role, Term, Timestamp,
+    ClusterConfig, DiskStamp, Endpoint, Evidence, LaneId, LogEnd, MemberEvidence, NodeConfig,
+    NodeId, NodeMessage, Outbox, Role, Standing, Term, Timestamp,
 };
 
 use crate::LaneRecovery;
-use crate::consensus::{CopyCheck, Member};
+use crate::consensus::Member;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
-/// A witness that has not answered for this long is unreachable.
-const WITNESS_TIMEOUT: Duration = Duration::from_millis(700);
-/// The interval between warnings while a copied directory waits for its peers.
+/// How long a node that has its quorum still waits for the other witnesses, from its start.
+const OPTIONAL_WITNESS_WAIT: Duration = Duration::from_millis(700);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-const REPLICA_WITNESS_COUNT_MAX: usize = 9;
+const REGION_REPLICA_COUNT_MAX: usize = 3;
 
-/// What is known about the data directory before any witness is asked.
+/// Whether the data directory is a founder of the node's generation. It is set once that is known,
+/// before any witness can answer.
+pub type FounderFlag = Arc<OnceLock<bool>>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskOrigin {
     /// The directory is the one in which the node last ran.
     Same,
-    /// The directory is a copy, or the node has never run in it.
-    Unconfirmed,
-    /// The directory was empty or damaged, and has been replaced by an empty one.
+    /// The node has never run in the directory.
+    Unused,
+    Copy,
+    /// The directory was empty or damaged, or has been rolled back in place.
     Lost,
-}
-
-/// What the witnesses know about one lane.
-#[derive(Clone, Copy, Debug)]
-pub struct LaneEvidence {
-    pub frontier: LogEnd,
-    /// The highest term among the peers, if the directory is unconfirmed.
-    pub peer_term: Term,
 }
 
 pub struct DiskCheck {
     origin: DiskOrigin,
+    founder_flag: FounderFlag,
     stamp: DiskStamp,
     nonce: u64,
-    silent_witnesses: BTreeSet<Endpoint>,
-    /// One per lane of this node if the directory is unconfirmed, and none otherwise.
-    copy_checks: BTreeMap<LaneId, CopyCheck>,
+    /// The aggregators and replicas, each with whether it has answered.
+    observers: BTreeMap<Endpoint, bool>,
+    /// The latest answer of each lane node.
+    peer_answers: BTreeMap<NodeId, Vec<MemberEvidence>>,
     frontiers: BTreeMap<LaneId, LogEnd>,
     next_request: Timestamp,
     next_warning: Timestamp,
-    witness_deadline: Timestamp,
+    optional_witness_deadline: Timestamp,
 }
 
 impl DiskCheck {
     /// `nonce` is random, to tell replies to an earlier process apart.
-    pub fn new(
-        config: &ClusterConfig,
-        node: &NodeConfig,
-        recovery: &LaneRecovery,
-        nonce: u64,
-        now: Timestamp,
-    ) -> DiskCheck {
-        let (origin, stamp) = (recovery.get_disk_origin(), recovery.stamp);
-        let members = recovery.iter_members().filter(|member| !member.is_retired());
-        let peers = members.flat_map(Member::iter_peers);
-        let copy_checks = (recovery.iter_members().filter(|_| origin == DiskOrigin::Unconfirmed))
-            .map(|it| (it.get_lane(), CopyCheck::new(node.id, it.get_members())));
-        let replicas = config.rank_endpoints_for_node(Role::Replica, node);
-        let silent_witnesses = (peers.map(|node| Endpoint { node, role: Role::Lane }))
-            .chain(config.rank_endpoints_for_node(Role::Aggregator, node))
-            .chain(replicas.into_iter().take(REPLICA_WITNESS_COUNT_MAX))
-            .collect();
+    pub fn new(recovery: &LaneRecovery, nonce: u64, now: Timestamp) -> DiskCheck {
         DiskCheck {
-            origin,
-            stamp,
+            origin: recovery.get_disk_origin(),
+            founder_flag: recovery.get_founder_flag(),
+            stamp: recovery.stamp,
             nonce,
-            silent_witnesses,
-            copy_checks: copy_checks.collect(),
+            observers: BTreeMap::new(),
+            peer_answers: BTreeMap::new(),
             frontiers: BTreeMap::new(),
             next_request: now,
             next_warning: now + WARNING_INTERVAL,
-            witness_deadline: now + WITNESS_TIMEOUT,
+            optional_witness_deadline: now + OPTIONAL_WITNESS_WAIT,
         }
     }
 
-    /// Stops waiting for removed witnesses, and asks the lanes' new members too.
-    pub fn update_config(&mut self, config: &ClusterConfig) {
-        self.silent_witnesses.retain(|witness| config.find_node(witness.node).is_some());
-        for (lane, copy_check) in &mut self.copy_checks {
-            copy_check.set_members(&config.lanes[lane.to_index()].members);
-        }
+    /// Selects the aggregators and replicas to ask. Call it before [`DiskCheck::poll`].
+    pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
+        let mut replica_counts = vec![0; config.regions.len()];
+        let replicas = config.rank_endpoints_for_node(Role::Replica, node).into_iter();
+        let replicas = replicas.filter(|replica| {
+            let replica_count = &mut replica_counts[config.get_region_index(replica.node)];
+            *replica_count += 1;
+            *replica_count <= REGION_REPLICA_COUNT_MAX
+        });
+        let observers = replicas.chain(config.rank_endpoints_for_node(Role::Aggregator, node));
+        let add_state = |observer| (observer, self.observers.get(&observer) == Some(&true));
+        self.observers = observers.map(add_state).collect();
     }
 
-    /// Asks the witnesses that have not answered.
-    pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        if now < self.next_request {
-            return;
+    /// Asks the witnesses, and returns the conclusion once there is one. `members` are the node's
+    /// members that have not retired.
+    pub fn poll(
+        &mut self,
+        now: Timestamp,
+        members: &[&Member],
+        outbox: &mut Outbox,
+    ) -> Option<DiskOrigin> {
+        if self.origin == DiskOrigin::Unused && self.founder_flag.get() == Some(&false) {
+            self.origin = DiskOrigin::Copy;
         }
-        // After a pause of this process, the witnesses have not had their time.
-        let delay = now.duration_since(self.next_request);
-        if delay > REQUEST_INTERVAL {
-            self.witness_deadline = self.witness_deadline + delay;
+        let peers: BTreeSet<NodeId> =
+            members.iter().flat_map(|member| member.iter_peers()).collect();
+        if now >= self.next_request {
+            self.send_requests(now, &peers, outbox);
         }
-        self.next_request = now + REQUEST_INTERVAL;
-        let peers = self.copy_checks.values().flat_map(CopyCheck::list_awaited_peers);
-        let peers = peers.map(|node| Endpoint { node, role: Role::Lane });
-        let witnesses: BTreeSet<Endpoint> =
-            peers.chain(self.silent_witnesses.iter().copied()).collect();
-        for witness in witnesses {
-            let (nonce, incarnation) = (self.nonce, self.stamp.incarnation);
-            outbox.send_message(witness, NodeMessage::EvidenceRequest { nonce, incarnation });
-        }
-        if now >= self.next_warning && self.is_waiting_for_peers() {
+        let is_finished = match self.origin {
+            DiskOrigin::Lost => true,
+            DiskOrigin::Unused if self.founder_flag.get().is_none() => false,
+            DiskOrigin::Copy if !members.is_empty() => {
+                members.iter().any(|member| self.has_other_majority(member))
+            }
+            DiskOrigin::Same | DiskOrigin::Unused | DiskOrigin::Copy => {
+                let has_all_answers = self.observers.values().all(|&has_answered| has_answered)
+                    && peers.iter().all(|peer| self.peer_answers.contains_key(peer));
+                members.iter().all(|member| self.has_quorum(member))
+                    && (has_all_answers || now >= self.optional_witness_deadline)
+            }
+        };
+        if !is_finished && now >= self.next_warning {
             self.next_warning = now + WARNING_INTERVAL;
-            let peers = self.copy_checks.values().flat_map(CopyCheck::iter_blocking_peers);
-            let node_ids: BTreeSet<u16> = peers.map(|peer| peer.0).collect();
-            tracing::warn!(
-                ?node_ids,
-                "the data directory is new or a copy; waiting for all lane peers"
-            );
+            self.log_obstacle();
         }
+        is_finished.then_some(self.origin)
     }
 
     pub fn handle_evidence(&mut self, source: Endpoint, nonce: u64, evidence: Evidence) {
         if nonce != self.nonce {
             return;
         }
-        self.silent_witnesses.remove(&source);
-        if evidence.record_count > self.stamp.record_count && self.origin != DiskOrigin::Lost {
+        let is_in_place = matches!(self.origin, DiskOrigin::Same | DiskOrigin::Unused)
+            && (self.origin, self.founder_flag.get()) != (DiskOrigin::Unused, Some(&false));
+        if evidence.record_count > self.stamp.record_count && is_in_place {
             let (published_count, record_count) = (evidence.record_count, self.stamp.record_count);
             tracing::warn!(witness = %source.node, published_count, record_count, "the disk is old");
             self.origin = DiskOrigin::Lost;
@@ -146,34 +143,94 @@ impl DiskCheck {
             let known = self.frontiers.entry(lane).or_default();
             *known = frontier.max(*known);
         }
-        for answer in evidence.member_terms {
-            if let Some(copy_check) = self.copy_checks.get_mut(&answer.lane) {
-                copy_check.record_answer(source.node, answer);
-            }
+        if source.role == Role::Lane {
+            self.peer_answers.insert(source.node, evidence.member_terms);
+        } else if let Some(has_answered) = self.observers.get_mut(&source) {
+            *has_answered = true;
         }
     }
 
-    /// Returns the conclusion, once there is one. Requires a call of `poll` at `now`.
-    pub fn get_conclusion(&self, now: Timestamp) -> Option<DiskOrigin> {
-        let has_heard_witnesses = self.silent_witnesses.is_empty() || now >= self.witness_deadline;
-        let is_confirmed = has_heard_witnesses && !self.is_waiting_for_peers();
-        (self.origin == DiskOrigin::Lost || is_confirmed).then_some(self.origin)
+    /// Returns whether the node is known to need a new incarnation.
+    pub fn is_disk_unreliable(&self) -> bool {
+        matches!(self.origin, DiskOrigin::Copy | DiskOrigin::Lost)
     }
 
-    pub fn is_disk_lost(&self) -> bool {
-        self.origin == DiskOrigin::Lost
+    pub fn get_frontier(&self, lane: LaneId) -> LogEnd {
+        self.frontiers.get(&lane).copied().unwrap_or_default()
     }
 
-    pub fn get_lane_evidence(&self, lane: LaneId) -> LaneEvidence {
-        // A new incarnation has promised nothing, so it has no term to move past.
-        let copy_check = self.copy_checks.get(&lane).filter(|_| !self.is_disk_lost());
-        LaneEvidence {
-            frontier: self.frontiers.get(&lane).copied().unwrap_or_default(),
-            peer_term: copy_check.and_then(CopyCheck::get_peer_term).unwrap_or_default(),
+    /// Peers are asked again, since their standing changes.
+    fn send_requests(&mut self, now: Timestamp, peers: &BTreeSet<NodeId>, outbox: &mut Outbox) {
+        // After a pause of this process, the witnesses have not had their time.
+        let delay = now.duration_since(self.next_request);
+        if delay > REQUEST_INTERVAL {
+            self.optional_witness_deadline = self.optional_witness_deadline + delay;
+        }
+        self.next_request = now + REQUEST_INTERVAL;
+        let peers = peers.iter().map(|&node| Endpoint { node, role: Role::Lane });
+        let observers = self.observers.iter().filter(|(_, has_answered)| !**has_answered);
+        for witness in peers.chain(observers.map(|(&observer, _)| observer)) {
+            let (nonce, incarnation) = (self.nonce, self.stamp.incarnation);
+            outbox.send_message(witness, NodeMessage::EvidenceRequest { nonce, incarnation });
         }
     }
 
-    fn is_waiting_for_peers(&self) -> bool {
-        self.copy_checks.values().any(|copy_check| copy_check.get_peer_term().is_none())
+    fn iter_answers(&self, lane: LaneId) -> impl Iterator<Item = (NodeId, &MemberEvidence)> {
+        self.peer_answers.iter().filter_map(move |(&node, answers)| {
+            Some((node, answers.iter().find(|answer| answer.lane == lane)?))
+        })
     }
+
+    /// Returns whether the peers that vote already are a majority of the voters in one of their logs.
+    fn has_other_majority(&self, member: &Member) -> bool {
+        let answers = self.iter_answers(member.get_lane());
+        let voters: BTreeMap<_, _> =
+            answers.filter(|(_, answer)| answer.standing == Standing::CheckedVoter).collect();
+        let is_voting = |node: &NodeId| voters.contains_key(node);
+        voters.values().any(|answer| is_node_majority(answer.voter_nodes.iter(), is_voting))
+    }
+
+    /// Returns whether `member` has heard enough witnesses to vote. A lane that runs without it, or
+    /// has held no election, depends on nothing that it may have forgotten. Otherwise it needs the
+    /// processes without which nothing is delivered: a majority of the lane, an aggregator and a replica.
+    fn has_quorum(&self, member: &Member) -> bool {
+        let (lane, own_node) = (member.get_lane(), member.get_id().node);
+        let has_answered = |node: &NodeId| {
+            *node == own_node || self.iter_answers(lane).any(|(peer, _)| peer == *node)
+        };
+        let voter_nodes = member.get_log().get_voters().iter().map(|voter| &voter.node);
+        let has_lane_majority = is_node_majority(voter_nodes, has_answered)
+            || is_node_majority(member.get_members().iter(), has_answered);
+        let terms = self.iter_answers(lane).map(|(_, answer)| answer.term);
+        let is_new_lane = terms.chain([member.get_term()]).all(|term| term == Term::default());
+        let has_observers = [Role::Aggregator, Role::Replica].into_iter().all(|role| {
+            let mut observers = self.observers.iter().filter(|(observer, _)| observer.role == role);
+            observers.clone().next().is_none() || observers.any(|(_, &has_answered)| has_answered)
+        });
+        self.has_other_majority(member) || (has_lane_majority && (is_new_lane || has_observers))
+    }
+
+    fn log_obstacle(&self) {
+        let lane_peers = Vec::from_iter(self.peer_answers.keys().map(|node| node.0));
+        if self.origin == DiskOrigin::Copy {
+            tracing::error!(
+                ?lane_peers,
+                "the data directory is a copy, or an unused one of a cluster that has run, and its \
+                 lanes have no majority without it; to continue from a backup, run `lanecast restore`"
+            );
+        } else {
+            tracing::warn!(
+                ?lane_peers,
+                "waiting for answers from a majority of each lane, an aggregator and a replica"
+            );
+        }
+    }
+}
+
+fn is_node_majority<'a>(
+    nodes: impl ExactSizeIterator<Item = &'a NodeId>,
+    is_counted: impl Fn(&NodeId) -> bool,
+) -> bool {
+    let node_count = nodes.len();
+    nodes.filter(|node| is_counted(node)).count() > node_count / 2
 }

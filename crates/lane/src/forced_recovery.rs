@@ -6,12 +6,19 @@
 
 use lanecast_protocol::{
     Batch, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, LogPoint, MemberStatus, NodeId,
-    RoleStatus, Round, Standing, WalRecord,
+    RoleStatus, Round, Standing, Term, WalRecord,
 };
 
 use crate::LaneRecovery;
-use crate::consensus::{Log, Member, skip_elections};
+use crate::consensus::{Log, Member};
 use crate::disk_check::DiskOrigin;
+
+/// How far the survivor moves past the known terms, and so past those that only lost voters reached.
+const SKIPPED_ELECTION_COUNT: u32 = 1000;
+
+fn skip_elections(term: Term, owner: NodeId) -> Term {
+    (0..SKIPPED_ELECTION_COUNT).fold(term, |term, _| term.advance_to_owner(owner))
+}
 
 /// What the nodes of a cluster know, apart from the survivor's own log.
 #[derive(Debug, Default)]

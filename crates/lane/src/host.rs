@@ -81,7 +81,7 @@ impl LaneHost {
     ) -> LaneHost {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let stamp = recovery.stamp;
-        let disk_check = DiskCheck::new(&config, node, &recovery, random.random(), now);
+        let disk_check = DiskCheck::new(&recovery, random.random(), now);
         // After a restart of the whole cluster, only the logs know how far the clock had run.
         let rounds = recovery.iter_members().map(|member| member.get_log().get_last().round);
         let clock_sync = ClockSync::new(&config, node, rounds.max().unwrap_or_default(), now);

@@ -7,7 +7,7 @@ mod output;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, ConsensusMessage, Entry, IdTime, Incarnation, LaneCheckpoint, LogIndex,
+    ClusterConfig, ConsensusMessage, Entry, IdTime, Incarnation, LaneCheckpoint, LogEnd, LogIndex,
     MarkReport, MemberId, MemberMeasurements, MemberStatus, NodeId, Readiness, Round, Standing,
     Term, Timestamp,
 };
@@ -15,7 +15,6 @@ use lanecast_protocol::{
 use self::leadership::Leadership;
 pub use self::membership::configure_member;
 use crate::consensus::{Member, MemberOutput};
-use crate::disk_check::LaneEvidence;
 use crate::effects::{Consumer, Effects, WriteToken};
 use crate::id_backfill::IdBackfill;
 use crate::id_tracker::IdTracker;
@@ -149,11 +148,10 @@ impl Lane {
         config: &ClusterConfig,
         now: Timestamp,
         incarnation: Incarnation,
-        evidence: LaneEvidence,
+        frontier: LogEnd,
     ) {
         self.member.set_incarnation(incarnation);
-        self.member.raise_vote_floor(evidence.frontier);
-        self.member.confirm_copied_disk(evidence.peer_term, &mut self.output);
+        self.member.raise_vote_floor(frontier);
         self.liveness = Liveness::new(config, &self.member, now);
     }
 

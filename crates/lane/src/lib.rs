@@ -33,6 +33,7 @@ mod sync_times;
 mod tick_schedule;
 mod transfer_command;
 
+pub use disk_check::FounderFlag;
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
 pub use forced_recovery::{ClusterEvidence, Conflict, RecoveryPlan};
 pub use host::LaneHost;

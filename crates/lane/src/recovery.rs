@@ -1,14 +1,14 @@
 //! Rebuilds a node's members from its write-ahead log.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use lanecast_protocol::{
-    ClusterConfig, DiskStamp, Entry, LaneCheckpoint, LaneId, LogIndex, NodeId, WalRecord,
+    ClusterConfig, DiskStamp, Entry, LaneCheckpoint, LaneId, LogIndex, NodeId, Term, WalRecord,
 };
 
 use crate::consensus::Member;
-use crate::disk_check::DiskOrigin;
+use crate::disk_check::{DiskOrigin, FounderFlag};
 use crate::id_command::IdCommand;
 use crate::id_tracker::IdTracker;
 use crate::lane::configure_member;
@@ -32,6 +32,8 @@ pub struct LaneRecovery {
     pub(crate) stamp: DiskStamp,
     pub(crate) directory: DirectoryState,
     recorded_fingerprint: Option<u64>,
+    founder_flag: FounderFlag,
+    forgotten_terms: BTreeMap<LaneId, Term>,
     /// The lanes whose ID index ends before their checkpoint.
     unindexed_lanes: BTreeSet<LaneId>,
 }
@@ -62,6 +64,8 @@ impl LaneRecovery {
             stamp,
             directory,
             recorded_fingerprint: None,
+            founder_flag: FounderFlag::default(),
+            forgotten_terms: BTreeMap::new(),
             unindexed_lanes: BTreeSet::new(),
         }
     }
@@ -70,9 +74,11 @@ impl LaneRecovery {
     /// their completions.
     pub fn restore_record(&mut self, record: WalRecord, id_commands: &mut Vec<IdCommand>) {
         let lane = match record {
-            WalRecord::Term { lane, .. }
-            | WalRecord::ForgottenTerm { lane, .. }
-            | WalRecord::LaneNonce { lane, .. } => lane,
+            WalRecord::Term { lane, .. } | WalRecord::LaneNonce { lane, .. } => lane,
+            WalRecord::ForgottenTerm { lane, term } => {
+                self.forgotten_terms.insert(lane, term);
+                lane
+            }
             WalRecord::Entry(ref entry) => entry.lane,
             WalRecord::Checkpoint(ref checkpoint) => checkpoint.lane,
             WalRecord::Identity { incarnation, directory_fingerprint } => {
@@ -136,11 +142,44 @@ impl LaneRecovery {
         self.hosted_lanes.iter().map(|lane| &self.lanes[lane.to_index()].0)
     }
 
+    pub fn get_directory(&self) -> DirectoryState {
+        self.directory
+    }
+
+    /// Returns the flag that the node must set once it knows its generation.
+    pub fn get_founder_flag(&self) -> FounderFlag {
+        self.founder_flag.clone()
+    }
+
+    /// Returns the fingerprint of the directory in which the node last ran, if it has run.
+    pub fn get_recorded_fingerprint(&self) -> Option<u64> {
+        self.recorded_fingerprint
+    }
+
+    /// States that the recorded fingerprint, although it differs, is of this directory.
+    pub fn accept_recorded_fingerprint(&mut self) {
+        self.recorded_fingerprint = Some(self.directory.fingerprint);
+    }
+
+    /// Returns the record after which this directory counts as the one in which the node last ran.
+    pub fn build_identity_record(&self) -> WalRecord {
+        let (incarnation, directory_fingerprint) =
+            (self.stamp.incarnation, self.directory.fingerprint);
+        WalRecord::Identity { incarnation, directory_fingerprint }
+    }
+
     pub(crate) fn get_disk_origin(&self) -> DiskOrigin {
+        let may_lack_entries = self.iter_members().any(|member| {
+            let forgotten_term = self.forgotten_terms.get(&member.get_lane());
+            member.is_voter() && forgotten_term >= Some(&member.get_log().get_last().term)
+        });
         match self.recorded_fingerprint {
-            Some(fingerprint) if fingerprint == self.directory.fingerprint => DiskOrigin::Same,
+            Some(fingerprint) if fingerprint == self.directory.fingerprint && !may_lack_entries => {
+                DiskOrigin::Same
+            }
+            Some(_) => DiskOrigin::Copy,
             None if self.directory.is_replacement => DiskOrigin::Lost,
-            _ => DiskOrigin::Unconfirmed,
+            None => DiskOrigin::Unused,
         }
     }
 }

@@ -48,6 +48,8 @@ enum Command {
     /// Move lane members to other nodes, or recover lanes that have lost their majority.
     #[command(subcommand)]
     Lane(commands::operator::lane::Command),
+    /// Continue the whole cluster from a backup, in a new epoch.
+    Restore(commands::operator::restore::Arguments),
     /// Run a cluster on this machine.
     Local(commands::local::Arguments),
     /// Submit postings from a file or standard input.
@@ -92,6 +94,7 @@ fn main() -> ExitCode {
         Command::Certificate(command) => commands::operator::certificate::run_command(command),
         Command::Lane(command) => commands::operator::lane::run_command(command),
         Command::Authority(command) => commands::operator::authority::run_command(command),
+        Command::Restore(arguments) => commands::operator::restore::run_command(arguments),
         Command::Local(arguments) => commands::local::run_command(arguments),
         Command::Submit(arguments) => commands::submit::run_command(arguments),
         Command::Tail(arguments) => commands::tail::run_command(arguments),

@@ -378,7 +378,7 @@ const SIMULATION: &[Configuration] = &[
         member_count: 5,
         budget: Budget { wipes: 1, promotion_steps: 2, ..RANDOM_OLD_DISK.budget },
         second_faulty_disk: Some(NodeId(0)),
-        expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk, NonVoterExcused],
+        expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk],
         ..RANDOM_OLD_DISK
     },
 ];

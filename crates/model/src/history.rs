@@ -62,10 +62,8 @@ pub enum Event {
     PromotionInterrupted,
     /// An incarnation restarts after its removal has committed.
     RemovedIncarnationReturned,
-    /// An entry of a new term commits after an old copy of a disk has been confirmed.
+    /// An entry commits after a node has restarted from an old copy.
     CommitAfterOldDisk,
-    /// The check of an old copy ended while a peer was not a voter.
-    NonVoterExcused,
     /// A checkpoint replaces a member's log.
     CheckpointInstalled,
     /// That log conflicted with the checkpoint.

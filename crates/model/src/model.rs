@@ -1,7 +1,6 @@
 //! The actions and properties, and the entry point that checks one configuration.
 
-use lanecast_lane::consensus::CopyCheck;
-use lanecast_protocol::{Incarnation, NodeId, Standing, Term};
+use lanecast_protocol::{Incarnation, NodeId, Term};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::chooser::ProgressChooser;
@@ -16,10 +15,8 @@ pub enum Action {
     Step(NodeId, Input),
     /// The node restarts from its other disk, as the incarnation that is recorded there.
     SwapDisk(NodeId),
-    /// The node restarts from a copy of its disk that was made in the initial state.
+    /// The node restarts from a copy of its disk that was made in the initial state, as a new incarnation.
     RestoreCopy(NodeId),
-    /// The second node tells the first one its term.
-    AnswerCheck(NodeId, NodeId),
 }
 
 /// The outcome of a search.
@@ -99,12 +96,6 @@ impl Model for Configuration {
         }
         for id in self.iter_nodes() {
             let has_faulty_disk = self.faulty_disk == Some(id);
-            if let (true, DiskState::Confirming(check)) = (has_faulty_disk, &state.disk) {
-                let peers = check.list_awaited_peers().into_iter();
-                let peers = peers.filter(|&peer| add_answer(state, check, peer) != *check);
-                actions.extend(peers.map(|peer| Action::AnswerCheck(id, peer)));
-                continue;
-            }
             self.list_inputs(state, id, |input| actions.push(Action::Step(id, input)));
             if has_faulty_disk && matches!(state.disk, DiskState::HasSpare(_)) {
                 actions.extend([Action::SwapDisk(id), Action::RestoreCopy(id)]);
@@ -128,10 +119,9 @@ impl Model for Configuration {
             }
             Action::RestoreCopy(id) => {
                 swap_disk(&mut next, id);
-                let founders: Vec<_> = (0..self.member_count).map(NodeId).collect();
-                next.disk = DiskState::Confirming(CopyCheck::new(id, &founders));
+                next.disk = DiskState::Copied;
+                self.apply_input(&mut next, id, &Input::Renew(Incarnation(u64::MAX - 1)));
             }
-            Action::AnswerCheck(id, peer) => self.answer_check(&mut next, id, peer),
         }
         Some(next)
     }
@@ -167,7 +157,6 @@ impl Model for Configuration {
             PromotionInterrupted,
             RemovedIncarnationReturned,
             CommitAfterOldDisk,
-            NonVoterExcused,
             CheckpointInstalled,
             CheckpointOverwroteEntry,
             InstalledMemberElected,
@@ -251,19 +240,6 @@ impl Configuration {
         state.network = network;
     }
 
-    fn answer_check(&self, next: &mut State, id: NodeId, peer: NodeId) {
-        let DiskState::Confirming(check) = &next.disk else { return };
-        let check = add_answer(next, check, peer);
-        if let Some(term) = check.get_peer_term() {
-            let has_non_voter = next.nodes.iter().any(|node| !node.member.is_voter());
-            next.events.insert_if(Event::NonVoterExcused, has_non_voter);
-            next.disk = DiskState::Confirmed(term);
-            self.apply_input(next, id, &Input::Confirm(term));
-        } else {
-            next.disk = DiskState::Confirming(check);
-        }
-    }
-
     /// Completes all writes and delivers all messages, until that changes nothing.
     fn run_until_quiescent(&self, state: &mut State) {
         loop {
@@ -282,13 +258,6 @@ impl Configuration {
     }
 }
 
-/// Returns `check` after `peer` has answered it in `state`.
-fn add_answer(state: &State, check: &CopyCheck, peer: NodeId) -> CopyCheck {
-    let (member, mut check) = (&state.get_node(peer).member, check.clone());
-    check.record_answer(peer, member.build_evidence(Standing::CheckedVoter));
-    check
-}
-
 fn swap_disk(state: &mut State, id: NodeId) {
     let current = DiskState::HasSpare(Hashed::new(state.get_node(id).copy_disk()));
     if let DiskState::HasSpare(spare) = std::mem::replace(&mut state.disk, current) {
@@ -302,9 +271,8 @@ impl Budget {
         let remaining = match action {
             Action::SwapDisk(_) => &mut self.disk_swaps,
             Action::RestoreCopy(_) => &mut self.old_copies,
-            Action::AnswerCheck(..) => return Some(self),
             Action::Step(_, input) => match input {
-                Input::Deliver(_) | Input::Sync | Input::Confirm(_) => return Some(self),
+                Input::Deliver(_) | Input::Sync | Input::Renew(_) => return Some(self),
                 Input::AppendBatch => &mut self.batches,
                 Input::Promote(_) => &mut self.promotion_steps,
                 Input::SetMembers(_) => &mut self.revisions,

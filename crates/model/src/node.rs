@@ -57,8 +57,8 @@ pub enum Input {
     Restart(usize),
     /// Restarts with an empty disk as this incarnation.
     Wipe(Incarnation),
-    /// Ends the check of a copied disk, with the highest term of the peers.
-    Confirm(Term),
+    /// Ends the check of a copied disk, which makes the node this incarnation.
+    Renew(Incarnation),
 }
 
 #[derive(Clone, Hash)]
@@ -189,10 +189,7 @@ impl Node {
         let commit_index = self.member.get_log().get_commit_index();
         self.call_member(input, &mut output, effects);
         self.drain_output(output, commit_index, effects);
-        // A confirmation counts once it is synced; until then a restart repeats the check.
-        let is_immediate =
-            !self.options.has_asynchronous_sync || matches!(input, Input::Confirm(_));
-        if is_immediate && !self.writes.is_empty() {
+        if !self.options.has_asynchronous_sync && !self.writes.is_empty() {
             self.handle_input(&Input::Sync, effects);
         }
         let synced_log = &self.log[..self.member.get_log().get_synced_index().0 as usize];
@@ -242,7 +239,10 @@ impl Node {
                 durable.set_incarnation(incarnation);
                 *self = Node::from_empty_disk(durable, self.options);
             }
-            Input::Confirm(term) => self.member.confirm_copied_disk(term, output),
+            Input::Renew(incarnation) => {
+                self.durable.set_incarnation(incarnation);
+                self.member.set_incarnation(incarnation);
+            }
         }
         let term = self.member.get_term();
         let has_entry = output.records.iter().any(|record| matches!(record, WalRecord::Entry(_)));

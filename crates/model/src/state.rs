@@ -3,7 +3,6 @@
 //! The network is the set of all messages ever sent. Any of them may be delivered at any time, any
 //! number of times, or never, which covers loss, duplication, reordering and partitions.
 
-use lanecast_lane::consensus::CopyCheck;
 use lanecast_protocol::{ConsensusMessage, NodeId, Term};
 
 use crate::configuration::{Budget, Configuration};
@@ -18,10 +17,8 @@ pub enum DiskState {
     Intact,
     /// The node has another disk, as which it can restart.
     HasSpare(Hashed<Node>),
-    /// The node has restarted from an old copy, and handles nothing until this check ends.
-    Confirming(CopyCheck),
-    /// The peers' highest term was this one.
-    Confirmed(Term),
+    /// The node has restarted from an old copy.
+    Copied,
 }
 
 #[derive(Clone, PartialEq, Hash)]
@@ -128,8 +125,7 @@ impl State {
         events.insert_if(Event::PromotionCompleted, is_complete);
         events.insert_if(Event::MoveCompleted, is_complete && move_count > 0);
         events.insert_if(Event::SecondMoveCompleted, is_complete && move_count > 1);
-        let is_after_copy = matches!(self.disk, DiskState::Confirmed(term) if commit_term > term);
-        events.insert_if(Event::CommitAfterOldDisk, is_after_copy);
+        events.insert_if(Event::CommitAfterOldDisk, self.disk == DiskState::Copied);
     }
 
     /// The history always ends with an entry that was committed in its own term.

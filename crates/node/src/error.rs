@@ -24,6 +24,16 @@ pub enum NodeError {
     },
     #[error("the ID index lacks the IDs of lane {lane} through index={index}, which is trimmed")]
     IdsLost { lane: LaneId, index: LogIndex },
+    #[error(
+        "the data directory is from before the last restore in the cluster file; run `lanecast \
+         restore` if it is part of the backup that is being restored, and otherwise empty it"
+    )]
+    UnrestoredData,
+    #[error(
+        "the data directory is from a restore with generation_id={generation_id}, which the cluster \
+         file does not list; install the current file"
+    )]
+    UnlistedRestore { generation_id: u64 },
     #[error("thread {0:?} panicked")]
     ThreadPanicked(&'static str),
     #[error("cannot create a thread, runtime or timer")]

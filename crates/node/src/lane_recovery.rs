@@ -97,6 +97,11 @@ where
     let mut recovery =
         LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
     let mut storage = replay_log(directory, options, id_store, &mut recovery)?;
+    if let Some(fingerprint) = recovery.get_recorded_fingerprint()
+        && storage.directory.has_legacy_fingerprint(fingerprint)?
+    {
+        recovery.accept_recorded_fingerprint();
+    }
     for lane in Vec::from_iter(recovery.iter_members().map(|member| member.get_lane())) {
         let has_peers = config.lanes[lane.to_index()].members.len() > 1;
         finish_lane(lane, has_peers, &mut storage, &options.hasher, &mut recovery)?;

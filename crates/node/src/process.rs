@@ -13,15 +13,17 @@ use lanecast_lane::LaneHost;
 use lanecast_merge::Aggregator;
 use lanecast_metrics::Monitor;
 use lanecast_protocol::{ClusterConfig, Outbox, Role};
-use lanecast_storage::disk::sync_tree;
+use lanecast_storage::GenerationFile;
+use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_transport::{
     BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, Reloader, SetupError, bind_listener,
-    read_clock,
+    discover_generation, read_clock,
 };
 
 use crate::lane_workers::{DiskIdStore, StorageWorkers};
 use crate::{
-    NodeError, RoleRunner, StorageOptions, drive_role, open_replica_directory, recover_lanes,
+    NodeData, NodeError, NodeGeneration, RoleRunner, StorageOptions, drive_role,
+    open_replica_directory, recover_lanes,
 };
 
 /// A frame from one of a gateway's hundreds of clients must not cost a wake-up; see
@@ -116,7 +118,20 @@ pub fn run_roles(
         .then(|| open_replica_directory(&config, &node, &options.data_directory))
         .transpose()?;
     let listen_address = options.listen_address.as_deref();
-    let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address)?;
+    let data = (lane_state.is_some() || is_replica_only).then(|| NodeData {
+        generation_file: GenerationFile::new(Arc::new(SystemDisk), &options.data_directory),
+        lane_recovery: lane_state.as_ref().map(|((_, recovery), _)| recovery),
+        has_replica_files: options.data_directory.join("replica").exists(),
+    });
+    let mut generation = NodeGeneration::open(&config, data)?;
+    let state = generation.get_state().clone();
+    let mut network =
+        NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address, state)?;
+    let view = network.watch_view();
+    threads.spawn_thread("discovery", move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        runtime.block_on(discover_generation(view, |found| generation.adopt_generation(found)))
+    })?;
     let reloader = Reloader::new(
         &network,
         options.cluster_path.clone(),

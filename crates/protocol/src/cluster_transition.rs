@@ -19,6 +19,8 @@ impl ClusterConfig {
             "round_ms and the fixed keys of lanes cannot change".to_owned()
         } else if !next.restores.starts_with(&self.restores) {
             format!("restores lacks or changes an entry up to epoch={}", self.get_epoch())
+        } else if next.get_restored_generation_id() != self.get_restored_generation_id() {
+            "the restore of a backup needs a restart of every node".to_owned()
         } else if next.regions != self.regions {
             format!("regions={:?} differs from {:?}", next.regions, self.regions)
         } else if let Some(node) = changed_node {

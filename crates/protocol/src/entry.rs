@@ -152,7 +152,8 @@ pub enum WalRecord {
     Term { lane: LaneId, term: Term },
     /// Replaces the entries of `entry.lane` from `entry.index` on. It leaves no gap.
     Entry(Entry),
-    /// The member of `lane` may have forgotten entries that it confirmed in `term` or earlier.
+    /// The member of `lane` may have forgotten entries that it confirmed in `term` or earlier. No
+    /// node writes this record; one that has it counts as a copy unless its log has a later term.
     ForgottenTerm { lane: LaneId, term: Term },
     /// From here on the node is `incarnation`, and its data directory has this fingerprint.
     Identity { incarnation: Incarnation, directory_fingerprint: u64 },

@@ -11,6 +11,7 @@ mod codec;
 mod entry;
 mod failure_detector;
 mod fan_out;
+mod generation;
 mod id_key;
 mod id_query;
 mod id_time;
@@ -45,6 +46,7 @@ pub use codec::{DecodeError, Message, decode_message, encode_message, encode_to_
 pub use entry::*;
 pub use failure_detector::{AdaptiveTimeout, DetectorClock};
 pub use fan_out::{FanOutPlan, FeedRoutes, ForwarderStatus, list_standby_peers};
+pub use generation::{Generation, GenerationState};
 pub use id_key::{IdHasher, IdKey, IdRecord, PayloadHash};
 pub use id_query::*;
 pub use id_time::{IdHour, IdTime};

@@ -176,15 +176,15 @@ pub struct Evidence {
     pub member_terms: Vec<MemberEvidence>,
 }
 
-/// How far a member's term can be relied on, in ascending order.
+/// Whether a member votes, in ascending order.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub enum Standing {
-    /// The member is not a voter according to its own log, or has found its disk to be old.
+    /// The member is not a voter according to its own log, or its disk is old or a copy.
     #[default]
     NonVoter,
-    /// The member is a voter according to its own log, which may be an old copy.
+    /// The member is a voter according to its own log, and its disk check has not finished.
     UncheckedVoter,
     /// The member is a voter according to its own log, and has finished its disk check.
     CheckedVoter,
@@ -232,9 +232,8 @@ pub enum ConsensusMessage {
     /// From the owner of `term`.
     VoteRequest { term: Term, commit_index: LogIndex, last: EntryId },
     /// To the owner of `term`: the sender has synced `term` and its log, of which `tail` is a
-    /// suffix. The vote counts only for a log that reaches `required`; and only in a unanimous
-    /// election, unless that log ends after `forgotten_term`.
-    Vote { term: Term, required: LogEnd, forgotten_term: Option<Term>, tail: Vec<Entry> },
+    /// suffix. The vote counts only for a log that reaches `required`.
+    Vote { term: Term, required: LogEnd, tail: Vec<Entry> },
     /// From the preferred leader, once it has been a healthy follower for a while.
     TransferRequest { term: Term },
     /// From the leader, in place of appends that it has trimmed: its log continues after `checkpoint`.

@@ -11,6 +11,8 @@ pub struct Restore {
     pub epoch: u64,
     /// From this position on, the order may differ from that of the previous epoch.
     pub first_position: Position,
+    /// The random ID of the [`crate::Generation`] that starts with the restore of a backup.
+    pub generation_id: Option<u64>,
 }
 
 impl ClusterConfig {

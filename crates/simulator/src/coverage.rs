@@ -43,8 +43,6 @@ define_rare_states! {
     UnsyncedWriteSurvived,
     /// A node became a new incarnation because a witness had seen more than its disk holds.
     OldDiskDetected,
-    /// A node kept its incarnation in a copied directory.
-    CopiedDiskConfirmed,
     /// Recovery replaced an empty or damaged directory.
     DirectoryReplaced,
     /// A process stopped because of an error.

@@ -51,6 +51,8 @@ pub struct Envelope {
     pub source: Endpoint,
     pub destination: Endpoint,
     pub message: NodeMessage,
+    /// That of the sender. A process of another generation refuses the message.
+    pub generation_id: u64,
 }
 
 /// A filter's decision on one message.

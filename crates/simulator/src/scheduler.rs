@@ -20,6 +20,11 @@ pub enum Event {
     },
     RoleTimer(Endpoint),
     DiskWork(NodeId),
+    /// A process asks for its generation again, unless it has ended.
+    Discovery {
+        node: NodeId,
+        start_count: u32,
+    },
     /// A process restarts itself, unless another one has been started since.
     Restart {
         node: NodeId,

@@ -12,6 +12,7 @@ use lanecast_protocol::{ClusterConfig, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{DirectoryLock, Disk, SystemDisk, read_file, write_file_atomically};
+use crate::generation_file;
 use crate::wal::{self, WalError};
 
 const FORMAT_VERSION: u32 = 1;
@@ -211,10 +212,22 @@ impl DataDirectory {
         &self.path
     }
 
-    /// Returns a value that differs between this directory and any copy of it.
+    /// Returns a value that differs between this directory and any copy of it. A copy by hard links
+    /// shares the identity file, but not the directory of the log.
     pub fn get_fingerprint(&self) -> Result<u64, DataDirectoryError> {
+        let get_fingerprint = |name| {
+            let path = self.path.join(name);
+            self.disk.get_fingerprint(&path).map_err(|error| build_io_error(&path, error))
+        };
+        Ok(get_fingerprint(IDENTITY_FILE_NAME)?
+            ^ get_fingerprint(wal::DIRECTORY_NAME)?.rotate_left(1))
+    }
+
+    /// Returns whether `fingerprint` is one that commit bdfa868 took of this directory.
+    pub fn has_legacy_fingerprint(&self, fingerprint: u64) -> Result<bool, DataDirectoryError> {
         let path = self.path.join(IDENTITY_FILE_NAME);
-        self.disk.get_fingerprint(&path).map_err(|error| build_io_error(&path, error))
+        (self.disk.has_legacy_fingerprint(&path, fingerprint))
+            .map_err(|error| build_io_error(&path, error))
     }
 
     /// Returns the bytes that can still be written.
@@ -224,7 +237,8 @@ impl DataDirectory {
 }
 
 fn is_unrelated_to_lanes(name: &str) -> bool {
-    matches!(name, "lost+found" | "replica") || name.starts_with(DAMAGED_PREFIX)
+    matches!(name, "lost+found" | "replica" | generation_file::FILE_NAME | "generation.tmp")
+        || name.starts_with(DAMAGED_PREFIX)
 }
 
 fn build_io_error(path: &Path, error: io::Error) -> DataDirectoryError {

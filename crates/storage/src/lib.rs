@@ -2,11 +2,13 @@
 
 mod data_directory;
 pub mod disk;
+mod generation_file;
 mod id_index;
 mod wal;
 
 pub use data_directory::{
     DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
 };
+pub use generation_file::{GenerationFile, StoredGeneration};
 pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer};
 pub use wal::{Wal, WalError, WalMaintainer, WalOptions, WalReader};

@@ -6,7 +6,9 @@
 use std::error::Error;
 use std::net::TcpListener;
 
-use lanecast_protocol::{Batch, ClientId, Endpoint, NodeMessage, Outbox, Role, Transaction};
+use lanecast_protocol::{
+    Batch, ClientId, Endpoint, Generation, GenerationState, NodeMessage, Outbox, Role, Transaction,
+};
 use lanecast_transport::{
     Bus, ClusterDirectory, InitOptions, NodeCredentials, NodeNetwork, initialize_cluster,
 };
@@ -37,7 +39,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let config = initialize_cluster(&directory, &options)?;
     let node = &config.nodes[0];
     let credentials = NodeCredentials::load(directory.get_node_credentials_path(&node.name))?;
-    let mut network = NodeNetwork::bind(config.clone(), node.id, &credentials, None)?;
+    let mut network = NodeNetwork::bind(
+        config.clone(),
+        node.id,
+        &credentials,
+        None,
+        GenerationState::Known(Generation::UNRECORDED),
+    )?;
     let mut sender = Bus::start(network.take_bus_handle(Role::Gateway));
     let mut receiver = Bus::start(network.take_bus_handle(Role::Lane));
     let destination = Endpoint { node: node.id, role: Role::Lane };

@@ -68,6 +68,10 @@ impl Claim {
             (Source::Node(role, channel), _) => {
                 return Ok(Peer::Node { source: self.authorize_role(role, config)?, channel });
             }
+            (Source::Discovery(role), _) => {
+                let source = self.authorize_role(role, config)?;
+                return Ok(Peer::Node { source, channel: Channel::Control });
+            }
             (Source::Delegate { client_id, home_region, serial }, _) => {
                 self.authorize_role(Role::Http, config)?;
                 ClientCertificate { identity: ClientIdentity { client_id, home_region }, serial }

@@ -107,6 +107,7 @@ impl Connector {
         let dialer = Dialer {
             config,
             layout_hash: *layout_hash,
+            generation_id: config.get_restored_generation_id(),
             tls_config,
             source_name: &format!("client-{client_id}"),
             source_region: &home_region,

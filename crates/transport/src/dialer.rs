@@ -27,6 +27,7 @@ const PROXY_REPLY_BYTES_MAX: usize = 4096;
 pub(crate) struct Dialer<'a> {
     pub config: &'a ClusterConfig,
     pub layout_hash: u64,
+    pub generation_id: Option<u64>,
     pub tls_config: Arc<ClientConfig>,
     pub source_name: &'a str,
     pub source_region: &'a str,
@@ -56,6 +57,7 @@ impl Dialer<'_> {
             layout_hash: Some(self.layout_hash),
             target_role: target.role,
             source,
+            generation_id: self.generation_id,
         };
         let round_trip = self.config.get_round_trip(self.source_region, &node.region);
         let extension = TIMEOUT_ROUND_TRIP_COUNT * round_trip;
@@ -104,9 +106,9 @@ impl Dialer<'_> {
         connection.flush_queue(&mut queue).await?;
         let frame = poll_fn(|context| connection.poll_frame(context)).await?;
         match decode_message(&frame.ok_or(ReadError::Truncated)?).map_err(ReadError::from)? {
-            reply @ (HelloReply::Accepted | HelloReply::Report { .. }) => {
-                Ok(DialedConnection { connection, certificate, reply })
-            }
+            reply @ (HelloReply::Accepted
+            | HelloReply::Report { .. }
+            | HelloReply::Generation(_)) => Ok(DialedConnection { connection, certificate, reply }),
             HelloReply::Suspended(cause) => Err(ConnectError::Suspended(cause)),
             HelloReply::Rejected(cause) => Err(ConnectError::Rejected(cause)),
             HelloReply::Revoked(cause) => Err(ConnectError::Revoked(cause)),

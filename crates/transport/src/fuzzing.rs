@@ -78,6 +78,7 @@ pub fn build_hello_seeds(config: &ClusterConfig) -> Vec<Vec<u8>> {
         layout_hash: Some(config.compute_layout_hash()),
         target_role: Role::Gateway,
         source,
+        generation_id: None,
     };
     let delegate = Source::Delegate {
         client_id: ClientId::OPERATOR,

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use lanecast_protocol::limits::WIRE_VERSION;
 use lanecast_protocol::{
-    CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, Message, NodeConfig, Role,
-    decode_message,
+    CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, GenerationState, Message,
+    NodeConfig, Role, decode_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub(crate) struct Hello {
     pub layout_hash: Option<u64>,
     pub target_role: Role,
     pub source: Source,
+    /// Of a link: that of its node. Otherwise that of the last restore in the dialer's cluster file.
+    pub generation_id: Option<u64>,
 }
 
 /// In which capacity a peer dials.
@@ -35,6 +37,8 @@ pub(crate) enum Source {
     },
     /// The operator, which asks for [`HelloReply::Report`] and opens no session.
     Probe,
+    /// A node with this role, which asks for [`HelloReply::Generation`] and opens no link.
+    Discovery(Role),
 }
 
 /// The encoding of its refusals is the same in every version.
@@ -50,6 +54,7 @@ pub(crate) enum HelloReply {
     },
     /// The dialer's certificate, or that of the client for which it acts, is revoked.
     Revoked(String),
+    Generation(GenerationState),
 }
 
 impl Message for Hello {}
@@ -83,11 +88,35 @@ pub(crate) fn verify_hello(
                  the cluster files have different lanes or round_ms"
             ));
         }
-        (None, Source::Node(..)) => return Err("the hello of a node has no layout_hash".to_owned()),
+        (None, Source::Node(..) | Source::Discovery(_)) => {
+            return Err("the hello of a node has no layout_hash".to_owned());
+        }
         _ => {}
     }
     if hello.source != Source::Probe && !node.roles.contains(&hello.target_role) {
         return Err(format!("{name} does not have target_role={}", hello.target_role));
     }
+    if let Some(id) = hello.generation_id.filter(|_| !matches!(hello.source, Source::Node(..)))
+        && config.restores.iter().all(|restore| restore.generation_id != Some(id))
+    {
+        return Err(format!("{name} is a process from before the restore with generation_id={id}"));
+    }
     Ok(hello)
+}
+
+/// Checks that the dialer of a link has `expected_id`, which is the generation of `node`.
+pub(crate) fn verify_generation(
+    generation_id: Option<u64>,
+    expected_id: u64,
+    node: &NodeConfig,
+) -> Result<(), String> {
+    match generation_id {
+        Some(id) if id == expected_id => Ok(()),
+        Some(id) => Err(format!(
+            "{} belongs to another generation of the cluster: it has generation_id={expected_id}, and \
+             the dialer {id}; stop the older one, and empty its data directory",
+            node.name
+        )),
+        None => Err("the hello of a node has no generation_id".to_owned()),
+    }
 }

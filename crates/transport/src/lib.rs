@@ -9,6 +9,7 @@ mod bus;
 mod client;
 mod clock;
 mod dialer;
+mod discovery;
 mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
@@ -24,6 +25,7 @@ pub use access::{AccessError, ClientCertificate};
 pub use bus::{Bus, BusHandle, RoleProbe};
 pub use client::{Connector, MessageReader, MessageWriter, NodeReport};
 pub use clock::read_clock;
+pub use discovery::discover_generation;
 pub use error::{ConnectError, ReadError, SetupError};
 pub use listener::{NodeNetwork, accept_connections};
 pub use reload::{ClusterFileState, Reloader};

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::limits::{FRAME_BYTES_MAX, REQUEST_FRAME_BYTES_MAX};
-use lanecast_protocol::{Channel, ClusterConfig, NodeId, Role};
+use lanecast_protocol::{Channel, ClusterConfig, GenerationState, NodeId, Role};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -18,7 +18,7 @@ use crate::access::{Claim, Peer};
 use crate::admission::{ConnectionLimits, Handshakes, Permit};
 use crate::bus::{AcceptedConnection, BusEvent, BusMonitor, RoleProbe};
 use crate::dialer::HANDSHAKE_TIMEOUT;
-use crate::hello::{HelloReply, Source, verify_hello};
+use crate::hello::{HelloReply, Source, verify_generation, verify_hello};
 use crate::view::ViewPublisher;
 use crate::wire::{
     Connection, FrameQueue, TlsSession, bind_listener, configure_stream, enlarge_receive_buffer,
@@ -40,14 +40,17 @@ pub struct NodeNetwork {
 }
 
 impl NodeNetwork {
-    /// Listens on `listen_address`, or by default on the node's address in `config`.
+    /// Listens on `listen_address`, or by default on the node's address in `config`. Unless
+    /// `generation` is known, the node has no links until [`crate::discover_generation`] ends.
     pub fn bind(
         config: Arc<ClusterConfig>,
         node: NodeId,
         credentials: &NodeCredentials,
         listen_address: Option<&str>,
+        generation: GenerationState,
     ) -> Result<NodeNetwork, SetupError> {
-        let view = NodeView::new(config, node, credentials.clone())?;
+        let view =
+            NodeView::new(config, node, credentials.clone(), watch::Sender::new(generation))?;
         (view.check_own_certificate())
             .map_err(|error| SetupError::UnusableCredentials(error.to_string()))?;
         raise_open_file_limit();
@@ -222,7 +225,7 @@ impl Acceptor {
             result => result?.ok_or(ReadError::Truncated)?,
         };
         let view = self.publisher.get_view();
-        let NodeView { config, node, credentials, layout_hash } = &*view;
+        let NodeView { config, node, credentials, layout_hash, generation } = &*view;
         let hello = verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
             .map_err(ConnectError::Rejected)?;
         let claim = Box::new(Claim { certificate, source: hello.source });
@@ -233,6 +236,13 @@ impl Acceptor {
             return Ok(Admission::Probe(HelloReply::Report { cluster_file, authorities }));
         }
         let peer = view.authorize_peer(&claim)?;
+        if let Source::Discovery(_) = claim.source {
+            return Ok(Admission::Probe(HelloReply::Generation(generation.borrow().clone())));
+        }
+        if let Peer::Node { .. } = peer {
+            verify_generation(hello.generation_id, view.wait_for_generation_id().await, node)
+                .map_err(ConnectError::Rejected)?;
+        }
         let permit = (self.limits.lock().expect("a handshake task panicked"))
             .acquire_permit(&peer)
             .map_err(ConnectError::Busy)?;

@@ -149,7 +149,8 @@ fn adopt_config(
         if config.find_node(node).is_none() {
             return Ok(false);
         }
-        let view = NodeView::new(config, node, current.credentials.clone())?;
+        let view =
+            NodeView::new(config, node, current.credentials.clone(), current.generation.clone())?;
         tracing::info!(revision = view.config.revision, "cluster file adopted");
         if let Err(error) = view.check_own_certificate() {
             tracing::error!(%error, "isolated until new credentials are installed");
@@ -176,7 +177,12 @@ fn adopt_credentials(
     if credentials.files == current.credentials.files {
         return Ok(());
     }
-    let view = NodeView::new(current.config.clone(), current.node.id, credentials)?;
+    let view = NodeView::new(
+        current.config.clone(),
+        current.node.id,
+        credentials,
+        current.generation.clone(),
+    )?;
     (view.credentials.files.verify_certificate())
         .and_then(|()| Ok(view.check_own_certificate()?))
         .map_err(|error| SetupError::UnusableCredentials(error.to_string()))?;

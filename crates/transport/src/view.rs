@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Role};
+use lanecast_protocol::{ClusterConfig, GenerationState, NodeConfig, NodeId, Role};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{mpsc, watch};
 
@@ -22,6 +22,8 @@ pub struct NodeView {
     pub node: NodeConfig,
     pub credentials: NodeCredentials,
     pub(crate) layout_hash: u64,
+    /// All views of a process share it. It changes at most once, to a known generation.
+    pub(crate) generation: watch::Sender<GenerationState>,
 }
 
 impl NodeView {
@@ -29,6 +31,7 @@ impl NodeView {
         config: Arc<ClusterConfig>,
         node: NodeId,
         credentials: NodeCredentials,
+        generation: watch::Sender<GenerationState>,
     ) -> Result<Arc<NodeView>, SetupError> {
         let node = (config.find_node(node).cloned())
             .ok_or_else(|| SetupError::WrongCredentials(format!("no node has node_id={node}")))?;
@@ -39,7 +42,7 @@ impl NodeView {
             return Err(SetupError::WrongCredentials(cause));
         }
         let layout_hash = config.compute_layout_hash();
-        Ok(Arc::new(NodeView { config, node, credentials, layout_hash }))
+        Ok(Arc::new(NodeView { config, node, credentials, layout_hash, generation }))
     }
 
     /// Returns the client that holds `certificate`, if it may connect now. Requires the peer's
@@ -79,10 +82,26 @@ impl NodeView {
         }
     }
 
+    pub(crate) async fn wait_for_generation_id(&self) -> u64 {
+        let mut receiver = self.generation.subscribe();
+        loop {
+            if let GenerationState::Known(generation) = &*receiver.borrow_and_update() {
+                return generation.compute_id();
+            }
+            receiver.changed().await.expect("the view holds a sender");
+        }
+    }
+
+    /// Returns the dialer of a link, once the node knows its generation.
+    pub(crate) async fn build_link_dialer(&self) -> Dialer<'_> {
+        Dialer { generation_id: Some(self.wait_for_generation_id().await), ..self.build_dialer() }
+    }
+
     pub(crate) fn build_dialer(&self) -> Dialer<'_> {
         Dialer {
             config: &self.config,
             layout_hash: self.layout_hash,
+            generation_id: self.config.get_restored_generation_id(),
             tls_config: self.credentials.client_config.clone(),
             source_name: &self.node.name,
             source_region: &self.node.region,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 
-use lanecast_protocol::{ClientId, ClusterConfig, Input, Outbox, Request, Response, Role};
+use lanecast_protocol::{
+    ClientId, ClusterConfig, Generation, GenerationState, Input, Outbox, Request, Response, Role,
+};
 use lanecast_transport::{
     Bus, ClusterDirectory, InitOptions, NodeCredentials, NodeNetwork, initialize_cluster,
 };
@@ -79,8 +81,14 @@ impl MockCluster {
         let node = self.config.rank_endpoints(role, "east", 0)[rank].node;
         let name = &self.config.find_node(node).unwrap().name;
         let credentials = NodeCredentials::load(self.directory.get_node_credentials_path(name));
-        let mut network =
-            NodeNetwork::bind(self.config.clone(), node, &credentials.unwrap(), None).unwrap();
+        let mut network = NodeNetwork::bind(
+            self.config.clone(),
+            node,
+            &credentials.unwrap(),
+            None,
+            GenerationState::Known(Generation::UNRECORDED),
+        )
+        .unwrap();
         let (stop_sender, stop) = oneshot::channel();
         let mut serve_sessions = async move |network: &mut NodeNetwork| {
             let mut bus = Bus::start(network.take_bus_handle(role));

@@ -24,7 +24,6 @@ pub(super) struct Vote {
     pub voter: MemberId,
     pub term: Term,
     pub required: LogEnd,
-    pub forgotten_term: Option<Term>,
     pub tail: Vec<Entry>,
 }
 
@@ -202,8 +201,8 @@ impl Member {
             entries.take_while(is_within_limit).cloned().collect()
         };
         tail.sort_unstable_by_key(|entry| entry.index);
-        let (required, forgotten_term) = (self.get_required_end(), self.forgotten_term);
-        let message = ConsensusMessage::Vote { term: self.term, required, forgotten_term, tail };
+        let required = self.get_required_end();
+        let message = ConsensusMessage::Vote { term: self.term, required, tail };
         output.messages.push((self.term.get_owner(), message));
     }
 
@@ -255,31 +254,22 @@ impl Member {
         }
         if let State::Candidate { supporters, .. } = &mut self.state
             && self.log.get_last().to_log_end() >= vote.required
-            && !supporters.iter().any(|&(voter, _)| voter == vote.voter)
+            && !supporters.contains(&vote.voter)
         {
-            supporters.push((vote.voter, vote.forgotten_term));
+            supporters.push(vote.voter);
             self.lead_if_elected();
         }
     }
 
-    /// The voters are those in the log as it is now, adopted entries included. A log that ends after
-    /// a forgotten term holds all that was committed through that term. So does one that all voters
-    /// support, since another voter has each entry that the copied disk lacks. Two voters are too
-    /// few for that: the copy and a third one may have committed its addition without the other.
-    fn has_quorum(&self, supporters: &[(MemberId, Option<Term>)]) -> bool {
-        let own_vote = (self.id, self.forgotten_term);
-        let find_vote = |voter| supporters.iter().chain([&own_vote]).find(|vote| vote.0 == voter);
-        let (voters, last_term) = (self.log.get_voters(), self.log.get_last().term);
-        is_majority(voters, |voter| find_vote(voter).is_some_and(|vote| vote.1 < Some(last_term)))
-            || (voters.len() != 2 && voters.iter().all(|&voter| find_vote(voter).is_some()))
-    }
-
+    /// The voters are those in the log as it is now, adopted entries included.
     pub(super) fn lead_if_elected(&mut self) {
         if let State::Candidate { supporters, .. } = &self.state
             && self.synced_term == self.term
             && self.is_voter()
             && self.log.get_last().to_log_end() >= self.vote_floor
-            && self.has_quorum(supporters)
+            && is_majority(self.log.get_voters(), |voter| {
+                voter == self.id || supporters.contains(&voter)
+            })
         {
             let next_index = self.log.get_last().id.index.next();
             let followers = self.iter_peers().map(|peer| FollowerProgress::new(peer, next_index));

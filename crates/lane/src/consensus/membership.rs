@@ -15,20 +15,10 @@
 //! so nodes may disagree about them.
 
 use lanecast_protocol::{
-    LogEnd, LogIndex, MemberId, MembershipStatus, NodeId, Standing, Term, WalRecord,
+    LogEnd, LogIndex, MemberId, MembershipStatus, NodeId, Standing, WalRecord,
 };
 
 use super::{Log, Member, MemberOutput, State};
-
-/// How far a member with a copied disk moves past its peers' terms. A pushed vote is one election
-/// ahead of them. A requested vote is further ahead only by elections that a candidate started and
-/// then lost in a crash, before any peer had synced them.
-const SKIPPED_ELECTION_COUNT: u32 = 1000;
-
-/// Returns the term of `owner` that is [`SKIPPED_ELECTION_COUNT`] elections after `term`.
-pub(crate) fn skip_elections(term: Term, owner: NodeId) -> Term {
-    (0..SKIPPED_ELECTION_COUNT).fold(term, |term, _| term.advance_to_owner(owner))
-}
 
 impl Member {
     /// Returns whether this member is a voter according to its own log.
@@ -106,7 +96,7 @@ impl Member {
     pub fn build_membership_status(&self, standing: Standing) -> MembershipStatus {
         let commit = self.log.get_point(self.log.get_commit_index());
         MembershipStatus {
-            standing: self.build_evidence(standing).standing,
+            standing: if self.is_voter() { standing } else { Standing::NonVoter },
             voter_nodes: self.log.list_voter_nodes(),
             last: self.log.get_last().to_log_end(),
             commit: commit.expect("commit_index is cached").to_log_end(),
@@ -121,22 +111,6 @@ impl Member {
     /// Refuses to help elect a log that does not reach `floor`, until this member restarts.
     pub fn raise_vote_floor(&mut self, floor: LogEnd) {
         self.vote_floor = self.vote_floor.max(floor);
-    }
-
-    /// Makes a disk that may be an old copy safe to use, before this member handles any message.
-    /// `peer_term` is the highest term that all peers have stated since this member started.
-    ///
-    /// The peers' logs and terms do not bound what this member has promised: its votes, its marks
-    /// and the entries that it confirmed may still be in flight. But no entry exists in a term after
-    /// `peer_term`, and no vote far after it. If `peer_term` is 0, there has been no vote at all.
-    pub fn confirm_copied_disk(&mut self, peer_term: Term, output: &mut MemberOutput) {
-        if peer_term == Term::default() {
-            return;
-        }
-        let term = peer_term.max(self.term);
-        self.forgotten_term = Some(term);
-        output.records.push(WalRecord::ForgottenTerm { lane: self.lane, term });
-        self.enter_term(skip_elections(term, self.id.node), output);
     }
 
     /// Returns the least up-to-date log that this member helps to elect.

@@ -11,11 +11,8 @@
 //! - No entry of a term exists before that term's election is won.
 //! - An entry is committed by a majority that synced it, or a later entry, during that entry's term.
 //! - A majority is of the voters in the log's last membership change. Voters are incarnations, so a
-//!   node that has lost data counts for nothing until it is added anew; see [`membership`].
-//! - A member whose disk may be an old copy moves past every term that it may have voted in. For a
-//!   log that ends in a term that it may have forgotten, its vote counts only if all voters vote.
+//!   node that may have lost data counts for nothing until it is added anew; see [`membership`].
 
-mod copy_check;
 mod election;
 mod install;
 mod log;
@@ -27,10 +24,8 @@ use lanecast_protocol::{
     Round, Term, WalRecord,
 };
 
-pub use copy_check::CopyCheck;
 use election::Vote;
 pub use log::{Log, LogRead};
-pub(crate) use membership::skip_elections;
 pub use replication::{FollowerProgress, NewEntry};
 
 /// What a member asks its host to do.
@@ -65,8 +60,7 @@ enum State {
     },
     /// This member owns the current term; `supporters` excludes itself.
     Candidate {
-        /// Each with the `forgotten_term` of its vote.
-        supporters: Vec<(MemberId, Option<Term>)>,
+        supporters: Vec<MemberId>,
         has_requested_votes: bool,
     },
     Leader {
@@ -91,8 +85,6 @@ pub struct Member {
     truncation_count: u32,
     /// No log below this is elected with this member's help, even if its own log is.
     vote_floor: LogEnd,
-    /// This member may have forgotten entries that it confirmed in this term or earlier.
-    forgotten_term: Option<Term>,
     state: State,
     /// Whether the leader's silence has outlasted the failure timeout, or there is no leader.
     is_leader_suspected: bool,
@@ -117,7 +109,6 @@ impl Member {
             draining_nodes: Vec::new(),
             truncation_count: 0,
             vote_floor: LogEnd::default(),
-            forgotten_term: None,
             state: State::Waiting { unsent_vote: None },
             is_leader_suspected: true,
             held_votes: Vec::new(),
@@ -134,7 +125,7 @@ impl Member {
                 self.log.put_entry(entry);
                 self.log.set_synced_index(index);
             }
-            WalRecord::ForgottenTerm { term, .. } => self.forgotten_term = Some(term),
+            WalRecord::ForgottenTerm { .. } => {}
             WalRecord::Identity { incarnation, .. } => self.set_incarnation(incarnation),
             WalRecord::LaneNonce { nonce, .. } => self.set_nonce(nonce),
             WalRecord::Checkpoint(checkpoint) => self.log = Log::from_checkpoint(*checkpoint),
@@ -145,11 +136,9 @@ impl Member {
     pub fn build_checkpoint_records(&self) -> impl Iterator<Item = WalRecord> + use<> {
         let lane = self.lane;
         let checkpoint = WalRecord::Checkpoint(self.log.build_checkpoint(lane).into());
-        let forgotten_term =
-            self.forgotten_term.map(|term| WalRecord::ForgottenTerm { lane, term });
         let nonce = (self.nonce != 0).then_some(WalRecord::LaneNonce { lane, nonce: self.nonce });
         let records = [WalRecord::Term { lane, term: self.term }, checkpoint];
-        records.into_iter().chain(forgotten_term).chain(nonce)
+        records.into_iter().chain(nonce)
     }
 
     /// States that the write-ahead log holds this lane's entries from `index` on, which is above 0.
@@ -243,11 +232,8 @@ impl Member {
             ConsensusMessage::VoteRequest { term, commit_index, last } => {
                 self.handle_vote_request(source, term, commit_index, last, output);
             }
-            ConsensusMessage::Vote { term, required, forgotten_term, tail } => {
-                self.handle_vote(
-                    Vote { voter: sender, term, required, forgotten_term, tail },
-                    output,
-                );
+            ConsensusMessage::Vote { term, required, tail } => {
+                self.handle_vote(Vote { voter: sender, term, required, tail }, output);
             }
             ConsensusMessage::Install { term, checkpoint } => {
                 self.handle_install(source, term, checkpoint, output);

@@ -1,6 +1,8 @@
 //! Runs this node's disk check, and answers those of its peers.
 
-use lanecast_protocol::{Evidence, Incarnation, MemberId, Standing, Timestamp, WalRecord};
+use lanecast_protocol::{
+    Evidence, Incarnation, MemberEvidence, MemberId, Standing, Timestamp, WalRecord,
+};
 
 use super::LaneHost;
 use crate::disk_check::DiskOrigin;
@@ -14,16 +16,17 @@ impl LaneHost {
         effects: &mut Effects,
     ) -> Option<WalRecord> {
         let disk_check = self.disk_check.as_mut()?;
-        disk_check.poll(now, &mut effects.outbox);
-        let origin = disk_check.get_conclusion(now)?;
-        if origin == DiskOrigin::Lost {
+        let members = self.lanes.iter().map(|lane| lane.get_member());
+        let members: Vec<_> = members.filter(|member| !member.is_retired()).collect();
+        let origin = disk_check.poll(now, &members, &mut effects.outbox)?;
+        if disk_check.is_disk_unreliable() {
             self.shared.stamp.incarnation = Incarnation(self.shared.draw_nonce());
         }
         let incarnation = self.shared.stamp.incarnation;
         tracing::info!(?origin, %incarnation, "disk check finished");
         for lane in &mut self.lanes {
-            let evidence = disk_check.get_lane_evidence(lane.get_member().get_lane());
-            lane.start_voting(&self.shared.config, now, incarnation, evidence);
+            let frontier = disk_check.get_frontier(lane.get_member().get_lane());
+            lane.start_voting(&self.shared.config, now, incarnation, frontier);
         }
         self.disk_check = None;
         self.join_lanes(now);
@@ -35,17 +38,20 @@ impl LaneHost {
     /// Returns the standing of each member that is a voter according to its log.
     pub fn get_disk_standing(&self) -> Standing {
         self.disk_check.as_ref().map_or(Standing::CheckedVoter, |check| {
-            if check.is_disk_lost() { Standing::NonVoter } else { Standing::UncheckedVoter }
+            if check.is_disk_unreliable() { Standing::NonVoter } else { Standing::UncheckedVoter }
         })
     }
 
     pub(super) fn build_evidence(&self, subject: MemberId) -> Evidence {
-        let standing = self.get_disk_standing();
-        let member_terms = self.iter_members().map(|member| member.build_evidence(standing));
-        Evidence {
-            record_count: self.witness.get_record_count(subject.node, subject.incarnation),
-            frontiers: Vec::new(),
-            member_terms: member_terms.collect(),
+        let record_count = self.witness.get_record_count(subject.node, subject.incarnation);
+        let mut evidence = Evidence { record_count, ..Evidence::default() };
+        for member in self.iter_members() {
+            let (lane, term) = (member.get_lane(), member.get_term());
+            let status = member.build_membership_status(self.get_disk_standing());
+            let (standing, voter_nodes) = (status.standing, status.voter_nodes);
+            evidence.frontiers.push((lane, status.commit));
+            evidence.member_terms.push(MemberEvidence { lane, term, standing, voter_nodes });
         }
+        evidence
     }
 }

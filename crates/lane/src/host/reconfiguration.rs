@@ -34,7 +34,7 @@ impl LaneHost {
         let region = config.get_region_index(node.id);
         self.local_peers
             .retain(|it| it.node != node.id && config.get_region_index(it.node) == region);
-        self.disk_check.iter_mut().for_each(|check| check.update_config(config));
+        self.disk_check.iter_mut().for_each(|check| check.update_config(config, node));
     }
 
     /// Becomes a learner in each lane that lists this node for the first time. Requires that the

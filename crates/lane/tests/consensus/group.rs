@@ -204,13 +204,11 @@ impl Group {
         self.restart_with_disk(node, Disk { synced: vec![identity], ..Disk::default() })
     }
 
-    /// Restarts `node` from `copy`, and confirms it with the terms of all its peers.
-    pub fn restore_copy(&mut self, node: usize, copy: Disk) {
+    /// Restarts `node` from `copy`, as the new incarnation that its disk check gives it.
+    pub fn restore_copy(&mut self, node: usize, mut copy: Disk) {
+        let incarnation = Incarnation(u64::MAX);
+        copy.synced.push(WalRecord::Identity { incarnation, directory_fingerprint: 0 });
         self.restart_with_disk(node, copy);
-        let peers = self.members.iter().enumerate().filter(|&(peer, _)| peer != node);
-        let peer_term = peers.map(|(_, peer)| peer.get_term()).max().unwrap_or_default();
-        self.call_member(node, |member, output| member.confirm_copied_disk(peer_term, output));
-        self.sync_write(node);
     }
 
     pub fn get_commit_index(&self, node: usize) -> u64 {

@@ -109,14 +109,12 @@ fn old_copy_does_not_help_to_lose_an_entry_that_is_still_in_flight() {
 }
 
 #[test]
-fn lane_whose_disks_are_all_copies_restarts_and_tolerates_a_failure_again() {
+fn lane_whose_disks_are_all_copies_elects_nobody() {
     for member_count in [1, 3, 5] {
         let mut group = Group::start(member_count);
         let all_nodes = Vec::from_iter(0..member_count);
         all_nodes.iter().for_each(|&node| group.restore_copy(node, group.disks[node].clone()));
-        let leader = group.elect_any_leader(&all_nodes).unwrap();
-        group.commit_skip(leader, 2, &all_nodes);
-        assert!(group.elect_any_leader(&all_nodes[member_count / 2..]).is_some());
+        assert_eq!(group.elect_any_leader(&all_nodes), None);
     }
 }
 

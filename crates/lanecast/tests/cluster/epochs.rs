@@ -3,8 +3,8 @@
 use std::fs;
 
 use lanecast_client::{ClientError, Tail};
-use lanecast_protocol::{Epoch, Position, Restore};
-use lanecast_transport::ClusterEditor;
+use lanecast_protocol::{Epoch, Position};
+use lanecast_transport::load_cluster_config;
 use tokio::process::Command;
 
 use crate::http::api::{Api, select_field, validate_line};
@@ -40,10 +40,13 @@ async fn restore_cluster(cluster: &mut TestCluster, resume_position: Position) {
         fs::remove_dir_all(&path).unwrap();
         fs::rename(path.with_extension("backup"), path).unwrap();
     }
-    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
-    editor.config.restores.push(Restore { epoch: 1, first_position: resume_position });
-    editor.commit_change().unwrap();
+    let (output, _) = run_command(&mut cluster.build_command("restore --new-epoch"), 0).await;
+    assert!(output.contains(&format!("below position {resume_position}.")), "{output}");
     start_nodes(cluster).await;
+}
+
+fn load_epoch(cluster: &TestCluster) -> Epoch {
+    Epoch(load_cluster_config(cluster.get_directory().get_config_path()).unwrap().get_epoch())
 }
 
 /// Orders five transfers, and returns the end of the order.
@@ -77,7 +80,7 @@ async fn check_commands(
     let arguments = format!("export --client bank-1 --from {resume_position}");
     let (_, stderr) = run_command(&mut cluster.build_command(&arguments), 0).await;
     let (_, flags) = stderr.split_once("continue with").unwrap();
-    assert!(flags.contains("--epoch 1"), "{stderr}");
+    assert!(flags.contains(&format!("--epoch {}", load_epoch(cluster))), "{stderr}");
     run_command(&mut cluster.build_command(&format!("export --client bank-1 {flags}")), 0).await;
 }
 
@@ -102,7 +105,8 @@ async fn subscriber_learns_of_a_restore_on_every_interface_and_resumes() {
     let end = submit_transfers(&cluster, "new-b").await;
     check_commands(&cluster, stale_position, resume_position).await;
 
-    let expected = Err(ClientError::Restored { resume_position, resume_epoch: Epoch(1) });
+    let epoch = load_epoch(&cluster);
+    let expected = Err(ClientError::Restored { resume_position, resume_epoch: epoch });
     assert_eq!(read_ids(&mut reader.tail(stale_position), end).await, expected);
     for _ in 0..2 {
         assert_eq!(read_ids(&mut live_tail, end).await, expected);
@@ -110,8 +114,8 @@ async fn subscriber_learns_of_a_restore_on_every_interface_and_resumes() {
     }
     let ids = read_ids(&mut unaffected_tail, end).await.unwrap();
     assert!(ids.len() == 10 && ids.iter().all(|id| id.starts_with("new-")), "{ids:?}");
-    assert_eq!((unaffected_tail.get_epoch(), reader.fetch_epoch().await), (Epoch(1), Ok(Epoch(1))));
-    let mut resumed_tail = reader.tail_in_epoch(stale_position, Epoch(1));
+    assert_eq!((unaffected_tail.get_epoch(), reader.fetch_epoch().await), (epoch, Ok(epoch)));
+    let mut resumed_tail = reader.tail_in_epoch(stale_position, epoch);
     assert_eq!(read_ids(&mut resumed_tail, end).await.unwrap(), ids[5..]);
 
     let api = Api::open(&cluster, "bank-1");
@@ -119,11 +123,11 @@ async fn subscriber_learns_of_a_restore_on_every_interface_and_resumes() {
         let path = format!("stream?from={stale_position}&follow={follow}");
         let error = api.get_json(&path, 412).await;
         assert_eq!(error["resume_position"], resume_position.to_string());
-        assert_eq!(error["resume_epoch"], "1");
+        assert_eq!(error["resume_epoch"], epoch.to_string());
     }
     let line = api.open_stream(&format!("from={resume_position}")).await.read_line().await.unwrap();
     validate_line(&line);
-    assert_eq!(line["epoch"], "1");
-    let lines = api.read_stream(&format!("from={stale_position}&epoch=1&follow=false")).await;
+    assert_eq!(line["epoch"], epoch.to_string());
+    let lines = api.read_stream(&format!("from={stale_position}&epoch={epoch}&follow=false")).await;
     assert_eq!(select_field(lines, "transaction_id"), serde_json::json!(ids[5..]));
 }

@@ -20,6 +20,7 @@ mod failover;
 mod fan_out;
 mod files;
 mod fixtures;
+mod generations;
 mod http;
 mod installation;
 mod leader_crash;

@@ -129,7 +129,7 @@ async fn survivor_continues_its_lanes_unless_it_lacks_a_committed_entry() {
 
     calls.extend(lose_majority(&mut cluster, "copy").await);
     cluster.kill_node(SURVIVOR).unwrap();
-    // A new change time of the identity file makes the directory count as a copy.
+    // A new modification time of the identity file makes the directory count as a copy.
     let path = cluster.get_directory().get_node_data_path(SURVIVOR).join("identity.toml");
     std::fs::write(&path, std::fs::read(&path).unwrap()).unwrap();
     assert!(recover_lanes(&mut cluster).await.contains("The data directory is a copy"));

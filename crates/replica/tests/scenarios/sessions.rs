@@ -368,8 +368,11 @@ fn tails_of_hundreds_of_clients_take_turns_in_history_and_have_no_gap() {
 #[test]
 fn tail_of_an_earlier_epoch_gets_the_lowest_position_of_all_later_restores() {
     let mut cluster = Cluster::new(3, 0);
-    let restores = [(10, 70), (20, 50), (30, 90)]
-        .map(|(epoch, position)| Restore { epoch, first_position: Position(position) });
+    let restores = [(10, 70), (20, 50), (30, 90)].map(|(epoch, position)| Restore {
+        epoch,
+        first_position: Position(position),
+        generation_id: None,
+    });
     let open_session = start_tail(&mut cluster, 1, ClientId::OPERATOR, 100);
     cluster.announce_restores(restores.into());
     assert_eq!(take_answers(&mut cluster, open_session), [Err(ErrorKind::Unavailable)]);

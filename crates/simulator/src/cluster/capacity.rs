@@ -154,7 +154,7 @@ impl Cluster {
 
     /// Passes a message through the egress of its source and then to the network.
     pub(super) fn transmit_message(&mut self, mut delayed: (Envelope, Duration)) {
-        let Envelope { source, destination, ref mut message } = delayed.0;
+        let Envelope { source, destination, ref mut message, .. } = delayed.0;
         let capacity = &mut self.nodes[to_index(source.node)].capacity;
         if source.node == destination.node
             || (capacity.limits.egress_bytes_per_s.is_none() && capacity.egress_queue.is_empty())

@@ -6,6 +6,7 @@ mod clients;
 mod connections;
 mod disk_faults;
 mod expiry;
+mod generations;
 mod id_checks;
 mod inspection;
 mod load;
@@ -100,6 +101,8 @@ impl Cluster {
             config,
         };
         cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
+        // The nodes that started before the last founder do not wait for their retry.
+        cluster.list_nodes().into_iter().for_each(|node| cluster.discover_generation(node, 1));
         cluster.add_default_clients();
         cluster
     }
@@ -180,6 +183,7 @@ impl Cluster {
             Event::RoleTimer(endpoint) => self.handle_role_timer(endpoint),
             Event::DiskWork(node) => self.run_disk_workers(node),
             Event::Restart { node, start_count } => self.handle_restart(node, start_count),
+            Event::Discovery { node, start_count } => self.discover_generation(node, start_count),
             Event::Frames { connection, direction } => self.deliver_frames(connection, direction),
             Event::DialTimeout { connection } => self.handle_dial_timeout(connection),
             Event::ClientTimer(client) => self.handle_client_timer(client),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanecast_gateway::Gateway;
 use lanecast_lane::LaneHost;
 use lanecast_merge::Aggregator;
-use lanecast_node::{NodeError, StorageOptions, recover_lanes};
+use lanecast_node::{NodeError, NodeGeneration, StorageOptions, recover_lanes};
 use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, Role, Timestamp};
 use lanecast_replica::{Forwarder, Relay};
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
@@ -114,6 +114,7 @@ impl Cluster {
             Ok(process) => self.nodes[to_index(node)].process = Some(Box::new(process)),
             Err(error) => return self.fail_process(node, error),
         }
+        self.discover_generation(node, self.nodes[to_index(node)].start_count);
         self.wake_roles(node);
     }
 
@@ -238,6 +239,9 @@ impl Cluster {
         let node_config = config.find_node(node).expect("the node is in its cluster file");
         let now = self.nodes[to_index(node)].clock.read_time(self.scheduler.get_time());
         let mut process = Process::default();
+        if !node_config.roles.contains(&Role::Lane) {
+            process.generation = Some(self.nodes[to_index(node)].open_generation(None)?);
+        }
         for role in &node_config.roles {
             let seed: u64 = self.random.random();
             match role {
@@ -248,7 +252,8 @@ impl Cluster {
                 }
                 Role::Http => unreachable!("no simulated node has the role {role}"),
                 Role::Lane => {
-                    process.lane = Some(self.recover_lane_role(node_config, seed, now)?)
+                    let (lane, generation) = self.recover_lane_role(node_config, seed, now)?;
+                    (process.lane, process.generation) = (Some(lane), Some(generation));
                 }
                 Role::Gateway => {
                     process.gateway =
@@ -279,7 +284,7 @@ impl Cluster {
         node: &NodeConfig,
         seed: u64,
         now: Timestamp,
-    ) -> Result<LaneRole, NodeError> {
+    ) -> Result<(LaneRole, NodeGeneration), NodeError> {
         let config = self.nodes[to_index(node.id)].config.clone();
         let (disk, hasher) = (&mut self.nodes[to_index(node.id)].disk, IdHasher::new(&ID_HASH_KEY));
         let segment_bytes = self.topology.wal_segment_bytes;
@@ -307,6 +312,8 @@ impl Cluster {
             }
             Ok(disk.id_store.clone())
         })?;
+        let machine = &self.nodes[to_index(node.id)];
+        let (disk, generation) = (&machine.disk, machine.open_generation(Some(&recovery))?);
         let host = LaneHost::new(config, node, recovery, hasher, seed, now);
         let log_ends = host.iter_members().map(|it| (it.get_lane(), it.get_log().get_last().id));
         let log_ends: Vec<_> = log_ends.collect();
@@ -318,6 +325,6 @@ impl Cluster {
         let is_torn = log_ends.iter().any(|(_, end)| end.index.0 > 0)
             && files.any(|(old, new)| old.0 == new.0 && old.1 > new.1);
         self.oracle.coverage.record_if(RareState::TornWrite, is_torn);
-        Ok(LaneRole::new(host, DiskWorkers::new(node.id, hasher, storage)))
+        Ok((LaneRole::new(host, DiskWorkers::new(node.id, hasher, storage)), generation))
     }
 }

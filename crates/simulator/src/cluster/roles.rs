@@ -7,6 +7,7 @@ use lanecast_archive::ArchiveReply;
 use lanecast_gateway::Gateway;
 use lanecast_lane::{Effects, LaneHost};
 use lanecast_merge::Aggregator;
+use lanecast_node::NodeGeneration;
 use lanecast_protocol::{
     Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, RoleCore, Round, Timestamp,
 };
@@ -41,6 +42,8 @@ pub(super) struct LaneRole {
 
 #[derive(Default)]
 pub(super) struct Process {
+    pub generation: Option<NodeGeneration>,
+    pub generation_id: Option<u64>,
     pub lane: Option<LaneRole>,
     pub gateway: Option<Gateway>,
     pub aggregator: Option<Aggregator>,
@@ -93,9 +96,10 @@ impl Cluster {
     }
 
     pub(super) fn deliver_message(&mut self, envelope: Envelope, start_count: Option<u32>) {
-        let Envelope { source, destination, message } = envelope;
+        let Envelope { source, destination, message, generation_id } = envelope;
         if start_count.is_none_or(|it| it == self.nodes[to_index(destination.node)].start_count)
             && self.is_peer_listed(destination.node, source.node)
+            && self.find_generation_id(destination.node) == Some(generation_id)
         {
             self.deliver_input(destination, Input::Message { source, message });
         }
@@ -237,7 +241,8 @@ impl Cluster {
             if let NodeMessage::RetentionReport { archived_indexes, .. } = &message {
                 self.oracle.check_archived_indexes(archived_indexes);
             }
-            let envelope = Envelope { source, destination, message };
+            let Some(generation_id) = self.find_generation_id(source.node) else { continue };
+            let envelope = Envelope { source, destination, message, generation_id };
             self.oracle.observe_message(self.scheduler.get_time(), &envelope);
             if self.is_peer_listed(source.node, destination.node)
                 && let Some(filtered) = self.network.apply_filters(envelope)

@@ -80,8 +80,6 @@ impl Oracle {
                     if let Some(previous) = logs.incarnation.replace(incarnation) {
                         self.coverage
                             .record_if(RareState::OldDiskDetected, previous != incarnation);
-                        let is_confirmed = previous == incarnation;
-                        self.coverage.record_if(RareState::CopiedDiskConfirmed, is_confirmed);
                     }
                 }
                 _ => {}

@@ -72,6 +72,31 @@ fn disk_rolled_back_in_place_elects_nobody_while_a_witness_is_reachable() {
     lose_one_copy_and_isolate_the_other(Some(RestoreMode::InPlace), true);
 }
 
+/// Only the stored frontiers of the replicas and the log of the leader know of the posting.
+#[test]
+fn disk_rolled_back_in_place_elects_nobody_while_the_replicas_start_late() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [_, lagging, holder] = get_members(&cluster);
+    cluster.isolate_host(lagging);
+    cluster.run_for(Duration::from_millis(200));
+    let snapshot = cluster.take_disk_snapshot(holder);
+    measure_delivery(&mut cluster);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.restore_disk(holder, &snapshot, RestoreMode::InPlace);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.reconnect_host(lagging);
+
+    for nodes in [
+        [cluster.list_nodes_with_role(Role::Aggregator), vec![lagging, holder]].concat(),
+        cluster.list_nodes_with_role(Role::Replica),
+    ] {
+        nodes.into_iter().for_each(|node| cluster.start_node(node));
+        assert_no_election(&mut cluster, &[lagging, holder]);
+    }
+    assert_recovery(&mut cluster);
+}
+
 /// Commits a posting on the leader and one follower, and restores that follower from an older copy.
 /// `delay` after its start, the member at `damaged_index` gets an empty disk or its own older copy.
 /// The lane may stop, but the posting never moves. Returns `false`, without the second fault, if the
@@ -128,7 +153,7 @@ fn second_data_fault_during_the_catch_up_of_a_copy_moves_nothing_acknowledged() 
     }
 }
 
-/// Neither copy can answer the other's disk check as a voter.
+/// Each copy takes a new incarnation, although no witness knows that it is old.
 #[test]
 fn two_of_five_members_rejoin_from_copies_in_which_they_are_learners() {
     let topology = Topology { member_count: 5, lane_node_count: 5, ..build_single_lane_topology() };
@@ -150,7 +175,7 @@ fn two_of_five_members_rejoin_from_copies_in_which_they_are_learners() {
     cluster.list_nodes().into_iter().for_each(|node| cluster.crash_node(node));
     cluster.run_for(Duration::from_secs(1));
     assert_recovery(&mut cluster);
-    assert_eq!(cluster.get_coverage().get_count(RareState::OldDiskDetected), 0);
+    assert_eq!(cluster.get_coverage().get_count(RareState::OldDiskDetected), 2);
 }
 
 #[test]

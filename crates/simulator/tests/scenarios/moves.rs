@@ -276,7 +276,33 @@ fn two_copies_from_before_a_move_finish_their_disk_checks() {
     // A message in flight would tell a witness that the disks are old.
     cluster.run_for(SECOND);
     assert_recovery(&mut cluster);
-    assert_eq!(count_changes(&cluster), 2);
+    // The move takes two changes, and so does the replacement of each copy's incarnation.
+    assert_eq!(count_changes(&cluster), 6);
+}
+
+/// The old member has missed the move, so the three nodes look like a lane that was backed up whole.
+#[test]
+fn copies_from_before_a_move_elect_nobody_with_the_old_member() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let members @ [first, second, from] = get_members(&cluster);
+    let old_config = cluster.get_config().clone();
+    let copies = [first, second].map(|node| (node, cluster.take_disk_snapshot(node)));
+    cluster.cut_power(from);
+    start_move(&mut cluster, from);
+    cluster.wait_until(TIMEOUT, "the move commits", Cluster::are_moves_complete);
+    measure_delivery(&mut cluster);
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    copies.iter().for_each(|(node, copy)| cluster.restore_disk(*node, copy, RestoreMode::Copy));
+    // An empty replica answers, and knows no frontier.
+    let replica = cluster.list_nodes_with_role(Role::Replica)[0];
+    cluster.wipe_disk(replica);
+    cluster.run_for(SECOND);
+    let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+    for node in members.into_iter().chain(aggregators).chain([replica]) {
+        cluster.restart_with_config(node, &old_config);
+    }
+    cluster.run_for(2 * SECOND);
+    assert_no_election(&mut cluster, &members);
 }
 
 /// A move back has added the old member again, which knows only of its removal.

@@ -286,7 +286,8 @@ impl Disk for MemoryDisk {
 
     fn get_fingerprint(&self, path: &Path) -> io::Result<u64> {
         let state = self.lock_state();
-        Ok(state.copy_id ^ state.find_inode(path)? as u64)
+        // A directory has no inode.
+        Ok(state.find_inode(path).map_or(0, |inode| state.copy_id ^ inode as u64))
     }
 
     fn get_free_bytes(&self, _path: &Path) -> io::Result<u64> {

@@ -63,8 +63,13 @@ pub trait Disk: Debug + Send + Sync {
     fn remove_file_gradually(&self, path: &Path) -> io::Result<()> {
         self.remove_file(path)
     }
-    /// Returns a value that is constant for the file at `path`, and differs for any copy of it.
+    /// Returns a value that differs for any copy of the directory or the unmodified file at `path`.
+    /// A change of its owner, mode or link count leaves it the same.
     fn get_fingerprint(&self, path: &Path) -> io::Result<u64>;
+    /// Returns whether `fingerprint` is the inode and a change time that the file at `path` has had.
+    fn has_legacy_fingerprint(&self, _path: &Path, _fingerprint: u64) -> io::Result<bool> {
+        Ok(false)
+    }
     /// Returns the bytes that can still be written to the file system of `path`.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;
 }

@@ -6,8 +6,9 @@ use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
+use crc_fast::{CrcAlgorithm, checksum};
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statvfs, statx};
 
 use super::{BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES};
@@ -97,17 +98,35 @@ impl Disk for SystemDisk {
         Ok(())
     }
 
-    /// A copy that overwrites the file in place keeps its inode, but cannot keep its change time.
+    /// A copy may reuse the inode number, but not the birth time. Not every file system has one.
     fn get_fingerprint(&self, path: &Path) -> io::Result<u64> {
         let metadata = fs::metadata(path)?;
+        let modification_time = metadata.modified().ok().filter(|_| metadata.is_file());
+        let times_ns = [metadata.created().ok(), modification_time].map(convert_to_ns);
+        let fields = [metadata.ino(), times_ns[0], times_ns[1]].map(u64::to_le_bytes);
+        Ok(checksum(CrcAlgorithm::Crc64Nvme, fields.as_flattened()))
+    }
+
+    fn has_legacy_fingerprint(&self, path: &Path, fingerprint: u64) -> io::Result<bool> {
+        let metadata = fs::metadata(path)?;
         let change_time_ns = metadata.ctime() as u64 * 1_000_000_000 + metadata.ctime_nsec() as u64;
-        Ok(change_time_ns ^ metadata.ino().rotate_left(32))
+        let first_time_ns = match metadata.created() {
+            Ok(birth_time) => convert_to_ns(Some(birth_time.max(metadata.modified()?))),
+            Err(_) => change_time_ns,
+        };
+        let recorded_time_ns = fingerprint ^ metadata.ino().rotate_left(32);
+        Ok((first_time_ns.min(change_time_ns)..=change_time_ns).contains(&recorded_time_ns))
     }
 
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
         let status = statvfs(path)?;
         Ok(status.f_bavail * status.f_frsize)
     }
+}
+
+fn convert_to_ns(time: Option<SystemTime>) -> u64 {
+    let duration = time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
+    duration.map_or(0, |duration| duration.as_nanos() as u64)
 }
 
 /// Sets `O_DIRECT` if the file system reports that it accepts sector-aligned direct I/O.

@@ -4,6 +4,7 @@ mod crash;
 mod damage;
 mod data_directory;
 mod format;
+mod generation_file;
 mod maintenance;
 mod read;
 mod support;

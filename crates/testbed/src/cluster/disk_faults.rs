@@ -9,15 +9,16 @@ use super::directory::OpenDirectory;
 use super::files::{copy_entries, remove_entries};
 use super::{LocalCluster, Volume, VolumeKind};
 
-/// The file by whose inode and change time a node recognizes a copy of its data directory.
+/// The file and the directory by whose inodes a node recognizes a copy of its data directory.
 const IDENTITY_FILE_NAME: &str = "identity.toml";
+const WAL_DIRECTORY_NAME: &str = "wal";
 
 /// How a backup returns to a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoreMode {
     /// All files are new, as after `cp`.
     Copy,
-    /// The identity file is untouched, as after the rollback of a block-level snapshot.
+    /// The identity file and the directory of the log keep their inodes, as after the rollback of a block-level snapshot.
     InPlace,
 }
 
@@ -57,11 +58,16 @@ impl LocalCluster {
     pub fn restore_node(&mut self, name: &str, mode: RestoreMode) -> Result<()> {
         self.kill_node(name)?;
         let (path, backup) = self.get_backup_paths(name);
-        let kept_names: &[&str] = match mode {
-            RestoreMode::Copy => &[],
-            RestoreMode::InPlace => &[IDENTITY_FILE_NAME],
+        let replace_entries = |name: &str, kept_names: &[&str]| {
+            remove_entries(&path.join(name), kept_names)?;
+            copy_entries(&backup.join(name), &path.join(name), kept_names)
         };
-        (remove_entries(&path, kept_names).and_then(|()| copy_entries(&backup, &path, kept_names)))
+        let outcome = match mode {
+            RestoreMode::Copy => replace_entries("", &[]),
+            RestoreMode::InPlace => replace_entries("", &[IDENTITY_FILE_NAME, WAL_DIRECTORY_NAME])
+                .and_then(|()| replace_entries(WAL_DIRECTORY_NAME, &[])),
+        };
+        outcome
             .with_context(|| format!("cannot restore {} from {}", path.display(), backup.display()))
     }
 

@@ -143,7 +143,7 @@ impl LinkTask {
     async fn dial_destination(&self) -> Result<(Connection, Route), ConnectError> {
         loop {
             let view = self.watch.borrow().clone();
-            let (dialer, address) = (view.build_dialer(), self.find_address(&view));
+            let (dialer, address) = (view.build_link_dialer().await, self.find_address(&view));
             let source = Source::Node(self.role, self.channel);
             let result = tokio::select! {
                 result = dialer.dial_endpoint(self.destination, source) => result,

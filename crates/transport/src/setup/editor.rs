@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use lanecast_protocol::ClusterConfig;
+use lanecast_protocol::{ClusterConfig, Restore};
 
 use super::ClusterDirectory;
 use super::directory::parse_cluster_file;
@@ -53,10 +53,22 @@ impl ClusterEditor {
         if self.config == self.committed {
             return Ok(false);
         }
-        let next = self.validate_change()?;
+        self.write_revision(self.validate_change()?).map(|()| true)
+    }
+
+    /// Writes the next revision with `restore` as its only change. No running node adopts it.
+    pub fn commit_restore(&mut self, restore: Restore) -> Result<(), SetupError> {
+        let revision = self.committed.revision.saturating_add(1);
+        let mut next = ClusterConfig { revision, ..self.committed.clone() };
+        next.restores.push(restore);
+        next.validate()?;
+        self.write_revision(next)
+    }
+
+    fn write_revision(&mut self, next: ClusterConfig) -> Result<(), SetupError> {
         let file = NewFile::new_public(self.path.clone(), next.to_toml());
         write_files(&ClusterDirectory::from_config_path(&self.path), &[file])?;
         (self.config, self.committed) = (next.clone(), next);
-        Ok(true)
+        Ok(())
     }
 }

@@ -61,7 +61,14 @@ impl TestCluster {
         let name = &self.config.find_node(node).unwrap().name;
         let credentials =
             NodeCredentials::load(self.directory.get_node_credentials_path(name)).unwrap();
-        let mut network = NodeNetwork::bind(self.config.clone(), node, &credentials, None).unwrap();
+        let mut network = NodeNetwork::bind(
+            self.config.clone(),
+            node,
+            &credentials,
+            None,
+            GenerationState::Known(Generation::UNRECORDED),
+        )
+        .unwrap();
         TestRole { bus: Bus::start(network.take_bus_handle(role)), network }
     }
 

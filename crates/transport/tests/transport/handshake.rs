@@ -80,17 +80,20 @@ async fn rejects_a_hello_that_the_certificate_does_not_support() {
     let renamed_node = cluster.directory.get_node_credentials_path("replica-east-1");
     let build_node_suffix = |role: Role| {
         let layout_hash = Some(cluster.config.compute_layout_hash());
-        postcard::to_vec(&(layout_hash, Role::Gateway, Some((role, Channel::Control)))).unwrap()
+        postcard::to_vec(&(layout_hash, Role::Gateway, Some((role, Channel::Control)), Some(7_u64)))
+            .unwrap()
     };
     let (lane_suffix, replica_suffix) =
         (build_node_suffix(Role::Lane), build_node_suffix(Role::Replica));
-    let cases: [(_, &[u8], &[u8], _); 8] = [
+    let cases: [(_, &[u8], &[u8], _); 10] = [
         (&client, &[1], &[], "wire_version=1 is not supported"),
         (&client, WIRE_VERSION_BYTES, &[], "malformed message fields"),
-        (&client, WIRE_VERSION_BYTES, &[0, 3, 0], "does not have target_role=replica"),
+        (&client, WIRE_VERSION_BYTES, &[0, 3, 0, 0], "does not have target_role=replica"),
         (&client, WIRE_VERSION_BYTES, &lane_suffix, "cannot have source_role=lane"),
         (&node, WIRE_VERSION_BYTES, CLIENT_HELLO_SUFFIX, "cannot open a client session"),
-        (&node, WIRE_VERSION_BYTES, &[0, 1, 1, 0, 0], "has no layout_hash"),
+        (&node, WIRE_VERSION_BYTES, &[0, 1, 1, 0, 0, 0], "has no layout_hash"),
+        (&node, WIRE_VERSION_BYTES, &lane_suffix, "belongs to another generation"),
+        (&client, WIRE_VERSION_BYTES, &[0, 1, 0, 1, 7], "before the restore with generation_id=7"),
         (&node, WIRE_VERSION_BYTES, &replica_suffix, "does not have source_role=replica"),
         (&renamed_node, WIRE_VERSION_BYTES, &replica_suffix, "is not in the cluster file"),
     ];

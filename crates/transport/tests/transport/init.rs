@@ -156,7 +156,17 @@ fn wrong_credentials_name_the_cause() {
         (ClientCredentials::load(&client_path).err(), "KeyMismatch"),
         (ClientCredentials::load(cluster.directory.get_client_path("bank-3")).err(), "bank-3"),
         (Connector::new(foreign.config.clone(), &client).err(), "cluster_id="),
-        (NodeNetwork::bind(cluster.config.clone(), NodeId(2), &node, None).err(), "lane-west-1"),
+        (
+            NodeNetwork::bind(
+                cluster.config.clone(),
+                NodeId(2),
+                &node,
+                None,
+                GenerationState::Known(Generation::UNRECORDED),
+            )
+            .err(),
+            "lane-west-1",
+        ),
     ];
     for (error, expected_cause) in cases {
         let message = error.unwrap().to_string();

@@ -18,8 +18,8 @@ use rustls::{
 use crate::cluster::{TEST_TIMEOUT, TestCluster};
 
 pub const WIRE_VERSION_BYTES: &[u8] = &[2];
-/// The fields after `cluster_id`: no layout hash, the gateway role, and no source.
-pub const CLIENT_HELLO_SUFFIX: &[u8] = &[0, 1, 0];
+/// The fields after `cluster_id`: no layout hash, the gateway role, no source, and no generation.
+pub const CLIENT_HELLO_SUFFIX: &[u8] = &[0, 1, 0, 0];
 
 pub struct RawClient(pub StreamOwned<ClientConnection, TcpStream>);
 

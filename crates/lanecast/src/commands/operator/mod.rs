@@ -10,6 +10,7 @@ pub mod lane;
 mod lost_majority;
 pub mod node;
 mod probe;
+pub mod restore;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -41,8 +41,15 @@ impl RawConnection {
         stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
 
         let mut connection = RawConnection(StreamOwned::new(tls, stream));
-        // A client's hello has no layout hash and no source.
-        let hello = (WIRE_VERSION, cluster.get_config().cluster_id, None::<()>, role, None::<()>);
+        // A client's hello has no layout hash, source or generation.
+        let hello = (
+            WIRE_VERSION,
+            cluster.get_config().cluster_id,
+            None::<()>,
+            role,
+            None::<()>,
+            None::<()>,
+        );
         connection.0.write_all(&encode_frame(&postcard::to_vec(&hello).unwrap()))?;
         assert_eq!(connection.read_frame()?, [0], "the hello was rejected");
         Ok(connection)

@@ -1,0 +1,138 @@
+//! Asks other nodes for the generation of a process that has none yet. Until it has one, the process
+//! neither dials nor accepts a link.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lanecast_protocol::{Endpoint, Generation, GenerationState, Role};
+use tokio::task::JoinSet;
+
+use crate::hello::{HelloReply, Source};
+use crate::{ConnectError, NodeView, NodeWatch};
+
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(10);
+const RETRY_DELAY_MAX: Duration = Duration::from_millis(320);
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Which node a series of requests asks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Founder(Endpoint),
+    /// The nodes with this role in the region with this index, in turn.
+    Group(Role, usize),
+}
+
+type Answer = (Endpoint, Result<GenerationState, ConnectError>);
+
+/// Finds the generation of the node that `watch` follows, and passes it to `store_generation` before
+/// any link uses it. It does nothing if the generation is known.
+pub async fn discover_generation<E>(
+    watch: NodeWatch,
+    store_generation: impl FnOnce(&Generation) -> Result<(), E>,
+) -> Result<(), E> {
+    let view = watch.borrow().clone();
+    let own_state = view.generation.borrow().clone();
+    if let GenerationState::Known(_) = own_state {
+        return Ok(());
+    }
+    let mut unasked_targets = list_targets(&view, &own_state);
+    let mut requests = JoinSet::new();
+    for &target in &unasked_targets {
+        requests.spawn(ask_target(watch.clone(), target, 0));
+    }
+    let (mut states, mut failures) = (BTreeMap::from([(view.node.id, own_state)]), BTreeMap::new());
+    let mut next_warning = Instant::now() + WARNING_INTERVAL;
+    let generation = loop {
+        let config = watch.borrow().config.clone();
+        if let Some(generation) = config.select_generation(&states, unasked_targets.is_empty()) {
+            break generation;
+        }
+        let Some(result) = requests.join_next().await else { return Ok(()) };
+        let (target, attempt_count, answer) = result.expect("a request task panicked");
+        unasked_targets.remove(&target);
+        requests.spawn(ask_target(watch.clone(), target, attempt_count + 1));
+        match answer {
+            Some((endpoint, Ok(state))) => {
+                failures.remove(&endpoint.node);
+                states.insert(endpoint.node, state);
+            }
+            Some((endpoint, Err(error))) => {
+                states.remove(&endpoint.node);
+                failures.insert(endpoint.node, error.to_string());
+            }
+            None => {}
+        }
+        if Instant::now() >= next_warning {
+            next_warning = Instant::now() + WARNING_INTERVAL;
+            let is_restored =
+                |state| matches!(state, &GenerationState::Known(Generation::Restored { .. }));
+            if states.values().any(is_restored) {
+                tracing::error!(
+                    "the cluster was restored; restart with the cluster file that lists the restore"
+                );
+            } else {
+                tracing::warn!(
+                    ?failures,
+                    "waiting for a node that has run, or for all lane nodes of a new cluster"
+                );
+            }
+        }
+    };
+    store_generation(&generation)?;
+    view.generation.send_replace(GenerationState::Known(generation));
+    // The other nodes would log an aborted handshake as a failure.
+    requests.join_all().await;
+    Ok(())
+}
+
+fn list_targets(view: &NodeView, own_state: &GenerationState) -> BTreeSet<Target> {
+    let groups = [Role::Lane, Role::Aggregator, Role::Replica].into_iter().flat_map(|role| {
+        (0..view.config.regions.len()).map(move |region_index| Target::Group(role, region_index))
+    });
+    let mut founders = view.config.list_founder_nodes();
+    founders.retain(|&node| node != view.node.id && *own_state != GenerationState::Unknown);
+    let founders = founders.into_iter().map(|node| Endpoint { node, role: Role::Lane });
+    groups.chain(founders.map(Target::Founder)).collect()
+}
+
+/// Returns `target`, `attempt_count`, and the answer unless there is no such node.
+async fn ask_target(
+    watch: NodeWatch,
+    target: Target,
+    attempt_count: u32,
+) -> (Target, u32, Option<Answer>) {
+    if attempt_count > 0 {
+        let factor = 2_u32.saturating_pow(attempt_count - 1);
+        tokio::time::sleep(RETRY_DELAY_MIN.saturating_mul(factor).min(RETRY_DELAY_MAX)).await;
+    }
+    let view: Arc<NodeView> = watch.borrow().clone();
+    let endpoint = match target {
+        Target::Founder(endpoint) => Some(endpoint),
+        Target::Group(role, region_index) => {
+            let mut endpoints = view.config.rank_endpoints_for_node(role, &view.node);
+            endpoints.retain(|endpoint| {
+                endpoint.node != view.node.id
+                    && view.config.get_region_index(endpoint.node) == region_index
+            });
+            endpoints.get(attempt_count as usize % endpoints.len().max(1)).copied()
+        }
+    };
+    let is_known = matches!(*view.generation.borrow(), GenerationState::Known(_));
+    let Some(endpoint) = endpoint.filter(|_| !is_known) else {
+        return (target, attempt_count, None);
+    };
+    (target, attempt_count, Some((endpoint, fetch_state(&view, endpoint).await)))
+}
+
+async fn fetch_state(view: &NodeView, endpoint: Endpoint) -> Result<GenerationState, ConnectError> {
+    let source = Source::Discovery(view.node.roles[0]);
+    let result = view.build_dialer().dial_endpoint(endpoint, source).await;
+    if let Err(ConnectError::Revoked(_)) = result {
+        view.credentials.record_refusal();
+    }
+    match result?.reply {
+        HelloReply::Generation(state) => Ok(state),
+        reply => Err(ConnectError::Rejected(format!("expected a generation, found {reply:?}"))),
+    }
+}
