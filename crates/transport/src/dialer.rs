@@ -14,12 +14,14 @@ use tokio::net::TcpStream;
 use crate::access::check_revocation;
 use crate::hello::{Hello, HelloReply, Source};
 use crate::setup::{Identity, format_server_name};
-use crate::wire::{Connection, FrameQueue, TlsSession, configure_stream, set_user_timeout};
+use crate::wire::{
+    Connection, FrameQueue, TlsSession, configure_stream, resolve_address, set_user_timeout,
+};
 use crate::{Certificate, ConnectError, ReadError};
 
 /// Both timeouts are extended by `TIMEOUT_ROUND_TRIP_COUNT` configured round trips.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const NODE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const NODE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 const PROXY_REPLY_BYTES_MAX: usize = 4096;
 
@@ -59,16 +61,20 @@ impl Dialer<'_> {
             source,
             generation_id: self.generation_id,
         };
-        let round_trip = self.config.get_round_trip(self.source_region, &node.region);
-        let extension = TIMEOUT_ROUND_TRIP_COUNT * round_trip;
-        let timeout = HANDSHAKE_TIMEOUT + extension;
+        let timeout = self.extend_timeout(HANDSHAKE_TIMEOUT, node);
         let dialed = tokio::time::timeout(timeout, self.establish_connection(node, hello))
             .await
             .map_err(|_| ConnectError::Timeout(timeout))??;
         if is_link {
-            set_user_timeout(dialed.connection.get_stream(), NODE_WRITE_TIMEOUT + extension)?;
+            let timeout = self.extend_timeout(NODE_WRITE_TIMEOUT, node);
+            set_user_timeout(dialed.connection.get_stream(), timeout)?;
         }
         Ok(dialed)
+    }
+
+    pub fn extend_timeout(&self, timeout: Duration, node: &NodeConfig) -> Duration {
+        let round_trip = self.config.get_round_trip(self.source_region, &node.region);
+        timeout + TIMEOUT_ROUND_TRIP_COUNT * round_trip
     }
 
     async fn establish_connection(
@@ -147,7 +153,8 @@ impl Dialer<'_> {
 }
 
 async fn connect_stream(address: &str) -> io::Result<TcpStream> {
-    let stream = TcpStream::connect(address).await.map_err(|error| {
+    let connection = async { TcpStream::connect(&*resolve_address(address).await?).await };
+    let stream = connection.await.map_err(|error| {
         io::Error::new(error.kind(), format!("cannot connect to {address}: {error}"))
     })?;
     configure_stream(&stream)?;

@@ -20,6 +20,8 @@ pub enum SetupError {
     Config(#[from] ConfigError),
     #[error("cannot generate a certificate: {0}")]
     Certificate(rcgen::Error),
+    #[error("the signing request is not usable: {0}")]
+    SigningRequest(String),
     #[error("the credentials do not match the cluster file: {0}")]
     WrongCredentials(String),
     #[error("the credentials are not usable: {0}")]

@@ -15,6 +15,7 @@ mod error;
 pub mod fuzzing;
 mod hello;
 mod listener;
+mod process_local;
 mod reload;
 mod revocations;
 mod setup;
@@ -32,7 +33,7 @@ pub use reload::{ClusterFileState, Reloader};
 pub use setup::{
     Authority, Certificate, ClientCredentials, ClusterDirectory, ClusterEditor,
     EXPIRY_WARNING_DAYS, Holder, Identity, InitOptions, NodeCredentials, Registry, Subject,
-    VALIDITY_DAYS_DEFAULT, compute_expiry, initialize_cluster, load_cluster_config,
+    VALIDITY_DAYS_DEFAULT, compute_expiry, initialize_cluster, load_cluster_config, read_text_file,
 };
 pub use view::{NodeView, NodeWatch};
 pub use wire::{

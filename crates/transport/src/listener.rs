@@ -22,12 +22,14 @@ use crate::hello::{HelloReply, Source, verify_generation, verify_hello};
 use crate::view::ViewPublisher;
 use crate::wire::{
     Connection, FrameQueue, TlsSession, bind_listener, configure_stream, enlarge_receive_buffer,
-    get_open_file_limit, raise_open_file_limit,
+    get_open_file_limit, raise_open_file_limit, set_user_timeout,
 };
 use crate::{BusHandle, ConnectError, NodeCredentials, NodeView, NodeWatch, ReadError, SetupError};
 
 /// The delay after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Keepalive does not probe while data is unsent or unacknowledged. This is as long as it takes.
+const SEND_TIMEOUT: Duration = Duration::from_secs(25);
 /// Unauthenticated peers can cause failures at any rate, so the log has at most one per interval.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -187,6 +189,7 @@ enum Admission {
 impl Acceptor {
     async fn serve_handshake(self: Arc<Self>, stream: TcpStream) -> Result<(), ConnectError> {
         configure_stream(&stream)?;
+        set_user_timeout(&stream, SEND_TIMEOUT)?;
         let credentials = self.publisher.get_view().credentials.clone();
         let tls = TlsSession::start_server(credentials.get_server_config())?;
         let mut connection = Connection::new(stream, tls, REQUEST_FRAME_BYTES_MAX);

@@ -3,7 +3,6 @@
 //! The two are adopted independently, so that unusable credentials cannot delay a revocation. Files
 //! that cannot be adopted are logged once and leave the view as it is.
 
-use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +10,7 @@ use std::time::{Duration, Instant};
 use lanecast_protocol::ClusterConfig;
 use serde::{Deserialize, Serialize};
 
-use crate::setup::CREDENTIAL_FILES;
+use crate::setup::{CREDENTIAL_FILES, read_small_file};
 use crate::view::ViewPublisher;
 use crate::{NodeCredentials, NodeNetwork, NodeView, SetupError, load_cluster_config};
 
@@ -58,7 +57,7 @@ impl PolledFiles {
 
     /// Calls `adopt` unless the files are unchanged since it last succeeded.
     pub fn adopt_changes<T>(&mut self, adopt: impl FnOnce() -> Result<T, SetupError>) -> Option<T> {
-        let contents = Some(self.paths.iter().map(|path| fs::read(path).ok()).collect());
+        let contents = Some(self.paths.iter().map(|path| read_small_file(path).ok()).collect());
         if contents == self.adopted_contents {
             return None;
         }

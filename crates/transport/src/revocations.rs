@@ -5,23 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard};
 use std::thread;
 
 use lanecast_protocol::{AccessConfig, CertificateSerial};
 use tokio::sync::watch;
 
+use crate::process_local::ProcessLocal;
 use crate::reload::{POLL_INTERVAL, PolledFiles};
 use crate::{AccessError, SetupError, load_cluster_config};
 
 type Serials = BTreeSet<CertificateSerial>;
 type Publishers = BTreeMap<PathBuf, watch::Sender<Serials>>;
 
-static PUBLISHERS: Mutex<Publishers> = Mutex::new(BTreeMap::new());
-
-fn lock_publishers() -> MutexGuard<'static, Publishers> {
-    PUBLISHERS.lock().expect("no holder of the lock panics")
-}
+static PUBLISHERS: ProcessLocal<Publishers> = ProcessLocal::new();
 
 pub(crate) struct Revocations(watch::Receiver<Serials>);
 
@@ -30,7 +26,7 @@ impl Revocations {
     pub fn follow_source(access: &AccessConfig) -> Result<Revocations, SetupError> {
         let (sender, receiver) = watch::channel(Serials::new());
         let Some(path) = &access.source.0 else { return Ok(Revocations(receiver)) };
-        let mut publishers = lock_publishers();
+        let mut publishers = PUBLISHERS.lock_value();
         if let Some(publisher) = publishers.get(path) {
             return Ok(Revocations(publisher.subscribe()));
         }
@@ -53,7 +49,7 @@ fn poll_while_followed(path: &Path, publisher: &watch::Sender<Serials>) {
     let mut file = PolledFiles::new([path.to_owned()]);
     loop {
         thread::sleep(POLL_INTERVAL);
-        let mut publishers = lock_publishers();
+        let mut publishers = PUBLISHERS.lock_value();
         if publisher.is_closed() {
             publishers.remove(path);
             return;

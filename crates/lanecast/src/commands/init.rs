@@ -1,7 +1,6 @@
 //! `lanecast init`: generates a cluster's configuration, credentials and data directories.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -11,7 +10,7 @@ use lanecast_protocol::{
 };
 use lanecast_storage::disk::{Disk, SystemDisk};
 use lanecast_storage::{DataDirectory, NodeIdentity};
-use lanecast_transport::{ClusterDirectory, InitOptions, initialize_cluster};
+use lanecast_transport::{ClusterDirectory, InitOptions, initialize_cluster, read_text_file};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -206,7 +205,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
 
 fn load_fleet(path: &Path) -> anyhow::Result<Vec<NodeConfig>> {
     let name = path.display();
-    let text = fs::read_to_string(path).with_context(|| format!("cannot read fleet {name}"))?;
+    let text = read_text_file(path).with_context(|| format!("cannot read fleet {name}"))?;
     let file: FleetFile = toml::from_str(&text).with_context(|| format!("invalid fleet {name}"))?;
     ensure!(!file.nodes.is_empty(), "fleet {name} has no nodes");
     let build_node = |FleetNode { address, region, roles, name, http_address, metrics_address }| {

@@ -8,11 +8,11 @@ mod tests;
 mod validation;
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use lanecast_protocol::{ProxyScope, RetentionConfig};
+use lanecast_transport::read_text_file;
 use serde::Deserialize;
 
 pub use event::{Action, Event, Target};
@@ -207,7 +207,7 @@ impl Phase {
 impl Workload {
     /// Reads, parses and validates a workload file.
     pub fn load(path: &Path) -> Result<Workload> {
-        let text = fs::read_to_string(path)
+        let text = read_text_file(path)
             .with_context(|| format!("cannot read workload {}", path.display()))?;
         Workload::from_toml(&text).with_context(|| format!("invalid workload {}", path.display()))
     }

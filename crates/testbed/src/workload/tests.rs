@@ -105,7 +105,7 @@ fn invalid_events_are_refused() {
 #[test]
 fn example_workloads_are_valid() {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-    for entry in fs::read_dir(directory).unwrap() {
+    for entry in std::fs::read_dir(directory).unwrap() {
         Workload::load(&entry.unwrap().path()).unwrap();
     }
 }

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanecast_protocol::{
-    CertificateSerial, ErrorKind, Input, Response, SessionId, TrafficClass, decode_message,
+    CertificateSerial, ErrorKind, Input, Request, Response, SessionId, TrafficClass, decode_message,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use super::AcceptedConnection;
 use super::ready_list::ReadyList;
+use super::request_limiter::RequestLimiter;
 use super::shared_connection::SharedConnection;
 use crate::access::{Claim, Peer};
 use crate::admission::Permit;
@@ -114,17 +115,32 @@ impl InboundConnection {
         self.read_pause = Some(Box::pin(sleep(duration)));
     }
 
+    /// Counts `request`, or with `None` the new session. Returns whether that is limited.
+    pub fn charge_client(
+        &mut self,
+        limiter: &mut RequestLimiter,
+        request: Option<&Request>,
+    ) -> bool {
+        let Peer::Client(client) = &self.peer else { return false };
+        let Some(delay) = limiter.charge_client(client.client_id, request) else { return false };
+        if !delay.is_zero() {
+            self.pause_reading(delay);
+        }
+        true
+    }
+
     /// Reads the socket at most once and appends the complete messages to `inputs`. If the
     /// connection stays open, it is in the ready list or will be woken by its socket or timer.
-    pub fn read_inputs(&mut self, inputs: &mut Vec<Input>) -> Turn {
+    pub fn read_inputs(&mut self, limiter: &mut RequestLimiter, inputs: &mut Vec<Input>) -> Turn {
         let mut context = Context::from_waker(&self.waker);
         self.read_pause.take_if(|pause| pause.as_mut().poll(&mut context).is_ready());
         if self.read_pause.is_some() {
             return Turn::Open { byte_count: 0 };
         }
-        let mut state = self.shared.lock_state();
+        let shared = self.shared.clone();
+        let mut state = shared.lock_state();
         let result = match &mut state.connection {
-            Some(connection) => self.read_frames(connection, inputs),
+            Some(connection) => self.read_frames(connection, limiter, inputs),
             None => Ok(Turn::Closed),
         };
         match result {
@@ -145,21 +161,31 @@ impl InboundConnection {
     }
 
     fn read_frames(
-        &self,
+        &mut self,
         connection: &mut Connection,
+        limiter: &mut RequestLimiter,
         inputs: &mut Vec<Input>,
     ) -> Result<Turn, ReadError> {
-        let mut context = Context::from_waker(&self.waker);
-        let Poll::Ready(mut byte_count) = connection.poll_fill(&mut context) else {
+        let Poll::Ready(mut byte_count) =
+            connection.poll_fill(&mut Context::from_waker(&self.waker))
+        else {
             return Ok(Turn::Open { byte_count: 0 });
         };
+        if matches!(self.peer, Peer::Node { .. }) {
+            self.shared.receipts.record_data();
+        }
         for _ in 0..TURN_FRAME_COUNT_MAX {
             let Poll::Ready(frame) = connection.take_frame()? else { break };
             let Some(frame) = frame else { return Ok(Turn::Closed) };
-            inputs.push(self.decode_input(&frame)?);
+            let input = inputs.push_mut(self.decode_input(&frame)?);
             byte_count += INPUT_OVERHEAD_BYTES;
+            if let Input::Request { request, .. } = input
+                && self.charge_client(limiter, Some(request))
+            {
+                break;
+            }
         }
-        if connection.poll_readable(&mut context).is_ready() {
+        if connection.poll_readable(&mut Context::from_waker(&self.waker)).is_ready() {
             self.waker.wake_by_ref();
         }
         Ok(Turn::Open { byte_count })
@@ -186,6 +212,7 @@ async fn write_until_closed(
             shared.lock_state().disconnect();
             reader.wake();
         }
+        () = shared.send_receipts() => {}
         _ = close_receiver => {
             let state = std::mem::take(&mut *shared.lock_state());
             // Boxed, so that the task of an open connection stays small.

@@ -1,7 +1,8 @@
 //! A one-way connection to one endpoint on one channel, which is dialed on demand.
 //!
 //! When either node gets a new certificate, the link dials a second connection and then switches to
-//! it, so that the revocation of the old certificate interrupts nothing.
+//! it, so that the revocation of the old certificate interrupts nothing. It does the same when
+//! the receipts stop, so a peer that was only paused keeps its connection and loses no message.
 
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use super::shared_connection::SharedConnection;
+use crate::dialer::NODE_WRITE_TIMEOUT;
 use crate::hello::Source;
 use crate::wire::Connection;
 use crate::{ConnectError, NodeView, NodeWatch};
@@ -54,6 +56,7 @@ impl Link {
 
     /// Queues `message` unless the queue is full. Returns the connection if it now needs a flush.
     pub fn queue_message(&self, message: NodeMessage) -> Option<Arc<SharedConnection>> {
+        self.shared.receipts.record_data();
         let mut state = self.shared.lock_state();
         (state.get_queued_bytes() < self.queue_bytes_max && state.queue_message(message))
             .then(|| self.shared.clone())
@@ -90,6 +93,7 @@ struct Route {
     address: Option<String>,
     local_serial: CertificateSerial,
     remote_serial: CertificateSerial,
+    receipt_timeout: Duration,
 }
 
 impl LinkTask {
@@ -153,7 +157,9 @@ impl LinkTask {
                 view.credentials.record_refusal();
             }
             let dialed = result?;
+            let node = view.config.find_node(self.destination.node).expect("the node was dialed");
             let route = Route {
+                receipt_timeout: dialer.extend_timeout(NODE_WRITE_TIMEOUT, node),
                 address: address.cloned(),
                 local_serial: view.credentials.get_certificate().serial,
                 remote_serial: dialed.certificate.serial,
@@ -166,6 +172,12 @@ impl LinkTask {
     async fn serve_connection(&self, connection: Connection, mut route: Route) -> String {
         self.shared.lock_state().connection = Some(connection);
         loop {
+            // The earlier connection's data is lost or on its way, and gets no receipt here.
+            let receipts = &self.shared.receipts;
+            receipts.record_receipt();
+            if !self.shared.lock_state().queue.is_empty() {
+                receipts.record_data();
+            }
             let replacement_request = Notify::new();
             let is_obsolete = |view: &NodeView| {
                 view.config.access.is_revoked(route.remote_serial)
@@ -178,6 +190,11 @@ impl LinkTask {
                 }
                 cause = self.wait_for_close(&replacement_request) => return cause,
                 dialed = Box::pin(self.dial_replacement(&route, &replacement_request)) => dialed,
+                dialed = receipts.recover_from_stall(route.receipt_timeout, || self.repeat_dials()) => {
+                    let LinkTask { role, destination, channel, .. } = self;
+                    tracing::warn!(%role, ?destination, ?channel, "replacing a stalled connection");
+                    dialed
+                }
                 error = self.shared.write_backlog() => return error.to_string(),
             };
             route = next_route;
@@ -195,28 +212,39 @@ impl LinkTask {
             () = self.wait_for_view(has_new_certificate) => {}
             () = request.notified() => {}
         }
+        self.repeat_dials().await
+    }
+
+    async fn repeat_dials(&self) -> (Connection, Route) {
         let mut has_logged = false;
         loop {
-            match self.dial_destination().await {
+            let error = match self.dial_destination().await {
                 Ok(dialed) => return dialed,
-                Err(error) if !std::mem::replace(&mut has_logged, true) => {
-                    tracing::warn!(destination = ?self.destination, %error, "cannot renew a link");
-                }
-                Err(_) => {}
+                Err(error) => error,
+            };
+            if !std::mem::replace(&mut has_logged, true) {
+                tracing::warn!(destination = ?self.destination, %error, "cannot renew a link");
             }
-            tokio::time::sleep(REDIAL_DELAY_PERMANENT).await;
+            let delay =
+                if error.is_permanent() { REDIAL_DELAY_PERMANENT } else { REDIAL_DELAY_MAX };
+            tokio::time::sleep(delay).await;
         }
     }
 
-    /// Returns why the peer closed the connection. The only frame that it can send is an error,
-    /// and one of the kind `Unavailable` asks for a replacement.
+    /// Returns why the peer closed the connection. It sends only receipts and errors,
+    /// and an error of the kind `Unavailable` asks for a replacement.
     async fn wait_for_close(&self, replacement_request: &Notify) -> String {
         loop {
             let result = poll_fn(|context| {
                 let mut state = self.shared.lock_state();
                 state.connection.as_mut().expect("only this task disconnects").poll_frame(context)
             });
-            return match result.await.map(|frame| frame.as_ref().map(decode_message)) {
+            let result = result.await;
+            if matches!(&result, Ok(Some(frame)) if frame.is_empty()) {
+                self.shared.receipts.record_receipt();
+                continue;
+            }
+            return match result.map(|frame| frame.as_ref().map(decode_message)) {
                 Ok(Some(Ok(Response::Error { kind: ErrorKind::Unavailable, .. }))) => {
                     replacement_request.notify_one();
                     continue;

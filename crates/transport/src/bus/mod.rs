@@ -8,6 +8,8 @@ mod inbound;
 mod link;
 mod monitor;
 mod ready_list;
+mod receipts;
+mod request_limiter;
 mod shared_connection;
 
 use std::future::poll_fn;
@@ -26,6 +28,7 @@ use self::link::Link;
 pub use self::monitor::RoleProbe;
 pub(crate) use self::monitor::{BusMonitor, RECEIVED_BYTES, SENT_BYTES};
 use self::ready_list::ReadyList;
+use self::request_limiter::RequestLimiter;
 use self::shared_connection::SharedConnection;
 use crate::access::{Claim, Peer};
 use crate::admission::Permit;
@@ -78,6 +81,7 @@ pub struct Bus {
     /// Connections from nodes have IDs too, which the role never sees.
     inbound: HashMap<SessionId, InboundConnection>,
     ready_list: Arc<ReadyList>,
+    request_limiter: RequestLimiter,
     /// Sessions whose `SessionClosed` has not been delivered yet.
     closed_sessions: Vec<SessionId>,
     /// Whether the last pass left input unread, so that the next one would not wait for events.
@@ -90,6 +94,7 @@ impl Bus {
     /// Creates the bus. All its methods must be called within the role's runtime.
     pub fn start(handle: BusHandle) -> Bus {
         Bus {
+            request_limiter: RequestLimiter::new(handle.role),
             handle,
             links: HashMap::new(),
             inbound: HashMap::new(),
@@ -209,7 +214,8 @@ impl Bus {
     fn start_inbound(&mut self, accepted: AcceptedConnection, inputs: &mut Vec<Input>) {
         match InboundConnection::start(accepted, &self.ready_list, inputs) {
             // The listener may have accepted it under an earlier view.
-            Ok(connection) if connection.apply_view(&self.handle.view, inputs) => {
+            Ok(mut connection) if connection.apply_view(&self.handle.view, inputs) => {
+                connection.charge_client(&mut self.request_limiter, None);
                 self.inbound.insert(connection.id, connection);
             }
             Ok(_) => {}
@@ -236,7 +242,7 @@ impl Bus {
             }
             let id = self.ready_list.pop_connection(class).expect("only this task pops");
             let Some(connection) = self.inbound.get_mut(&id) else { continue };
-            match connection.read_inputs(inputs) {
+            match connection.read_inputs(&mut self.request_limiter, inputs) {
                 Turn::Open { byte_count } => received_bytes += byte_count,
                 Turn::Closed => drop(self.inbound.remove(&id)),
             }

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 use lanecast_protocol::Message;
 use tokio::sync::Notify;
 
+use super::receipts::ReceiptState;
 use crate::wire::{Connection, FrameQueue};
 
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub(super) struct SharedConnection {
     state: Mutex<State>,
     /// Notified when the background task may have work.
     pub changed: Notify,
+    pub receipts: ReceiptState,
 }
 
 #[derive(Default)]

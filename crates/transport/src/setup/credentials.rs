@@ -4,11 +4,11 @@
 //! each connection proves possession of both keys.
 
 use std::error::Error;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
-use std::{fs, io};
 
 use lanecast_protocol::{CertificateSerial, ClientIdentity, ClusterId};
 use rustls::client::Resumption;
@@ -25,7 +25,7 @@ use super::certificate::{RootCertificate, ValidityClock};
 use super::directory::{
     AUTHORITY_CERTIFICATE_FILE, CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE,
 };
-use super::files::load_certificates;
+use super::files::{load_certificates, read_small_file, read_text};
 use super::{Certificate, EXPIRY_WARNING_DAYS, compute_expiry};
 use crate::{ClientCertificate, NodeWatch, SetupError};
 
@@ -247,11 +247,12 @@ fn build_provider() -> Arc<CryptoProvider> {
 }
 
 fn load_pem<T: PemObject>(path: &Path) -> Result<T, SetupError> {
-    T::from_pem_file(path).map_err(|error| SetupError::for_file(path, error))
+    T::from_pem_slice(read_text(path)?.as_bytes())
+        .map_err(|error| SetupError::for_file(path, error))
 }
 
 pub(super) fn load_id_hash_key(path: &Path) -> Result<Option<[u8; 16]>, SetupError> {
-    match fs::read(path) {
+    match read_small_file(path) {
         Ok(bytes) => bytes.try_into().map(Some).map_err(|bytes: Vec<u8>| {
             SetupError::for_file(path, format!("the key has {} bytes; expected 16", bytes.len()))
         }),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::thread;
@@ -16,9 +16,37 @@ use crate::SetupError;
 
 /// Concurrent `fsync` calls share the file system's journal commits.
 const SYNC_THREAD_COUNT: usize = 32;
+/// Parsing TOML takes many times its size in memory. A file for 1,000 nodes has about 200 KiB.
+const TEXT_FILE_BYTES_MAX: u64 = 8 << 20;
+/// The registry grows by less than 1 KiB with each certificate that is issued.
+const CERTIFICATE_FILE_BYTES_MAX: u64 = 256 << 20;
+
+/// The limit also holds for a pipe or a device, which has no length.
+fn read_bounded_file(path: &Path, bytes_max: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if File::open(path)?.take(bytes_max + 1).read_to_end(&mut bytes)? as u64 > bytes_max {
+        let message = format!("the file is larger than the limit of {} MiB", bytes_max >> 20);
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+    }
+    Ok(bytes)
+}
+
+pub(crate) fn read_small_file(path: &Path) -> io::Result<Vec<u8>> {
+    read_bounded_file(path, TEXT_FILE_BYTES_MAX)
+}
+
+/// Reads a configuration or key file of at most 8 MiB.
+pub fn read_text_file(path: &Path) -> io::Result<String> {
+    String::from_utf8(read_small_file(path)?).map_err(io::Error::other)
+}
 
 pub(super) fn read_text(path: &Path) -> Result<String, SetupError> {
-    fs::read_to_string(path).map_err(|error| SetupError::for_file(path, error))
+    read_text_file(path).map_err(|error| SetupError::for_file(path, error))
+}
+
+pub(super) fn read_certificates(path: &Path) -> Result<Vec<u8>, SetupError> {
+    read_bounded_file(path, CERTIFICATE_FILE_BYTES_MAX)
+        .map_err(|error| SetupError::for_file(path, error))
 }
 
 /// Parses each certificate of a PEM file, which must have at least one.
@@ -26,7 +54,7 @@ pub(super) fn load_certificates<T>(
     path: &Path,
     parse: impl Fn(CertificateDer<'static>) -> Result<T, String>,
 ) -> Result<Vec<T>, SetupError> {
-    let certificates: Vec<T> = CertificateDer::pem_slice_iter(read_text(path)?.as_bytes())
+    let certificates: Vec<T> = CertificateDer::pem_slice_iter(&read_certificates(path)?)
         .map(|der| parse(der.map_err(|error| error.to_string())?))
         .collect::<Result<_, _>>()
         .map_err(|cause| SetupError::for_file(path, cause))?;

@@ -6,15 +6,13 @@
 use std::time::SystemTime;
 
 use lanecast_protocol::{ClientId, ClientIdentity, ClusterConfig, NodeConfig, Role};
-use rcgen::{
-    CertificateSigningRequestParams, ExtendedKeyUsagePurpose, KeyUsagePurpose, PublicKeyData,
-    SanType,
-};
+use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose, PublicKeyData, SanType};
 
 use super::authority::{build_params, generate_key};
 use super::credentials::load_id_hash_key;
 use super::directory::{CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE};
-use super::files::{NewFile, read_text, write_files};
+use super::files::{NewFile, read_certificates, write_files};
+use super::signing_request::extract_public_key;
 use super::{
     Authority, Certificate, ClusterDirectory, Identity, Subject, VALIDITY_DAYS_DEFAULT,
     compute_expiry, format_server_name,
@@ -74,11 +72,11 @@ impl Authority {
         expiry: SystemTime,
     ) -> Result<Vec<Certificate>, SetupError> {
         let registry_path = self.directory.get_registry_path();
-        let mut registry = read_text(&registry_path)?;
+        let mut registry = read_certificates(&registry_path)?;
         let (mut certificates, mut files) = (Vec::new(), Vec::new());
         for holder in holders {
             let certificate = self.build_credentials(holder, expiry, &mut files)?;
-            registry += &certificate.pem();
+            registry.extend(certificate.pem().into_bytes());
             let certificate = Certificate::from_der(certificate.der());
             certificates.push(certificate.expect("a generated certificate is well-formed"));
         }
@@ -104,8 +102,8 @@ impl Authority {
             files.push(NewFile::new_secret(path.join(ID_HASH_KEY_FILE), key));
         }
         let certificate = if let Holder::Client { signing_request: Some(text), .. } = holder {
-            let request = CertificateSigningRequestParams::from_pem(text)?;
-            self.sign_certificate(holder, &request.public_key, expiry)?
+            let public_key = extract_public_key(text).map_err(SetupError::SigningRequest)?;
+            self.sign_certificate(holder, &public_key, expiry)?
         } else {
             let key = generate_key()?;
             files.push(NewFile::new_secret(path.join(PRIVATE_KEY_FILE), key.serialize_pem()));

@@ -2,6 +2,7 @@
 
 mod connection;
 mod frame;
+mod resolver;
 mod socket;
 mod tls;
 
@@ -9,6 +10,7 @@ pub(crate) use connection::Connection;
 #[cfg(feature = "fuzzing")]
 pub(crate) use frame::FrameDecoder;
 pub(crate) use frame::FrameQueue;
+pub(crate) use resolver::resolve_address;
 pub(crate) use socket::enlarge_receive_buffer;
 pub use socket::{
     bind_listener, configure_stream, get_open_file_limit, raise_open_file_limit, set_user_timeout,

@@ -14,12 +14,12 @@ pub fn build_control(number: u64) -> NodeMessage {
     NodeMessage::SummaryRequest { after_round: Round(number) }
 }
 
-fn build_bulk(request_id: u64, batch: Batch) -> NodeMessage {
+pub fn build_bulk(request_id: u64, batch: Batch) -> NodeMessage {
     NodeMessage::Forward { request_id, lanes: Vec::new(), batch }
 }
 
 /// Sends `message` repeatedly until it arrives, and returns the other messages that arrived.
-async fn resend_until_received(
+pub async fn resend_until_received(
     sender: &mut TestRole,
     receiver: &mut TestRole,
     message: NodeMessage,

@@ -173,3 +173,13 @@ fn wrong_credentials_name_the_cause() {
         assert!(message.contains(expected_cause), "{message}");
     }
 }
+
+#[test]
+fn an_oversized_or_endless_file_is_refused_unparsed() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(400_000_000).unwrap();
+    for path in [file.path(), "/dev/zero".as_ref()] {
+        let error = load_cluster_config(path).unwrap_err().to_string();
+        assert!(error.ends_with("the file is larger than the limit of 8 MiB"), "{error:.200}");
+    }
+}

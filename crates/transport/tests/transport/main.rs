@@ -6,4 +6,7 @@ mod handshake;
 mod init;
 mod raw_client;
 mod reload;
+mod request_limits;
 mod session;
+mod signing_requests;
+mod stalls;

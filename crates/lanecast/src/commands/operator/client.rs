@@ -1,12 +1,11 @@
 //! `lanecast client`: enrols, suspends and resumes banks and auditors.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use lanecast_protocol::{ClientId, ClientIdentity, validate_name};
-use lanecast_transport::{Holder, load_cluster_config};
+use lanecast_transport::{Holder, load_cluster_config, read_text_file};
 
 use super::{OperatorFlags, ValidityFlags, commit_and_report, find_client, print_table};
 
@@ -64,7 +63,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 pub(super) fn read_signing_request(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read --csr={}", path.display()))
+    read_text_file(path).with_context(|| format!("cannot read --csr={}", path.display()))
 }
 
 fn enrol_client(arguments: EnrolArguments) -> Result<()> {

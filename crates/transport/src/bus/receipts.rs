@@ -1,0 +1,76 @@
+//! Detects a link that stays open but delivers nothing.
+//!
+//! TCP confirms only the first hop, which may end at a proxy. So the receiving role answers what it
+//! reads with a receipt, an empty frame. An idle link has no traffic and no timer.
+
+use std::time::Duration;
+
+use lanecast_protocol::Message;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::shared_connection::SharedConnection;
+
+/// Every read is followed by a receipt within this time, and receipts are no more frequent.
+const RECEIPT_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Serialize, Deserialize)]
+struct Receipt;
+
+impl Message for Receipt {}
+
+/// Whether data has been queued, or at the receiver read, since the last receipt.
+#[derive(Default)]
+pub(super) struct ReceiptState(watch::Sender<bool>);
+
+impl ReceiptState {
+    pub fn record_data(&self) {
+        if !*self.0.borrow() {
+            self.0.send_replace(true);
+        }
+    }
+
+    pub fn record_receipt(&self) {
+        self.0.send_replace(false);
+    }
+
+    /// Returns a receiver that changes with the next receipt.
+    async fn wait_for_data(&self) -> watch::Receiver<bool> {
+        let mut receiver = self.0.subscribe();
+        receiver.wait_for(|&has_data| has_data).await.expect("self holds the sender");
+        receiver
+    }
+
+    /// Runs `recover` once data has had no receipt for `timeout`. A late receipt cancels it.
+    pub async fn recover_from_stall<F: Future>(
+        &self,
+        timeout: Duration,
+        recover: impl Fn() -> F,
+    ) -> F::Output {
+        loop {
+            let mut receiver = self.wait_for_data().await;
+            let recovery = async {
+                tokio::time::sleep(timeout).await;
+                Box::pin(recover()).await
+            };
+            tokio::select! {
+                biased;
+                _ = receiver.changed() => {}
+                output = recovery => return output,
+            }
+        }
+    }
+}
+
+impl SharedConnection {
+    /// Never returns.
+    pub async fn send_receipts(&self) {
+        loop {
+            self.receipts.wait_for_data().await;
+            self.receipts.record_receipt();
+            self.lock_state().queue_message(Receipt);
+            self.flush_inline();
+            tokio::time::sleep(RECEIPT_INTERVAL).await;
+        }
+    }
+}
