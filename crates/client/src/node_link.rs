@@ -89,6 +89,13 @@ impl NodeLink {
         self.deadline
     }
 
+    /// Records `cause`, about the connected node, for the error at the deadline.
+    pub fn record_failure(&mut self, cause: &str) {
+        if let Some((endpoint, _)) = self.connection {
+            self.latest_failure = describe_failure(&self.config, endpoint, cause);
+        }
+    }
+
     /// Closes the connection, and ranks its node last.
     pub fn prefer_other_node(&mut self) {
         if let Some((endpoint, _)) = self.connection.take() {
@@ -108,19 +115,21 @@ impl NodeLink {
         if let Some((_, connection)) = &mut self.connection {
             connection.writer.queue_message(request.clone());
         }
-        let answer = self.receive_answer(request, parse_response).await?;
+        let answer = self.receive_answer(request, Duration::ZERO, parse_response).await?;
         self.has_unanswered_request = false;
         Ok(answer)
     }
 
     /// Returns the next frame that `parse_response` accepts. Each new connection is first sent
-    /// `request`. Fails over, and waits out rate limits, until the deadline. Cancel-safe.
+    /// `request`. Fails over, and waits out rate limits, until the deadline, of which `spent_duration`
+    /// has already passed. Cancel-safe.
     pub async fn receive_answer<T>(
         &mut self,
         request: &Request,
+        spent_duration: Duration,
         parse_response: impl Fn(Response) -> Result<T, String>,
     ) -> Result<T, ClientError> {
-        let deadline = Instant::now() + self.deadline;
+        let deadline = Instant::now() + self.deadline.saturating_sub(spent_duration);
         let attempts = self.repeat_attempts(request, parse_response, deadline);
         timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
             self.connection = None;
@@ -153,6 +162,10 @@ impl NodeLink {
                 }
             };
             let cause = match timeout(silence_timeout, connection.flush_and_read()).await {
+                Ok(Ok(Response::TailPing)) => {
+                    connection.writer.queue_message(Request::TailPong);
+                    continue;
+                }
                 Ok(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
                 Ok(Ok(Response::Error { kind, message })) => {
                     if let ErrorKind::RateLimited { retry_after_ms } = kind

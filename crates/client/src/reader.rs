@@ -1,12 +1,15 @@
 //! Queries and the stream of applied transactions, from any replica.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use lanecast_protocol::{
     Batch, ClientId, ClusterConfig, Epoch, ErrorKind, IdStatus, Position, Request, Response,
     ResultCode, Role, Transaction,
 };
 use lanecast_transport::ClientCredentials;
+use tokio::time::Instant;
 
 use crate::connection::build_connector;
 use crate::look_up::look_up_ids;
@@ -32,6 +35,8 @@ pub struct Reader {
     gateway_link: NodeLink,
     /// The highest position of any answer so far.
     observed_position: Position,
+    /// The last head that a gateway has given.
+    observed_head: AtomicU64,
 }
 
 impl Reader {
@@ -50,7 +55,13 @@ impl Reader {
             return Err(ClientError::Setup("no node has the role replica".to_owned()));
         }
         let client_id = identity.client_id;
-        Ok(Reader { client_id, replica_link, gateway_link, observed_position: Position(0) })
+        Ok(Reader {
+            client_id,
+            replica_link,
+            gateway_link,
+            observed_position: Position(0),
+            observed_head: 0.into(),
+        })
     }
 
     /// Returns the status of each of `ids`, in order. They are this client's, or those of `owner`,
@@ -100,6 +111,8 @@ impl Reader {
             next_position: from,
             epoch,
             misses: Vec::new(),
+            known_head: Position(self.observed_head.load(Ordering::Relaxed)),
+            unserved_duration: Duration::ZERO,
         }
     }
 
@@ -116,25 +129,30 @@ impl Reader {
     /// Returns an end of the order that is above the position of every transaction acknowledged
     /// before this call. Waits, and at the deadline fails, while the order does not advance.
     pub async fn fetch_head_position(&self) -> Result<Position, ClientError> {
-        request_head(&mut self.gateway_link.clone_disconnected()).await
+        request_head(&mut self.gateway_link.clone_disconnected(), &self.observed_head).await
     }
 
     /// Does what [`Reader::fetch_head_position`] does, on a connection that stays open. Cancel-safe.
     pub async fn query_head_position(&mut self) -> Result<Position, ClientError> {
-        request_head(&mut self.gateway_link).await
+        request_head(&mut self.gateway_link, &self.observed_head).await
     }
 }
 
-async fn request_head(link: &mut NodeLink) -> Result<Position, ClientError> {
+async fn request_head(
+    link: &mut NodeLink,
+    observed_head: &AtomicU64,
+) -> Result<Position, ClientError> {
     let parse_response = |response| match response {
         Response::Head(position) => Ok(position),
         _ => Err("the frame is not a head position".to_owned()),
     };
-    link.exchange_frames(&Request::Head, parse_response).await
+    let head = link.exchange_frames(&Request::Head, parse_response).await?;
+    observed_head.store(head.0, Ordering::Relaxed);
+    Ok(head)
 }
 
 /// Consecutive visible transactions of the global order; possibly none.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct TailBatch {
     outcomes: Vec<(Position, ResultCode)>,
     batch: Batch,
@@ -156,6 +174,10 @@ pub struct Tail {
     epoch: Epoch,
     /// The earliest position and the cause from each replica that lacks `next_position`.
     misses: Vec<(Position, String)>,
+    /// The order is known to reach this position.
+    known_head: Position,
+    /// How long the calls since the last progress have waited for positions that exist.
+    unserved_duration: Duration,
 }
 
 impl Tail {
@@ -171,6 +193,9 @@ impl Tail {
 
     /// Waits for the next batch. An idle order yields an empty one every 200 ms. After an error
     /// the stream can be read again, and continues where it was. Cancel-safe.
+    ///
+    /// Fails with [`ClientError::DeadlineExceeded`] once consecutive calls have waited for the
+    /// options' deadline, without progress, for a position that the order is known to have.
     ///
     /// Fails with [`ClientError::HistoryUnavailable`] if several replicas lack the next position,
     /// and at every call with [`ClientError::Restored`] if a restore has changed the order below it.
@@ -200,26 +225,49 @@ impl Tail {
     }
 
     async fn receive_frame(&mut self) -> Result<TailBatch, ClientError> {
-        let from = self.next_position;
-        let parse_response = |response| {
-            let Response::Transactions { outcomes, end, batch } = response else {
-                return Err("the frame is not a transactions frame".to_owned());
-            };
-            let is_valid = outcomes.len() == batch.get_count() as usize
-                && outcomes.is_sorted_by(|first, second| first.0 < second.0)
-                && outcomes.iter().all(|(position, _)| (from..end).contains(position));
-            if !is_valid {
-                return Err(format!("the frame's positions do not ascend within {from}..{end}"));
-            }
-            Ok((TailBatch { outcomes, batch }, end))
-        };
+        let (from, start_time) = (self.next_position, Instant::now());
         let request = Request::Tail { from, epoch: self.epoch };
-        let (batch, end) = self.link.receive_answer(&request, parse_response).await?;
-        // A replica that is behind `from` reports its own end.
-        if end > from {
-            self.next_position = end;
-            self.misses.clear();
+        let parse_response = |response| parse_tail_frame(response, from);
+        let frame =
+            self.link.receive_answer(&request, self.unserved_duration, parse_response).await;
+        let unserved_duration = std::mem::take(&mut self.unserved_duration);
+        match frame? {
+            TailFrame::Transactions(batch, end) if end > from => {
+                self.next_position = end;
+                self.misses.clear();
+                return Ok(batch);
+            }
+            // A replica that is cut off takes its own end for that of the order.
+            TailFrame::Transactions(..) if from >= self.known_head => {}
+            TailFrame::Waiting { has_progress: true } => self.unserved_duration = unserved_duration,
+            TailFrame::Transactions(..) | TailFrame::Waiting { has_progress: false } => {
+                self.unserved_duration = unserved_duration + start_time.elapsed();
+                self.link.record_failure(&format!("it has not read position={from} yet"));
+            }
         }
-        Ok(batch)
+        Ok(TailBatch::default())
     }
+}
+
+enum TailFrame {
+    /// A batch and its end. A replica that is behind the requested position may report a lower end.
+    Transactions(TailBatch, Position),
+    Waiting {
+        has_progress: bool,
+    },
+}
+
+fn parse_tail_frame(response: Response, from: Position) -> Result<TailFrame, String> {
+    let (outcomes, end, batch) = match response {
+        Response::Transactions { outcomes, end, batch } => (outcomes, end, batch),
+        Response::TailWaiting { has_progress } => return Ok(TailFrame::Waiting { has_progress }),
+        _ => return Err("the frame is not a transactions frame".to_owned()),
+    };
+    let is_valid = outcomes.len() == batch.get_count() as usize
+        && outcomes.is_sorted_by(|first, second| first.0 < second.0)
+        && outcomes.iter().all(|(position, _)| (from..end).contains(position));
+    if !is_valid {
+        return Err(format!("the frame's positions do not ascend within {from}..{end}"));
+    }
+    Ok(TailFrame::Transactions(TailBatch { outcomes, batch }, end))
 }

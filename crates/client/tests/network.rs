@@ -259,6 +259,45 @@ async fn a_tail_has_no_gap_or_repeat_across_stopped_silent_and_lagging_replicas(
 }
 
 #[tokio::test]
+async fn a_tail_that_replicas_answer_but_do_not_serve_fails_at_its_deadline() {
+    let empty_frame = Response::Transactions {
+        outcomes: Vec::new(),
+        end: Position(3),
+        batch: Default::default(),
+    };
+    for (frame, head, is_served) in [
+        (Response::TailWaiting { has_progress: false }, 0, false),
+        (empty_frame.clone(), 4, false),
+        (Response::TailWaiting { has_progress: true }, 4, true),
+        (empty_frame, 3, true),
+    ] {
+        let cluster = MockCluster::new(0);
+        let _gateway =
+            cluster.start_node(Role::Gateway, 0, move |_, _| vec![Response::Head(Position(head))]);
+        // Each connection yields one empty batch, and the next one follows after 50 ms.
+        let error = Response::Error { kind: ErrorKind::Unavailable, message: "stalled".into() };
+        let _replica =
+            cluster.start_node(Role::Replica, 0, move |_, _| vec![frame.clone(), error.clone()]);
+        let options = ClientOptions { deadline: Duration::from_secs(2), ..Default::default() };
+        let reader =
+            Reader::new(cluster.config.clone(), &load_operator(&cluster), options).unwrap();
+        reader.fetch_head_position().await.unwrap();
+        let mut tail = reader.tail(Position(3));
+        let receive_batches = async {
+            for _ in 0..42 {
+                tail.receive().await?;
+            }
+            Ok(())
+        };
+        match receive_batches.await {
+            Ok(()) => assert!(is_served, "head={head}"),
+            Err(ClientError::DeadlineExceeded { .. }) => assert!(!is_served, "head={head}"),
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_head_comes_only_from_a_gateway_that_has_confirmed_it() {
     let cluster = MockCluster::new(0);
     let _lagging_gateway = cluster.start_node(Role::Gateway, 0, |_, _| {

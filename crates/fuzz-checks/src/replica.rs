@@ -201,6 +201,10 @@ impl Harness {
             }
         }
         for (id, response) in outbox.responses {
+            if response == Response::TailPing {
+                self.deliver_input(Input::Request { session: id, request: Request::TailPong });
+                continue;
+            }
             let session = self.sessions.values_mut().find(|session| session.id == id);
             session.expect("only an open session gets a response").responses.push(response);
         }
@@ -219,6 +223,7 @@ impl Harness {
                     Response::Transactions { outcomes, batch, .. } => {
                         actual.extend(batch.iter().zip(outcomes.iter().copied()));
                     }
+                    Response::TailWaiting { .. } => {}
                     _ => response_count += 1,
                 }
             }

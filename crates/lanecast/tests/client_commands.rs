@@ -81,6 +81,7 @@ impl SerialOrder {
             Request::CutoffProbe { sent_at } => Response::Cutoff(sent_at),
             Request::SelectStateMachine { .. }
             | Request::ExpireIds { .. }
+            | Request::TailPong
             | Request::LookUp { .. } => {
                 panic!("unexpected request {request:?}")
             }

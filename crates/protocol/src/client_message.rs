@@ -55,6 +55,9 @@ pub enum Request {
     Head,
     /// To any role, from the operator. The transport answers it, before any other pending request.
     ProcessStatus,
+    /// To a replica, without a response: the client has consumed a tail through its
+    /// [`Response::TailPing`].
+    TailPong,
 }
 
 /// A frame from a node to a client.
@@ -96,6 +99,14 @@ pub enum Response {
     /// gateway. It answers them either way.
     Draining(bool),
     ProcessStatus(Box<ProcessStatus>),
+    /// Replaces an empty `Transactions` while the order extends beyond a tail's position, and the
+    /// replica has not read that position yet.
+    TailWaiting {
+        /// Whether the replica has come closer to the position since the last frame.
+        has_progress: bool,
+    },
+    /// Asks for a [`Request::TailPong`]. Without it, the replica stops reading history for the tail.
+    TailPing,
 }
 
 /// The class of a failed request.

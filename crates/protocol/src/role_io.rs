@@ -67,6 +67,8 @@ pub struct Outbox {
     pub responses: Vec<(SessionId, Response)>,
     /// The sessions whose connections are not to be read, and for how long. Responses still leave.
     pub read_pauses: Vec<(SessionId, Duration)>,
+    /// The sessions to close after their responses.
+    pub closed_sessions: Vec<SessionId>,
 }
 
 impl Outbox {
@@ -99,6 +101,7 @@ impl Outbox {
             Request::Head => refuse("only a gateway accepts a Head request"),
             Request::Query { .. } => refuse("only a replica accepts a Query request"),
             Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
+            Request::TailPong => refuse("only a replica accepts a TailPong request"),
             Request::ProcessStatus => refuse("only the transport answers a ProcessStatus request"),
             Request::Snapshot { .. } => refuse("only a replica accepts a Snapshot request"),
             Request::SelectStateMachine { .. } => {

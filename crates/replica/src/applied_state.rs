@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanecast_protocol::{
     Batch, OrderChain, Position, ResultCode, Round, SnapshotManifest, StateMachine, StateSample,
@@ -17,6 +18,11 @@ use crate::result_log::ResultLog;
 use crate::snapshot::format::{StateReader, StoredSnapshot};
 use crate::stream::{OrderedBatch, StreamCursor};
 
+/// A subscriber leaves a silent replica after 800 ms, and must find its position in another one's
+/// memory. The size is this duration at 1.5 million transactions of 250 bytes per second.
+const FAILOVER_DURATION: Duration = Duration::from_secs(2);
+const FAILOVER_BYTES_MAX: usize = 768 << 20;
+/// Older batches stay while all fit in this size.
 const RECENT_BYTES_MAX: usize = 32 << 20;
 /// A batch shares the receive buffer that it arrived in, so small batches are also limited by age.
 const RECENT_ROUND_COUNT_MAX: u64 = 1000;
@@ -39,12 +45,17 @@ pub(crate) struct AppliedState<S> {
     chain: OrderChain,
     recent: VecDeque<OrderedBatch>,
     recent_bytes: usize,
+    failover_round_count: u64,
     /// A buffer that is reused for each batch.
     results: Vec<ResultCode>,
 }
 
 impl<S: StateMachine> AppliedState<S> {
-    pub fn new(state_machine: S, result_file: Arc<dyn DiskFile>) -> AppliedState<S> {
+    pub fn new(
+        state_machine: S,
+        result_file: Arc<dyn DiskFile>,
+        round_duration: Duration,
+    ) -> AppliedState<S> {
         AppliedState {
             state_machine,
             result_log: ResultLog::new(result_file),
@@ -52,6 +63,7 @@ impl<S: StateMachine> AppliedState<S> {
             chain: OrderChain::default(),
             recent: VecDeque::new(),
             recent_bytes: 0,
+            failover_round_count: FAILOVER_DURATION.div_duration_f64(round_duration) as u64,
             results: Vec::new(),
         }
     }
@@ -150,16 +162,24 @@ impl<S: StateMachine> AppliedState<S> {
         }
         self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
-        self.evict_recent_batches(ordered.round);
+        self.evict_recent_batches(ordered.round, RECENT_ROUND_COUNT_MAX);
         self.recent_bytes += ordered.batch.as_bytes().len();
         let batch = &self.recent.push_back_mut(ordered).batch;
         Ok(AppliedBatch { first_position, batch, results: &self.results })
     }
 
-    fn evict_recent_batches(&mut self, round: Round) {
+    /// Evicts the batches that exceed the window's size, now that `round` is applied.
+    pub fn shrink_recent_batches(&mut self, round: Round) {
+        self.evict_recent_batches(round, u64::MAX);
+    }
+
+    fn evict_recent_batches(&mut self, round: Round, round_count_max: u64) {
         while let Some(evicted) = self.recent.pop_front_if(|oldest| {
-            self.recent_bytes > RECENT_BYTES_MAX
-                || round.0 - oldest.round.0 > RECENT_ROUND_COUNT_MAX
+            let age_round_count = round.0 - oldest.round.0;
+            if age_round_count <= self.failover_round_count {
+                return self.recent_bytes > FAILOVER_BYTES_MAX;
+            }
+            self.recent_bytes > RECENT_BYTES_MAX || age_round_count > round_count_max
         }) {
             self.recent_bytes -= evicted.batch.as_bytes().len();
         }

@@ -25,10 +25,7 @@ mod role_core;
 mod sample_history;
 mod snapshot;
 mod stream;
-mod tail;
-mod tail_history;
-mod tail_index;
-mod tail_set;
+mod tails;
 
 pub use applied_state::AppliedBatch;
 pub use driver::{ReplicaOptions, run_node, run_replica, run_state_machine};

@@ -33,7 +33,7 @@ use crate::query_queue::{QueryContext, QueryQueue};
 use crate::snapshot::catalog::Catalog;
 use crate::snapshot::{DiskTask, SnapshotStore};
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
-use crate::tail_set::TailSet;
+use crate::tails::TailSet;
 use snapshot_service::Snapshots;
 
 /// A pass applies whole rounds until their batches reach this size.
@@ -128,7 +128,11 @@ impl<S: StateMachine> Replica<S> {
         state_machine: S,
         store: &SnapshotStore,
     ) -> io::Result<Replica<S>> {
-        let mut state = AppliedState::new(state_machine, store.result_file.clone());
+        let mut state = AppliedState::new(
+            state_machine,
+            store.result_file.clone(),
+            config.get_round_duration(),
+        );
         let catalog = Catalog::load(store, &mut state)?;
         let start = catalog.get_latest().map_or(StreamCursor::new(config.lanes.len()), Into::into);
         let ranked_aggregators = rank_summary_sources(&config, node);
@@ -237,7 +241,7 @@ impl<S: StateMachine> Replica<S> {
                 self.sessions.remove(&session);
                 self.query_queues.remove(&session);
                 self.snapshots.producer.close_session(session);
-                self.tails.close_tail(session, outbox);
+                self.tails.close_tail(session);
             }
         }
         Ok(())
@@ -414,6 +418,7 @@ impl<S: StateMachine> Replica<S> {
             Request::SelectStateMachine { name } => {
                 client.has_selected_state_machine = name == self.state.state_machine.get_name();
             }
+            Request::TailPong => self.tails.handle_pong(now, session),
             Request::Snapshot { round } => {
                 self.handle_snapshot_request(now, session, round, outbox)
             }
@@ -440,7 +445,7 @@ impl<S: StateMachine> Replica<S> {
                     Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?))
                 });
                 match refusal {
-                    None => self.tails.open_tail(session, client_id, from, outbox),
+                    None => self.tails.open_tail(now, session, client_id, from, outbox),
                     Some((kind, message)) => {
                         outbox.send_response(session, Response::Error { kind, message });
                     }
@@ -528,6 +533,7 @@ impl<S: StateMachine> Replica<S> {
                 (start, refusals) = (end, Vec::new());
             }
         }
+        self.state.shrink_recent_batches(round);
         self.advance_samples(Round(round.0 + 1));
         self.snapshots.fetcher.handle_applied_round(round);
         if snapshot_round == Some(round) {

@@ -211,6 +211,8 @@ impl PipelineCore {
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
             | Response::Query { .. }
+            | Response::TailPing
+            | Response::TailWaiting { .. }
             | Response::Transactions { .. } => {
                 return self.close_connection(now, gateway);
             }

@@ -7,7 +7,7 @@ use lanecast_protocol::Position;
 
 use crate::stream::StreamCursor;
 
-/// The most unanswered reads of all tails, including those of tails that have ended.
+/// The most unanswered reads of all scans, including those of scans that have ended.
 const PENDING_READ_COUNT_MAX: usize = 8;
 
 #[derive(Default)]

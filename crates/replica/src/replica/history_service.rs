@@ -10,6 +10,7 @@ use crate::archiver::{Archiver, ArchiverContext};
 use crate::cursor_table::CursorTable;
 use crate::history::HistoryReader;
 use crate::stream::OrderedStream;
+use crate::tails::TailContext;
 
 impl<S: StateMachine> Replica<S> {
     /// Returns the requests of the last pass. The caller executes them on other threads, and passes
@@ -57,17 +58,20 @@ impl<S: StateMachine> Replica<S> {
         host: &impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
-        let Replica { stream, state, comparator, tails, archiver, .. } = self;
+        let Replica { stream, state, comparator, tails, archiver, head, .. } = self;
         let mut has_work = false;
         if let Some(archiver) = archiver {
             let context = ArchiverContext { state, stream, comparator };
             has_work = archiver.poll_archive(now, context, outbox)?;
         }
-        let get_queued_bytes = |session| host.get_queued_bytes(session);
-        has_work |= tails.poll_tails(now, state, &get_queued_bytes, outbox)?;
-        let applied = (state.get_recent_start(), stream.get_checkpoint().round);
-        let link = archiver.as_mut().map(|archiver| &mut archiver.link);
-        tails.poll_sources(now, applied, link, &get_queued_bytes, outbox);
+        let context = TailContext {
+            state,
+            applied_round: stream.get_checkpoint().round,
+            head: head.unwrap_or_default().position,
+            archive: archiver.as_mut().map(|archiver| &mut archiver.link),
+            get_queued_bytes: &|session| host.get_queued_bytes(session),
+        };
+        has_work |= tails.poll_tails(now, context, outbox)?;
         Ok(has_work)
     }
 

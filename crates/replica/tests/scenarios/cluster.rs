@@ -86,6 +86,17 @@ impl StateMachine for Counter {
         input.read_exact(&mut bytes).map(|()| self.count = u64::from_le_bytes(bytes))
     }
 
+    /// Lists the readers of two in three transactions, one of them twice and one needlessly.
+    fn list_readers(
+        &self,
+        row: Transaction<'_>,
+        result: ResultCode,
+        readers: &mut Vec<ClientId>,
+    ) -> bool {
+        readers.extend([row.client_id, ClientId(2), row.client_id]);
+        result == ResultCode::SUCCESS
+    }
+
     fn answer_query(&self, _: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         Ok(request.to_vec())
     }
@@ -151,6 +162,9 @@ pub struct Cluster {
     pub is_idle: bool,
     pub is_replica_paused: bool,
     pub responses: BTreeMap<SessionId, Vec<Response>>,
+    /// The sessions that answer no ping.
+    pub unread_sessions: Vec<SessionId>,
+    pub closed_sessions: Vec<SessionId>,
     pub gateway_messages: Vec<NodeMessage>,
     pub evidence_messages: Vec<NodeMessage>,
     pub peer_messages: Vec<(NodeId, NodeMessage)>,
@@ -238,6 +252,8 @@ impl Cluster {
             is_idle: false,
             is_replica_paused: false,
             responses: BTreeMap::new(),
+            unread_sessions: Vec::new(),
+            closed_sessions: Vec::new(),
             gateway_messages: Vec::new(),
             evidence_messages: Vec::new(),
             peer_messages: Vec::new(),
@@ -299,6 +315,11 @@ impl Cluster {
     /// Returns the number of lanes that each source streams.
     pub fn count_feeds(&self) -> Vec<usize> {
         self.sources.iter().map(ScriptedSource::count_feeds).collect()
+    }
+
+    /// Returns the number of streams that the sources serve.
+    pub fn count_streams(&self) -> usize {
+        self.count_feeds().into_iter().sum::<usize>() / self.logs.len()
     }
 
     /// Returns an entry of `count` transactions that follows `previous`.
@@ -463,8 +484,13 @@ impl Cluster {
                 Role::Replica => self.peer_messages.push((destination.node, message)),
             }
         }
+        self.closed_sessions.extend(outbox.closed_sessions);
         for (session, response) in outbox.responses {
-            self.responses.entry(session).or_default().push(response);
+            match response {
+                Response::TailPing if self.unread_sessions.contains(&session) => {}
+                Response::TailPing => self.send_request(session, Request::TailPong),
+                _ => self.responses.entry(session).or_default().push(response),
+            }
         }
     }
 

@@ -5,5 +5,6 @@ mod divergence;
 mod failover;
 mod ordering;
 mod sessions;
+mod shared_history;
 mod source;
 mod witness;

@@ -5,15 +5,22 @@ use lanecast_protocol::*;
 use crate::cluster::{CRASH, Cluster, GATEWAY, NEAR, ROUND_MS, compute_expected_result};
 
 /// More rounds than a replica keeps in memory.
-const HISTORY_ROUND_COUNT: u64 = 1500;
+pub const HISTORY_ROUND_COUNT: u64 = 1500;
 
 /// Checks that the frames of `session` hold exactly what `client_id` may read from `from` to the head.
 #[track_caller]
-fn assert_complete_tail(cluster: &mut Cluster, session: SessionId, client_id: ClientId, from: u64) {
+pub fn assert_complete_tail(
+    cluster: &mut Cluster,
+    session: SessionId,
+    client_id: ClientId,
+    from: u64,
+) {
     let (mut actual, mut last_end) = (Vec::new(), Position(from));
     for response in cluster.take_responses(session) {
-        let Response::Transactions { outcomes, end, batch } = response else {
-            panic!("unexpected response {response:?}");
+        let (outcomes, end, batch) = match response {
+            Response::Transactions { outcomes, end, batch } => (outcomes, end, batch),
+            Response::TailWaiting { .. } => continue,
+            _ => panic!("unexpected response {response:?}"),
         };
         assert!(outcomes.iter().all(|(position, _)| (last_end..end).contains(position)));
         actual.extend(outcomes.into_iter().zip(batch.iter().map(|item| item.id.to_vec())));
@@ -28,7 +35,12 @@ fn assert_complete_tail(cluster: &mut Cluster, session: SessionId, client_id: Cl
     assert_eq!(last_end, cluster.get_head());
 }
 
-fn start_tail(cluster: &mut Cluster, session: u64, client_id: ClientId, from: u64) -> SessionId {
+pub fn start_tail(
+    cluster: &mut Cluster,
+    session: u64,
+    client_id: ClientId,
+    from: u64,
+) -> SessionId {
     let session = cluster.open_session(session, client_id);
     cluster.send_request(session, Request::Tail { from: Position(from), epoch: Epoch(0) });
     session
@@ -287,16 +299,17 @@ fn tail_ends_when_the_replica_is_cut_off_from_the_lanes() {
     cluster.run_rounds(HISTORY_ROUND_COUNT);
     cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
     let starts = [0, cluster.get_head().0];
+    cluster.run_rounds(2);
     let sessions = starts.map(|from| start_tail(&mut cluster, from, ClientId(1), from));
     cluster.run_rounds(2100 / ROUND_MS);
     for session in sessions {
-        // The frames before the error keep a client's deadline from expiring in a stalled order.
-        let responses = cluster.take_responses(session);
-        assert!(matches!(responses[0], Response::Transactions { .. }));
-        assert!(matches!(
-            responses.last(),
-            Some(Response::Error { kind: ErrorKind::Unavailable, .. })
-        ));
+        // The order is beyond both positions, so the frames must not renew the client's deadline.
+        let mut responses = cluster.take_responses(session);
+        let error = responses.pop();
+        assert!(matches!(error, Some(Response::Error { kind: ErrorKind::Unavailable, .. })));
+        assert!(responses.len() >= 10, "{responses:?}");
+        responses.dedup();
+        assert_eq!(responses, [Response::TailWaiting { has_progress: false }]);
     }
 }
 
@@ -345,24 +358,6 @@ fn tails_are_limited_per_session_client_and_replica() {
     assert_eq!(take_answers(&mut cluster, session), [Err(ErrorKind::Unavailable)]);
     let session = start_tail(&mut cluster, 1026, ClientId(999), 0);
     assert_eq!(take_answers(&mut cluster, session), []);
-}
-
-#[test]
-fn tails_of_hundreds_of_clients_take_turns_in_history_and_have_no_gap() {
-    let mut cluster = Cluster::new(1, 0);
-    cluster.run_rounds(HISTORY_ROUND_COUNT);
-    let sessions: Vec<_> =
-        (0..300).map(|id| start_tail(&mut cluster, id, ClientId(id as u32), id)).collect();
-    let mut feed_count_max = 0;
-    for _ in 0..300 {
-        cluster.run_rounds(1);
-        feed_count_max = feed_count_max.max(cluster.count_feeds()[NEAR]);
-    }
-    assert_eq!(feed_count_max, 1 + 64, "expected the applied stream and 64 history streams");
-    cluster.advance_time(20);
-    for session in sessions {
-        assert_complete_tail(&mut cluster, session, ClientId(session.0 as u32), session.0);
-    }
 }
 
 #[test]

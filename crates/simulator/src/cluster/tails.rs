@@ -17,6 +17,7 @@ pub struct TailId(usize);
 #[derive(Clone, Debug)]
 pub struct TailState {
     client_id: ClientId,
+    replica: NodeId,
     /// All visible transactions from the first position and below this one have arrived.
     pub position: Position,
     /// Why the replica has ended the tail, if it has.
@@ -26,7 +27,7 @@ pub struct TailState {
 impl Cluster {
     pub fn open_tail(&mut self, replica: NodeId, client_id: ClientId, from: Position) -> TailId {
         let tail = TailId(self.tails.len());
-        self.tails.push(TailState { client_id, position: from, error: None });
+        self.tails.push(TailState { client_id, replica, position: from, error: None });
         let endpoint = Endpoint { node: replica, role: Role::Replica };
         let session = SessionId(FIRST_SESSION + tail.0 as u64);
         let identity = ClientIdentity { client_id, home_region: self.config.regions[0].clone() };
@@ -48,6 +49,11 @@ impl Cluster {
             Response::Transactions { ref outcomes, end, ref batch } => {
                 self.oracle.check_tail_frame(tail.client_id, tail.position..end, outcomes, batch);
                 tail.position = end;
+            }
+            Response::TailWaiting { .. } => {}
+            Response::TailPing => {
+                let endpoint = Endpoint { node: tail.replica, role: Role::Replica };
+                self.post_input(endpoint, Input::Request { session, request: Request::TailPong });
             }
             Response::Error { kind, .. } => {
                 let is_discarded = matches!(kind, ErrorKind::HistoryUnavailable { .. });

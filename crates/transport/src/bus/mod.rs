@@ -140,6 +140,7 @@ impl Bus {
         for connection in self.unflushed.iter_mut().flat_map(|list| list.drain(..)) {
             connection.flush_inline();
         }
+        outbox.closed_sessions.drain(..).for_each(|session| self.close_session(session));
     }
 
     /// Keeps a connection to `destination` established from now on, also while it is unused.

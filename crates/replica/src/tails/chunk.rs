@@ -1,0 +1,102 @@
+//! Consecutive applied batches with their results: the unit that tails share, live and in history.
+
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
+
+use lanecast_protocol::{Batch, ClientId, Position, ResultCode, StateMachine, Transaction};
+
+use super::reader_index::ReaderIndex;
+use crate::stream::StreamCursor;
+
+/// A chunk ends with the batch or round that brings it to this size.
+pub(super) const CHUNK_BYTES: usize = 1 << 20;
+/// What a search of the index counts as scanned, besides the records that it finds.
+const INDEX_SEARCH_BYTES: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Chunk {
+    /// A point in the lanes' logs at or before the first position, if one is known.
+    pub cursor: Option<Arc<StreamCursor>>,
+    first_position: Position,
+    batches: Vec<Batch>,
+    /// One element per position.
+    results: Vec<ResultCode>,
+    byte_count: usize,
+    index: Option<ReaderIndex>,
+}
+
+impl Chunk {
+    pub fn get_positions(&self) -> Range<Position> {
+        self.first_position..Position(self.first_position.0 + self.results.len() as u64)
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
+    /// Requires that `batch` follows the last one, and one element of `results` per transaction.
+    pub fn push_batch(&mut self, first_position: Position, batch: Batch, results: &[ResultCode]) {
+        if self.is_empty() {
+            self.first_position = first_position;
+        }
+        assert_eq!(first_position, self.get_positions().end, "gap between the batches of a chunk");
+        assert_eq!(results.len(), batch.get_count() as usize, "expected one result per position");
+        self.byte_count += batch.as_bytes().len();
+        self.results.extend_from_slice(results);
+        self.batches.push(batch);
+    }
+
+    /// Builds the index, unless it exists. Returns the size scanned.
+    pub fn build_index(&mut self, state_machine: &impl StateMachine) -> usize {
+        if self.index.is_some() {
+            return 0;
+        }
+        self.index = Some(ReaderIndex::new(&self.batches, &self.results, state_machine));
+        self.byte_count
+    }
+
+    /// Passes `visit` a superset of the transactions from position `from` that `client_id` may read,
+    /// until it breaks. Returns the position at which to continue, and the size scanned.
+    pub fn visit_candidates(
+        &self,
+        client_id: ClientId,
+        from: Position,
+        mut visit: impl FnMut(Position, Transaction<'_>, ResultCode) -> ControlFlow<()>,
+    ) -> (Position, usize) {
+        let positions = self.get_positions();
+        assert!(positions.contains(&from), "position={from} is outside the chunk {positions:?}");
+        let first_row_index = (from.0 - positions.start.0) as u32;
+        let mut scanned_bytes = INDEX_SEARCH_BYTES;
+        let mut visit_row = |row_index: u32, transaction: Transaction<'_>| {
+            scanned_bytes += transaction.get_record_bytes();
+            let position = Position(positions.start.0 + u64::from(row_index));
+            visit(position, transaction, self.results[row_index as usize])
+                .map_break(|()| Position(position.0 + 1))
+        };
+        let flow = match self.index.as_ref().filter(|_| !client_id.may_read_all()) {
+            Some(index) => {
+                index.iter_rows(client_id, first_row_index).try_for_each(|(row_index, location)| {
+                    let batch = &self.batches[location.batch_index as usize];
+                    visit_row(row_index, batch.get_transaction_at(location.byte_offset as usize))
+                })
+            }
+            None => {
+                let mut batch_end = 0;
+                self.batches.iter().try_for_each(|batch| {
+                    let rows = batch_end..batch_end + batch.get_count();
+                    batch_end = rows.end;
+                    if rows.end <= first_row_index {
+                        return ControlFlow::Continue(());
+                    }
+                    (rows.zip(batch.iter()).filter(|&(row_index, _)| row_index >= first_row_index))
+                        .try_for_each(|(row_index, transaction)| visit_row(row_index, transaction))
+                })
+            }
+        };
+        (flow.break_value().unwrap_or(positions.end), scanned_bytes)
+    }
+}

@@ -1,0 +1,63 @@
+//! The chunks of the batches that the replica still has in memory. The first tail that needs one
+//! builds it, so a replica without tails pays nothing.
+
+use std::collections::VecDeque;
+use std::io;
+
+use lanecast_protocol::{Position, ResultCode, StateMachine};
+
+use super::chunk::{CHUNK_BYTES, Chunk};
+use crate::applied_state::AppliedState;
+
+#[derive(Default)]
+pub(super) struct LiveChunks {
+    /// Ascending and disjoint, with gaps where no tail has read.
+    chunks: VecDeque<Chunk>,
+    /// A buffer that is reused for each batch.
+    results: Vec<ResultCode>,
+}
+
+impl LiveChunks {
+    pub fn evict_chunks(&mut self, recent_start: Position) {
+        while self.chunks.pop_front_if(|chunk| chunk.get_positions().end <= recent_start).is_some()
+        {
+        }
+    }
+
+    /// Returns the chunk that holds the recent `position`, unless the result log lacks its results.
+    pub fn get_or_build_chunk(
+        &mut self,
+        position: Position,
+        state: &mut AppliedState<impl StateMachine>,
+    ) -> io::Result<Option<&mut Chunk>> {
+        let is_in_last =
+            self.chunks.back().is_some_and(|last| last.get_positions().contains(&position));
+        let index = match is_in_last {
+            true => self.chunks.len() - 1,
+            false => self.chunks.partition_point(|chunk| chunk.get_positions().end <= position),
+        };
+        let gap_end =
+            self.chunks.get(index).map_or(state.get_position(), |next| next.get_positions().start);
+        if position < gap_end {
+            let (mut chunk, mut next_position) = (Chunk::default(), position);
+            while next_position < gap_end && chunk.get_byte_count() < CHUNK_BYTES {
+                let ordered = state.find_recent_batch(next_position).expect("it is recent").clone();
+                let (first_position, count) = (ordered.first_position, ordered.batch.get_count());
+                if !state.result_log.read_results(
+                    first_position,
+                    count as usize,
+                    &mut self.results,
+                )? {
+                    break;
+                }
+                next_position = ordered.get_end_position();
+                chunk.push_batch(first_position, ordered.batch, &self.results);
+            }
+            if chunk.is_empty() {
+                return Ok(None);
+            }
+            self.chunks.insert(index, chunk);
+        }
+        Ok(self.chunks.get_mut(index))
+    }
+}

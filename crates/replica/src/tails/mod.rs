@@ -1,0 +1,328 @@
+//! All tails of a replica: their limits, their share of each pass, and their end.
+//!
+//! Tails read shared chunks: those of the batches in memory, and behind them those of a few scans of
+//! history. What the replica fetches, indexes and holds does not grow with the number of tails.
+
+mod chunk;
+mod flow_control;
+mod frame_pacer;
+mod live_chunks;
+mod reader_index;
+mod scan;
+mod scan_scheduler;
+mod scan_source;
+mod tail;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_archive::{ArchiveError, BlockContents};
+use lanecast_protocol::{
+    ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, Round, SessionId,
+    StateMachine, Timestamp,
+};
+
+use crate::applied_state::AppliedState;
+use crate::archiver::ArchiveLink;
+use crate::cursor_table::CursorTable;
+use crate::history::{HistoryReader, HistorySource};
+use crate::stream::StreamCursor;
+use frame_pacer::{FrameDecision, FramePacer, LARGE_FRAME_BYTES};
+use live_chunks::LiveChunks;
+use scan_scheduler::ScanScheduler;
+use scan_source::HistoryContext;
+use tail::{Tail, TailFailure};
+
+const TAIL_COUNT_MAX: usize = 1024;
+const CLIENT_TAIL_COUNT_MAX: usize = 8;
+/// With fewer banks reading, each one scans a chunk itself.
+const INDEXED_READER_COUNT_MIN: usize = 3;
+/// What all tails together scan between two apply passes, plus at most one chunk.
+const SCAN_BYTES_MAX: usize = 4 << 20;
+/// The size of one frame of every tail together, and the largest share of one tail.
+const TOTAL_FRAME_BYTES: usize = 32 << 20;
+const FRAME_BYTES_MAX: usize = 512 << 10;
+/// The credit of one scan over all lanes.
+const HISTORY_CREDIT_BYTES: usize = 16 << 20;
+/// A tail whose source passes no round for this long ends, so that its client tries another replica.
+/// Rounds advance even in an idle order.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a tail that waits for a block of the archive, or for its turn to have a scan.
+const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A session whose client reads nothing for this long is closed. Its client resumes on a new one.
+const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What a pass over the tails needs from the replica.
+pub(crate) struct TailContext<'a, S> {
+    pub state: &'a mut AppliedState<S>,
+    pub applied_round: Round,
+    /// The end of the order, as far as the replica knows.
+    pub head: Position,
+    pub archive: Option<&'a mut ArchiveLink>,
+    pub get_queued_bytes: &'a dyn Fn(SessionId) -> usize,
+}
+
+pub(crate) struct TailSet {
+    pub history_source: HistorySource,
+    pub cursor_table: CursorTable,
+    lane_count: usize,
+    is_primary: bool,
+    tails: BTreeMap<SessionId, Tail>,
+    live_chunks: LiveChunks,
+    scans: ScanScheduler,
+    frame_pacer: FramePacer,
+    /// The sessions with which the next pass starts to read and to send, so that all get a share.
+    next_reader: SessionId,
+    next_sender: SessionId,
+    /// The applied round of the last pass.
+    applied_round: Round,
+}
+
+impl TailSet {
+    /// Creates a set whose stream IDs follow `last_stream_id`.
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        node: NodeConfig,
+        last_stream_id: u64,
+        is_primary: bool,
+    ) -> TailSet {
+        let lane_count = config.lanes.len();
+        TailSet {
+            history_source: HistorySource::new(config, node, last_stream_id, HISTORY_CREDIT_BYTES),
+            cursor_table: CursorTable::new(StreamCursor::new(lane_count)),
+            lane_count,
+            is_primary,
+            tails: BTreeMap::new(),
+            live_chunks: LiveChunks::default(),
+            scans: ScanScheduler::default(),
+            frame_pacer: FramePacer::default(),
+            next_reader: SessionId(0),
+            next_sender: SessionId(0),
+            applied_round: Round(0),
+        }
+    }
+
+    /// Starts a tail, or sends the reason why it is refused.
+    pub fn open_tail(
+        &mut self,
+        now: Timestamp,
+        session: SessionId,
+        client_id: ClientId,
+        from: Position,
+        outbox: &mut Outbox,
+    ) {
+        let client_tails = self.tails.values().filter(|tail| tail.client_id == client_id);
+        let (kind, message) = if self.tails.contains_key(&session) {
+            (ErrorKind::Invalid, "the session already has a tail".to_owned())
+        } else if client_tails.count() >= CLIENT_TAIL_COUNT_MAX {
+            let message =
+                format!("client_id={client_id} is at its limit of {CLIENT_TAIL_COUNT_MAX} tails");
+            (ErrorKind::Unavailable, message)
+        } else if self.tails.len() >= TAIL_COUNT_MAX {
+            (
+                ErrorKind::Unavailable,
+                format!("the replica is at its limit of {TAIL_COUNT_MAX} tails"),
+            )
+        } else {
+            self.tails.insert(session, Tail::new(now, client_id, from));
+            return;
+        };
+        outbox.send_response(session, Response::Error { kind, message });
+    }
+
+    pub fn handle_pong(&mut self, now: Timestamp, session: SessionId) {
+        if let Some(tail) = self.tails.get_mut(&session) {
+            tail.flow_control.handle_pong(now);
+        }
+    }
+
+    pub fn close_tail(&mut self, session: SessionId) {
+        self.tails.remove(&session);
+    }
+
+    /// Ends every tail with `Unavailable` and `message`, without its unsent frame.
+    pub fn end_all_tails(&mut self, message: &str, outbox: &mut Outbox) {
+        self.scans.close_scans(outbox);
+        for session in std::mem::take(&mut self.tails).into_keys() {
+            let (kind, message) = (ErrorKind::Unavailable, message.to_owned());
+            outbox.send_response(session, Response::Error { kind, message });
+        }
+    }
+
+    pub fn iter_history_readers(&mut self) -> impl Iterator<Item = &mut HistoryReader> {
+        self.scans.iter_scans().filter_map(|scan| scan.source.get_lane_reader())
+    }
+
+    pub fn handle_block(&mut self, request_id: u64, result: Result<BlockContents, ArchiveError>) {
+        let mut scans = self.scans.iter_scans();
+        if let Some(reader) = scans.find_map(|scan| scan.source.find_archive_reader(request_id)) {
+            reader.handle_block(result);
+        }
+    }
+
+    /// Serves the tails, and ends those that have failed. Returns whether work remains.
+    pub fn poll_tails(
+        &mut self,
+        now: Timestamp,
+        context: TailContext<'_, impl StateMachine>,
+        outbox: &mut Outbox,
+    ) -> io::Result<bool> {
+        let TailContext { state, applied_round, head, archive, get_queued_bytes } = context;
+        let (recent_start, applied) = (state.get_recent_start(), state.get_position());
+        self.live_chunks.evict_chunks(recent_start);
+        let has_new_round =
+            std::mem::replace(&mut self.applied_round, applied_round) != applied_round;
+        let (mut history_tails, mut bank_counts) = (Vec::new(), BankCounts::default());
+        for (&session, tail) in &mut self.tails {
+            let position = tail.get_position();
+            tail.update_flow_control(now, get_queued_bytes(session), position < recent_start);
+            let is_reading_bank = usize::from(!tail.is_blocked() && !tail.client_id.may_read_all());
+            if position < recent_start {
+                bank_counts.history += is_reading_bank;
+                history_tails.push(tail);
+            } else {
+                bank_counts.live += is_reading_bank;
+                // A tail between `applied` and `head` would be served sooner by another replica.
+                if has_new_round && (position == applied || position >= head) {
+                    tail.record_progress(now, None);
+                }
+            }
+        }
+        let mut history = HistoryContext {
+            source: &mut self.history_source,
+            cursor_table: &mut self.cursor_table,
+            archive,
+            recent_start,
+            lane_count: self.lane_count,
+            is_primary: self.is_primary,
+        };
+        let applied_state = (&mut *state, applied_round);
+        let has_new_chunks =
+            self.scans.poll_scans(now, &mut history_tails, applied_state, &mut history, outbox)?;
+        let has_unread_chunks = self.read_chunks(now, state, bank_counts)?;
+        self.send_frames(now, recent_start, head.max(applied), outbox);
+        self.end_failed_tails(now, recent_start, head, outbox);
+        Ok(has_new_chunks || has_unread_chunks)
+    }
+
+    /// Fills the tails' frames in turn. Returns whether a limit has left a chunk unread.
+    fn read_chunks(
+        &mut self,
+        now: Timestamp,
+        state: &mut AppliedState<impl StateMachine>,
+        bank_counts: BankCounts,
+    ) -> io::Result<bool> {
+        let (recent_start, applied) = (state.get_recent_start(), state.get_position());
+        let frame_bytes_max =
+            (TOTAL_FRAME_BYTES / self.tails.len().max(1)).clamp(LARGE_FRAME_BYTES, FRAME_BYTES_MAX);
+        let (mut scanned_bytes, mut has_work) = (0, false);
+        for sessions in list_rotation(self.next_reader) {
+            for (&session, tail) in self.tails.range_mut(sessions) {
+                while !tail.is_blocked() && tail.get_position() < applied {
+                    if scanned_bytes >= SCAN_BYTES_MAX {
+                        return Ok(true);
+                    }
+                    if tail.get_frame_bytes() >= frame_bytes_max {
+                        has_work = true;
+                        break;
+                    }
+                    let position = tail.get_position();
+                    let (chunk, bank_count) = if position < recent_start {
+                        let Some(chunk) = self.scans.find_chunk(position) else { break };
+                        (chunk, bank_counts.history)
+                    } else if let Some(chunk) =
+                        self.live_chunks.get_or_build_chunk(position, state)?
+                    {
+                        (chunk, bank_counts.live)
+                    } else {
+                        let failure = TailFailure::from_missing_results(position..applied);
+                        tail.failure = Some((failure.kind, failure.message));
+                        break;
+                    };
+                    if bank_count >= INDEXED_READER_COUNT_MIN {
+                        scanned_bytes += chunk.build_index(&state.state_machine);
+                    }
+                    scanned_bytes +=
+                        tail.read_chunk(now, chunk, frame_bytes_max, &state.state_machine);
+                    self.next_reader = SessionId(session.0 + 1);
+                }
+            }
+        }
+        Ok(has_work)
+    }
+
+    fn send_frames(
+        &mut self,
+        now: Timestamp,
+        recent_start: Position,
+        head: Position,
+        outbox: &mut Outbox,
+    ) {
+        let tail_count = self.tails.len();
+        for sessions in list_rotation(self.next_sender) {
+            let tails = self.tails.range_mut(sessions);
+            for (&session, tail) in tails.filter(|(_, tail)| !tail.is_blocked()) {
+                let decision = self.frame_pacer.decide_frame(now, tail, tail_count);
+                if decision == FrameDecision::SendInTurn {
+                    self.next_sender = SessionId(session.0 + 1);
+                }
+                if decision != FrameDecision::Wait {
+                    outbox.send_response(session, tail.take_frame(now, head));
+                    if tail.get_position() < recent_start && tail.flow_control.poll_ping(now) {
+                        outbox.send_response(session, Response::TailPing);
+                    }
+                }
+            }
+        }
+    }
+
+    fn end_failed_tails(
+        &mut self,
+        now: Timestamp,
+        recent_start: Position,
+        head: Position,
+        outbox: &mut Outbox,
+    ) {
+        self.tails.retain(|&session, tail| {
+            if tail.flow_control.measure_blocked_duration(now) >= BLOCKED_TIMEOUT {
+                tracing::info!(client_id = %tail.client_id, "closing a tail that is not read");
+                outbox.closed_sessions.push(session);
+                return false;
+            }
+            let is_in_history = tail.get_position() < recent_start;
+            let timeout = if is_in_history { HISTORY_STALL_TIMEOUT } else { STALL_TIMEOUT };
+            if !tail.is_blocked() && now >= tail.get_progress_time() + timeout {
+                let message = describe_stall(tail, timeout);
+                tail.failure.get_or_insert((ErrorKind::Unavailable, message));
+            }
+            let Some((kind, message)) = tail.failure.take() else { return true };
+            if tail.has_unsent_positions() {
+                outbox.send_response(session, tail.take_frame(now, head));
+            }
+            outbox.send_response(session, Response::Error { kind, message });
+            false
+        });
+    }
+}
+
+/// The unblocked tails that would use an index.
+#[derive(Clone, Copy, Default)]
+struct BankCounts {
+    live: usize,
+    history: usize,
+}
+
+/// Returns the ranges that visit all sessions, starting at `first`.
+fn list_rotation(first: SessionId) -> [(Bound<SessionId>, Bound<SessionId>); 2] {
+    [(Included(first), Unbounded), (Unbounded, Excluded(first))]
+}
+
+fn describe_stall(tail: &Tail, timeout: Duration) -> String {
+    let position = tail.get_position();
+    format!(
+        "the replica has received no new round for the tail at position={position} for {timeout:?}"
+    )
+}
