@@ -8,13 +8,28 @@ use lanecast_protocol::*;
 use crate::input::{CLUSTER_FILE, build_batch};
 
 pub fn check_batch(input: &[u8]) -> bool {
-    let Ok(batch) = Batch::from_bytes(Bytes::copy_from_slice(input)) else { return false };
-    assert_eq!(batch.iter().collect::<Batch>(), batch);
-    true
+    let check_form = |is_compressed| {
+        let stored = StoredBatch::from_bytes(Bytes::copy_from_slice(input), is_compressed).ok()?;
+        let batch = stored.decompress().ok()?;
+        assert_eq!(batch.iter().collect::<Batch>(), batch);
+        assert_eq!(
+            (batch.get_count(), batch.as_bytes().len()),
+            (stored.get_count(), stored.get_record_bytes())
+        );
+        assert!(batch.is_empty() || compress_batch(&batch).to_batch() == batch);
+        Some(())
+    };
+    check_form(false).is_some() | check_form(true).is_some()
 }
 
 pub fn build_batch_seeds() -> Vec<Vec<u8>> {
-    vec![build_batch(ClientId(1)).as_bytes().to_vec()]
+    let batch = build_batch(ClientId(1));
+    let repetitive: Batch = batch.iter().cycle().take(40).collect();
+    vec![batch.as_bytes().to_vec(), compress_batch(&repetitive).as_bytes().to_vec()]
+}
+
+pub fn compress_batch(batch: &Batch) -> StoredBatch {
+    StoredBatch::compress(batch, usize::MAX).unwrap()
 }
 
 pub fn check_messages(input: &[u8]) -> bool {
@@ -58,8 +73,10 @@ pub fn build_message_seeds() -> Vec<Vec<u8>> {
     let batch = build_batch(ClientId(1));
     let entry = Entry::new(LaneId(0), Term(1), EntryId::default(), Round(1), None, batch.clone())
         .with_voters(vec![MemberId::new_founder(NodeId(0))]);
-    let message =
-        ConsensusMessage::Append { term: Term(1), epoch: 0, entries: vec![entry.clone(); 2] };
+    let next_entry =
+        Entry::new(LaneId(0), Term(1), entry.compute_id(), Round(2), None, compress_batch(&batch));
+    let entries = vec![entry.clone(), next_entry];
+    let message = ConsensusMessage::Append { term: Term(1), epoch: 0, entries };
     vec![
         encode_to_vec(Request::Submit { tags: vec![1, 300], batch }),
         encode_to_vec(Response::Answers {

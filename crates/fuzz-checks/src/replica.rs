@@ -21,6 +21,7 @@ use source::ScriptedSource;
 
 use crate::input::{CONFIG, build_tagged_chunk, join_chunks, split_tagged_chunks};
 use crate::ledger::{apply_transaction, build_operations, build_transaction, encode_payload};
+use crate::protocol::compress_batch;
 
 const CLIENT_COUNT: u8 = 3;
 const ACTION_COUNT_MAX: usize = 100;
@@ -115,6 +116,8 @@ impl Harness {
         self.transaction_count += u64::from(batch.get_count());
         let previous = self.log.last().map_or(EntryId::default(), Entry::compute_id);
         let round = Round(previous.index.0 + 1);
+        let is_compressed = !batch.is_empty() && round.0.is_multiple_of(2);
+        let batch = if is_compressed { compress_batch(&batch) } else { batch.into() };
         self.log.push(Entry::new(LaneId(0), Term(1), previous, round, None, batch));
         self.source.replicate_log(LaneId(0), &self.log);
     }
@@ -212,7 +215,8 @@ impl Harness {
 
     fn check_sessions(&self) {
         let mut ledger = Ledger::default();
-        let order: Vec<_> = (self.log.iter().flat_map(|entry| entry.batch.iter()).zip(0..))
+        let batches = Vec::from_iter(self.log.iter().map(|entry| entry.batch.to_batch()));
+        let order: Vec<_> = (batches.iter().flat_map(Batch::iter).zip(0..))
             .map(|(item, index)| (item, (Position(index), apply_transaction(&mut ledger, item))))
             .collect();
         assert_eq!(self.replica.get_state_machine().compute_digest(), ledger.compute_digest());

@@ -11,6 +11,7 @@ use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode, SECTOR_BYTES};
 use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalError, WalOptions, WalReader};
 
 use crate::input::{build_batch, build_tagged_chunk, join_chunks, split_tagged_chunks};
+use crate::protocol::compress_batch;
 
 const IDENTITY: NodeIdentity =
     NodeIdentity { cluster_id: ClusterId([1; 16]), node_id: NodeId(2), layout_hash: 3 };
@@ -116,7 +117,7 @@ pub fn check_cold_files(input: &[u8]) -> bool {
         write_records(&mut wal, &records[..10], 1);
         // The segment of this entry gets an index file.
         let payload = &[0; 3000];
-        let batch =
+        let batch: Batch =
             [Transaction { client_id: ClientId(1), id: b"id", payload }].into_iter().collect();
         let large = Entry::new(LaneId(1), Term(1), EntryId::default(), Round(1), None, batch);
         let records = [&records[..10], &[WalRecord::Entry(large)], &records[10..]].concat();
@@ -216,6 +217,7 @@ fn build_records() -> Vec<WalRecord> {
     let (lane, term, mut previous) = (LaneId(0), Term(1), EntryId::default());
     let entries = (1..=20).map(|round| {
         let batch = if round % 4 == 1 { build_batch(ClientId(1)) } else { Batch::default() };
+        let batch = if round % 8 == 5 { compress_batch(&batch) } else { batch.into() };
         let entry = Entry::new(lane, term, previous, Round(round), None, batch);
         previous = entry.compute_id();
         WalRecord::Entry(entry)

@@ -88,12 +88,13 @@ impl Admission {
     /// Adds a batch of an earlier term for which no insert has been issued. Requires log order.
     pub fn inherit_batch(&mut self, entry: &Entry, hasher: &IdHasher) {
         let Entry { term, index, .. } = *entry;
-        let keys = entry.batch.iter().zip(0..).map(|(transaction, offset)| {
+        let batch = entry.batch.to_batch();
+        let keys = batch.iter().zip(0..).map(|(transaction, offset)| {
             let (key, payload_hash) = hasher.hash_transaction(transaction);
             self.pending.insert(key, PendingId { payload_hash, term, index, offset });
             key
         });
-        let byte_count = entry.batch.as_bytes().len();
+        let byte_count = batch.as_bytes().len();
         self.pending_batches.push_back(PendingBatch { index, keys: keys.collect(), byte_count });
         self.pending_bytes += byte_count;
     }

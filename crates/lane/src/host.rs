@@ -114,6 +114,7 @@ impl LaneHost {
                 wal_write: WalWrite::default(),
                 is_write_urgent: false,
                 deferred_messages: Vec::new(),
+                compression_budget: Default::default(),
                 look_up_count: 0,
                 next_chunk_request: now,
             },

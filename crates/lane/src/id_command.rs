@@ -2,7 +2,7 @@
 
 use lanecast_protocol::{
     Batch, IdGap, IdHasher, IdKey, IdRecord, IdTime, LaneId, LogIndex, NodeId, PayloadHash,
-    Position,
+    Position, StoredBatch,
 };
 
 use crate::Completion;
@@ -51,7 +51,7 @@ pub enum IdCommand {
         lane: LaneId,
         index: LogIndex,
         first_position: Position,
-        batch: Batch,
+        batch: StoredBatch,
     },
     Expire {
         lane: LaneId,
@@ -100,6 +100,7 @@ impl IdCommand {
     ) -> Result<Completion, S::Error> {
         match self {
             IdCommand::Insert { lane, index, first_position, batch } => {
+                let batch = batch.to_batch();
                 let mut records = Vec::with_capacity(batch.get_count() as usize);
                 let positions = (first_position.0..).map(Position);
                 for ((key, payload_hash), position) in iterate_hashes(hasher, &batch).zip(positions)

@@ -6,6 +6,7 @@
 mod admission;
 mod catch_up;
 mod clock_sync;
+mod compression;
 pub mod consensus;
 mod disk_check;
 mod effects;

@@ -11,6 +11,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::clock_sync::ClockSync;
+use crate::compression::CompressionBudget;
 use crate::effects::WalWrite;
 use crate::limits::LaneLimits;
 use crate::liveness::TermChange;
@@ -24,6 +25,7 @@ pub struct Shared {
     pub peers: PeerMonitor,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
+    pub compression_budget: CompressionBudget,
     pub order: OrderView,
     pub random: Xoshiro256PlusPlus,
     /// The number of look-ups issued so far.

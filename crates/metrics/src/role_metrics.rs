@@ -108,6 +108,12 @@ fn add_member_metrics(set: &mut MetricSet, member: &MemberStatus, round_duration
     set.add_duration("lane_member_lag_seconds", "From the synced log to the head.", lag);
     set.add_duration("lane_lookahead_seconds", "How early this leader closes rounds.", lookahead);
     set.add_counter("lane_batches", "Batches appended as the leader.", values.batch_count);
+    set.add_counter(
+        "lane_record_bytes",
+        "Bytes of batches appended as the leader.",
+        values.record_bytes,
+    );
+    set.add_counter("lane_stored_bytes", "The same bytes after compression.", values.stored_bytes);
     set.add_counter("lane_skips", "Skips appended as the leader.", values.skip_count);
     set.add_counter("lane_leader_changes", "Elections won.", values.election_count);
     let help = "Suspected leaders that were heard within 100 ms.";

@@ -273,7 +273,8 @@ impl Node {
             expiry_horizon: Default::default(),
         });
         let round = Round(log.get_last().round.0 + 1);
-        let entry = NewEntry { round, progress, batch, promotable, removable: promotable };
+        let entry =
+            NewEntry { round, progress, batch: batch.into(), promotable, removable: promotable };
         self.member.append_entry(entry, output);
     }
 

@@ -74,6 +74,8 @@ pub struct Settings {
     pub failure_timeout_ms: u64,
     /// The memory in which a lane node caches committed entries. A forwarder uses a quarter.
     pub log_cache_mib: u64,
+    /// Whether leaders compress the batches for which that saves a fifth of the bytes.
+    pub compression: bool,
     /// The name of the state machine whose results gateways report, and that clients read by
     /// default.
     pub state_machine: String,
@@ -86,6 +88,7 @@ impl Default for Settings {
             idle_tick_ms: 24,
             failure_timeout_ms: 30,
             log_cache_mib: 256,
+            compression: true,
             state_machine: "ledger".to_owned(),
         }
     }

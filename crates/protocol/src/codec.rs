@@ -2,18 +2,24 @@
 //!
 //! An encoded message is its fields in the postcard format, one little-endian `u32` length per
 //! batch that it contains, and then those batches. Batches are never copied in either direction.
+//! The length of a compressed batch has `COMPRESSED_FLAG` set. Only log entries may have one.
 
 use bytes::Bytes;
 use postcard::DeserializerError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Batch;
+use crate::{Batch, StoredBatch};
+
+const COMPRESSED_FLAG: u32 = 1 << 31;
 
 /// A value with a wire or disk encoding.
 pub trait Message: Serialize + DeserializeOwned {
     /// Calls `visit` with each `#[serde(skip)]` batch in the message, in a fixed order.
     fn visit_batches(&mut self, _visit: &mut dyn FnMut(&mut Batch)) {}
+
+    /// Does the same with each [`StoredBatch`]. They follow the plain batches.
+    fn visit_stored_batches(&mut self, _visit: &mut dyn FnMut(&mut StoredBatch)) {}
 }
 
 /// The reason why bytes are not a valid message.
@@ -25,18 +31,22 @@ pub enum DecodeError {
     BatchLengthMismatch { expected_bytes: usize, actual_bytes: usize },
     #[error("transaction record {index} extends past the end of its batch")]
     TruncatedRecord { index: u32 },
+    #[error("a compressed batch is invalid: {0}")]
+    MalformedCompression(String),
 }
 
 /// Encodes `message` as the bytes appended to `head`, followed by those appended to `batches`.
 pub fn encode_message<M: Message>(mut message: M, head: &mut Vec<u8>, batches: &mut Vec<Bytes>) {
     postcard::to_extend(&message, head).expect("messages are serializable");
-    message.visit_batches(&mut |batch| {
-        let bytes = batch.as_bytes();
-        head.extend_from_slice(&(bytes.len() as u32).to_le_bytes());
+    let mut add_batch = |bytes: &Bytes, is_compressed: bool| {
+        let flag = if is_compressed { COMPRESSED_FLAG } else { 0 };
+        head.extend_from_slice(&(bytes.len() as u32 | flag).to_le_bytes());
         if !bytes.is_empty() {
             batches.push(bytes.clone());
         }
-    });
+    };
+    message.visit_batches(&mut |batch| add_batch(batch.as_bytes(), false));
+    message.visit_stored_batches(&mut |batch| add_batch(batch.as_bytes(), batch.is_compressed()));
 }
 
 /// Encodes `message` into one buffer, copying its batches.
@@ -64,26 +74,41 @@ fn describe_field_error<P, F>(error: &DeserializerError<P, F>, frame_bytes: usiz
 pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
     let (mut message, rest) = postcard::take_from_bytes::<M>(frame)
         .map_err(|error| DecodeError::MalformedFields(describe_field_error(&error, frame.len())))?;
-    let mut batch_count = 0;
-    message.visit_batches(&mut |_| batch_count += 1);
+    let mut plain_count = 0;
+    message.visit_batches(&mut |_| plain_count += 1);
+    let mut batch_count = plain_count;
+    message.visit_stored_batches(&mut |_| batch_count += 1);
 
     let table_bytes = 4 * batch_count;
     let (table, _) = rest[..table_bytes.min(rest.len())].as_chunks();
-    let mut lengths = table.iter().map(|length| u32::from_le_bytes(*length) as usize);
-    let expected_bytes = table_bytes + lengths.clone().sum::<usize>();
+    // In the length of a plain batch, the flag exceeds every frame.
+    let mut lengths = table.iter().enumerate().map(|(index, &word)| {
+        let word = u32::from_le_bytes(word);
+        let flag = if index < plain_count { 0 } else { word & COMPRESSED_FLAG };
+        ((word - flag) as usize, flag != 0)
+    });
+    let expected_bytes = table_bytes + lengths.clone().map(|(length, _)| length).sum::<usize>();
     if expected_bytes != rest.len() {
         return Err(DecodeError::BatchLengthMismatch { expected_bytes, actual_bytes: rest.len() });
     }
 
     let mut offset = frame.len() - rest.len() + table_bytes;
+    let mut take_batch = || {
+        let (length, is_compressed) = lengths.next().expect("the table has one length per batch");
+        offset += length;
+        (frame.slice(offset - length..offset), is_compressed)
+    };
     let mut result = Ok(());
-    message.visit_batches(&mut |batch| {
-        let length = lengths.next().expect("the table has one length per batch");
-        match Batch::from_bytes(frame.slice(offset..offset + length)) {
+    message.visit_batches(&mut |batch| match Batch::from_bytes(take_batch().0) {
+        Ok(decoded) => *batch = decoded,
+        Err(error) => result = Err(error),
+    });
+    message.visit_stored_batches(&mut |batch| {
+        let (bytes, is_compressed) = take_batch();
+        match StoredBatch::from_bytes(bytes, is_compressed) {
             Ok(decoded) => *batch = decoded,
             Err(error) => result = Err(error),
         }
-        offset += length;
     });
     result.map(|()| message)
 }

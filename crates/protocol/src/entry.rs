@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    Batch, ChainHash, IdTime, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId, Message,
-    Position, Round, Term,
+    ChainHash, IdTime, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId, Message, Position,
+    Round, StoredBatch, Term,
 };
 
 /// Identifies an entry and, through the chain hash, the whole log before it. The default value
@@ -69,7 +69,7 @@ pub struct Entry {
     /// The lane's voters from this entry on. It adds, removes or replaces exactly one.
     pub voters: Option<Box<[MemberId]>>,
     #[serde(skip)]
-    pub batch: Batch,
+    pub batch: StoredBatch,
 }
 
 impl Entry {
@@ -80,7 +80,7 @@ impl Entry {
         previous: EntryId,
         round: Round,
         progress: Option<Progress>,
-        batch: Batch,
+        batch: impl Into<StoredBatch>,
     ) -> Entry {
         let mut entry = Entry {
             lane,
@@ -91,7 +91,7 @@ impl Entry {
             content_checksum: 0,
             progress: progress.map(Box::new),
             voters: None,
-            batch,
+            batch: batch.into(),
         };
         entry.content_checksum = entry.compute_content_checksum();
         entry
@@ -126,7 +126,7 @@ impl Entry {
 
     /// Returns whether `progress`, `voters` and `batch` are the ones that the chain hash covers.
     pub fn has_valid_content(&self) -> bool {
-        self.content_checksum == self.compute_content_checksum()
+        self.content_checksum == self.compute_content_checksum() && self.batch.has_valid_checksum()
     }
 
     /// Returns the size that byte limits count for this entry, in memory or on the wire.
@@ -136,7 +136,8 @@ impl Entry {
     }
 
     fn compute_content_checksum(&self) -> u64 {
-        let batch_checksum = checksum(CrcAlgorithm::Crc64Nvme, self.batch.as_bytes());
+        let batch_checksum = checksum(CrcAlgorithm::Crc64Nvme, self.batch.as_bytes())
+            ^ u64::from(self.batch.is_compressed());
         if self.progress.is_none() && self.voters.is_none() {
             return batch_checksum;
         }
@@ -165,7 +166,7 @@ pub enum WalRecord {
 }
 
 impl Message for WalRecord {
-    fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+    fn visit_stored_batches(&mut self, visit: &mut dyn FnMut(&mut StoredBatch)) {
         if let WalRecord::Entry(entry) = self {
             visit(&mut entry.batch);
         }

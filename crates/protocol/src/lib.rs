@@ -34,6 +34,7 @@ mod round_cutoff;
 mod snapshot;
 mod state_machine;
 mod status;
+mod stored_batch;
 mod time;
 
 pub use access::{AccessConfig, AccessSource, CertificateSerial};
@@ -68,4 +69,5 @@ pub use round_cutoff::RoundCutoff;
 pub use snapshot::*;
 pub use state_machine::{QueryError, StateDigest, StateMachine};
 pub use status::*;
+pub use stored_batch::StoredBatch;
 pub use time::Timestamp;

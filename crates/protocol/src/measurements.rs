@@ -42,6 +42,9 @@ pub struct MemberMeasurements {
     pub election_count: u64,
     pub batch_count: u64,
     pub skip_count: u64,
+    /// The size of the appended batches before and after compression.
+    pub record_bytes: u64,
+    pub stored_bytes: u64,
 }
 
 /// The answers that a gateway has sent since its process started.

@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Batch, Checkpoint, Entry, EntryId, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, Incarnation,
     LaneCheckpoint, LaneId, LogEnd, LogIndex, MemberEvidence, MemberId, Message, NodeId, Position,
-    Readiness, Refusal, ResultCode, Round, SnapshotMessage, StateDigest, Term, Timestamp,
+    Readiness, Refusal, ResultCode, Round, SnapshotMessage, StateDigest, StoredBatch, Term,
+    Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -382,10 +383,15 @@ impl NodeMessage {
 
 impl Message for NodeMessage {
     fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+        if let NodeMessage::Forward { batch, .. } | NodeMessage::IdQuery(IdQuery { batch, .. }) =
+            self
+        {
+            visit(batch);
+        }
+    }
+
+    fn visit_stored_batches(&mut self, visit: &mut dyn FnMut(&mut StoredBatch)) {
         match self {
-            NodeMessage::Forward { batch, .. } | NodeMessage::IdQuery(IdQuery { batch, .. }) => {
-                visit(batch)
-            }
             NodeMessage::Feed(FeedEntries { entries, .. })
             | NodeMessage::Consensus {
                 message:

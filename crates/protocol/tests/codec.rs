@@ -93,3 +93,19 @@ fn chain_hash_covers_the_batch() {
     first.batch = second.batch;
     assert!(!first.has_valid_content());
 }
+
+#[test]
+fn only_a_log_entry_may_hold_a_compressed_batch() {
+    let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: &[7; 1000] };
+    let batch = StoredBatch::compress(&Batch::from_iter([transaction]), usize::MAX).unwrap();
+    let entry = Entry::new(LaneId(0), Term(1), EntryId::default(), Round(1), None, batch.clone());
+    let record = encode_to_vec(WalRecord::Entry(entry.clone()));
+    let length_and_batch = &record[record.len() - batch.as_bytes().len() - 4..];
+    assert_eq!(length_and_batch[..4], [batch.as_bytes().len() as u8, 0, 0, 0x80]);
+    assert_eq!(decode_message(&record.clone().into()), Ok(WalRecord::Entry(entry)));
+
+    let mut request = encode_to_vec(Request::Submit { tags: vec![1], batch: Batch::default() });
+    request.splice(request.len() - 4.., length_and_batch.iter().copied());
+    let outcome = decode_message::<Request>(&request.into());
+    assert!(matches!(outcome, Err(DecodeError::BatchLengthMismatch { .. })), "{outcome:?}");
+}

@@ -23,6 +23,10 @@ define_rare_states! {
     SkipReplacedBatch,
     /// A batch committed only after a later term had begun.
     BatchSurvivedTakeover,
+    /// A compressed batch committed.
+    CompressedBatch,
+    /// It did so only after a later term had begun.
+    InheritedCompressedBatch,
     /// A member replaced entries of its log.
     Truncation,
     /// A candidate wrote entries from the tail of a vote.

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use lanecast_merge::is_majority;
 use lanecast_protocol::{
-    Batch, ConsensusMessage, Entry, EntryId, Incarnation, LogIndex, MemberId, NodeId, Progress,
-    Round, Term,
+    ConsensusMessage, Entry, EntryId, Incarnation, LogIndex, MemberId, NodeId, Progress, Round,
+    StoredBatch, Term,
 };
 
 use super::{LogRead, Member, MemberOutput, State};
@@ -17,7 +17,7 @@ pub struct NewEntry {
     /// After the last entry's round, or equal to it if `batch` is empty.
     pub round: Round,
     pub progress: Option<Progress>,
-    pub batch: Batch,
+    pub batch: StoredBatch,
     /// A follower that has caught up. If it is a learner, the entry takes the next step to promote it.
     pub promotable: Option<NodeId>,
     /// A voter that is no longer a member. The entry removes it if the lane has a voter too many.

@@ -60,6 +60,7 @@ impl LaneHost {
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         self.shared.is_write_urgent = !self.shared.wal_write.records.is_empty();
         self.has_synced = false;
+        self.shared.compression_budget.start_round(&self.shared.config.settings);
         // The round's appends leave first. Their sync causes the poll that starts the reads.
         self.refill_catch_up_budget();
         let has_leadership_changed = self.update_leaderships(now, ended_round, was_paused);
@@ -150,7 +151,7 @@ impl LaneHost {
         }
         for command in &effects.id_commands[id_command_count..] {
             if let IdCommand::Insert { batch, .. } = command {
-                self.id_queue_bytes += batch.as_bytes().len();
+                self.id_queue_bytes += batch.get_record_bytes();
             }
         }
     }

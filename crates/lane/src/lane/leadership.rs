@@ -10,6 +10,7 @@ use lanecast_protocol::{
 use super::Lane;
 use crate::admission::Admission;
 use crate::clock_sync::ClockSync;
+use crate::compression::BatchCompressor;
 use crate::consensus::{Member, NewEntry};
 use crate::expiry::{LeaderExpiry, find_expiry_refusal};
 use crate::lookahead::Lookahead;
@@ -29,6 +30,7 @@ const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 /// What a member holds while it leads one term.
 pub(super) struct Leadership {
     admission: Admission,
+    compressor: BatchCompressor,
     /// The last checkpoint in the log.
     checkpoint: Checkpoint,
     expiry: LeaderExpiry,
@@ -156,6 +158,7 @@ impl Lane {
         }
         self.leadership = Some(Leadership {
             admission,
+            compressor: BatchCompressor::default(),
             checkpoint: log.find_last_checkpoint(),
             expiry: LeaderExpiry::new(log),
             sync_times: SyncTimes::new(&shared.config, &self.member),
@@ -164,7 +167,7 @@ impl Lane {
         });
         self.liveness.handle_elected(now, &self.member);
         // The first entry of the term commits the inherited ones and skips the missed rounds.
-        self.close_round(now, ended_round.max(last.round), &shared.order);
+        self.close_round(now, ended_round.max(last.round), shared);
         self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
         true
     }
@@ -183,7 +186,7 @@ impl Lane {
             let round_count = ahead.as_micros().div_ceil(round_duration.as_micros()) as u64;
             let round = Round(ended_round.0 + round_count);
             if round > self.member.get_log().get_last().round {
-                self.close_round(now, round, &shared.order);
+                self.close_round(now, round, shared);
             }
             self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
         }
@@ -202,15 +205,18 @@ impl Lane {
     }
 
     /// Appends the open batch, or a skip if it is empty, as the entry that closes `round`.
-    fn close_round(&mut self, now: Timestamp, round: Round, order: &OrderView) {
+    fn close_round(&mut self, now: Timestamp, round: Round, shared: &Shared) {
         let leadership = self.leadership.as_mut().expect("only a leader closes rounds");
-        let progress = build_progress(&self.member, leadership, order);
+        let progress = build_progress(&self.member, leadership, &shared.order);
         if let Some(progress) = &progress {
             leadership.checkpoint = progress.checkpoint;
             leadership.expiry.record_logged_horizon(progress.expiry_horizon);
         }
         let batch =
             leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
+        let batch = leadership.compressor.encode_batch(batch, &shared.compression_budget);
+        self.measurements.record_bytes += batch.get_record_bytes() as u64;
+        self.measurements.stored_bytes += batch.as_bytes().len() as u64;
         self.measurements.skip_count += u64::from(batch.is_empty());
         self.measurements.batch_count += u64::from(!batch.is_empty());
         leadership.sync_times.record_append(now);

@@ -6,7 +6,7 @@ use crate::group::Group;
 
 fn corrupt_entry(entry: &mut Entry) {
     entry.batch =
-        Batch::from_iter([Transaction { client_id: ClientId(1), id: b"0", payload: b"" }]);
+        Batch::from_iter([Transaction { client_id: ClientId(1), id: b"0", payload: b"" }]).into();
 }
 
 fn corrupt_queued_entries(group: &mut Group) {

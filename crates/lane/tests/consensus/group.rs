@@ -154,7 +154,10 @@ impl Group {
     pub fn append_batch(&mut self, leader: usize, round: u64) {
         let batch =
             Batch::from_iter([Transaction { client_id: ClientId(1), id: b"1", payload: b"" }]);
-        self.append_entry(leader, NewEntry { round: Round(round), batch, ..NewEntry::default() });
+        self.append_entry(
+            leader,
+            NewEntry { round: Round(round), batch: batch.into(), ..NewEntry::default() },
+        );
     }
 
     /// Appends a skip that offers to promote `learner`. Returns whether it changes the voters.

@@ -83,6 +83,9 @@ pub struct Arguments {
     /// The shortest silence after which a leader or gateway is suspected.
     #[arg(long, default_value_t = Settings::default().failure_timeout_ms)]
     failure_timeout_ms: u64,
+    /// Whether leaders compress the batches for which that saves a fifth of the bytes.
+    #[arg(long, default_value_t = Settings::default().compression, action = clap::ArgAction::Set)]
+    compression: bool,
     /// The name of the state machine whose results gateways report.
     #[arg(long, value_name = "NAME", default_value_t = Settings::default().state_machine)]
     state_machine: String,
@@ -190,6 +193,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         settings: Settings {
             round_ms: arguments.round_ms,
             failure_timeout_ms: arguments.failure_timeout_ms,
+            compression: arguments.compression,
             state_machine: arguments.state_machine,
             ..Settings::default()
         },

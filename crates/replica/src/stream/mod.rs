@@ -5,6 +5,7 @@
 //!   never pass over a slot.
 //! - A lane holds at most its credit plus one entry.
 
+mod decompression;
 mod feed_set;
 mod lag_detector;
 mod lane_buffer;
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
     Batch, ChainHash, Checkpoint, ClusterConfig, Endpoint, Entry, EntryId, FeedEntries, LaneId,
-    LogEnd, NodeConfig, Outbox, Position, Round, SnapshotManifest, Summary, Timestamp,
+    LogEnd, NodeConfig, Outbox, Position, Round, SnapshotManifest, StoredBatch, Summary, Timestamp,
 };
 
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
@@ -27,7 +28,7 @@ use lane_buffer::LaneBuffer;
 use trim_reports::TrimReports;
 
 /// Holds committed batches, each with the chain hash of its entry.
-type BatchMerger = Merger<(ChainHash, Batch)>;
+type BatchMerger = Merger<(ChainHash, StoredBatch)>;
 
 impl EntrySink for BatchMerger {
     fn commit_entry(&mut self, id: EntryId, entry: Entry) {
@@ -40,12 +41,12 @@ impl EntrySink for BatchMerger {
 
 /// A committed batch at its location in the global order.
 #[derive(Clone)]
-pub(crate) struct OrderedBatch {
+pub(crate) struct OrderedBatch<B = Batch> {
     pub round: Round,
     pub first_position: Position,
     /// The entry's chain hash, which covers `batch` and the lane's log before it.
     pub entry_hash: ChainHash,
-    pub batch: Batch,
+    pub batch: B,
 }
 
 impl OrderedBatch {
@@ -82,7 +83,7 @@ pub(crate) struct OrderedStream {
     trims: BTreeMap<LaneId, TrimReports>,
     merger: BatchMerger,
     /// The batches after `consumed` and through the merger's checkpoint.
-    ready: VecDeque<OrderedBatch>,
+    ready: VecDeque<OrderedBatch<StoredBatch>>,
     consumed: Checkpoint,
     /// The end of the latest summary.
     head: Checkpoint,
@@ -148,7 +149,7 @@ impl OrderedStream {
         self.assert_agreement(summary.end);
     }
 
-    /// Appends the batches of whole rounds to `output` until they reach `bytes_max` or the end of
+    /// Appends the decompressed batches of whole rounds to `output` until they reach `bytes_max` or the end of
     /// `last_round`, frees their credit, and returns the size of the entries passed, skips included.
     pub fn take_rounds(
         &mut self,
@@ -169,13 +170,15 @@ impl OrderedStream {
         self.assert_agreement(self.head);
 
         let (mut taken_bytes, mut round) = (0, self.consumed.round);
+        let mut taken = Vec::new();
         while let Some(ordered) = self.ready.pop_front_if(|next| {
             next.round <= last_round && (taken_bytes < bytes_max || next.round == round)
         }) {
-            taken_bytes += ordered.batch.as_bytes().len();
+            taken_bytes += ordered.batch.get_record_bytes();
             round = ordered.round;
-            output.push_back(ordered);
+            taken.push(ordered);
         }
+        output.extend(decompression::decompress_batches(&taken));
         let end = self.ready.front().map_or(self.merger.get_checkpoint(), |next| Checkpoint {
             round: Round(next.round.0 - 1),
             position: next.first_position,

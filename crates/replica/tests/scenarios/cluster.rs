@@ -371,9 +371,9 @@ impl Cluster {
             if self.logs[lane].len() == index {
                 self.commit_entry(LaneId(lane as u16));
             }
-            let transactions = self.logs[lane][index].batch.iter();
+            let batch = self.logs[lane][index].batch.to_batch();
             (self.host.expected_order)
-                .extend(transactions.map(|item| (item.client_id, item.id.to_vec())));
+                .extend(batch.iter().map(|item| (item.client_id, item.id.to_vec())));
         }
         self.send_summary();
     }

@@ -57,6 +57,7 @@ pub(super) struct NodeCapacity {
 fn count_message_bytes(message: &mut NodeMessage) -> usize {
     let mut byte_count = OVERHEAD_BYTES;
     message.visit_batches(&mut |batch| byte_count += batch.as_bytes().len());
+    message.visit_stored_batches(&mut |batch| byte_count += batch.as_bytes().len());
     byte_count
 }
 

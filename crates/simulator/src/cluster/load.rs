@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use lanecast_ledger::{AccountId, Operation};
 use lanecast_protocol::{ClientId, LaneId, Timestamp};
-use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use super::{CallId, ClientHandle, ClientSetup, Cluster, ExpiryLoad};
 use crate::network::draw_us;
@@ -44,6 +45,7 @@ pub(super) struct LoadGenerator {
     load: Option<Load>,
     pub expiry: Option<ExpiryLoad>,
     has_look_ups: bool,
+    has_text_memos: bool,
     timer: Option<Timestamp>,
     id_count: u64,
 }
@@ -92,7 +94,11 @@ impl Cluster {
         let other_bank = (bank + self.random.random_range(0..BANK_COUNT - 1)) % BANK_COUNT + 1;
         let (debit, credit) = (AccountId(bank.into()), AccountId(other_bank.into()));
         let (amount, mut payload) = (self.random.random_range(1..=AMOUNT_MAX), Vec::new());
-        Operation::Transfer { debit, credit, amount }.encode(&vec![b'm'; memo_bytes], &mut payload);
+        let mut memo = vec![b'm'; memo_bytes];
+        if !self.load.has_text_memos {
+            Xoshiro256PlusPlus::seed_from_u64(self.load.id_count).fill(&mut memo[..]);
+        }
+        Operation::Transfer { debit, credit, amount }.encode(&memo, &mut payload);
         payload
     }
 
@@ -117,6 +123,12 @@ impl Cluster {
     /// Makes the load send a look-up with every fourth call.
     pub fn enable_look_up_load(&mut self) {
         self.load.has_look_ups = true;
+    }
+
+    /// Makes memos compressible. By default they are random, so that they take their size on links
+    /// and disks.
+    pub fn enable_text_memos(&mut self) {
+        self.load.has_text_memos = true;
     }
 
     pub fn stop_load(&mut self) {

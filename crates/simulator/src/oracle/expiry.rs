@@ -42,7 +42,8 @@ impl Oracle {
     /// Checks the next committed entry of a lane. `is_inherited` if a later term has begun.
     pub(super) fn check_expiry(&mut self, entry: &Entry, is_inherited: bool) {
         let Entry { lane, index, .. } = *entry;
-        let expired = entry.batch.iter().find(|transaction| self.is_expired(lane, transaction.id));
+        let batch = entry.batch.to_batch();
+        let expired = batch.iter().find(|transaction| self.is_expired(lane, transaction.id));
         require!(expired.is_none(), "expiry", "lane={lane} index={index} has expired {expired:?}");
         let horizon = entry.progress.as_ref().map_or(IdTime(0), |it| it.expiry_horizon);
         if horizon == IdTime(0) {

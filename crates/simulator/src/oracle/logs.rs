@@ -137,7 +137,11 @@ impl Oracle {
 
     fn commit_entry(&mut self, id: EntryId, entry: Entry) {
         self.update_digest(id.hash.0);
-        entry.batch.iter().for_each(|transaction| self.submissions.record_commit(transaction));
+        entry
+            .batch
+            .to_batch()
+            .iter()
+            .for_each(|transaction| self.submissions.record_commit(transaction));
         let Entry { lane, term, index, round, .. } = entry;
         self.check_expiry(&entry, term < self.lanes[lane.to_index()].latest_term);
         let history = &mut self.lanes[lane.to_index()];
@@ -156,6 +160,12 @@ impl Oracle {
         coverage.record_if(RareState::SkipReplacedBatch, is_skip && had_batch);
         coverage
             .record_if(RareState::BatchSurvivedTakeover, !is_skip && term < history.latest_term);
+        coverage.record_if(RareState::CompressedBatch, entry.batch.is_compressed());
+        let is_inherited = term < history.latest_term;
+        coverage.record_if(
+            RareState::InheritedCompressedBatch,
+            entry.batch.is_compressed() && is_inherited,
+        );
         coverage.record_if(RareState::MembershipChange, entry.voters.is_some());
         coverage.record_if(RareState::InterruptedMembershipChange, is_interrupted);
 

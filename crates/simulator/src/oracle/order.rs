@@ -64,7 +64,7 @@ impl Oracle {
             (entry.round, is_wrapped, entry.lane)
         });
         for entry in entries {
-            for transaction in entry.batch.iter() {
+            for transaction in entry.batch.to_batch().iter() {
                 let position = Position(self.order.transactions.len() as u64);
                 self.submissions.record_position(transaction, position);
                 let (batch, mut results) = (Batch::from_iter([transaction]), Vec::new());

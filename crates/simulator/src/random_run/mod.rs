@@ -41,6 +41,9 @@ pub fn run_seed(seed: u64) -> RunReport {
     if seed % 3 == 2 {
         cluster.enable_look_up_load();
     }
+    if seed % 5 < 3 {
+        cluster.enable_text_memos();
+    }
     cluster.start_load(load);
     FaultInjector::new(&mut cluster, &mut random).inject_faults();
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);

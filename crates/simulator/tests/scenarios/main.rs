@@ -6,6 +6,7 @@
 mod aggregators;
 mod archive;
 mod clocks;
+mod compression;
 mod corruption;
 mod disks;
 mod drain;

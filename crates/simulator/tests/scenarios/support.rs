@@ -86,7 +86,7 @@ pub fn record_messages<T: 'static>(
 pub fn find_entry(cluster: &Cluster, node: NodeId, call: CallId) -> Option<&Entry> {
     let (log, id) = (cluster.find_member(node, LANE)?.get_log(), &cluster.get_call(call).id);
     let mut entries = log.iter_after(log.get_commit_index());
-    entries.find(|entry| entry.batch.iter().any(|transaction| transaction.id == id))
+    entries.find(|entry| entry.batch.to_batch().iter().any(|transaction| transaction.id == id))
 }
 
 pub fn has_synced(cluster: &Cluster, node: NodeId, entry: &Entry) -> bool {

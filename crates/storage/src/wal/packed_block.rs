@@ -5,7 +5,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::crc32_iscsi;
-use lanecast_protocol::{Batch, Entry, Message, Progress, Round, decode_message, encode_to_vec};
+use lanecast_protocol::{
+    Entry, Message, Progress, Round, StoredBatch, decode_message, encode_to_vec,
+};
 use serde::{Deserialize, Serialize};
 
 use super::record::RecordError;
@@ -22,7 +24,7 @@ struct Repetition {
     progress: Option<Box<Progress>>,
     has_batch: bool,
     #[serde(skip)]
-    batch: Batch,
+    batch: StoredBatch,
 }
 
 impl Repetition {
@@ -44,7 +46,7 @@ pub(super) struct PackedBlock {
 }
 
 impl Message for PackedBlock {
-    fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
+    fn visit_stored_batches(&mut self, visit: &mut dyn FnMut(&mut StoredBatch)) {
         visit(&mut self.first.batch);
         self.rest.iter_mut().filter(|item| item.has_batch).for_each(|item| visit(&mut item.batch));
     }

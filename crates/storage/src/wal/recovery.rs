@@ -15,7 +15,7 @@ use super::manifest::Manifest;
 use super::reader::WalReader;
 use super::record::{LogChange, RecordCodec};
 use super::scanner::GroupScanner;
-use super::segment::{FileKind, SEGMENT_HEADER_BYTES, Segment, SegmentDirectory};
+use super::segment::{FORMAT_VERSION, FileKind, SEGMENT_HEADER_BYTES, Segment, SegmentDirectory};
 use crate::disk::{AlignedBuffer, OpenMode};
 
 /// The size of each read of the entries that follow a checkpoint.
@@ -24,6 +24,7 @@ const TAIL_READ_BYTES: usize = 4 << 20;
 /// The segment in which the log continues.
 pub(super) struct OpenSegment {
     pub segment: Segment,
+    pub format_version: u32,
     /// The offset of the next group.
     pub end_offset: u64,
     /// The number of stored entries, each of which has a run in memory.
@@ -37,7 +38,14 @@ impl OpenSegment {
     /// Positions the writer before the first group of `segment`.
     pub fn new(segment: Segment) -> OpenSegment {
         let (end_offset, codec) = (SEGMENT_HEADER_BYTES, RecordCodec::default());
-        OpenSegment { segment, end_offset, run_count: 0, batch_bytes: 0, codec }
+        OpenSegment {
+            segment,
+            format_version: FORMAT_VERSION,
+            end_offset,
+            run_count: 0,
+            batch_bytes: 0,
+            codec,
+        }
     }
 
     pub fn count_change(&mut self, change: &LogChange) {
@@ -105,6 +113,7 @@ pub(super) fn scan_segment(
 ) -> Result<(OpenSegment, bool), WalError> {
     let mut scanner = GroupScanner::open(directory, sequence, buffer)?;
     let mut log = OpenSegment::new(directory.open_segment(sequence, OpenMode::Append)?);
+    log.format_version = scanner.format_version;
     while let Some((header, group)) = scanner.read_group()? {
         let mut rest = &group[GROUP_HEADER_BYTES..][..header.record_bytes as usize];
         let mut offset = log.end_offset + GROUP_HEADER_BYTES as u64;

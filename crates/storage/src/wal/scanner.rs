@@ -15,6 +15,7 @@ pub(super) struct GroupScanner<'a> {
     /// The length of the file, rounded down to whole sectors.
     file_length: u64,
     /// The address of the next group.
+    pub format_version: u32,
     address: GroupAddress,
     buffer: &'a mut AlignedBuffer,
     /// The range of the file that `buffer` holds.
@@ -34,9 +35,11 @@ impl<'a> GroupScanner<'a> {
             return Err(segment.build_damage_error(0, "the file is shorter than its header"));
         }
         let address = GroupAddress { directory_id: directory.directory_id, sequence, offset: 0 };
-        let mut scanner = GroupScanner { segment, file_length, address, buffer, window: 0..0 };
+        let mut scanner =
+            GroupScanner { segment, file_length, format_version: 0, address, buffer, window: 0..0 };
         let header = scanner.load_bytes(SECTOR_BYTES)?;
-        directory.check_header(&scanner.segment, &scanner.buffer[header])?;
+        scanner.format_version =
+            directory.check_header(&scanner.segment, &scanner.buffer[header])?;
         scanner.address.offset = SEGMENT_HEADER_BYTES;
         Ok(scanner)
     }

@@ -16,7 +16,8 @@ use crate::disk::{
 use crate::{DataDirectory, NodeIdentity};
 
 const MAGIC: &[u8; 8] = b"LANE-WAL";
-const FORMAT_VERSION: u32 = 1;
+/// Version 1 is the same, but has no compressed batch.
+pub(super) const FORMAT_VERSION: u32 = 2;
 const UNCHECKED_READ_BYTES_MAX: u32 = 256 << 10;
 
 /// The offset of a segment's first group.
@@ -194,7 +195,8 @@ impl SegmentDirectory {
     }
 
     /// Checks by its `header` that `segment` was created in this directory under its present name.
-    pub fn check_header(&self, segment: &Segment, header: &[u8]) -> Result<(), WalError> {
+    /// Returns its format version.
+    pub fn check_header(&self, segment: &Segment, header: &[u8]) -> Result<u32, WalError> {
         let (fields, checksum) = header.split_last_chunk().expect("the header has a checksum");
         let is_intact = crc32_iscsi(fields) == u32::from_le_bytes(*checksum);
         let Some(mut fields) = fields.strip_prefix(MAGIC).filter(|_| is_intact) else {
@@ -202,13 +204,16 @@ impl SegmentDirectory {
         };
 
         let NodeIdentity { cluster_id, node_id, .. } = self.identity;
-        check_field(segment, "format_version", FORMAT_VERSION, fields.get_u32_le())?;
+        let version = fields.get_u32_le();
+        if version != 1 {
+            check_field(segment, "format_version", FORMAT_VERSION, version)?;
+        }
         check_field(segment, "cluster_id", cluster_id, ClusterId(fields.get_u128().to_be_bytes()))?;
         check_field(segment, "node_id", node_id.0, fields.get_u16_le())?;
         let [expected, actual] =
             [self.directory_id, fields.get_u64_le()].map(|id| format!("{id:016x}"));
         check_field(segment, "directory_id", expected, actual)?;
-        check_field(segment, "sequence", segment.sequence, fields.get_u64_le())
+        check_field(segment, "sequence", segment.sequence, fields.get_u64_le()).map(|()| version)
     }
 
     pub fn encode_header(&self, sequence: u64) -> Vec<u8> {

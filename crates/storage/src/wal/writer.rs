@@ -14,7 +14,7 @@ use super::manifest::Manifest;
 use super::reader::WalReader;
 use super::record::LogChange;
 use super::recovery::{OpenSegment, recover_log};
-use super::segment::{Segment, SegmentDirectory};
+use super::segment::{FORMAT_VERSION, Segment, SegmentDirectory};
 use crate::DataDirectory;
 use crate::disk::DirectoryLock;
 
@@ -164,12 +164,16 @@ impl Wal {
     }
 
     fn commit_group(&mut self) -> Result<(), WalError> {
-        let record_count = self.fill_group()?;
+        // A segment of an earlier format is sealed by a group without records.
+        let is_outdated = self.open.format_version < FORMAT_VERSION;
+        self.group_changes.clear();
+        let record_count = if is_outdated { 0 } else { self.fill_group()? };
         let is_sparse = self.has_reached_sparse_limit();
-        if self.next_segment.is_none() && (is_sparse || self.has_reached_fraction(2)) {
+        if self.next_segment.is_none() && (is_outdated || is_sparse || self.has_reached_fraction(2))
+        {
             self.next_segment = Some(self.prepare_segment()?);
         }
-        let is_full = self.has_reached_fraction(1);
+        let is_full = is_outdated || self.has_reached_fraction(1);
         let successor = self.next_segment.take_if(|next| is_full || (is_sparse && next.is_ready()));
         let successor = successor.map(NextSegment::wait_until_ready).transpose()?;
 
@@ -191,7 +195,6 @@ impl Wal {
 
     /// Moves as many pending records as fit into the group buffer, and returns their number.
     fn fill_group(&mut self) -> Result<u64, WalError> {
-        self.group_changes.clear();
         let pending_count = self.pending_records.len();
         while let Some(record) = self.pending_records.front() {
             let offset = self.open.end_offset + self.group.get_length() as u64;

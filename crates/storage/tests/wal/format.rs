@@ -1,10 +1,13 @@
 //! The bytes on disk. A change to a fixture requires a new format version.
 
+use std::io::ErrorKind;
 use std::path::Path;
 
-use lanecast_protocol::{Batch, Entry, EntryId, LaneId, Round, Term, WalRecord};
+use lanecast_protocol::{Batch, Entry, EntryId, LaneId, Round, StoredBatch, Term, WalRecord};
 use lanecast_storage::WalOptions;
 use lanecast_storage::disk::SECTOR_BYTES;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use crate::support::*;
 
@@ -18,8 +21,8 @@ checksum = "26a17a2f"
 
 /// The offsets and the hexadecimal bytes of a segment. All other bytes are zero.
 const SEGMENT: [(usize, &[&str]); 3] = [
-    (0, &["4c414e452d57414c 01000000 c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1 0300 d100000000000000"]),
-    (508, &["d697fa32"]),
+    (0, &["4c414e452d57414c 02000000 c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1 0300 d100000000000000"]),
+    (508, &["3f92b2ac"]),
     (
         512,
         &[
@@ -36,6 +39,54 @@ const SEGMENT: [(usize, &[&str]); 3] = [
     ),
 ];
 
+/// The parts in which version 1 of `SEGMENT` differs.
+const VERSION_1_FIELDS: [(usize, &[&str]); 2] = [(8, &["01000000"]), (508, &["d697fa32"])];
+
+fn build_segment(parts: &[(usize, &[&str])]) -> Vec<u8> {
+    let mut segment = vec![0; 2 * SECTOR_BYTES];
+    for &(offset, lines) in parts {
+        let bytes = hex::decode(lines.concat().replace(' ', "")).unwrap();
+        segment[offset..][..bytes.len()].copy_from_slice(&bytes);
+    }
+    segment
+}
+
+/// Loses power at each operation of the first sync.
+#[test]
+fn segment_of_version_1_is_read_and_sealed_before_a_compressed_batch() {
+    for success_count in 0.. {
+        let (disk, directory) = create_memory_directory();
+        let old_segment = build_segment(&[&SEGMENT[..], &VERSION_1_FIELDS].concat());
+        let old_path = get_segment_path(&directory, 0);
+        disk.modify_file(&old_path, |bytes| bytes.clone_from(&old_segment)).unwrap();
+        let options = WalOptions { use_background_thread: false, ..WalOptions::default() };
+        let mut log = OpenLog::open(&directory, options).unwrap();
+        let mut expected = log.replayed.clone();
+        assert_eq!(expected.len(), 4);
+        let batch = StoredBatch::compress(&build_batch(&[7; 100], 50), usize::MAX).unwrap();
+        let entry = Entry::new(LaneId(0), Term(1), EntryId::default(), Round(1), None, batch);
+        expected.push(WalRecord::Entry(entry));
+
+        disk.inject_failure(success_count, ErrorKind::Other);
+        let is_synced = log.commit_records(&expected[4..]).is_ok();
+        drop(log);
+        disk.clear_failure();
+        disk.lose_power(&mut StdRng::seed_from_u64(success_count as u64));
+        let mut log = OpenLog::open(&directory, options).unwrap();
+        if !is_synced {
+            log.commit_records(&expected[log.replayed.len()..]).unwrap();
+        }
+        drop(log);
+        assert_eq!(OpenLog::open(&directory, options).unwrap().replayed, expected);
+        let sealing_group = disk.read_file(&old_path).unwrap().split_off(old_segment.len());
+        assert_eq!((sealing_group.len(), &sealing_group[12..16]), (SECTOR_BYTES, &[0; 4][..]));
+        assert_eq!(disk.read_file(&get_segment_path(&directory, 1)).unwrap()[8], 2);
+        if is_synced {
+            return assert!(success_count > 4);
+        }
+    }
+}
+
 #[test]
 fn files_match_their_fixtures() {
     let (disk, directory) = create_memory_directory();
@@ -51,13 +102,8 @@ fn files_match_their_fixtures() {
     ];
     OpenLog::open(&directory, WalOptions::default()).unwrap().commit_records(&records).unwrap();
 
-    let mut expected = vec![0; 2 * SECTOR_BYTES];
-    for (offset, lines) in SEGMENT {
-        let bytes = hex::decode(lines.concat().replace(' ', "")).unwrap();
-        expected[offset..][..bytes.len()].copy_from_slice(&bytes);
-    }
     let actual = disk.read_file(&get_segment_path(&directory, 0)).unwrap();
-    assert_eq!(hex::encode(actual), hex::encode(expected));
+    assert_eq!(hex::encode(actual), hex::encode(build_segment(&SEGMENT)));
     assert_eq!(OpenLog::open(&directory, WalOptions::default()).unwrap().replayed, records);
 }
 

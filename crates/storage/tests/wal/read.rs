@@ -76,7 +76,7 @@ fn entry_that_is_corrupt_in_memory_is_not_written() {
     let mut log = OpenLog::open(&directory, SMALL_SEGMENTS).unwrap();
     let record = Model::default().append_entry(LaneId(1), build_batch(b"100", 1));
     let WalRecord::Entry(mut entry) = record else { unreachable!() };
-    entry.batch = build_batch(b"900", 1);
+    entry.batch = build_batch(b"900", 1).into();
     let error = log.commit_records(&[WalRecord::Entry(entry)]).unwrap_err().to_string();
     assert!(error.contains("index=1 of lane=1 is corrupt"), "{error}");
     drop(log);

@@ -46,6 +46,8 @@ pub struct Topology {
     pub gateway_count: usize,
     pub aggregator_count: usize,
     pub relay_count: usize,
+    /// The cluster's `settings.compression`.
+    pub compression: bool,
 }
 
 /// The round trips between the default regions.
@@ -65,6 +67,7 @@ impl Default for Topology {
             gateway_count: 0,
             aggregator_count: 0,
             relay_count: 0,
+            compression: true,
         }
     }
 }
