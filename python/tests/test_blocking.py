@@ -2,6 +2,7 @@ import datetime
 import os
 import pickle
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -167,6 +168,33 @@ if os.fork() == 0:
 os.wait()
 client.fetch_balances([])
 """
+
+
+REVOCATION_PROGRAM = """
+import os, subprocess, sys, time, lanecast
+path, credentials = sys.argv[1:]
+parent_client = lanecast.Client(path, credentials=credentials)
+if os.fork() != 0:
+    sys.exit(os.waitstatus_to_exitcode(os.wait()[1]))
+client = lanecast.Client(path, credentials=credentials, timeout=10)
+client.fetch_balances([])
+for region in "east", "central", "west":
+    revocation = ["certificate", "revoke", f"--node=replica-{region}-1", f"--cluster={path}"]
+    subprocess.run(["lanecast", *revocation], check=True)
+for _ in range(200):
+    client.fetch_balances([])
+    time.sleep(0.1)
+"""
+
+
+def test_a_forked_process_leaves_revoked_nodes(cluster: Path, tmp_path: Path) -> None:
+    # Only this copy gets the revocations, so the nodes keep answering.
+    for name in "cluster.toml", "issued-certificates.pem":
+        shutil.copy(cluster.with_name(name), tmp_path)
+    paths = [tmp_path / "cluster.toml", cluster.parent / "clients" / "operator"]
+    command = [sys.executable, "-c", REVOCATION_PROGRAM, *map(str, paths)]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert re.search(r"lanecast\.errors\..* is revoked", process.stderr), process
 
 
 def test_a_forked_process_needs_its_own_client(cluster: Path) -> None:

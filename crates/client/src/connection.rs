@@ -65,18 +65,26 @@ pub async fn fetch_status(
     fetch_status_after(connector, endpoint, None).await
 }
 
-/// Asks one role for its status and that of its process, which only the operator gets. The caller
-/// sets the timeout.
+pub struct FullStatus {
+    pub role: RoleStatus,
+    /// Only the operator gets this.
+    pub process: Option<ProcessStatus>,
+    /// Any other client gets this instead: the revision of the node's cluster file.
+    pub revision: Option<u64>,
+}
+
+/// Asks one role for its status and that of its process. The caller sets the timeout.
 pub async fn fetch_full_status(
     connector: &Connector,
     endpoint: Endpoint,
-) -> Result<(RoleStatus, Option<ProcessStatus>), ClientError> {
+) -> Result<FullStatus, ClientError> {
     let requests = [Request::ProcessStatus, Request::Status];
     let mut connection = open_with_requests(connector, endpoint, requests).await?;
-    let mut process = None;
+    let (mut process, mut revision) = (None, None);
     for _ in 0..2 {
         match connection.flush_and_read().await.map_err(ClientError::Unreachable)? {
-            Response::Status(status) => return Ok((status, process)),
+            Response::Status(role) => return Ok(FullStatus { role, process, revision }),
+            Response::Revision(node_revision) => revision = Some(node_revision),
             Response::ProcessStatus(status) => process = Some(*status),
             _ => {}
         }

@@ -36,7 +36,9 @@ mod reader;
 mod submit_window;
 
 pub use client::{Client, Outcome, Submission};
-pub use connection::{fetch_full_status, fetch_status, request_id_expiry, request_snapshot};
+pub use connection::{
+    FullStatus, fetch_full_status, fetch_status, request_id_expiry, request_snapshot,
+};
 pub use error::{ClientError, TrySubmitError};
 pub use options::ClientOptions;
 pub use pipeline::{EventReceiver, Submitter, open_pipeline};

@@ -109,8 +109,10 @@ fn main() -> ExitCode {
         Command::Plot(arguments) => commands::plot::run_command(arguments),
         Command::LinkEmulator(arguments) => commands::link_emulator::run_command(arguments),
     };
-    result.unwrap_or_else(|error| {
+    let exit_code = result.unwrap_or_else(|error| {
         logging::report_error(log_format, &error);
         ExitCode::from(EXIT_CODE_CANNOT_RUN)
-    })
+    });
+    logging::flush_log();
+    exit_code
 }

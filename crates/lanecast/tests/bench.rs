@@ -251,6 +251,31 @@ fn local_start_prints_working_commands_and_keeps_its_data() {
 }
 
 #[test]
+fn local_start_applies_the_retention_of_its_workload() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, workload_path) =
+        (root.path().join("cluster"), root.path().join("workload.toml"));
+    let write_workload = |retention: &str| {
+        let phases = "phases = [{ duration_s = 1, rate = 1 }]";
+        fs::write(&workload_path, format!("{phases}{SMALL_WORKLOAD}[retention]\n{retention}"))
+            .unwrap();
+    };
+    write_workload("history = 'discard'\nsnapshot_interval_s = 7");
+    let mut command = Command::new(BINARY);
+    command.args(["local", "start", "--dir"]).arg(&directory).arg("--workload").arg(&workload_path);
+    let mut cluster = RunningCommand::spawn(command.stdout(Stdio::piped()));
+    read_lines_until(cluster.0.stdout.as_mut().unwrap(), "Press Ctrl-C");
+    assert_eq!(cluster.stop_with_signal(Signal::INT), Some(0));
+    let text = fs::read_to_string(directory.join("cluster.toml")).unwrap();
+    assert!(text.contains("history = \"discard\"") && text.contains("interval_s = 7"), "{text}");
+
+    write_workload("history = 'discard'");
+    let output = command.output().unwrap();
+    assert_exit_code(&output, 2);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("another retention"), "{output:?}");
+}
+
+#[test]
 #[ignore = "needs curl"]
 fn local_start_prints_a_working_curl_command() {
     let directory = tempfile::tempdir().unwrap();

@@ -1,17 +1,21 @@
-//! What the command does about full disks and unsynced directories. Every write to `/dev/full` fails
-//! with `ENOSPC`.
+//! What the command does about full disks and pipes, signals and unsynced directories. Every write to
+//! `/dev/full` fails with `ENOSPC`.
 
 use std::fs::{self, File};
+use std::io::{self, PipeReader, PipeWriter, Write};
 use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
+use lanecast_client::{Client, ClientOptions};
 use lanecast_testbed::cluster::PortReservation;
+use lanecast_transport::{ClientCredentials, load_cluster_config};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::process::Command;
+use tokio::process::{Child, Command};
 use tokio::time::{sleep, timeout};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_lanecast");
@@ -49,6 +53,77 @@ impl SingleNode {
         command.kill_on_drop(true);
         command
     }
+
+    async fn wait_until_listening(&self, process: &mut Child) {
+        let connection = async {
+            while TcpStream::connect(&self.address).await.is_err() {
+                assert_eq!(process.try_wait().unwrap(), None);
+                sleep(Duration::from_millis(20)).await;
+            }
+        };
+        timeout(WAIT_TIMEOUT, connection).await.unwrap();
+    }
+
+    /// Requires that a transaction is ordered. Without a replica, it gets no result.
+    async fn order_transaction(&self) {
+        let config = load_cluster_config(self.build_path("cluster.toml")).unwrap();
+        let credentials = ClientCredentials::load(self.build_path("clients/operator")).unwrap();
+        let options = ClientOptions { deadline: WAIT_TIMEOUT, ..ClientOptions::default() };
+        let client = Client::connect(config, &credentials, options).await.unwrap();
+        let status = client.submit(b"id", b"").await.unwrap().wait_for_status().await;
+        assert!(status.is_acknowledged(), "{status:?}");
+    }
+}
+
+/// Returns a blocking pipe that accepts no further byte.
+fn create_full_pipe() -> (PipeReader, PipeWriter) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    rustix::io::ioctl_fionbio(&writer, true).unwrap();
+    while writer.write(b"\n").is_ok() {}
+    rustix::io::ioctl_fionbio(&writer, false).unwrap();
+    (reader, writer)
+}
+
+fn send_signal(process: &Child, signal: Signal) {
+    kill_process(Pid::from_raw(process.id().unwrap() as i32).unwrap(), signal).unwrap();
+}
+
+#[tokio::test]
+async fn node_orders_and_exits_while_nobody_reads_its_log() {
+    let node = SingleNode::initialize().await;
+    for log_format in ["text", "json"] {
+        let (_reader, writer) = create_full_pipe();
+        let spawn_node = |name| {
+            let mut command = node.build_command(BINARY, name);
+            command.args(["--log-format", log_format]).stderr(writer.try_clone().unwrap());
+            command.spawn().unwrap()
+        };
+        let mut process = spawn_node("lane-east-1");
+        node.wait_until_listening(&mut process).await;
+        node.order_transaction().await;
+        send_signal(&process, Signal::TERM);
+        assert!(timeout(WAIT_TIMEOUT, process.wait()).await.unwrap().unwrap().success());
+        let status = timeout(WAIT_TIMEOUT, spawn_node("unknown").wait()).await.unwrap().unwrap();
+        assert_eq!(status.code(), Some(2), "log_format={log_format}");
+    }
+}
+
+#[tokio::test]
+async fn node_logs_and_ignores_signals_that_do_not_ask_it_to_stop() {
+    let node = SingleNode::initialize().await;
+    let mut command = node.build_command(BINARY, "lane-east-1");
+    let mut process = command.stderr(Stdio::piped()).spawn().unwrap();
+    node.wait_until_listening(&mut process).await;
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    for signal in [Signal::HUP, Signal::USR1, Signal::USR2, Signal::XFSZ] {
+        send_signal(&process, signal);
+        let mut line = String::new();
+        while !line.contains("ignoring a signal") {
+            let next_line = timeout(WAIT_TIMEOUT, lines.next_line()).await.unwrap().unwrap();
+            line = next_line.unwrap_or_else(|| panic!("the node has exited after {signal:?}"));
+        }
+    }
+    node.order_transaction().await;
 }
 
 #[tokio::test]
@@ -62,13 +137,7 @@ async fn node_runs_and_keeps_its_exit_code_while_its_log_is_full() {
         };
         let mut process = spawn_node("lane-east-1");
         // The node logs its recovery before it listens.
-        let connection = async {
-            while TcpStream::connect(&node.address).await.is_err() {
-                assert_eq!(process.try_wait().unwrap(), None, "log_format={log_format}");
-                sleep(Duration::from_millis(20)).await;
-            }
-        };
-        timeout(WAIT_TIMEOUT, connection).await.unwrap();
+        node.wait_until_listening(&mut process).await;
         process.kill().await.unwrap();
         let exit_code = spawn_node("unknown").wait().await.unwrap().code();
         assert_eq!(exit_code, Some(2), "log_format={log_format}");

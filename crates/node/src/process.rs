@@ -1,5 +1,6 @@
 //! Starts the threads of a node's roles, and stops the node when any of them fails.
 
+mod ignored_signals;
 mod shutdown;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -91,6 +92,7 @@ pub fn run_roles(
     run_replica: RoleRunner,
     run_relay: RoleRunner,
 ) -> Result<(), NodeError> {
+    thread::Builder::new().name("signals".to_owned()).spawn(ignored_signals::ignore_signals()?)?;
     let node = config.find_node_by_name(&options.name).cloned();
     let node = node.ok_or_else(|| NodeError::UnknownNode(options.name.clone()))?;
     let credentials = NodeCredentials::load(&options.credentials_directory)?;

@@ -53,7 +53,7 @@ pub enum Request {
     },
     /// To a gateway: asks for an end of the order above every position acknowledged so far.
     Head,
-    /// To any role, from the operator. The transport answers it, before any other pending request.
+    /// To any role. The transport answers it, before any other pending request.
     ProcessStatus,
     /// To a replica, without a response: the client has consumed a tail through its
     /// [`Response::TailPing`].
@@ -107,6 +107,8 @@ pub enum Response {
     },
     /// Asks for a [`Request::TailPong`]. Without it, the replica stops reading history for the tail.
     TailPing,
+    /// What any client but the operator gets of that: the revision of the node's cluster file.
+    Revision(u64),
 }
 
 /// The class of a failed request.

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use lanecast_replica::{
-    Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
-    run_state_machine,
+    Batch, ClientId, LogWriter, Position, QueryError, ResultCode, StateDigest, StateMachine,
+    Transaction, run_state_machine,
 };
 
 const EMPTY_KEY: ResultCode = ResultCode(1);
@@ -77,8 +77,10 @@ fn main() -> anyhow::Result<()> {
     let [cluster_directory, name] = &arguments[..] else {
         anyhow::bail!("usage: key_value CLUSTER_DIRECTORY REPLICA_NAME");
     };
-    tracing_subscriber::fmt().with_writer(io::stderr).init();
-    Ok(run_state_machine(cluster_directory, name, KeyValueStore::default())?)
+    tracing_subscriber::fmt().with_writer(LogWriter::default).init();
+    let result = run_state_machine(cluster_directory, name, KeyValueStore::default());
+    io::Write::flush(&mut LogWriter)?;
+    Ok(result?)
 }
 
 #[test]

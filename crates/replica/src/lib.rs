@@ -31,7 +31,7 @@ pub use applied_state::AppliedBatch;
 pub use driver::{ReplicaOptions, run_node, run_replica, run_state_machine};
 pub use forwarder::Forwarder;
 pub use frontier_file::load_stored_frontiers;
-pub use lanecast_node::{NodeError, NodeOptions, ReplicaError, open_replica_directory};
+pub use lanecast_node::{LogWriter, NodeError, NodeOptions, ReplicaError, open_replica_directory};
 pub use lanecast_protocol::{
     Batch, ClientId, Position, QueryError, ResultCode, StateDigest, StateMachine, Transaction,
 };

@@ -14,7 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lanecast_protocol::{Position, ResultCode};
-use lanecast_storage::disk::DiskFile;
+use lanecast_storage::disk::{DiskFile, is_media_error};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const RECORD_BYTES: usize = 10;
@@ -219,7 +219,9 @@ pub(crate) fn read_valid_block(
 ) -> io::Result<Option<[u8; BLOCK_BYTES]>> {
     let mut block = [0; BLOCK_BYTES];
     match file.read_at(&mut block, block_index * BLOCK_BYTES as u64) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_media_error(&error) => {
+            Ok(None)
+        }
         result => result.map(|()| is_valid_block(&block, block_index).then_some(block)),
     }
 }
@@ -247,6 +249,10 @@ fn decode_record(&[position @ .., low, high]: &Record) -> (Position, ResultCode)
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
+
     use super::*;
 
     const POSITION_COUNT: u64 = 50_021;
@@ -355,6 +361,16 @@ mod tests {
             assert_eq!(log.get_missing_blocks(), block_index..block_index + 1);
             assert!(list_unknown_positions(&mut log).len() < 1220);
         }
+    }
+
+    #[test]
+    fn unreadable_block_counts_as_damaged() {
+        let (disk, path) = (MemoryDisk::default(), Path::new("/data/results"));
+        disk.create_directory(path.parent().unwrap()).unwrap();
+        let file = disk.open_file(path, OpenMode::Create).unwrap();
+        file.write_at(&[0; BLOCK_BYTES], 0).unwrap();
+        disk.make_file_unreadable(path).unwrap();
+        assert_eq!(read_valid_block(&*file, 0).unwrap(), None);
     }
 
     #[test]

@@ -11,7 +11,9 @@ use crc_fast::crc32_iscsi;
 use lanecast_protocol::{ClusterConfig, ClusterId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{DirectoryLock, Disk, SystemDisk, read_file, write_file_atomically};
+use crate::disk::{
+    DirectoryLock, Disk, SystemDisk, is_media_error, read_file, write_file_atomically,
+};
 use crate::generation_file;
 use crate::wal::{self, WalError};
 
@@ -258,6 +260,10 @@ fn read_identity_file(disk: &dyn Disk, path: &Path) -> Result<IdentityFile, Data
     let bytes = match read_file(disk, &file_path, IDENTITY_FILE_BYTES_MAX) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             return Err(DataDirectoryError::Uninitialized { path: path.into() });
+        }
+        Err(error) if is_media_error(&error) => {
+            let reason = error.to_string();
+            return Err(DataDirectoryError::MalformedIdentity { path: file_path, reason });
         }
         result => result.map_err(|error| build_io_error(&file_path, error))?,
     };

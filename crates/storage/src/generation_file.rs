@@ -9,7 +9,7 @@ use crc_fast::crc32_iscsi;
 use lanecast_protocol::Generation;
 
 use crate::DataDirectoryError;
-use crate::disk::{Disk, read_file, write_file_atomically};
+use crate::disk::{Disk, is_media_error, read_file, write_file_atomically};
 
 pub(crate) const FILE_NAME: &str = "generation";
 const FORMAT_VERSION: u32 = 1;
@@ -40,6 +40,7 @@ impl GenerationFile {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 return Ok(StoredGeneration::Missing);
             }
+            Err(error) if is_media_error(&error) => return Ok(StoredGeneration::Damaged),
             Err(error) => return Err(DataDirectoryError::Io { path, error }),
         };
         let body = (bytes.split_last_chunk())

@@ -210,6 +210,7 @@ impl PipelineCore {
             | Response::Head(_)
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
+            | Response::Revision(_)
             | Response::Query { .. }
             | Response::TailPing
             | Response::TailWaiting { .. }

@@ -7,10 +7,12 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
+use lanecast_protocol::RetentionConfig;
 use lanecast_testbed::cluster::{ClusterOptions, LocalCluster, OPERATOR_NAME};
 use lanecast_testbed::interrupt::run_until_interrupted;
 use lanecast_testbed::progress::Progress;
 use lanecast_testbed::workload::Workload;
+use lanecast_transport::{ClusterDirectory, ClusterEditor};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const HTTP_NODE_COUNT: usize = 3;
@@ -28,7 +30,7 @@ enum Command {
         /// The cluster's directory. Starting again on it keeps the data.
         #[arg(long)]
         dir: PathBuf,
-        /// Take the topology and the number of banks from this workload file
+        /// Take the topology, the retention and the number of banks from this workload file
         /// [default: 3 regions, 12 lanes, 3 lane nodes, 3 replicas, 6 banks].
         #[arg(long, value_name = "FILE")]
         workload: Option<PathBuf>,
@@ -44,9 +46,27 @@ pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
         options.bank_count = workload.traffic.bank_count;
         options.seed = workload.seed;
         options.topology = Some(workload.topology);
+        options.retention = workload.retention;
+        check_existing_retention(&options)?;
     }
     run_until_interrupted(run_cluster(&options))?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// An existing cluster keeps its file, so it must already have any retention that is asked for.
+fn check_existing_retention(
+    ClusterOptions { directory, retention, .. }: &ClusterOptions,
+) -> Result<()> {
+    let path = ClusterDirectory::new(directory).get_config_path();
+    if path.exists() && *retention != RetentionConfig::default() {
+        let actual = ClusterEditor::open(&path)?.config.retention;
+        anyhow::ensure!(
+            actual == *retention,
+            "{} holds a cluster with another retention: it has {actual:?}; expected {retention:?}",
+            directory.display()
+        );
+    }
+    Ok(())
 }
 
 async fn run_cluster(options: &ClusterOptions) -> Result<Infallible> {

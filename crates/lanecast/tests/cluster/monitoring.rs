@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::process::Stdio;
 
+use lanecast_protocol::ClusterConfig;
 use lanecast_protocol::HistoryPolicy;
 use lanecast_testbed::workload::Topology;
 use rustix::process::{Pid, Signal, kill_process};
@@ -222,6 +223,41 @@ async fn each_alert_fires_on_its_fault_only() {
         run_command(Command::new("promtool").args(arguments).current_dir(DEPLOY_DIRECTORY), 0)
             .await;
     }
+}
+
+/// A node fails at each start for as long as its own name does not resolve.
+#[test]
+fn unit_never_stops_restarting_a_failed_node() {
+    let limits = Vec::from_iter(UNIT.lines().filter(|line| line.starts_with("StartLimit")));
+    assert_eq!(limits, ["StartLimitIntervalSec=0"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_with_an_old_cluster_file_sees_only_real_outages() {
+    let mut cluster = TestCluster::start().await;
+    let directory = cluster.get_directory().clone();
+    cluster.run_operation("client suspend bank-2").await;
+    cluster.run_operation("node wait").await;
+    // In the bank's revision, a lane node has an address at which another node now answers.
+    let mut config = ClusterConfig::clone(cluster.get_config());
+    let (moved_node, replica) = (cluster.get_node_id("lane-east-1"), config.nodes.pop().unwrap());
+    config.nodes.iter_mut().find(|node| node.id == moved_node).unwrap().address = replica.address;
+    let old_path = directory.get_path().join("old.toml");
+    std::fs::write(&old_path, config.to_toml()).unwrap();
+    let mut command = cluster.build_command("status --client bank-1 --timeout 5");
+    command.env("LANECAST_CLUSTER", old_path);
+    let mut output = String::new();
+    wait_until("status succeeds", async || {
+        let result = command.output().await.unwrap();
+        output = String::from_utf8(result.stdout).unwrap();
+        result.status.success()
+    })
+    .await;
+    assert!(output.contains("This cluster file is outdated"), "{output}");
+
+    cluster.kill_nodes(&["lane-east-1", "lane-west-1"]).unwrap();
+    wait_until("status fails", async || command.output().await.unwrap().status.code() == Some(1))
+        .await;
 }
 
 #[tokio::test]

@@ -117,6 +117,14 @@ impl Cluster {
         disk.files.modify_file(path, modify).expect("the file exists");
     }
 
+    /// Makes each read of a file under [`crate::DATA_PATH`] fail with `EIO`.
+    pub fn make_file_unreadable(&mut self, node: NodeId, path: &Path) {
+        tracing::info!(%node, ?path, "file unreadable");
+        let disk = self.change_disk(node);
+        disk.is_damaged = true;
+        disk.files.make_file_unreadable(path).expect("the file exists");
+    }
+
     /// Returns whether files of `node` were damaged, and its process has yet to verify all of them.
     pub fn has_unverified_damage(&self, node: NodeId) -> bool {
         let machine = &self.nodes[to_index(node)];

@@ -22,6 +22,12 @@ enum FileKind {
     Manifest,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Damage {
+    FlippedBit,
+    ReadError,
+}
+
 /// Returns an idle cluster whose members have each kind of file, and have trimmed if `history` allows.
 fn start_cluster(history: HistoryPolicy) -> Cluster {
     let mut topology = build_trimming_topology(history, 1);
@@ -62,11 +68,11 @@ fn get_member_id(cluster: &Cluster, node: NodeId) -> MemberId {
     cluster.find_member(node, LANE).expect("the node has a process").get_id()
 }
 
-/// Commits a posting on the leader and its successor only, flips a bit in a file of `kind` on the
+/// Commits a posting on the leader and its successor only, damages a file of `kind` on the
 /// successor, and isolates the leader. If `is_redundant`, the successor must take over. Otherwise it
 /// must wait for the leader and rejoin. The posting keeps its position either way.
-fn damage_successor(history: HistoryPolicy, kind: FileKind, is_redundant: bool) {
-    println!("history={history:?} kind={kind:?}");
+fn damage_successor(history: HistoryPolicy, kind: FileKind, damage: Damage, is_redundant: bool) {
+    println!("history={history:?} kind={kind:?} damage={damage:?}");
     let mut cluster = start_cluster(history);
     let [leader, successor, follower] = get_members(&cluster);
     let old_id = get_member_id(&cluster, successor);
@@ -77,11 +83,15 @@ fn damage_successor(history: HistoryPolicy, kind: FileKind, is_redundant: bool) 
 
     cluster.crash_node(successor);
     let path = find_file(&cluster, successor, kind);
-    cluster.damage_file(successor, &path, |bytes| {
-        let body_offset = if matches!(kind, FileKind::Identity) { 0 } else { SEGMENT_HEADER_BYTES };
-        let offset = body_offset.midpoint(bytes.len());
-        bytes[offset] ^= 1;
-    });
+    match damage {
+        Damage::ReadError => cluster.make_file_unreadable(successor, &path),
+        Damage::FlippedBit => cluster.damage_file(successor, &path, |bytes| {
+            let body_offset =
+                if matches!(kind, FileKind::Identity) { 0 } else { SEGMENT_HEADER_BYTES };
+            let offset = body_offset.midpoint(bytes.len());
+            bytes[offset] ^= 1;
+        }),
+    }
     cluster.reconnect_host(follower);
     cluster.isolate_host(leader);
     cluster.start_node(successor);
@@ -105,7 +115,7 @@ fn successor_with_a_damaged_required_file_waits_for_the_other_holder() {
     for history in [HistoryPolicy::Keep, HistoryPolicy::Discard] {
         // A log that is packed or trimmed cannot be replayed without its manifest.
         for kind in [Identity, OpenSegment, ColdSegment, PackedSegment, Manifest] {
-            damage_successor(history, kind, false);
+            damage_successor(history, kind, Damage::FlippedBit, false);
         }
     }
 }
@@ -114,8 +124,19 @@ fn successor_with_a_damaged_required_file_waits_for_the_other_holder() {
 fn successor_with_a_damaged_redundant_file_takes_over() {
     for history in [HistoryPolicy::Keep, HistoryPolicy::Discard] {
         for kind in [FileKind::LocationIndex, FileKind::Checkpoint] {
-            damage_successor(history, kind, true);
+            damage_successor(history, kind, Damage::FlippedBit, true);
         }
+    }
+}
+
+#[test]
+fn successor_with_an_unreadable_file_repairs_it_like_a_damaged_one() {
+    use FileKind::*;
+    for kind in [Identity, OpenSegment, ColdSegment, PackedSegment, Manifest] {
+        damage_successor(HistoryPolicy::Keep, kind, Damage::ReadError, false);
+    }
+    for kind in [LocationIndex, Checkpoint] {
+        damage_successor(HistoryPolicy::Keep, kind, Damage::ReadError, true);
     }
 }
 

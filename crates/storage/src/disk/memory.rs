@@ -57,11 +57,14 @@ struct Inode {
     durable_bytes: Vec<u8>,
     /// `bytes` and `durable_bytes` are equal below this offset.
     synced_length: usize,
+    /// Whether reads fail with `EIO`, until the file is truncated.
+    is_unreadable: bool,
 }
 
 impl Inode {
     fn set_length(&mut self, length: usize) {
         self.synced_length = self.synced_length.min(length);
+        self.is_unreadable &= length > 0;
         self.bytes.resize(length, 0);
     }
 
@@ -96,7 +99,7 @@ impl Inode {
                 old.iter_mut().zip(new).for_each(|(old, new)| *old = *new);
             }
         }
-        *self = Inode { bytes: survivor.clone(), durable_bytes: survivor, synced_length: length };
+        (self.bytes, self.durable_bytes, self.synced_length) = (survivor.clone(), survivor, length);
     }
 }
 
@@ -206,6 +209,14 @@ impl MemoryDisk {
         modify(&mut inode.bytes);
         inode.synced_length = 0;
         inode.sync();
+        Ok(())
+    }
+
+    /// Makes each read of a file fail with `EIO`, as a bad sector does.
+    pub fn make_file_unreadable(&self, path: &Path) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let inode = state.find_inode(path)?;
+        state.inodes[inode].is_unreadable = true;
         Ok(())
     }
 
@@ -342,6 +353,9 @@ impl DiskFile for MemoryFile {
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.check_alignment(buffer, offset)?;
         let state = self.disk.lock_state();
+        if state.inodes[self.inode].is_unreadable {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let range = offset as usize..offset as usize + buffer.len();
         let bytes = state.inodes[self.inode].bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?;
         buffer.copy_from_slice(bytes);

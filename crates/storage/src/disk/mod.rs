@@ -13,6 +13,8 @@ use std::fmt::Debug;
 use std::io;
 use std::path::Path;
 
+use rustix::io::Errno;
+
 pub(crate) use aligned_buffer::AlignedBuffer;
 pub use memory::MemoryDisk;
 pub use system::SystemDisk;
@@ -90,6 +92,13 @@ pub trait DiskFile: Send + Sync {
     }
     /// Starts loading a range that is about to be read. It is only a hint.
     fn prefetch_range(&self, _offset: u64, _length: u64) {}
+}
+
+/// Returns whether a read has failed because the device or the file system has lost the data. That
+/// is damage, like a wrong checksum: a restart would fail in the same way.
+pub fn is_media_error(read_error: &io::Error) -> bool {
+    // File systems report their own checksum failures with the last two.
+    matches!(Errno::from_io_error(read_error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 /// Creates or replaces `path`. After a crash it has either its old state or all of `bytes`.

@@ -149,7 +149,7 @@ impl Directory {
     fn read_optional_file(&self, path: &Path) -> Result<Option<Vec<u8>>> {
         match read_file(&*self.disk, path, MANIFEST_BYTES_MAX) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            result => result.map(Some).with_path(path),
+            result => result.map(Some).with_read_path(path),
         }
     }
 }

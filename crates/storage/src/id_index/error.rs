@@ -6,6 +6,8 @@ use std::sync::Arc;
 
 use lanecast_protocol::{ClusterId, LaneId, LogIndex};
 
+use crate::disk::is_media_error;
+
 pub(super) type Result<T> = std::result::Result<T, IdIndexError>;
 
 /// Why an operation on the ID index failed.
@@ -34,10 +36,21 @@ impl IdIndexError {
 /// Converts an I/O error into an [`IdIndexError`] that names the file.
 pub(super) trait WithPath<T> {
     fn with_path(self, path: &Path) -> Result<T>;
+    /// For the result of a read, where data that the device has lost is corruption.
+    fn with_read_path(self, path: &Path) -> Result<T>;
 }
 
 impl<T> WithPath<T> for io::Result<T> {
     fn with_path(self, path: &Path) -> Result<T> {
         self.map_err(|cause| IdIndexError::Io { path: path.to_owned(), cause: Arc::new(cause) })
+    }
+
+    fn with_read_path(self, path: &Path) -> Result<T> {
+        match self {
+            Err(error) if is_media_error(&error) => {
+                Err(IdIndexError::from_corruption(path, error.to_string()))
+            }
+            result => result.with_path(path),
+        }
     }
 }

@@ -46,7 +46,7 @@ impl PageFile {
                 let reason = format!("file has fewer than {end_index} pages");
                 return Err(IdIndexError::from_corruption(&self.path, reason));
             }
-            result => result.with_path(&self.path)?,
+            result => result.with_read_path(&self.path)?,
         }
         for (index, page) in (first_index..).zip(&*pages) {
             let (content, checksum) = page.split_at(CHECKSUM_OFFSET);

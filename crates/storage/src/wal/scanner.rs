@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use super::error::{IoContext, WalError};
+use super::error::WalError;
 use super::group::{GROUP_BYTES_MAX, GroupAddress, GroupHeader, GroupState, is_zero};
 use super::segment::{SEGMENT_HEADER_BYTES, Segment, SegmentDirectory};
 use crate::disk::{AlignedBuffer, OpenMode, SECTOR_BYTES};
@@ -95,7 +95,7 @@ impl<'a> GroupScanner<'a> {
         if offset + byte_count as u64 > self.window.end {
             self.window = offset..self.file_length.min(offset + self.buffer.len() as u64);
             let buffer = &mut self.buffer[..(self.window.end - offset) as usize];
-            self.segment.file.read_at(buffer, offset).add_context("read", &self.segment.path)?;
+            self.segment.read_bytes(buffer, offset)?;
         }
         let start = (offset - self.window.start) as usize;
         Ok(start..start + byte_count)

@@ -11,7 +11,8 @@ use lanecast_protocol::ClusterId;
 
 use super::error::{IoContext, WalError};
 use crate::disk::{
-    AlignedBuffer, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES, write_file_atomically,
+    AlignedBuffer, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES, is_media_error,
+    write_file_atomically,
 };
 use crate::{DataDirectory, NodeIdentity};
 
@@ -62,17 +63,23 @@ impl Segment {
 
     /// Reads a range, which is damage if it extends past the end of the file.
     pub fn read_range(&self, offset: u64, byte_count: u32) -> Result<Vec<u8>, WalError> {
-        let build_error = || {
-            self.build_damage_error(offset, format!("the file lacks byte_count={byte_count} here"))
-        };
         // A length from a damaged file must not cause a large allocation.
         if byte_count > UNCHECKED_READ_BYTES_MAX && u64::from(byte_count) > self.get_length()? {
-            return Err(build_error());
+            let reason = format!("the file lacks byte_count={byte_count} here");
+            return Err(self.build_damage_error(offset, reason));
         }
         let mut bytes = vec![0; byte_count as usize];
-        match self.file.read_at(&mut bytes, offset) {
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Err(build_error()),
-            result => result.add_context("read", &self.path).map(|()| bytes),
+        self.read_bytes(&mut bytes, offset).map(|()| bytes)
+    }
+
+    /// Fills `buffer`. It is damage if the file ends earlier, or if the device has lost the data.
+    pub fn read_bytes(&self, buffer: &mut [u8], offset: u64) -> Result<(), WalError> {
+        match self.file.read_at(buffer, offset) {
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof || is_media_error(&error) => {
+                let reason = format!("cannot read byte_count={}: {error}", buffer.len());
+                Err(self.build_damage_error(offset, reason))
+            }
+            result => result.add_context("read", &self.path),
         }
     }
 

@@ -40,9 +40,8 @@ impl StatusReader {
             .flat_map(|node| node.roles.iter().map(|&role| Endpoint { node: node.id, role }));
         let requests = endpoints.map(async |endpoint| {
             let request = fetch_full_status(&self.connector, endpoint);
-            let (status, process) =
-                tokio::time::timeout(STATUS_TIMEOUT, request).await.ok()?.ok()?;
-            Some((endpoint, (status, process?)))
+            let status = tokio::time::timeout(STATUS_TIMEOUT, request).await.ok()?.ok()?;
+            Some((endpoint, (status.role, status.process?)))
         });
         join_all(requests).await.into_iter().flatten().collect()
     }

@@ -10,8 +10,8 @@ use std::task::{Context, Poll};
 use std::time::UNIX_EPOCH;
 
 use lanecast_protocol::{
-    ClientId, ClientIdentity, DiskSpace, ErrorKind, Input, NodeId, Outbox, ProcessStatus, Request,
-    Response, RoleLoad, RoleStatus, SessionId, Timestamp,
+    ClientId, ClientIdentity, DiskSpace, Input, NodeId, Outbox, ProcessStatus, Request, Response,
+    RoleLoad, RoleStatus, SessionId, Timestamp,
 };
 use rustix::time::ClockId;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -174,10 +174,7 @@ impl Bus {
                 Some(Peer::Client(client)) if client.client_id == ClientId::OPERATOR => {
                     Response::ProcessStatus(Box::new(self.build_process_status()))
                 }
-                _ => Response::Error {
-                    kind: ErrorKind::Unauthorized,
-                    message: "only the operator may request the process status".to_owned(),
-                },
+                _ => Response::Revision(self.handle.view.config.revision),
             };
             self.queue_response(session, response);
         }

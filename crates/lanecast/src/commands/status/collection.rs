@@ -22,11 +22,12 @@ pub fn find_longest_round_trip(config: &ClusterConfig) -> Duration {
 }
 
 /// Without `total_timeout`, each answer restarts the wait, which thereby adapts to the cluster's size.
+/// Also returns whether a node has told a bank of a later revision than that of `config`.
 pub async fn fetch_answers(
     config: &ClusterConfig,
     connector: &Connector,
     total_timeout: Option<Duration>,
-) -> Answers {
+) -> (Answers, bool) {
     let (start_time, mut requests, mut answers) = (Instant::now(), JoinSet::new(), Answers::new());
     let endpoints = (config.nodes.iter())
         .flat_map(|node| node.roles.iter().map(|&role| Endpoint { node: node.id, role }));
@@ -34,6 +35,7 @@ pub async fn fetch_answers(
         let connector = connector.clone();
         requests.spawn(async move { (endpoint, fetch_full_status(&connector, endpoint).await) });
     }
+    let mut is_file_outdated = false;
     let network_time = ROUND_TRIP_COUNT * find_longest_round_trip(config);
     let mut timeout = total_timeout.unwrap_or(FIRST_ANSWER_TIMEOUT + network_time);
     while let Ok(Some(result)) =
@@ -44,11 +46,13 @@ pub async fn fetch_answers(
         if answer.is_ok() && total_timeout.is_none() {
             timeout = start_time.elapsed() + NEXT_ANSWER_TIMEOUT + network_time;
         }
-        answers.insert(endpoint, answer);
+        is_file_outdated |=
+            answer.as_ref().is_ok_and(|status| status.revision > Some(config.revision));
+        answers.insert(endpoint, answer.map(|status| (status.role, status.process)));
     }
     for endpoint in endpoints {
         let build_error = || Err(ClientError::Unreachable(format!("no answer in {timeout:.1?}")));
         answers.entry(endpoint).or_insert_with(build_error);
     }
-    answers
+    (answers, is_file_outdated)
 }

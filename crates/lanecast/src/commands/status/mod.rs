@@ -61,7 +61,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 fn print_report(runtime: &Runtime, arguments: &Arguments) -> anyhow::Result<ExitCode> {
     let (config, credentials) = arguments.identity.load_files()?;
     let connector = Connector::new(config.clone(), &credentials)?;
-    let answers =
+    let (answers, is_file_outdated) =
         runtime.block_on(collection::fetch_answers(&config, &connector, arguments.timeout));
     if answers.values().all(Result::is_err)
         && let Some(Err(rejection)) =
@@ -69,7 +69,8 @@ fn print_report(runtime: &Runtime, arguments: &Arguments) -> anyhow::Result<Exit
     {
         return Err(rejection.clone().into());
     }
-    let (report, mut output) = (report::build_report(&config, &answers), Vec::new());
+    let (report, mut output) =
+        (report::build_report(&config, &answers, is_file_outdated), Vec::new());
     if arguments.json {
         write_json_line(&mut output, &report)?;
     } else {

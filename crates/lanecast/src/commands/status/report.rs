@@ -17,6 +17,8 @@ pub struct ClusterReport<'a> {
     cluster_id: String,
     /// The revision of the cluster file that this command has read.
     pub revision: u64,
+    /// Whether a bank's file is older than a node's, so that it may list the wrong nodes.
+    pub is_file_outdated: bool,
     pub is_healthy: bool,
     /// Whether the cluster is healthy and all nodes are ready, so that one may be restarted.
     pub is_ready: bool,
@@ -54,7 +56,11 @@ pub struct RoleEntry {
     load: Option<RoleLoad>,
 }
 
-pub fn build_report<'a>(config: &'a ClusterConfig, answers: &'a Answers) -> ClusterReport<'a> {
+pub fn build_report<'a>(
+    config: &'a ClusterConfig,
+    answers: &'a Answers,
+    is_file_outdated: bool,
+) -> ClusterReport<'a> {
     let lanes = build_lane_reports(config, answers);
     let merge = build_merge_report(config, answers, &lanes);
     let nodes: Vec<_> =
@@ -66,16 +72,21 @@ pub fn build_report<'a>(config: &'a ClusterConfig, answers: &'a Answers) -> Clus
             && matches!(&role.report, RoleReport::Replica { state_machine, .. }
                 if *state_machine == config.settings.state_machine)
     });
+    let is_complete = nodes.iter().all(|node| node.is_reachable)
+        && lanes.iter().all(|lane| lane.leader.is_some());
+    // A ready gateway knows a leader of every lane, whichever nodes those are.
+    let has_ready_gateway = (nodes.iter().filter_map(|node| node.roles.get(&Role::Gateway)))
+        .any(|gateway| gateway.report.is_reachable() && gateway.not_ready_reason.is_none());
     let is_healthy = !has_divergence
         && has_serving_replica
         && merge.as_ref().is_some_and(|merge| !merge.is_stalled)
-        && nodes.iter().all(|node| node.is_reachable)
-        && lanes.iter().all(|lane| lane.leader.is_some());
+        && (is_complete || (is_file_outdated && has_ready_gateway));
     ClusterReport {
         cluster_id: config.cluster_id.to_string(),
         revision: config.revision,
+        is_file_outdated,
         is_healthy,
-        is_ready: is_healthy && nodes.iter().all(|node| node.is_ready),
+        is_ready: is_healthy && is_complete && nodes.iter().all(|node| node.is_ready),
         has_divergence,
         has_serving_replica,
         merge,

@@ -83,14 +83,14 @@ fn stall_lane(answers: &mut Answers, lane: usize) {
 
 fn format_text(config: &ClusterConfig, answers: &Answers, flags: TableFlags) -> String {
     let mut output = Vec::new();
-    write_text(&mut output, &build_report(config, answers), flags).unwrap();
+    write_text(&mut output, &build_report(config, answers, false), flags).unwrap();
     String::from_utf8(output).unwrap()
 }
 
 #[test]
 fn large_cluster_lists_only_the_exceptions() {
     let (config, mut answers) = build_cluster();
-    assert!(build_report(&config, &answers).is_ready);
+    assert!(build_report(&config, &answers, false).is_ready);
     assert!(!format_text(&config, &answers, TableFlags::default()).contains("NODE"));
 
     stall_lane(&mut answers, 7);
@@ -128,7 +128,7 @@ fn output_stays_short_when_every_lane_node_has_failed() {
 fn stall_is_attributed_to_faulty_members_before_the_leader() {
     let (config, mut answers) = build_cluster();
     let list_causes = |answers: &Answers| {
-        let nodes = build_report(&config, answers).merge.unwrap().blocking_nodes;
+        let nodes = build_report(&config, answers, false).merge.unwrap().blocking_nodes;
         Vec::from_iter(nodes.iter().map(|node| (node.name[5..].parse().unwrap(), node.cause)))
     };
     stall_lane(&mut answers, 1);
@@ -154,7 +154,7 @@ fn node_is_ready_only_if_its_member_votes_and_has_caught_up() {
     for (index, change_member) in changes.into_iter().enumerate() {
         let (config, mut answers) = build_cluster();
         change_member(find_member(&mut answers, 1));
-        let report = build_report(&config, &answers);
+        let report = build_report(&config, &answers, false);
         assert!(
             report.is_healthy && !report.is_ready && !report.nodes[1].is_ready,
             "index={index}"
@@ -171,7 +171,7 @@ fn cluster_without_a_serving_replica_is_not_healthy() {
         ReplicaStatus { state_machine: "key-value".to_owned(), ..build_replica() },
     ] {
         answers.get_mut(&REPLICA).unwrap().as_mut().unwrap().0 = RoleStatus::Replica(replica);
-        assert!(!build_report(&config, &answers).is_healthy);
+        assert!(!build_report(&config, &answers, false).is_healthy);
         let text = format_text(&config, &answers, TableFlags::default());
         assert!(text.contains("no result is served"), "{text}");
     }

@@ -33,7 +33,9 @@ pub fn write_text(
     flags: TableFlags,
 ) -> io::Result<()> {
     write_nodes(output, report, flags.nodes)?;
-    if flags.lanes || report.nodes.iter().any(|node| node.is_reachable) {
+    if flags.lanes
+        || (!report.is_file_outdated && report.nodes.iter().any(|node| node.is_reachable))
+    {
         write_lanes(output, report, flags.lanes)?;
     }
     write_summary(output, report)?;
@@ -152,6 +154,13 @@ fn write_summary(output: &mut impl Write, report: &ClusterReport) -> io::Result<
         lanes.iter().filter(|lane| lane.leader.is_some()).count(),
         lanes.len()
     )?;
+    if report.is_file_outdated {
+        writeln!(
+            output,
+            "This cluster file is outdated: its nodes may have been replaced, and others may lead its \
+             lanes. Get the current one from the operator."
+        )?;
+    }
     let roles = role_counts.iter().map(|(role, (ready, count))| format!("{role} {ready}/{count}"));
     writeln!(output, "Ready: {}.", Vec::from_iter(roles).join(", "))?;
     for ((version, node_revision), count) in version_counts.iter().take(ITEM_COUNT_MAX) {

@@ -2,6 +2,7 @@
 
 use super::super::page::PAGE_BYTES;
 use super::*;
+use crate::disk::{Disk, MemoryDisk, write_file_atomically};
 
 const RUN_FILE_NAME: &str = "000000000000.runs";
 
@@ -101,4 +102,20 @@ fn index_of_another_cluster_is_refused() {
         matches!(result, Err(IdIndexError::ClusterMismatch { actual: CLUSTER_ID, .. })),
         "{result:?}"
     );
+}
+
+#[test]
+fn unreadable_file_counts_as_corrupt() {
+    let (model, image) = build_image(0);
+    for unreadable_name in image.keys() {
+        let (disk, path) = (MemoryDisk::default(), Path::new("/index"));
+        disk.create_directory(path).unwrap();
+        for (name, bytes) in &image {
+            write_file_atomically(&disk, &path.join(name), bytes).unwrap();
+        }
+        disk.make_file_unreadable(&path.join(unreadable_name)).unwrap();
+        let result = IdIndex::open_on_disk(path, CLUSTER_ID, build_options(), Arc::new(disk))
+            .and_then(|mut index| model.check_prefix(&mut index));
+        assert!(matches!(result, Err(IdIndexError::Corrupt { .. })), "{result:?}");
+    }
 }
