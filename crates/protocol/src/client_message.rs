@@ -105,7 +105,8 @@ pub enum Response {
         /// Whether the replica has come closer to the position since the last frame.
         has_progress: bool,
     },
-    /// Asks for a [`Request::TailPong`]. Without it, the replica stops reading history for the tail.
+    /// Asks for a [`Request::TailPong`]. Without it, the replica stops reading history for the tail,
+    /// and after 10 s closes the session.
     TailPing,
     /// What any client but the operator gets of that: the revision of the node's cluster file.
     Revision(u64),

@@ -19,6 +19,7 @@ mod history;
 mod periodic_writer;
 mod query_limiter;
 mod query_queue;
+mod recent_batches;
 mod replica;
 mod result_log;
 mod role_core;

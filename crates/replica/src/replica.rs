@@ -418,7 +418,9 @@ impl<S: StateMachine> Replica<S> {
             Request::SelectStateMachine { name } => {
                 client.has_selected_state_machine = name == self.state.state_machine.get_name();
             }
-            Request::TailPong => self.tails.handle_pong(now, session),
+            Request::TailPong => {
+                self.tails.handle_pong(now, session, self.state.get_recent_start())
+            }
             Request::Snapshot { round } => {
                 self.handle_snapshot_request(now, session, round, outbox)
             }
@@ -533,7 +535,6 @@ impl<S: StateMachine> Replica<S> {
                 (start, refusals) = (end, Vec::new());
             }
         }
-        self.state.shrink_recent_batches(round);
         self.advance_samples(Round(round.0 + 1));
         self.snapshots.fetcher.handle_applied_round(round);
         if snapshot_round == Some(round) {

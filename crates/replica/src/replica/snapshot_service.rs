@@ -315,7 +315,7 @@ impl<S: StateMachine> Replica<S> {
         Lag {
             applied,
             head: self.head.unwrap_or_default().max(applied),
-            transaction_bytes: self.state.estimate_transaction_bytes(),
+            transaction_bytes: self.state.recent.estimate_transaction_bytes(),
             lane_count: self.config.lanes.len(),
             round_duration: self.round_duration,
         }

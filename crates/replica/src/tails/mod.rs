@@ -30,6 +30,7 @@ use crate::archiver::ArchiveLink;
 use crate::cursor_table::CursorTable;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::StreamCursor;
+use flow_control::LIVE_PING_INTERVAL;
 use frame_pacer::{FrameDecision, FramePacer, LARGE_FRAME_BYTES};
 use live_chunks::LiveChunks;
 use scan_scheduler::ScanScheduler;
@@ -42,8 +43,8 @@ const CLIENT_TAIL_COUNT_MAX: usize = 8;
 const INDEXED_READER_COUNT_MIN: usize = 3;
 /// What all tails together scan between two apply passes, plus at most one chunk.
 const SCAN_BYTES_MAX: usize = 4 << 20;
-/// The size of one frame of every tail together, and the largest share of one tail.
-const TOTAL_FRAME_BYTES: usize = 32 << 20;
+/// A frame may have this size divided by the number of blocked tails, each of which holds one.
+const TOTAL_FRAME_BYTES: usize = 16 << 20;
 const FRAME_BYTES_MAX: usize = 512 << 10;
 /// The credit of one scan over all lanes.
 const HISTORY_CREDIT_BYTES: usize = 16 << 20;
@@ -53,7 +54,7 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a tail that waits for a block of the archive, or for its turn to have a scan.
 const HISTORY_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A session whose client reads nothing for this long is closed. Its client resumes on a new one.
-const BLOCKED_TIMEOUT: Duration = Duration::from_secs(10);
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What a pass over the tails needs from the replica.
 pub(crate) struct TailContext<'a, S> {
@@ -79,6 +80,8 @@ pub(crate) struct TailSet {
     next_sender: SessionId,
     /// The applied round of the last pass.
     applied_round: Round,
+    /// Until then, the replica counts as having a subscriber: a live tail whose client reads.
+    subscribed_until: Timestamp,
 }
 
 impl TailSet {
@@ -102,6 +105,7 @@ impl TailSet {
             next_reader: SessionId(0),
             next_sender: SessionId(0),
             applied_round: Round(0),
+            subscribed_until: Timestamp(0),
         }
     }
 
@@ -133,9 +137,12 @@ impl TailSet {
         outbox.send_response(session, Response::Error { kind, message });
     }
 
-    pub fn handle_pong(&mut self, now: Timestamp, session: SessionId) {
+    pub fn handle_pong(&mut self, now: Timestamp, session: SessionId, recent_start: Position) {
         if let Some(tail) = self.tails.get_mut(&session) {
             tail.flow_control.handle_pong(now);
+            if tail.get_position() >= recent_start {
+                self.subscribed_until = now + 2 * LIVE_PING_INTERVAL;
+            }
         }
     }
 
@@ -171,20 +178,22 @@ impl TailSet {
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
         let TailContext { state, applied_round, head, archive, get_queued_bytes } = context;
+        state.recent.resize_window(now, applied_round, now < self.subscribed_until);
         let (recent_start, applied) = (state.get_recent_start(), state.get_position());
         self.live_chunks.evict_chunks(recent_start);
         let has_new_round =
             std::mem::replace(&mut self.applied_round, applied_round) != applied_round;
-        let (mut history_tails, mut bank_counts) = (Vec::new(), BankCounts::default());
+        let (mut history_tails, mut counts) = (Vec::new(), TailCounts::default());
         for (&session, tail) in &mut self.tails {
             let position = tail.get_position();
             tail.update_flow_control(now, get_queued_bytes(session), position < recent_start);
             let is_reading_bank = usize::from(!tail.is_blocked() && !tail.client_id.may_read_all());
+            counts.blocked += usize::from(tail.is_blocked());
             if position < recent_start {
-                bank_counts.history += is_reading_bank;
+                counts.history_banks += is_reading_bank;
                 history_tails.push(tail);
             } else {
-                bank_counts.live += is_reading_bank;
+                counts.live_banks += is_reading_bank;
                 // A tail between `applied` and `head` would be served sooner by another replica.
                 if has_new_round && (position == applied || position >= head) {
                     tail.record_progress(now, None);
@@ -202,7 +211,7 @@ impl TailSet {
         let applied_state = (&mut *state, applied_round);
         let has_new_chunks =
             self.scans.poll_scans(now, &mut history_tails, applied_state, &mut history, outbox)?;
-        let has_unread_chunks = self.read_chunks(now, state, bank_counts)?;
+        let has_unread_chunks = self.read_chunks(now, state, counts)?;
         self.send_frames(now, recent_start, head.max(applied), outbox);
         self.end_failed_tails(now, recent_start, head, outbox);
         Ok(has_new_chunks || has_unread_chunks)
@@ -213,11 +222,11 @@ impl TailSet {
         &mut self,
         now: Timestamp,
         state: &mut AppliedState<impl StateMachine>,
-        bank_counts: BankCounts,
+        counts: TailCounts,
     ) -> io::Result<bool> {
         let (recent_start, applied) = (state.get_recent_start(), state.get_position());
         let frame_bytes_max =
-            (TOTAL_FRAME_BYTES / self.tails.len().max(1)).clamp(LARGE_FRAME_BYTES, FRAME_BYTES_MAX);
+            (TOTAL_FRAME_BYTES / counts.blocked.max(1)).clamp(LARGE_FRAME_BYTES, FRAME_BYTES_MAX);
         let (mut scanned_bytes, mut has_work) = (0, false);
         for sessions in list_rotation(self.next_reader) {
             for (&session, tail) in self.tails.range_mut(sessions) {
@@ -232,11 +241,11 @@ impl TailSet {
                     let position = tail.get_position();
                     let (chunk, bank_count) = if position < recent_start {
                         let Some(chunk) = self.scans.find_chunk(position) else { break };
-                        (chunk, bank_counts.history)
+                        (chunk, counts.history_banks)
                     } else if let Some(chunk) =
                         self.live_chunks.get_or_build_chunk(position, state)?
                     {
-                        (chunk, bank_counts.live)
+                        (chunk, counts.live_banks)
                     } else {
                         let failure = TailFailure::from_missing_results(position..applied);
                         tail.failure = Some((failure.kind, failure.message));
@@ -271,7 +280,7 @@ impl TailSet {
                 }
                 if decision != FrameDecision::Wait {
                     outbox.send_response(session, tail.take_frame(now, head));
-                    if tail.get_position() < recent_start && tail.flow_control.poll_ping(now) {
+                    if tail.flow_control.poll_ping(now, tail.get_position() < recent_start) {
                         outbox.send_response(session, Response::TailPing);
                     }
                 }
@@ -287,7 +296,7 @@ impl TailSet {
         outbox: &mut Outbox,
     ) {
         self.tails.retain(|&session, tail| {
-            if tail.flow_control.measure_blocked_duration(now) >= BLOCKED_TIMEOUT {
+            if tail.flow_control.measure_unread_duration(now) >= UNREAD_TIMEOUT {
                 tracing::info!(client_id = %tail.client_id, "closing a tail that is not read");
                 outbox.closed_sessions.push(session);
                 return false;
@@ -308,11 +317,12 @@ impl TailSet {
     }
 }
 
-/// The unblocked tails that would use an index.
 #[derive(Clone, Copy, Default)]
-struct BankCounts {
-    live: usize,
-    history: usize,
+struct TailCounts {
+    blocked: usize,
+    /// The unblocked tails that would use an index.
+    live_banks: usize,
+    history_banks: usize,
 }
 
 /// Returns the ranges that visit all sessions, starting at `first`.

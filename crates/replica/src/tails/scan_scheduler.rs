@@ -116,7 +116,7 @@ impl ScanScheduler {
             self.close_scans(outbox);
             return Ok(false);
         }
-        self.join_distance = JOIN_DISTANCE_BYTES / state.estimate_transaction_bytes().max(1);
+        self.join_distance = JOIN_DISTANCE_BYTES / state.recent.estimate_transaction_bytes().max(1);
         self.close_unused_scans(now, tails, outbox);
         while self.open_scan(now, tails, context, outbox) {}
         let advanced_scans = self.advance_scans(now, tails, state, applied_round, context)?;

@@ -85,11 +85,31 @@ fn banks_that_read_from_any_positions_share_a_few_reads_of_history() {
     }
 }
 
-#[test]
-fn subscribers_resume_from_memory_after_a_failover_at_a_high_rate() {
+/// Runs 3 s at 72 MB/s with one live tail.
+fn run_subscribed_load(is_tail_read: bool) -> Cluster {
     let mut cluster = Cluster::new(12, 0);
     cluster.payload_bytes = 20_000;
-    cluster.run_rounds(10);
+    cluster.unread_sessions.extend((!is_tail_read).then_some(SessionId(0)));
+    start_tail(&mut cluster, 0, ClientId(9), 0);
+    cluster.run_rounds(3000 / ROUND_MS);
+    cluster
+}
+
+#[test]
+fn unread_live_tail_keeps_no_batches_in_memory_and_is_closed() {
+    let mut cluster = run_subscribed_load(false);
+    let from = cluster.get_head().0;
+    cluster.run_rounds(120);
+    let session = start_tail(&mut cluster, 1, ClientId(1), from);
+    wait_until_current(&mut cluster, &[session]);
+    assert!(count_history_bytes(&cluster) > 4 << 20);
+    cluster.run_rounds(7000 / ROUND_MS);
+    assert_eq!(cluster.closed_sessions, [SessionId(0)]);
+}
+
+#[test]
+fn subscribers_resume_from_memory_after_a_failover_at_a_high_rate() {
+    let mut cluster = run_subscribed_load(true);
     let from = cluster.get_head().0;
     // 1.9 s of the cluster's 8 ms rounds, and 85 MB.
     cluster.run_rounds(237);

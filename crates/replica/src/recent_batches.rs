@@ -1,0 +1,112 @@
+//! The applied batches that are still in memory: a gap-free suffix of the order.
+//!
+//! A replica with subscribers keeps enough for those of a failed replica to resume from memory. The
+//! first write to a page can cost 3 s per GiB in a virtual machine, on the thread that applies, so
+//! that window grows slowly, and only where it is used. See `journal/subscribers.md`.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use lanecast_protocol::{Position, Round, Timestamp};
+
+use crate::stream::OrderedBatch;
+
+/// What every replica keeps. A batch shares the receive buffer that it arrived in, so small batches
+/// are also limited by age.
+const BASE_BYTES: usize = 32 << 20;
+const BASE_ROUND_COUNT_MAX: u64 = 1000;
+/// A subscriber leaves a silent replica after 800 ms. The size is this duration at 1.5 million
+/// transactions of 250 bytes per second.
+const FAILOVER_DURATION: Duration = Duration::from_secs(2);
+const FAILOVER_BYTES_MAX: usize = 768 << 20;
+/// How fast the window's size grows while there are subscribers, and shrinks while there are none.
+const GROWTH_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
+const SHRINKAGE_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
+/// The size of a transaction that is assumed while there is no batch.
+const TYPICAL_TRANSACTION_BYTES: u64 = 256;
+
+pub(crate) struct RecentBatches {
+    batches: VecDeque<OrderedBatch>,
+    byte_count: usize,
+    failover_round_count: u64,
+    /// The present size of the failover window, and whether it has evicted a batch since it changed.
+    failover_bytes: usize,
+    is_size_limited: bool,
+    resized_at: Timestamp,
+}
+
+impl RecentBatches {
+    pub fn new(round_duration: Duration) -> RecentBatches {
+        RecentBatches {
+            batches: VecDeque::new(),
+            byte_count: 0,
+            failover_round_count: FAILOVER_DURATION.div_duration_f64(round_duration) as u64,
+            failover_bytes: BASE_BYTES,
+            is_size_limited: false,
+            resized_at: Timestamp(0),
+        }
+    }
+
+    pub fn get_start(&self) -> Option<Position> {
+        self.batches.front().map(|first| first.first_position)
+    }
+
+    pub fn find_batch(&self, position: Position) -> Option<&OrderedBatch> {
+        let index = self.batches.partition_point(|batch| batch.get_end_position() <= position);
+        self.batches.get(index).filter(|batch| batch.first_position <= position)
+    }
+
+    /// Returns the average size of a transaction.
+    pub fn estimate_transaction_bytes(&self) -> u64 {
+        let ends = self.batches.front().zip(self.batches.back());
+        let count =
+            ends.map_or(0, |(first, last)| last.get_end_position().0 - first.first_position.0);
+        (self.byte_count as u64).checked_div(count).unwrap_or(TYPICAL_TRANSACTION_BYTES)
+    }
+
+    pub fn clear_batches(&mut self) {
+        (self.batches, self.byte_count) = Default::default();
+    }
+
+    /// Requires that `ordered` follows the last batch.
+    pub fn push_batch(&mut self, ordered: OrderedBatch) -> &OrderedBatch {
+        self.evict_batches(ordered.round, BASE_ROUND_COUNT_MAX);
+        self.byte_count += ordered.batch.as_bytes().len();
+        self.batches.push_back_mut(ordered)
+    }
+
+    /// Adjusts the failover window, at most once per `RESIZE_INTERVAL`, and evicts what has left it.
+    pub fn resize_window(&mut self, now: Timestamp, applied_round: Round, has_subscribers: bool) {
+        if now < self.resized_at + RESIZE_INTERVAL {
+            return;
+        }
+        let compute_step =
+            |bytes_per_second| (bytes_per_second * RESIZE_INTERVAL.as_secs_f64()) as usize;
+        if !has_subscribers {
+            self.failover_bytes -= compute_step(SHRINKAGE_BYTES_PER_SECOND);
+        } else if self.is_size_limited {
+            self.failover_bytes += compute_step(GROWTH_BYTES_PER_SECOND);
+        }
+        self.failover_bytes = self.failover_bytes.clamp(BASE_BYTES, FAILOVER_BYTES_MAX);
+        (self.resized_at, self.is_size_limited) = (now, false);
+        self.evict_batches(applied_round, u64::MAX);
+    }
+
+    fn evict_batches(&mut self, round: Round, round_count_max: u64) {
+        while let Some(oldest) = self.batches.front() {
+            let age_round_count = round.0 - oldest.round.0;
+            let is_in_failover_window = age_round_count <= self.failover_round_count;
+            let is_kept = match is_in_failover_window {
+                true => self.byte_count <= self.failover_bytes,
+                false => self.byte_count <= BASE_BYTES && age_round_count <= round_count_max,
+            };
+            if is_kept {
+                return;
+            }
+            self.is_size_limited |= is_in_failover_window;
+            self.byte_count -= oldest.batch.as_bytes().len();
+            self.batches.pop_front();
+        }
+    }
+}
