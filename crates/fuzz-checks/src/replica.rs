@@ -186,8 +186,8 @@ impl Harness {
                 }
             }
             self.route_outbox(outbox);
-            let feeds = self.source.poll_feeds().into_iter();
-            messages.extend(feeds.map(|feed| (Role::Lane, NodeMessage::Feed(feed))));
+            let feeds = self.source.poll_messages(self.now.0 / 1000).into_iter();
+            messages.extend(feeds.map(|feed| (Role::Lane, feed)));
         }
     }
 

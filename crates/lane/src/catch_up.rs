@@ -1,7 +1,7 @@
-//! Paces the reads of consumers that are far behind, so that they never delay live traffic.
+//! Paces the reads of followers that are far behind, so that they never delay live traffic.
 //!
-//! All lanes of a node share one budget of bytes per round, which consumers get in turn, a message at
-//! a time. The budget grows by the live rate of each waiting consumer, so any number of them gain.
+//! All lanes of a node share one budget of bytes per round, which followers get in turn, a message at
+//! a time. The budget grows by the live rate of each waiting follower, so all of them gain.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -9,12 +9,12 @@ use std::time::Duration;
 use lanecast_protocol::{Entry, LaneId};
 
 use crate::consensus::Log;
-use crate::effects::{Consumer, DiskRead};
+use crate::effects::DiskRead;
 
 /// For followers that no commit waits for. A returning node gets this from each leader at once, and
 /// must write it beside its live traffic.
 const BACKGROUND_BYTES_PER_SECOND: f64 = (32 << 20) as f64;
-/// For replicas, and for followers that a lane's majority needs.
+/// For followers that a lane's majority needs.
 const FOREGROUND_BYTES_PER_SECOND: f64 = (256 << 20) as f64;
 
 /// The reads that share one rate. It holds at most one per lane and consumer.
@@ -49,8 +49,7 @@ impl CatchUpScheduler {
         if !log.is_historical(read.first_index) {
             return Some(read);
         }
-        let is_background =
-            matches!(read.consumer, Consumer::Follower(_)) && !log.is_commit_stalled();
+        let is_background = !log.is_commit_stalled();
         read.queue_index = Some(usize::from(is_background));
         let reads = &mut self.queues[usize::from(is_background)].reads;
         reads.retain(|other| (other.lane, other.consumer) != (read.lane, read.consumer));
@@ -91,6 +90,7 @@ mod tests {
     use lanecast_protocol::{LogIndex, NodeId};
 
     use super::*;
+    use crate::effects::Consumer;
 
     const MIB: usize = 1 << 20;
 

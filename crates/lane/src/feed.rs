@@ -1,38 +1,34 @@
-//! Streams a member's log, from its cache and its disk, to replicas and forwarders.
+//! Streams a node's logs, from their caches and its disk, to replicas and forwarders.
 
-use lanecast_merge::{FeedCursors, FeedLog};
-use lanecast_protocol::{EntryId, LaneId, LogIndex, Timestamp};
+use std::time::Duration;
 
-use crate::consensus::{Log, LogRead};
-use crate::effects::{Consumer, DiskRead, Effects};
+use lanecast_merge::FeedLog;
+use lanecast_protocol::{Entry, EntryId, LogIndex, Round, Timestamp};
 
-pub struct Feed {
-    lane: LaneId,
-    pub cursors: FeedCursors,
+use crate::consensus::Log;
+
+/// The usual lag of the order is the lowest of the current and the previous such period.
+const BASELINE_PERIOD: Duration = Duration::from_secs(10);
+
+/// Tells when rounds complete later than usual. Backlogs then yield, whether they compete for a link,
+/// a disk or a CPU, and on whichever node.
+#[derive(Default)]
+pub struct OrderLagMonitor {
+    /// The lowest lag in rounds, of the previous period and of the current one.
+    lowest_lags: [Option<u64>; 2],
+    period_end: Timestamp,
 }
 
-impl Feed {
-    pub fn new(lane: LaneId) -> Feed {
-        Feed { lane, cursors: FeedCursors::new(lane) }
-    }
-
-    /// Sends each cursor the entries that its credit allows. Unless `is_due`, a cursor that lacks only
-    /// uncommitted entries waits, so that those of all lanes share a system call.
-    pub fn poll(&mut self, now: Timestamp, is_due: bool, log: &Log, effects: &mut Effects) {
-        let (lane, Effects { outbox, disk_reads, .. }) = (self.lane, effects);
-        let due_index = if is_due { LogIndex(u64::MAX) } else { log.get_commit_index() };
-        self.cursors.poll(now, due_index, log, outbox, |stream, first_index, bytes_max| match log
-            .read_entries(first_index, bytes_max)
-        {
-            LogRead::Cached(entries) => Some(entries),
-            LogRead::Deferred { last_index } => {
-                let (consumer, queue_index) = (Consumer::Feed(stream), None);
-                let read =
-                    DiskRead { lane, first_index, last_index, bytes_max, consumer, queue_index };
-                disk_reads.push(read);
-                None
-            }
-        });
+impl OrderLagMonitor {
+    /// Records that the last complete round is `lag_count` rounds behind the clock. Returns whether
+    /// that exceeds the usual lag by more than `tolerance_count`.
+    pub fn record_lag(&mut self, now: Timestamp, lag_count: u64, tolerance_count: u64) -> bool {
+        let [previous, current] = &mut self.lowest_lags;
+        if now >= self.period_end {
+            (*previous, self.period_end) = (current.take(), now + BASELINE_PERIOD);
+        }
+        let lowest_count = *current.insert(current.unwrap_or(lag_count).min(lag_count));
+        lag_count > previous.unwrap_or(lowest_count).min(lowest_count) + tolerance_count
     }
 }
 
@@ -45,7 +41,39 @@ impl FeedLog for Log {
         self.get_last().id.index
     }
 
+    fn get_last_round(&self) -> Round {
+        self.get_last().round
+    }
+
+    fn is_backlog(&self, index: LogIndex) -> bool {
+        self.is_historical(index)
+    }
+
+    fn count_bytes_after(&self, index: LogIndex) -> usize {
+        self.iter_after(index).map(Entry::estimate_bytes).sum()
+    }
+
     fn find_committed_id(&self, index: LogIndex) -> Option<EntryId> {
         self.get_point(index.min(self.get_commit_index())).map(|point| point.id)
+    }
+
+    fn iter_cached_entries(&self, first_index: LogIndex) -> Option<impl Iterator<Item = &Entry>> {
+        let mut entries = self.iter_after(LogIndex(first_index.0 - 1)).peekable();
+        (entries.peek()?.index == first_index).then_some(entries)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn higher_lag_is_late_until_it_has_become_the_usual_one() {
+        let mut monitor = OrderLagMonitor::default();
+        let samples = [(0, 6), (1, 8), (2, 9), (10, 9), (19, 9), (20, 9), (21, 4), (22, 9)];
+        let actual = samples.map(|(time_s, lag_count)| {
+            monitor.record_lag(Timestamp(time_s * 1_000_000), lag_count, 2)
+        });
+        assert_eq!(actual, [false, false, true, true, true, false, false, true]);
     }
 }

@@ -2,6 +2,7 @@
 
 mod completions;
 mod evidence;
+mod feeds;
 mod forwards;
 mod inputs;
 mod poll;
@@ -10,10 +11,10 @@ mod reconfiguration;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_merge::{OrderView, Witness};
+use lanecast_merge::{FeedServer, OrderView, Witness};
 use lanecast_protocol::{
     CalibratedClock, ClusterConfig, Endpoint, IdHasher, LaneId, MemberStatus, NodeConfig, NodeId,
-    Timestamp,
+    Role, Timestamp,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -24,7 +25,7 @@ use crate::consensus::Member;
 use crate::disk_check::DiskCheck;
 use crate::effects::WalWrite;
 use crate::expiry::OperatorSessions;
-use crate::feed::Feed;
+use crate::feed::OrderLagMonitor;
 use crate::forward_filter::ForwardFilter;
 use crate::id_backfill::IdBackfill;
 use crate::id_query::IdQueries;
@@ -51,8 +52,8 @@ pub struct LaneHost {
     operator_sessions: OperatorSessions,
     /// It only grows: a former member stays, as a retired one.
     lanes: Vec<Lane>,
-    /// One per element of `lanes`.
-    feeds: Vec<Feed>,
+    feeds: FeedServer,
+    order_lag: OrderLagMonitor,
     unhosted_lanes: Vec<(Member, IdTracker)>,
     /// The index in `lanes` of each lane of the cluster.
     lane_indexes: Vec<Option<usize>>,
@@ -64,8 +65,6 @@ pub struct LaneHost {
     /// A tick that is later than this shows that the process was paused.
     pause_threshold: Duration,
     next_announcement: Timestamp,
-    /// Whether a sync has completed since the last poll.
-    has_synced: bool,
     id_queue_bytes: usize,
 }
 
@@ -96,7 +95,8 @@ impl LaneHost {
             id_queries: IdQueries::default(),
             operator_sessions: OperatorSessions::default(),
             lanes: Vec::new(),
-            feeds: Vec::new(),
+            feeds: FeedServer::new(now, &config, Role::Lane),
+            order_lag: OrderLagMonitor::default(),
             lane_indexes: vec![None; config.lanes.len()],
             unhosted_lanes: recovery.lanes,
             catch_up: CatchUpScheduler::new(config.get_round_duration()),
@@ -123,7 +123,6 @@ impl LaneHost {
             gateways: Vec::new(),
             pause_threshold: config.get_failure_timeout() / 2,
             next_announcement: now,
-            has_synced: false,
             id_queue_bytes: 0,
         };
         host.start_lanes(now, |member| recovery.hosted_lanes.contains(&member.get_lane()));

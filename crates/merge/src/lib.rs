@@ -2,7 +2,7 @@
 
 mod aggregator;
 mod commit_learner;
-mod feed_cursors;
+mod feed_server;
 mod levels;
 mod merger;
 mod order_view;
@@ -15,7 +15,7 @@ mod witness;
 
 pub use aggregator::Aggregator;
 pub use commit_learner::{CommitLearner, HeaderGap, is_majority};
-pub use feed_cursors::{FeedCursors, FeedLog, StreamKey};
+pub use feed_server::{FeedLog, FeedRead, FeedServer, StreamKey};
 pub use levels::{rank_root_aggregators, rank_summary_sources};
 pub use merger::{MergedBatch, Merger};
 pub use order_view::OrderView;

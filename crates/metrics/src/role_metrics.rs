@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use heck::ToSnakeCase;
 use lanecast_protocol::{
-    AggregatorStatus, Checkpoint, GatewayStatus, HttpStatus, MemberStatus, NodeConfig,
-    ProcessStatus, Refusal, ReplicaStatus, RoleLoad, RoleStatus, check_readiness,
+    AggregatorStatus, Checkpoint, FeedCounters, GatewayStatus, HttpStatus, MemberStatus,
+    NodeConfig, ProcessStatus, Refusal, ReplicaStatus, RoleLoad, RoleStatus, check_readiness,
     compute_round_lag,
 };
 
@@ -95,6 +95,7 @@ fn add_status_metrics(
         RoleStatus::Relay(status) => {
             set.add_gauge("relay_lanes", "Lanes that the relay forwards.", status.lane_count);
             set.add_gauge("relay_consumers", "Consumers of the relay.", status.consumer_count);
+            add_feed_metrics(set, &status.feeds);
         }
         RoleStatus::Http(status) => add_http_metrics(set, status),
     }
@@ -187,6 +188,7 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
     set.add_gauge("replica_halted", "Whether it has diverged.", status.halt_reason.is_some());
     let count = status.differing_peers.len() as u64;
     set.add_gauge("replica_differing_peers", "Peers with other hashes.", count);
+    add_feed_metrics(set, &status.feeds);
     let snapshot = status.snapshots.latest.unwrap_or_default();
     let help = "From the newest snapshot to the head.";
     set.add_duration("snapshot_lag_seconds", help, compute_lag(snapshot.round));
@@ -194,6 +196,17 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
         let lag = compute_lag(archive.end.unwrap_or_default().round);
         set.add_duration("archive_lag_seconds", "From the archive's end to the head.", lag);
         set.add_gauge("archive_failing", "Whether the archive fails.", archive.failure.is_some());
+    }
+}
+
+fn add_feed_metrics(set: &mut MetricSet, counters: &FeedCounters) {
+    set.add_counter("feed_received_bytes", "Bytes of entries received.", counters.received_bytes);
+    let help = "Bytes of entries that were fetched twice.";
+    set.add_counter("feed_duplicate_bytes", help, counters.duplicate_bytes);
+    for (cause, count) in counters.iter_changes() {
+        set.add_labeled("cause", cause, |set| {
+            set.add_counter("feed_source_changes", "Lanes asked of another source.", count);
+        });
     }
 }
 

@@ -12,10 +12,10 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{ClusterConfig, Endpoint, EntryId, LaneId, NodeConfig, NodeId, Role};
+use crate::{ClusterConfig, Endpoint, EntryId, FeedCounters, LaneId, NodeConfig, NodeId, Role};
 
 /// In a region without relays, up to this many replicas read from the members.
-const DIRECT_REPLICA_COUNT_MAX: usize = 3;
+pub const DIRECT_REPLICA_COUNT_MAX: usize = 3;
 /// Each stripe costs a replica one message per round and two sockets.
 const STRIPE_COUNT_MAX: usize = 16;
 /// The forwarders that a consumer tries after its parent, before the members.
@@ -35,6 +35,7 @@ pub struct ForwarderStatus {
     pub sources: Vec<NodeId>,
     /// The last entry of each of those lanes that is known to be committed.
     pub commit_ids: Vec<(LaneId, EntryId)>,
+    pub feeds: FeedCounters,
 }
 
 /// The trees of one region, which are a function of the cluster file alone.

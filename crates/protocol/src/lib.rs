@@ -11,6 +11,7 @@ mod codec;
 mod entry;
 mod failure_detector;
 mod fan_out;
+mod feed;
 mod generation;
 mod id_key;
 mod id_query;
@@ -46,7 +47,10 @@ pub use cluster::*;
 pub use codec::{DecodeError, Message, decode_message, encode_message, encode_to_vec};
 pub use entry::*;
 pub use failure_detector::{AdaptiveTimeout, DetectorClock};
-pub use fan_out::{FanOutPlan, FeedRoutes, ForwarderStatus, list_standby_peers};
+pub use fan_out::{
+    DIRECT_REPLICA_COUNT_MAX, FanOutPlan, FeedRoutes, ForwarderStatus, list_standby_peers,
+};
+pub use feed::{FeedCounters, FeedCursor, FeedEntries, FeedPriority, SourceChange};
 pub use generation::{Generation, GenerationState};
 pub use id_key::{IdHasher, IdKey, IdRecord, PayloadHash};
 pub use id_query::*;

@@ -9,10 +9,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Checkpoint, Entry, EntryId, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, Incarnation,
-    LaneCheckpoint, LaneId, LogEnd, LogIndex, MemberEvidence, MemberId, Message, NodeId, Position,
-    Readiness, Refusal, ResultCode, Round, SnapshotMessage, StateDigest, StoredBatch, Term,
-    Timestamp,
+    Batch, Checkpoint, Entry, EntryId, FeedCursor, FeedEntries, IdChunk, IdGap, IdKey, IdQuery,
+    IdQueryReply, Incarnation, LaneCheckpoint, LaneId, LogEnd, LogIndex, MemberEvidence, MemberId,
+    Message, NodeId, Position, Readiness, Refusal, ResultCode, Round, SnapshotMessage, StateDigest,
+    StoredBatch, Term, Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -68,7 +68,8 @@ pub enum NodeMessage {
     Verdicts { request_id: u64, verdicts: Vec<Verdict>, slack_us: Option<u32> },
 
     /// Consumer to source: the complete set of cursors of `stream_id` on the receiver. A lane that is
-    /// left out is unsubscribed. Each cursor is answered at once, with no entries if need be.
+    /// left out is unsubscribed. A new or idle cursor is answered at once, with no entries if need
+    /// be, and an empty set with a heartbeat.
     FeedRequest { stream_id: u64, cursors: Vec<FeedCursor> },
     /// From a member or a forwarder to a replica or a forwarder.
     Feed(FeedEntries),
@@ -129,9 +130,8 @@ pub enum NodeMessage {
     IdQuery(IdQuery),
     /// Lane to gateway.
     IdQueryReply(IdQueryReply),
-    /// Forwarder to consumer, in reply to a request: most of what the cursors of `lanes` lack has
-    /// not reached the forwarder either.
-    FeedDelayed { stream_id: u64, lanes: Vec<LaneId> },
+    /// Source to consumer: the source is alive, and has nothing to send.
+    FeedHeartbeat { stream_id: u64 },
 
     /// Lane to lane, from a voter that its cluster file no longer lists as a member.
     VotersRequest { lane: LaneId },
@@ -321,40 +321,6 @@ pub enum Verdict {
     Refused(Refusal),
 }
 
-/// A consumer's read position and credit in one lane.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedCursor {
-    pub lane: LaneId,
-    /// A higher value than before restarts the feed; a lower one is ignored.
-    pub epoch: u32,
-    /// The first entry that the consumer has not committed. The source starts here when `epoch` is
-    /// new to it, which includes after its own restart.
-    pub next_index: LogIndex,
-    /// The total [`Entry::estimate_bytes`] that the consumer has received in `epoch`.
-    pub received_bytes: u64,
-    /// The source sends more entries while its total for `epoch` is below this value.
-    pub credit_end_bytes: u64,
-    /// The last entry that the consumer has committed. A forwarder without the lane starts after it.
-    pub committed: EntryId,
-    /// The last entry that the consumer knows to be committed.
-    pub frontier: EntryId,
-}
-
-/// Consecutive entries from a member's log. They replace the consumer's uncommitted entries from
-/// the first one's index on, and are committed only once a committed ID chains to them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FeedEntries {
-    pub stream_id: u64,
-    pub lane: LaneId,
-    pub epoch: u32,
-    /// The source's total for `epoch` before `entries`. If it differs from the consumer's total, a
-    /// message was lost, and the consumer starts a new epoch.
-    pub sent_bytes: u64,
-    /// The highest committed entry that the source has sent, or the default ID.
-    pub commit: EntryId,
-    pub entries: Vec<Entry>,
-}
-
 impl NodeMessage {
     pub fn get_channel(&self) -> Channel {
         match self {
@@ -374,7 +340,7 @@ impl NodeMessage {
             | NodeMessage::Snapshot(
                 SnapshotMessage::Chunk { .. } | SnapshotMessage::ResultBlocks { .. },
             )
-            | NodeMessage::FeedDelayed { .. }
+            | NodeMessage::FeedHeartbeat { .. }
             | NodeMessage::Feed(_) => Channel::Bulk,
             _ => Channel::Control,
         }

@@ -102,6 +102,7 @@ pub struct ReplicaStatus {
     /// Why this replica has stopped applying and serving, if it has.
     pub halt_reason: Option<String>,
     pub snapshots: Box<SnapshotStatus>,
+    pub feeds: Box<crate::FeedCounters>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -216,6 +216,9 @@ impl<S: StateMachine> Replica<S> {
             differing_peers: self.comparator.list_differing_peers(),
             halt_reason: self.halt_reason.clone(),
             snapshots: Box::new(self.build_snapshot_status()),
+            feeds: Box::new(
+                self.stream.feeds.get_counters().add_counters(self.forwarder.get_counters()),
+            ),
         }
     }
 
@@ -323,9 +326,9 @@ impl<S: StateMachine> Replica<S> {
                     stream.handle_feed(source, feed);
                 }
             }
-            (_, NodeMessage::FeedDelayed { stream_id, lanes }) => {
+            (_, NodeMessage::FeedHeartbeat { stream_id }) => {
                 if let Some(stream) = self.find_stream(stream_id) {
-                    stream.feeds.handle_delay(source, &lanes);
+                    stream.feeds.handle_heartbeat(source);
                 }
             }
             (_, NodeMessage::FeedTrimmed { stream_id, lane, first_index }) => {

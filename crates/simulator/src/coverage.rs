@@ -71,8 +71,8 @@ define_rare_states! {
     EntriesForwarded,
     /// A consumer asked a forwarder for entries before its cache.
     ForwarderCacheMiss,
-    /// A forwarder reported that it waits for its own source.
-    ForwarderDelayed,
+    /// A consumer in a tree asked a member for entries.
+    ForwarderBypassed,
     /// A replica's segment found its sequence number taken.
     ArchiveRaceLost,
     /// A tail read a block of the archive.

@@ -25,7 +25,7 @@ impl LaneHost {
             Completion::ReadTrimmed { read, base } => {
                 let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
                 lane.handle_trimmed_read(read.consumer, &base);
-                self.finish_read(read, Vec::new(), effects);
+                self.finish_read(now, read, Vec::new(), effects);
             }
             Completion::Maintained { is_scrubbed } => {
                 self.maintenance.handle_maintained(is_scrubbed)
@@ -68,7 +68,7 @@ impl LaneHost {
                     it.handle_exported(peer, chunk, &mut effects.outbox)
                 });
             }
-            Completion::Read { read, entries } => self.finish_read(read, entries, effects),
+            Completion::Read { read, entries } => self.finish_read(now, read, entries, effects),
         }
     }
 
@@ -81,31 +81,34 @@ impl LaneHost {
     }
 
     /// Starts the reads that the catch-up budget allows. Those of cached entries finish at once.
-    pub(super) fn start_catch_up_reads(&mut self, effects: &mut Effects) {
+    pub(super) fn start_catch_up_reads(&mut self, now: Timestamp, effects: &mut Effects) {
         while let Some(read) = self.catch_up.take_read() {
             let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
             match lane.get_member().get_log().read_cache(read.first_index, read.bytes_max) {
-                Some(entries) => self.finish_read(read, entries, effects),
+                Some(entries) => self.finish_read(now, read, entries, effects),
                 None => effects.disk_reads.push(read),
             }
         }
     }
 
-    fn finish_read(&mut self, read: DiskRead, entries: Vec<Entry>, effects: &mut Effects) {
+    fn finish_read(
+        &mut self,
+        now: Timestamp,
+        read: DiskRead,
+        entries: Vec<Entry>,
+        effects: &mut Effects,
+    ) {
         self.catch_up.finish_read(&read, &entries);
-        let index = self.find_lane_index(read.lane).expect("the read is of a hosted lane");
-        let (lane, feed) = (&mut self.lanes[index], &mut self.feeds[index]);
         match read.consumer {
-            Consumer::Follower(node) => lane.handle_follower_read(node, entries),
-            Consumer::Feed(stream) => {
-                let log = lane.get_member().get_log();
-                feed.cursors.handle_disk_read(stream, entries, log, &mut effects.outbox);
+            Consumer::Follower(node) => {
+                let lane = self.find_lane(read.lane).expect("the read is of a hosted lane");
+                lane.handle_follower_read(node, entries);
             }
+            Consumer::Feed(stream) => self.finish_feed_read(now, stream, read, entries, effects),
         }
     }
 
     fn handle_synced(&mut self, now: Timestamp, tokens: &[WriteToken], effects: &mut Effects) {
-        self.has_synced = true;
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
             self.shared.stamp.record_count = token.record_count;

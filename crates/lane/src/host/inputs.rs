@@ -127,11 +127,7 @@ impl LaneHost {
                 self.maintenance.id_quorum.handle_report(source.node, &indexes);
             }
             NodeMessage::FeedRequest { stream_id, cursors } => {
-                for (lane, feed) in self.lanes.iter_mut().zip(&mut self.feeds) {
-                    let lane = lane.get_member().get_lane();
-                    let cursor = cursors.iter().find(|cursor| cursor.lane == lane);
-                    feed.cursors.handle_request(now, (source, stream_id), cursor);
-                }
+                self.handle_feed_request(now, (source, stream_id), cursors, effects);
             }
             _ => {}
         }

@@ -46,6 +46,7 @@ impl RoleCore<Effects> for LaneHost {
         } else {
             self.poll_between_ticks(now, new_identity, effects);
         }
+        self.poll_feeds(now, effects);
         let next_tick = self.shared.ticks.get_next_tick();
         let deadline = leader_timeout.map_or(next_tick, |timeout| next_tick.min(now + timeout));
         Ok(Schedule::with_deadline(self.clock.convert_deadline(deadline)))
@@ -59,8 +60,8 @@ impl LaneHost {
         let was_paused = lateness > self.pause_threshold;
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         self.shared.is_write_urgent = !self.shared.wal_write.records.is_empty();
-        self.has_synced = false;
         self.shared.compression_budget.start_round(&self.shared.config.settings);
+        self.adapt_feed_rate(now, ended_round);
         // The round's appends leave first. Their sync causes the poll that starts the reads.
         self.refill_catch_up_budget();
         let has_leadership_changed = self.update_leaderships(now, ended_round, was_paused);
@@ -71,7 +72,7 @@ impl LaneHost {
                 lane.poll_retirement(now, &mut effects.outbox);
             }
         }
-        self.drain_lanes(now, true, effects);
+        self.drain_lanes(now, effects);
         self.submit_urgent_write(new_identity, effects);
         let Shared { ticks, order, clock_sync, .. } = &mut self.shared;
         ticks.finish_tick(now, order.get_end(), clock_sync);
@@ -94,11 +95,9 @@ impl LaneHost {
     ) {
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         self.shared.is_write_urgent = false;
-        // No replica can apply an entry before some member has synced it.
-        let is_feed_due = std::mem::take(&mut self.has_synced);
-        self.start_catch_up_reads(effects);
+        self.start_catch_up_reads(now, effects);
         let has_leadership_changed = self.update_leaderships(now, ended_round, false);
-        self.drain_lanes(now, is_feed_due, effects);
+        self.drain_lanes(now, effects);
         self.submit_urgent_write(new_identity, effects);
         if self.id_queue_bytes == 0 {
             self.id_queries.start_search(now, &mut self.shared, effects);
@@ -135,16 +134,15 @@ impl LaneHost {
     }
 
     /// Moves each lane's pending messages, records, ID commands and reads to `effects` or `shared`.
-    fn drain_lanes(&mut self, now: Timestamp, is_feed_due: bool, effects: &mut Effects) {
+    fn drain_lanes(&mut self, now: Timestamp, effects: &mut Effects) {
         let id_command_count = effects.id_commands.len();
-        for (lane, feed) in self.lanes.iter_mut().zip(&mut self.feeds) {
+        for lane in &mut self.lanes {
             let read_count = effects.disk_reads.len();
             if let Some(index) = lane.drain_output(&mut self.shared, effects) {
-                feed.cursors.handle_truncation(index);
+                self.feeds.handle_truncation(lane.get_member().get_lane(), index);
             }
             self.id_queries.send_replies(now, lane.get_member(), &mut effects.outbox);
             let log = lane.get_member().get_log();
-            feed.poll(now, is_feed_due, log, effects);
             for read in effects.disk_reads.split_off(read_count) {
                 effects.disk_reads.extend(self.catch_up.queue_read(read, log));
             }

@@ -6,7 +6,6 @@ use lanecast_protocol::{ClusterConfig, NodeConfig, Role, Timestamp};
 
 use super::LaneHost;
 use crate::consensus::Member;
-use crate::feed::Feed;
 use crate::lane::{Lane, configure_member};
 use crate::limits::LaneLimits;
 
@@ -51,7 +50,6 @@ impl LaneHost {
 
     pub(super) fn start_lanes(&mut self, now: Timestamp, is_selected: impl Fn(&Member) -> bool) {
         for (member, id_tracker) in self.unhosted_lanes.extract_if(.., |it| is_selected(&it.0)) {
-            self.feeds.push(Feed::new(member.get_lane()));
             self.lane_indexes[member.get_lane().to_index()] = Some(self.lanes.len());
             self.lanes.push(Lane::new(&self.shared.config, member, id_tracker, now));
         }

@@ -6,14 +6,18 @@
 use std::collections::VecDeque;
 
 use lanecast_merge::FeedLog;
-use lanecast_protocol::{Entry, EntryId, LogIndex};
+use lanecast_protocol::{Entry, EntryId, LogIndex, Round};
 
-use crate::stream::EntrySink;
+use crate::stream::{EntrySink, LIVE_ENTRY_COUNT};
 
-/// The most entries that stay cached, however small they are.
-const ENTRY_COUNT_MAX: usize = 512;
-/// The committed entries that stay cached, however large they are. A probe asks for one of them.
+/// The committed entries that stay cached, however large they are. A new range starts among them.
 const COMMITTED_COUNT_MIN: u64 = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct CacheLimits {
+    pub bytes_max: usize,
+    pub entry_count_max: usize,
+}
 
 pub(super) struct EntryCache {
     base: EntryId,
@@ -46,23 +50,11 @@ impl EntryCache {
         self.replaced_index.take()
     }
 
-    /// Reads from the cached `first_index` until the entries reach `bytes_max`.
-    pub fn read_entries(&self, first_index: LogIndex, bytes_max: usize) -> Vec<Entry> {
-        let offset = self.find_offset(first_index).expect("first_index is cached");
-        let mut remaining_bytes = bytes_max;
-        let entries = self.entries.range(offset..).map_while(|(_, entry)| {
-            let is_included = remaining_bytes > 0;
-            remaining_bytes = remaining_bytes.saturating_sub(entry.estimate_bytes());
-            is_included.then(|| entry.clone())
-        });
-        entries.collect()
-    }
-
-    /// Evicts committed entries before `needed_index` until at most `bytes_max` are cached.
-    pub fn evict_entries(&mut self, needed_index: LogIndex, bytes_max: usize) {
+    /// Evicts committed entries before `needed_index` until the cache is within `limits`.
+    pub fn evict_entries(&mut self, needed_index: LogIndex, limits: CacheLimits) {
         let last_index = needed_index.min(self.commit_index).0.saturating_sub(COMMITTED_COUNT_MIN);
-        while (self.byte_count > bytes_max || self.entries.len() > ENTRY_COUNT_MAX)
-            && let Some((id, entry)) = self.entries.pop_front_if(|it| it.0.index.0 <= last_index)
+        while (self.byte_count > limits.bytes_max || self.entries.len() > limits.entry_count_max)
+            && let Some((id, entry)) = self.entries.pop_front_if(|(id, _)| id.index.0 <= last_index)
         {
             self.byte_count -= entry.estimate_bytes();
             self.base = id;
@@ -82,13 +74,9 @@ impl EntryCache {
 }
 
 impl EntrySink for EntryCache {
-    /// A new source repeats the uncommitted entries. Equal ones change nothing, so consumers do not
-    /// receive them again.
     fn accept_entry(&mut self, id: EntryId, entry: &Entry) {
-        if self.find_id(id.index) == Some(id) {
-            return;
-        }
-        while let Some((_, replaced)) = self.entries.pop_back_if(|it| it.0.index >= id.index) {
+        while let Some((_, replaced)) = self.entries.pop_back_if(|(held, _)| held.index >= id.index)
+        {
             self.byte_count -= replaced.estimate_bytes();
             self.replaced_index = Some(self.replaced_index.unwrap_or(id.index).min(id.index));
         }
@@ -114,6 +102,23 @@ impl FeedLog for EntryCache {
 
     fn get_last_index(&self) -> LogIndex {
         LogIndex(self.base.index.0 + self.entries.len() as u64)
+    }
+
+    fn get_last_round(&self) -> Round {
+        self.entries.back().map_or(Round(0), |(_, last)| last.round)
+    }
+
+    fn is_backlog(&self, index: LogIndex) -> bool {
+        index.0 + LIVE_ENTRY_COUNT < self.commit_index.0
+    }
+
+    fn count_bytes_after(&self, index: LogIndex) -> usize {
+        let later_entries = self.entries.iter().rev().take_while(|(id, _)| id.index > index);
+        later_entries.map(|(_, entry)| entry.estimate_bytes()).sum()
+    }
+
+    fn iter_cached_entries(&self, first_index: LogIndex) -> Option<impl Iterator<Item = &Entry>> {
+        Some(self.entries.range(self.find_offset(first_index)?..).map(|(_, entry)| entry))
     }
 
     fn find_committed_id(&self, index: LogIndex) -> Option<EntryId> {

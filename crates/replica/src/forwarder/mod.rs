@@ -12,31 +12,37 @@ mod entry_cache;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanecast_merge::{FeedCursors, FeedLog, StreamKey};
+use lanecast_merge::{FeedLog, FeedServer, StreamKey};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, FeedCursor, ForwarderStatus, Input, LaneId, LogIndex,
-    NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleStatus, Round, Summary, Timestamp,
+    ClusterConfig, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus, Input, LaneId,
+    LogIndex, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleStatus, Round, Summary, Timestamp,
 };
 
 use crate::stream::{FeedSet, StreamKind, StreamOptions};
-use entry_cache::EntryCache;
+use entry_cache::{CacheLimits, EntryCache};
 
-/// A lane stays open for this long after its last request, which spans the probes of one consumer.
+/// A lane stays open for this long after its last request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A lane or a consumer that lacks more entries than this is replaying history.
-const LIVE_ENTRY_COUNT: u64 = 64;
-/// The longest that an entry waits for those of the other lanes.
-const HOLD_ROUND_COUNT: u32 = 2;
+const FAR_ENTRY_COUNT: u64 = 64;
+/// A lane skips to a consumer that is far ahead if no other has needed the entries in between for this
+/// long, or if there are more of them than `SKIP_ENTRY_COUNT`.
+const SKIP_TIMEOUT: Duration = Duration::from_millis(300);
+const SKIP_ENTRY_COUNT: u64 = BACKLOG_CACHE_ENTRY_COUNT as u64;
+/// The entries that a lane caches while all consumers are current, and while one is not.
+const LIVE_CACHE_ENTRY_COUNT: usize = 512;
+const BACKLOG_CACHE_ENTRY_COUNT: usize = 4096;
+/// The larger cache stays for this long after a consumer was last silent or far behind.
+const BACKLOG_RETENTION: Duration = Duration::from_secs(30);
 
 struct ForwardedLane {
     cache: EntryCache,
-    cursors: FeedCursors,
-    /// The last entry that no longer waits for the other lanes.
-    released_index: LogIndex,
     /// The highest index that any consumer has committed, and knows to be committed.
     consumer_commit_index: LogIndex,
     consumer_frontier: EntryId,
+    /// The detector time of the last request, and of the last one that was not far ahead of `cache`.
     requested_at: Timestamp,
+    needed_at: Timestamp,
 }
 
 impl ForwardedLane {
@@ -56,21 +62,10 @@ impl ForwardedLane {
             .filter(|id| id.index > self.consumer_frontier.index)
             .unwrap_or(self.consumer_frontier)
     }
-
-    fn find_round(&self, index: LogIndex) -> Option<Round> {
-        self.cache.find_entry(index).map(|entry| entry.round)
-    }
-
-    /// Discards the cache and continues after the committed ID `start`.
-    fn restart_at(&mut self, lane: LaneId, start: EntryId, feeds: &mut FeedSet) {
-        (self.cache, self.released_index) = (EntryCache::new(start), start.index);
-        self.cursors.handle_truncation(start.index.next());
-        feeds.open_lane(lane, start, Round(0));
-    }
 }
 
 fn is_far_behind(index: LogIndex, later_index: LogIndex) -> bool {
-    later_index.0.saturating_sub(index.0) > LIVE_ENTRY_COUNT
+    later_index.0.saturating_sub(index.0) > FAR_ENTRY_COUNT
 }
 
 /// The caller passes in all inputs that have arrived, and then calls [`Forwarder::poll`]. It also
@@ -81,12 +76,10 @@ pub struct Forwarder {
     feeds: FeedSet,
     /// The lanes that are open in `feeds`.
     lanes: BTreeMap<LaneId, ForwardedLane>,
-    cache_bytes: usize,
-    hold_duration: Duration,
-    /// The last round of which every lane had an entry at the last release.
-    released_round: Option<Round>,
-    /// When the oldest entry that is not released arrived.
-    held_since: Option<Timestamp>,
+    server: FeedServer,
+    log_cache_bytes: usize,
+    /// The detector time until which the lanes keep a long backlog.
+    backlog_retained_until: Timestamp,
 }
 
 impl Forwarder {
@@ -105,10 +98,9 @@ impl Forwarder {
             cluster_lane_count: config.lanes.len(),
             feeds: FeedSet::new(now, config, node, options),
             lanes: BTreeMap::new(),
-            cache_bytes: ((config.settings.log_cache_mib as usize) << 20) / 4,
-            hold_duration: config.get_round_duration() * HOLD_ROUND_COUNT,
-            released_round: None,
-            held_since: None,
+            server: FeedServer::new(now, config, role),
+            log_cache_bytes: (config.settings.log_cache_mib as usize) << 20,
+            backlog_retained_until: Timestamp(0),
         }
     }
 
@@ -117,15 +109,19 @@ impl Forwarder {
     }
 
     pub fn build_status(&self) -> ForwarderStatus {
-        let consumers = self.lanes.values().flat_map(|lane| lane.cursors.iter_consumers());
         let sources: BTreeSet<_> = self.feeds.iter_sources().map(|source| source.node).collect();
         ForwarderStatus {
             lane_count: self.lanes.len() as u32,
-            consumer_count: BTreeSet::from_iter(consumers).len() as u32,
+            consumer_count: BTreeSet::from_iter(self.server.iter_consumers()).len() as u32,
             cached_bytes: self.lanes.values().map(|lane| lane.cache.get_byte_count() as u64).sum(),
             sources: sources.into_iter().collect(),
             commit_ids: self.lanes.iter().map(|(&id, lane)| (id, lane.get_commit_id())).collect(),
+            feeds: self.get_counters(),
         }
+    }
+
+    pub(crate) fn get_counters(&self) -> FeedCounters {
+        self.feeds.get_counters()
     }
 
     /// Takes an input of the relay role.
@@ -145,23 +141,32 @@ impl Forwarder {
 
     /// Sends the entries and the requests that are due.
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        for (lane, _) in self.lanes.extract_if(.., |_, it| now >= it.requested_at + IDLE_TIMEOUT) {
+        let time = self.feeds.get_detector_time();
+        if self.server.has_silent_consumer(now) {
+            self.backlog_retained_until = time + BACKLOG_RETENTION;
+        }
+        self.server.poll(now, |lane| &self.lanes[&lane].cache, outbox);
+        for (lane, _) in self.lanes.extract_if(.., |&id, lane| {
+            time >= lane.requested_at + IDLE_TIMEOUT
+                && self.server.find_released_index(id).is_none()
+        }) {
             self.feeds.close_lane(lane);
         }
-        self.release_entries(now);
         self.feeds.consume_through(|lane| {
             let lane = &self.lanes[&lane];
-            lane.find_round(lane.get_consumed_index()).unwrap_or_default()
+            lane.cache.find_entry(lane.get_consumed_index()).map_or(Round(0), |entry| entry.round)
         });
-        let cache_bytes = self.cache_bytes / self.lanes.len().max(1);
-        for lane in self.lanes.values_mut() {
-            lane.cursors.poll(now, lane.released_index, &lane.cache, outbox, |_, index, limit| {
-                Some(lane.cache.read_entries(index, limit))
-            });
-            lane.cache
-                .evict_entries(lane.get_consumed_index().min(lane.released_index), cache_bytes);
+        let (cache_bytes, entry_count_max) = match time < self.backlog_retained_until {
+            true => (self.log_cache_bytes * 2, BACKLOG_CACHE_ENTRY_COUNT),
+            false => (self.log_cache_bytes / 2, LIVE_CACHE_ENTRY_COUNT),
+        };
+        let limits =
+            CacheLimits { bytes_max: cache_bytes / self.lanes.len().max(1), entry_count_max };
+        for (&id, lane) in &mut self.lanes {
+            let released_index = self.server.find_released_index(id).unwrap_or(LogIndex(u64::MAX));
+            lane.cache.evict_entries(lane.get_consumed_index().min(released_index), limits);
         }
-        self.feeds.poll_sources(now, false, outbox);
+        self.feeds.poll_sources(now, outbox);
     }
 
     pub(crate) fn update_config(&mut self, config: &ClusterConfig) {
@@ -188,21 +193,21 @@ impl Forwarder {
         let own_id = self.feeds.get_stream_id();
         match message {
             NodeMessage::FeedRequest { stream_id, cursors } => {
-                self.handle_request(now, (source, stream_id), &cursors, outbox);
+                self.handle_request(now, (source, stream_id), cursors, outbox);
             }
             NodeMessage::Feed(feed) if feed.stream_id == own_id => {
-                let lane = self.lanes.get_mut(&feed.lane)?;
+                let (id, lane) = (feed.lane, self.lanes.get_mut(&feed.lane)?);
                 self.feeds.handle_feed(source, feed, &mut lane.cache);
                 if let Some(index) = lane.cache.take_replaced_index() {
-                    lane.cursors.handle_truncation(index);
+                    self.server.handle_truncation(id, index);
                 }
             }
-            NodeMessage::FeedDelayed { stream_id, lanes } if stream_id == own_id => {
-                self.feeds.handle_delay(source, &lanes);
+            NodeMessage::FeedHeartbeat { stream_id } if stream_id == own_id => {
+                self.feeds.handle_heartbeat(source);
             }
             NodeMessage::FeedTrimmed { stream_id, lane, first_index } if stream_id == own_id => {
-                if self.feeds.handle_trim(source, lane, first_index) {
-                    self.handle_missing_entry(source, lane);
+                if self.feeds.handle_trim(source, lane, first_index) && source.role == Role::Lane {
+                    self.skip_trimmed_entries(lane);
                 }
             }
             message => return Some(message),
@@ -210,88 +215,69 @@ impl Forwarder {
         None
     }
 
-    /// Releases all held entries once every lane has reached a new round. No replica can apply that
-    /// round earlier, and each consumer then costs one write per round.
-    fn release_entries(&mut self, now: Timestamp) {
-        if self.lanes.values().all(|lane| lane.cache.get_last_index() <= lane.released_index) {
-            self.held_since = None;
-            return;
-        }
-        let deadline = *self.held_since.get_or_insert(now) + self.hold_duration;
-        let rounds = self.lanes.values().filter_map(|it| it.find_round(it.cache.get_last_index()));
-        let round = rounds.min();
-        if round != self.released_round || now >= deadline {
-            (self.released_round, self.held_since) = (round, None);
-            self.lanes.values_mut().for_each(|it| it.released_index = it.cache.get_last_index());
-        }
-    }
-
     fn handle_request(
         &mut self,
         now: Timestamp,
         stream: StreamKey,
-        cursors: &[FeedCursor],
+        mut cursors: Vec<FeedCursor>,
         outbox: &mut Outbox,
     ) {
-        let mut delayed_lanes = Vec::new();
-        for cursor in cursors {
-            if cursor.lane.to_index() >= self.cluster_lane_count {
-                continue;
-            }
-            let commit_index = self.follow_consumer(now, cursor).0;
-            let upstream_gap = cursor.frontier.index.0.saturating_sub(commit_index);
-            let downstream_gap = commit_index.saturating_sub(cursor.committed.index.0);
-            delayed_lanes.extend((upstream_gap > downstream_gap).then_some(cursor.lane));
-        }
-        for (&id, lane) in &mut self.lanes {
-            lane.cursors.handle_request(now, stream, cursors.iter().find(|it| it.lane == id));
-        }
-        if !delayed_lanes.is_empty() {
-            let (consumer, stream_id) = stream;
-            outbox.send_message(
-                consumer,
-                NodeMessage::FeedDelayed { stream_id, lanes: delayed_lanes },
-            );
-        }
+        cursors.retain(|cursor| cursor.lane.to_index() < self.cluster_lane_count);
+        cursors.iter().for_each(|cursor| self.follow_consumer(cursor));
+        self.server.handle_request(now, stream, &cursors, outbox);
     }
 
-    /// Opens the lane of `cursor`, or skips ahead to a consumer that is far ahead of it. Returns the
-    /// lane's commit index.
-    fn follow_consumer(&mut self, now: Timestamp, cursor: &FeedCursor) -> LogIndex {
+    /// Opens the lane of `cursor` or skips ahead to it, and takes what it knows to be committed.
+    fn follow_consumer(&mut self, cursor: &FeedCursor) {
         let FeedCursor { lane: id, committed, frontier, .. } = *cursor;
+        let time = self.feeds.get_detector_time();
         let lane = self.lanes.entry(id).or_insert_with(|| {
             self.feeds.open_lane(id, committed, Round(0));
             ForwardedLane {
                 cache: EntryCache::new(committed),
-                cursors: FeedCursors::new(id),
-                released_index: committed.index,
                 consumer_commit_index: committed.index,
                 consumer_frontier: frontier,
-                requested_at: now,
+                requested_at: time,
+                needed_at: time,
             }
         });
-        if is_far_behind(lane.cache.get_last_index(), committed.index) {
-            lane.restart_at(id, committed, &mut self.feeds);
+        let last_index = lane.cache.get_last_index();
+        let is_ahead = is_far_behind(last_index, committed.index);
+        let is_skip_due = committed.index.0 > last_index.0 + SKIP_ENTRY_COUNT
+            || (is_ahead && time >= lane.needed_at + SKIP_TIMEOUT);
+        if is_skip_due || !is_ahead {
+            lane.needed_at = time;
         }
-        lane.requested_at = now;
+        lane.requested_at = time;
         lane.consumer_commit_index = lane.consumer_commit_index.max(committed.index);
         if frontier.index > lane.consumer_frontier.index {
             lane.consumer_frontier = frontier;
         }
+        if is_far_behind(committed.index, lane.consumer_frontier.index) {
+            self.backlog_retained_until = time + BACKLOG_RETENTION;
+        }
+        if is_skip_due {
+            self.restart_lane(id, committed);
+        }
+        let lane = self.lanes.get_mut(&id).expect("the lane is open");
         for commit in [committed, frontier] {
             self.feeds.record_frontier(id, commit, &mut lane.cache);
         }
-        lane.cache.get_commit_index()
     }
 
-    /// Tries the next source after a forwarder that lacks the next entry. If a member has trimmed it,
-    /// the lane skips to the head, and its consumers turn to the members or to snapshots.
-    fn handle_missing_entry(&mut self, source: Endpoint, id: LaneId) {
-        let lane = self.lanes.get_mut(&id).expect("the lane is open");
-        if source.role != Role::Lane {
-            self.feeds.reject_source(source, id);
-        } else if lane.consumer_frontier.index > lane.cache.get_commit_index() {
-            lane.restart_at(id, lane.consumer_frontier, &mut self.feeds);
+    /// Skips to the head, because a member has trimmed the next entry. The consumers then turn to the
+    /// members or to snapshots.
+    fn skip_trimmed_entries(&mut self, id: LaneId) {
+        let ForwardedLane { cache, consumer_frontier, .. } = &self.lanes[&id];
+        if consumer_frontier.index > cache.get_commit_index() {
+            self.restart_lane(id, *consumer_frontier);
         }
+    }
+
+    /// Discards the cache of the open lane `id`, and continues after the committed ID `start`.
+    fn restart_lane(&mut self, id: LaneId, start: EntryId) {
+        self.lanes.get_mut(&id).expect("the lane is open").cache = EntryCache::new(start);
+        self.server.handle_truncation(id, start.index.next());
+        self.feeds.open_lane(id, start, Round(0));
     }
 }

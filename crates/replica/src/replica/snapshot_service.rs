@@ -349,8 +349,9 @@ impl<S: StateMachine> Replica<S> {
         let (cursor, stream_id) =
             (StreamCursor::from(&snapshot.manifest), self.stream.get_stream_id());
         // Tails take the IDs that follow the first one.
-        let stream =
+        let mut stream =
             open_applied_stream(now, &self.config, &self.node, &cursor, stream_id.wrapping_sub(1));
+        stream.feeds.set_counters(self.stream.feeds.get_counters());
         std::mem::replace(&mut self.stream, stream).close(outbox);
         self.comparator.restart_at(checkpoint.round);
         self.tails.cursor_table.push_cursor(cursor);

@@ -1,17 +1,18 @@
-//! The subscriptions of one stream ID: which source serves each lane, and the requests to them.
+//! The lanes of one stream ID, and the requests that carry their ranges to the sources.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, DetectorClock, Endpoint, EntryId, FanOutPlan, FeedEntries, FeedRoutes, LaneId,
-    LogIndex, NodeConfig, NodeMessage, Outbox, Role, Round, Timestamp,
+    ClusterConfig, DetectorClock, Endpoint, EntryId, FanOutPlan, FeedCounters, FeedEntries,
+    FeedRoutes, LaneId, LogIndex, NodeConfig, NodeId, NodeMessage, Outbox, Role, Round, Timestamp,
 };
 
+use super::credit::Credit;
 use super::lane_buffer::{EntrySink, LaneBuffer};
-use super::lane_feed::{Credit, LaneFeed};
-use super::shared_lag::{LaneLag, compute_shared_lag};
-use super::source::{DetectorTime, Sources, is_forwarder};
+use super::lane_feed::LaneFeed;
+use super::route::Route;
+use super::source::{DetectorTime, Sources};
 
 /// The entries in flight over all lanes, and the least share of a lane. One node may be the source of
 /// every lane, and its transport drops messages once 128 MiB are queued.
@@ -36,7 +37,7 @@ pub(crate) struct StreamOptions {
     pub stream_id: u64,
     pub kind: StreamKind,
     pub lane_credit_bytes: usize,
-    /// The shortest silence or lag after which a lane switches to another source.
+    /// The shortest silence or lag after which a lane asks another source.
     pub failure_timeout: Duration,
 }
 
@@ -52,20 +53,17 @@ impl StreamOptions {
 
 pub(crate) struct FeedSet {
     stream_id: u64,
+    node: NodeId,
     kind: StreamKind,
     /// The open lanes.
     lanes: BTreeMap<LaneId, LaneFeed>,
     routes: FeedRoutes,
     sources: Sources,
     credit: Credit,
-    /// Exceeds the epochs of all closed lanes, which their sources may still remember.
-    first_epoch: u32,
     /// After a stall of this process, its sockets are read several times before a source times out.
     detector_clock: DetectorClock,
-    round_duration: Duration,
-    /// A consumer in a tree is polled once per stripe and round, but checks its timeouts less often.
-    timer_interval: Duration,
-    next_timer_poll: DetectorTime,
+    /// A consumer is polled once per source and round, but checks its ranges less often.
+    next_assignment: DetectorTime,
 }
 
 impl FeedSet {
@@ -82,16 +80,14 @@ impl FeedSet {
             .min(total_bytes);
         let mut feeds = FeedSet {
             stream_id: options.stream_id,
+            node: node.id,
             kind: options.kind,
             lanes: BTreeMap::new(),
             routes: Vec::new(),
-            sources: Sources::new(options.failure_timeout),
-            credit: Credit { total_bytes, in_flight_bytes },
-            first_epoch: 1,
+            sources: Sources::new(options.failure_timeout, config.get_round_duration()),
+            credit: Credit::new(total_bytes, in_flight_bytes),
             detector_clock: DetectorClock::new(now),
-            round_duration: config.get_round_duration(),
-            timer_interval: Duration::ZERO,
-            next_timer_poll: Timestamp(0),
+            next_assignment: Timestamp(0),
         };
         feeds.update_config(config, node);
         feeds
@@ -106,13 +102,24 @@ impl FeedSet {
                 plan.build_forwarder_routes(Endpoint { node: node.id, role })
             }
         };
-        let has_forwarders = self.routes.iter().any(|route| is_forwarder(route[0]));
-        self.timer_interval = self.round_duration / 4 * u32::from(has_forwarders);
         self.sources.update_config(config, &node.region);
-        let time = self.detector_clock.get_time();
         for (lane, feed) in &mut self.lanes {
-            feed.update_route(time, &self.routes[lane.to_index()], &mut self.sources);
+            feed.update_route(&self.routes[lane.to_index()], node.id, &mut self.sources);
         }
+    }
+
+    /// Returns the time of the last poll on a clock that omits the stalls of this process.
+    pub fn get_detector_time(&self) -> Timestamp {
+        self.detector_clock.get_time()
+    }
+
+    pub fn get_counters(&self) -> FeedCounters {
+        self.sources.counters
+    }
+
+    /// Continues the counters of the stream that this one replaces.
+    pub fn set_counters(&mut self, counters: FeedCounters) {
+        self.sources.counters = counters;
     }
 
     pub fn get_stream_id(&self) -> u64 {
@@ -123,9 +130,9 @@ impl FeedSet {
         self.lanes.values().map(|feed| &feed.buffer)
     }
 
-    /// Iterates over the source of each open lane.
+    /// Iterates over the source of each range.
     pub fn iter_sources(&self) -> impl Iterator<Item = Endpoint> {
-        self.lanes.values().map(LaneFeed::get_source)
+        self.lanes.values().flat_map(LaneFeed::iter_sources)
     }
 
     /// Requires an open `lane`.
@@ -142,34 +149,32 @@ impl FeedSet {
     /// This replaces any earlier subscription to `lane`.
     pub fn open_lane(&mut self, lane: LaneId, start: EntryId, round: Round) {
         self.close_lane(lane);
-        let (buffer, route) =
-            (LaneBuffer::new(lane, start, round), self.routes[lane.to_index()].clone());
-        let FeedSet { credit, first_epoch, round_duration, .. } = *self;
-        let feed = LaneFeed::new(
-            lane,
-            buffer,
-            route,
-            credit,
-            first_epoch,
-            round_duration,
-            &mut self.sources,
-        );
-        self.lanes.insert(lane, feed);
+        let buffer = LaneBuffer::new(lane, start, round);
+        let route = Route::new(&self.routes[lane.to_index()], self.node);
+        let time = self.detector_clock.get_time();
+        self.lanes
+            .insert(lane, LaneFeed::new(time, lane, buffer, route, self.credit, &mut self.sources));
     }
 
     pub fn close_lane(&mut self, lane: LaneId) {
-        if let Some(feed) = self.lanes.remove(&lane) {
-            self.first_epoch = self.first_epoch.max(feed.get_highest_epoch() + 1);
-            self.sources.get_source(feed.get_source()).schedule_request();
+        for source in self.lanes.remove(&lane).iter().flat_map(LaneFeed::iter_sources) {
+            self.sources.get_source(source).schedule_request();
         }
     }
 
     /// Ends all subscriptions without waiting for their leases to expire.
     pub fn close(self, outbox: &mut Outbox) {
-        for (&endpoint, _) in self.sources.by_endpoint.iter().filter(|it| it.1.is_subscribed()) {
+        for (&endpoint, _) in
+            self.sources.by_endpoint.iter().filter(|(_, source)| source.is_subscribed())
+        {
             let request = NodeMessage::FeedRequest { stream_id: self.stream_id, cursors: vec![] };
             outbox.send_message(endpoint, request);
         }
+    }
+
+    /// Takes a `FeedHeartbeat` message.
+    pub fn handle_heartbeat(&mut self, source: Endpoint) {
+        self.sources.by_endpoint.entry(source).and_modify(|source| source.record_message());
     }
 
     pub fn handle_feed(
@@ -178,33 +183,22 @@ impl FeedSet {
         entries: FeedEntries,
         sink: &mut impl EntrySink,
     ) {
-        let time = self.record_message(source);
-        if let Some(feed) = self.lanes.get_mut(&entries.lane) {
-            feed.handle_feed(time, entries, sink, &mut self.sources);
-        }
-    }
-
-    /// Takes a `FeedDelayed` message.
-    pub fn handle_delay(&mut self, source: Endpoint, lanes: &[LaneId]) {
-        let time = self.record_message(source);
-        for lane in lanes {
-            if let Some(feed) = self.lanes.get_mut(lane).filter(|it| it.get_source() == source) {
-                feed.record_delay(time);
-            }
+        self.handle_heartbeat(source);
+        let time = self.detector_clock.get_time();
+        if let Some(feed) = self.lanes.get_mut(&entries.lane)
+            && feed.handle_feed(time, entries, sink, &mut self.sources)
+        {
+            self.next_assignment = time;
         }
     }
 
     /// Takes a `FeedTrimmed` message. Returns whether `source` lacks the entry that `lane` needs next.
     pub fn handle_trim(&mut self, source: Endpoint, lane: LaneId, first_index: LogIndex) -> bool {
-        self.record_message(source);
-        self.lanes.get(&lane).is_some_and(|it| first_index > it.buffer.get_committed().index.next())
-    }
-
-    /// Moves `lane` to its next source, if it reads from `source`.
-    pub fn reject_source(&mut self, source: Endpoint, lane: LaneId) {
-        if let Some(feed) = self.lanes.get_mut(&lane).filter(|it| it.get_source() == source) {
-            feed.leave_trimmed_source(self.detector_clock.get_time(), &mut self.sources);
-        }
+        self.handle_heartbeat(source);
+        let Some(feed) = self.lanes.get_mut(&lane) else { return false };
+        self.next_assignment = self.detector_clock.get_time();
+        feed.handle_trim(self.next_assignment, source, first_index);
+        first_index > feed.buffer.get_committed().index.next()
     }
 
     /// Records that `frontier` is committed, if `lane` is open.
@@ -220,64 +214,33 @@ impl FeedSet {
         lanes.map(|(&lane, feed)| feed.consume_through(get_round(lane), &mut self.sources)).sum()
     }
 
-    /// Replaces failed sources and sends the requests that are due. While `is_consumer_behind`, a lag
-    /// is not held against any source.
-    pub fn poll_sources(&mut self, now: Timestamp, is_consumer_behind: bool, outbox: &mut Outbox) {
-        self.detector_clock.advance_to(now, self.round_duration);
-        let time = self.detector_clock.get_time();
-        if time >= self.next_timer_poll {
-            self.next_timer_poll = time + self.timer_interval;
-            self.replace_silent_sources(self.estimate_shared_lag(|_| true));
-            // One slow source makes all other lanes lag too, once they have used their credit.
-            let shared_lag = self.estimate_shared_lag(|feed| !feed.is_credit_limited());
-            for feed in self.lanes.values_mut() {
-                feed.poll_timers(time, is_consumer_behind, shared_lag, &mut self.sources);
-            }
-        }
-        for (&endpoint, source) in &mut self.sources.by_endpoint {
-            if source.needs_request(now, time) {
-                let cursors: Vec<_> =
-                    self.lanes.values_mut().filter_map(|it| it.build_cursor(endpoint)).collect();
-                source.record_request(now, time, !cursors.is_empty());
-                let request = NodeMessage::FeedRequest { stream_id: self.stream_id, cursors };
-                outbox.send_message(endpoint, request);
-            }
-        }
-    }
-
-    fn record_message(&mut self, source: Endpoint) -> DetectorTime {
-        let time = self.detector_clock.get_time();
-        self.sources.by_endpoint.entry(source).and_modify(|source| source.record_message(time));
-        time
-    }
-
-    fn estimate_shared_lag(&self, is_included: fn(&&LaneFeed) -> bool) -> Duration {
-        let time = self.detector_clock.get_time();
-        let feeds =
-            self.lanes.values().filter(is_included).filter(|it| !it.estimate_lag().is_zero());
-        let lags = feeds.map(|feed| {
-            let source = feed.get_source();
-            let silence = self.sources.by_endpoint[&source].measure_silence(time);
-            LaneLag { source, lag: feed.estimate_lag(), silence }
-        });
-        compute_shared_lag(lags.collect())
-    }
-
-    fn replace_silent_sources(&mut self, shared_lag: Duration) {
+    /// Assigns ranges to sources and sends the requests that are due.
+    pub fn poll_sources(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        self.detector_clock.advance_to(now, self.sources.round_duration);
         let (stream_id, time) = (self.stream_id, self.detector_clock.get_time());
-        let mut silent_sources = Vec::new();
-        for (&endpoint, source) in &mut self.sources.by_endpoint {
-            if source.poll_failure(time, shared_lag) {
-                silent_sources.push(endpoint);
-                if self.lanes.values().any(|feed| feed.get_source() == endpoint) {
-                    source.record_timeout(time);
-                    tracing::info!(stream_id, source = %endpoint.node, "source timed out");
-                }
+        for (endpoint, source) in &mut self.sources.by_endpoint {
+            if source.poll_silence(time) {
+                tracing::info!(stream_id, source = %endpoint.node, "source timed out");
+                self.next_assignment = time;
             }
         }
-        for feed in self.lanes.values_mut() {
-            if silent_sources.contains(&feed.get_source()) {
-                feed.handle_timeout(time, &mut self.sources);
+        if time >= self.next_assignment {
+            self.next_assignment = time + self.sources.round_duration / 2;
+            self.sources.by_endpoint.values_mut().for_each(|source| {
+                (source.has_backlog, source.backlog_wait) = (false, Duration::ZERO)
+            });
+            self.lanes.values_mut().for_each(|feed| feed.measure_ranges(time, &mut self.sources));
+            self.lanes.values_mut().for_each(|feed| feed.assign_ranges(time, &mut self.sources));
+        }
+        let is_history = matches!(self.kind, StreamKind::History);
+        for (&endpoint, source) in &mut self.sources.by_endpoint {
+            if source.needs_request(now) {
+                let feeds = self.lanes.values_mut();
+                let cursors = Vec::from_iter(
+                    feeds.filter_map(|feed| feed.build_cursor(endpoint, is_history)),
+                );
+                source.record_request(now, time, !cursors.is_empty());
+                outbox.send_message(endpoint, NodeMessage::FeedRequest { stream_id, cursors });
             }
         }
     }

@@ -92,55 +92,47 @@ impl LaneBuffer {
         self.pending_frontiers.back().copied().unwrap_or(self.committed)
     }
 
-    /// Returns a committed ID that is at least halfway from `get_committed()` to `get_frontier()`.
-    pub fn find_middle_frontier(&self) -> EntryId {
-        let middle = self.committed.index.0.midpoint(self.get_frontier().index.0 + 1);
-        self.pending_frontiers
-            .iter()
-            .copied()
-            .find(|id| id.index.0 >= middle)
-            .unwrap_or(self.committed)
-    }
-
     /// Returns the size of the committed entries that wait for the consumer or for other lanes.
     pub fn get_unconsumed_bytes(&self) -> usize {
         self.unconsumed_bytes
     }
 
-    /// Returns the size of all entries that count against the credit.
-    pub fn get_held_bytes(&self) -> usize {
-        self.unconsumed_bytes + self.tail_bytes
+    pub fn get_unconsumed_count(&self) -> u64 {
+        self.unconsumed.len() as u64
     }
 
-    /// Replaces the uncommitted entries from `entry.index` on. Ignores a committed index.
+    /// Returns the size of the entries that count against the credit of a range that has reached
+    /// `last_index`. What follows in it replaces or repeats the rest of the tail.
+    pub fn count_held_bytes(&self, last_index: LogIndex) -> usize {
+        let later_entries = self.tail.iter().rev().take_while(|(id, _)| id.index > last_index);
+        let later_bytes: usize = later_entries.map(|(_, entry)| entry.estimate_bytes()).sum();
+        self.unconsumed_bytes + self.tail_bytes - later_bytes
+    }
+
+    /// Replaces the uncommitted entries from `entry.index` on. Returns false, and changes nothing, if
+    /// that index is committed or `entry` is already held.
     pub fn insert_entry(
         &mut self,
         entry: Entry,
         sink: &mut impl EntrySink,
-    ) -> Result<(), FeedError> {
-        if entry.index <= self.committed.index {
-            return Ok(());
+    ) -> Result<bool, FeedError> {
+        let (id, previous) = (entry.compute_id(), entry.get_previous_id());
+        if id.index <= self.committed.index || self.holds_id(id) {
+            return Ok(false);
         }
-        let previous = entry.get_previous_id();
         if !self.holds_id(previous) {
-            return Err(FeedError::BrokenChain(entry.index));
+            return Err(FeedError::BrokenChain(id.index));
         }
         if entry.lane != self.lane || !entry.has_valid_content() {
-            return Err(FeedError::InvalidContent(entry.index));
+            return Err(FeedError::InvalidContent(id.index));
         }
-        self.truncate_tail(previous.index);
+        while let Some((_, replaced)) = self.tail.pop_back_if(|(held, _)| held.index >= id.index) {
+            self.tail_bytes -= replaced.estimate_bytes();
+        }
         self.tail_bytes += entry.estimate_bytes();
-        let id = entry.compute_id();
         sink.accept_entry(id, &entry);
         self.tail.push_back((id, entry));
-        Ok(())
-    }
-
-    /// Discards the uncommitted entries after `last_index`.
-    pub fn truncate_tail(&mut self, last_index: LogIndex) {
-        while let Some((_, entry)) = self.tail.pop_back_if(|(id, _)| id.index > last_index) {
-            self.tail_bytes -= entry.estimate_bytes();
-        }
+        Ok(true)
     }
 
     /// Records that `frontier` is committed, and commits through it now or when it arrives.

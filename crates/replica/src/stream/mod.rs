@@ -5,12 +5,13 @@
 //!   never pass over a slot.
 //! - A lane holds at most its credit plus one entry.
 
+mod credit;
 mod decompression;
 mod feed_set;
-mod lag_detector;
 mod lane_buffer;
 mod lane_feed;
-mod shared_lag;
+mod range;
+mod route;
 mod source;
 mod trim_reports;
 
@@ -25,6 +26,7 @@ use lanecast_protocol::{
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
 pub(crate) use lane_buffer::EntrySink;
 use lane_buffer::LaneBuffer;
+pub(crate) use range::LIVE_ENTRY_COUNT;
 use trim_reports::TrimReports;
 
 /// Holds committed batches, each with the chain hash of its entry.
@@ -188,9 +190,9 @@ impl OrderedStream {
         self.feeds.consume_through(|_| end.round)
     }
 
-    /// Replaces failed sources and sends the requests that are due.
+    /// Assigns ranges to sources and sends the requests that are due.
     pub fn poll_sources(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        self.feeds.poll_sources(now, !self.ready.is_empty(), outbox);
+        self.feeds.poll_sources(now, outbox);
     }
 
     /// Ends all subscriptions without waiting for their leases to expire.

@@ -27,11 +27,8 @@ impl OrderedStream {
         lane: LaneId,
         first_index: LogIndex,
     ) {
-        if !self.feeds.handle_trim(source, lane, first_index) {
+        if !self.feeds.handle_trim(source, lane, first_index) || is_forwarder(source) {
             return;
-        }
-        if is_forwarder(source) {
-            return self.feeds.reject_source(source, lane);
         }
         let committed_index = self.feeds.get_committed(lane).index;
         let create_reports =
@@ -40,9 +37,7 @@ impl OrderedStream {
         if reports.committed_index != committed_index {
             *reports = create_reports();
         }
-        if reports.first_indexes.insert(source.node, first_index).is_none() {
-            self.feeds.reject_source(source, lane);
-        }
+        reports.first_indexes.insert(source.node, first_index);
     }
 
     /// Returns each lane in which no reachable member has the entries that this stream needs next,

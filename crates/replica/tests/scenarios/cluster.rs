@@ -301,6 +301,8 @@ impl Cluster {
         let Cluster { config, replica_index, counter, disk, now_ms, .. } = self;
         (self.replica, self.store) = create_replica(config, *replica_index, counter, disk, *now_ms);
         self.host.applied_count = self.replica.build_status().applied.position.0 as usize;
+        // The scripted sources have no leases, which would end the earlier stream's cursors.
+        self.in_flight.retain(|_, delivery| matches!(delivery, Delivery::ToReplica(..)));
         self.sources.iter_mut().for_each(ScriptedSource::clear_cursors);
     }
 
@@ -443,8 +445,7 @@ impl Cluster {
         for index in 0..self.sources.len() {
             if !self.sources[index].is_paused {
                 let source = Endpoint { node: NodeId(index as u16), role: Role::Lane };
-                for feed in self.sources[index].poll_feeds() {
-                    let message = NodeMessage::Feed(feed);
+                for message in self.sources[index].poll_messages(self.now_ms) {
                     self.transmit(index, || Delivery::ToReplica(source, message.clone()));
                 }
             }

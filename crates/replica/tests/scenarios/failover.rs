@@ -64,19 +64,24 @@ fn source_that_answers_but_lags_is_left_until_it_is_current() {
     }
 }
 
+/// The lanes try the next source from time to time.
 #[test]
-fn lag_that_all_sources_share_causes_no_failover() {
+fn lag_that_all_sources_share_rarely_moves_a_lane_and_costs_few_bytes() {
     let mut cluster = Cluster::new(3, 0);
     cluster.spread_lanes_over_sources();
     cluster.run_rounds(100);
-    for lag_entry_count in 1..300 {
+    let mut moved_count = 0;
+    for lag_entry_count in 1..1200 {
         cluster.sources.iter_mut().for_each(|source| source.lag_entry_count = lag_entry_count);
         cluster.run_rounds(3);
+        moved_count += usize::from(cluster.count_feeds() != [1, 1, 1]);
     }
-    assert!(cluster.sources.iter().all(|source| source.epoch_count == 1));
+    let counters = cluster.replica.build_status().feeds;
+    assert!(counters.duplicate_bytes < counters.received_bytes / 16, "{counters:?}");
+    assert!(moved_count < 1200 / 4, "moved_count={moved_count}");
 
     cluster.sources[NEAR].is_paused = true;
-    cluster.run_rounds(20);
+    cluster.run_rounds(120);
     assert_eq!(cluster.count_feeds()[MIDDLE..].iter().sum::<usize>(), 3);
 }
 
@@ -138,7 +143,7 @@ fn slow_source_of_a_replay_is_left_although_all_lanes_wait_for_it() {
         cluster.is_idle = true;
         cluster.run_rounds(1);
     }
-    assert_eq!(cluster.sources[NEAR].count_feeds(), 0);
+    assert!(cluster.get_head().0 - cluster.get_applied().0 < 100);
 }
 
 #[test]

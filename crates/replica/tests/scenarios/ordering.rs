@@ -2,7 +2,7 @@
 
 use lanecast_protocol::*;
 
-use crate::cluster::{Cluster, NEAR};
+use crate::cluster::{Cluster, MIDDLE, NEAR};
 
 #[test]
 fn uncommitted_tail_is_not_applied_and_is_replaced_in_the_same_epoch() {
@@ -56,8 +56,8 @@ fn entry_with_altered_content_is_not_applied() {
     cluster.sources[NEAR].write_entry(altered);
 
     cluster.wait_until_applied(100);
-    // The first epoch, one immediate retry, then one per half failure timeout until the failover.
-    assert_eq!(cluster.sources[NEAR].epoch_count, 4);
+    // The damaged copy is not requested again, and the lane returns once it is past that entry.
+    assert_eq!((cluster.sources[NEAR].epoch_count, cluster.sources[MIDDLE].epoch_count), (2, 1));
 }
 
 #[test]
@@ -82,14 +82,18 @@ fn unreliable_networks_and_a_replay_give_the_same_chain() {
         cluster.wait_until_applied(30_000);
         cluster
     };
+    let build_status = |cluster: &Cluster| ReplicaStatus {
+        feeds: Box::default(),
+        ..cluster.replica.build_status()
+    };
     let mut reference = run_cluster(0);
-    let expected = reference.replica.build_status();
+    let expected = build_status(&reference);
     for seed in 1..60 {
-        assert_eq!(run_cluster(seed).replica.build_status(), expected, "seed={seed}");
+        assert_eq!(build_status(&run_cluster(seed)), expected, "seed={seed}");
     }
     reference.restart_replica();
     reference.wait_until_applied(100);
-    assert_eq!(reference.replica.build_status(), expected);
+    assert_eq!(build_status(&reference), expected);
 }
 
 #[test]

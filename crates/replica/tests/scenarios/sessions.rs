@@ -185,7 +185,11 @@ fn power_loss_at_any_write_changes_no_state_position_or_result() {
         cluster.advance_time(200);
         assert_complete_tail(&mut cluster, session, ClientId::OPERATOR, 0);
         // Snapshot progress is local to a replica, and is not a function of the order.
-        let status = ReplicaStatus { snapshots: Box::default(), ..cluster.replica.build_status() };
+        let status = ReplicaStatus {
+            snapshots: Box::default(),
+            feeds: Box::default(),
+            ..cluster.replica.build_status()
+        };
         (status, cluster.crash_count)
     };
     for (interval_round_count, write_count_min) in [(1000, 4), (200, 40)] {

@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanecast_protocol::{Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex};
+use lanecast_protocol::{Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex, NodeMessage};
+
+const HEARTBEAT_INTERVAL_MS: u64 = 16;
 
 struct Cursor {
-    /// The last request, with `next_index` and `received_bytes` advanced by what was sent.
+    /// The last request, with `received_bytes` advanced by what was sent.
     state: FeedCursor,
+    next_index: LogIndex,
     is_reply_due: bool,
 }
 
@@ -14,6 +17,8 @@ pub struct ScriptedSource {
     logs: Vec<Vec<Entry>>,
     commit_counts: Vec<usize>,
     cursors: BTreeMap<(u64, LaneId), Cursor>,
+    /// When each stream that has cursors or an unanswered request gets a heartbeat.
+    heartbeat_times_ms: BTreeMap<u64, u64>,
     /// A paused source neither receives nor sends.
     pub is_paused: bool,
     /// The number of each lane's latest entries that this source does not have yet.
@@ -33,6 +38,7 @@ impl ScriptedSource {
             logs: vec![Vec::new(); lane_count],
             commit_counts: vec![0; lane_count],
             cursors: BTreeMap::new(),
+            heartbeat_times_ms: BTreeMap::new(),
             is_paused: false,
             lag_entry_count: 0,
             entry_rate: 16,
@@ -42,16 +48,15 @@ impl ScriptedSource {
         }
     }
 
-    /// Returns the number of cursors that stream a lane, which excludes probes.
     pub fn count_feeds(&self) -> usize {
-        self.cursors.values().filter(|cursor| cursor.state.credit_end_bytes != 1).count()
+        self.cursors.len()
     }
 
     /// Replaces the entries from `entry.index` on, and rewinds the cursors.
     pub fn write_entry(&mut self, entry: Entry) {
         for cursor in self.cursors.values_mut().filter(|cursor| cursor.state.lane == entry.lane) {
             if entry.index.0 <= self.logs[entry.lane.to_index()].len() as u64 {
-                cursor.state.next_index = cursor.state.next_index.min(entry.index);
+                cursor.next_index = cursor.next_index.min(entry.index);
             }
         }
         let log = &mut self.logs[entry.lane.to_index()];
@@ -77,33 +82,37 @@ impl ScriptedSource {
         self.cursors.retain(|&(cursor_stream_id, lane), _| {
             cursor_stream_id != stream_id || requests.iter().any(|request| request.lane == lane)
         });
+        self.heartbeat_times_ms.insert(stream_id, 0);
         for &state in requests {
             match self.cursors.get_mut(&(stream_id, state.lane)) {
                 Some(cursor) if cursor.state.epoch > state.epoch => {}
                 Some(cursor) if cursor.state.epoch == state.epoch => {
                     cursor.state.credit_end_bytes = state.credit_end_bytes;
+                    cursor.state.last_index = state.last_index;
                     cursor.is_reply_due = true;
                 }
                 _ => {
                     self.epoch_count += 1;
-                    let cursor = Cursor { state, is_reply_due: true };
+                    let next_index = state.committed.index.next();
+                    let cursor = Cursor { state, next_index, is_reply_due: true };
                     self.cursors.insert((stream_id, state.lane), cursor);
                 }
             }
         }
     }
 
-    pub fn poll_feeds(&mut self) -> Vec<FeedEntries> {
-        let mut feeds = Vec::new();
-        for (&(stream_id, lane), Cursor { state, is_reply_due }) in &mut self.cursors {
+    pub fn poll_messages(&mut self, now_ms: u64) -> Vec<NodeMessage> {
+        let mut messages = Vec::new();
+        for (&(stream_id, lane), Cursor { state, next_index, is_reply_due }) in &mut self.cursors {
             let log = &self.logs[lane.to_index()];
             let (sent_bytes, mut entries) = (state.received_bytes, Vec::new());
             while entries.len() < self.entry_rate
                 && state.received_bytes < state.credit_end_bytes
-                && let Some(entry) = log.get(state.next_index.0 as usize - 1)
+                && *next_index <= state.last_index
+                && let Some(entry) = log.get(next_index.0 as usize - 1)
             {
                 state.received_bytes += entry.estimate_bytes() as u64;
-                state.next_index = LogIndex::next(entry.index);
+                *next_index = entry.index.next();
                 self.sent_bytes += entry.estimate_bytes();
                 if entry.index.0 as usize > self.commit_counts[lane.to_index()] {
                     self.uncommitted_stream_ids.insert(stream_id);
@@ -111,13 +120,22 @@ impl ScriptedSource {
                 entries.push(entry.clone());
             }
             if std::mem::take(is_reply_due) || !entries.is_empty() {
-                let count =
-                    self.commit_counts[lane.to_index()].min(state.next_index.0 as usize - 1);
+                let count = self.commit_counts[lane.to_index()].min(next_index.0 as usize - 1);
                 let commit = log[..count].last().map_or(EntryId::default(), Entry::compute_id);
-                let epoch = state.epoch;
-                feeds.push(FeedEntries { stream_id, lane, epoch, sent_bytes, commit, entries });
+                let (epoch, is_final) = (state.epoch, state.credit_end_bytes == 0);
+                let feed =
+                    FeedEntries { stream_id, lane, epoch, sent_bytes, commit, is_final, entries };
+                messages.push(NodeMessage::Feed(feed));
+                self.heartbeat_times_ms.insert(stream_id, now_ms + HEARTBEAT_INTERVAL_MS);
             }
         }
-        feeds
+        self.heartbeat_times_ms.retain(|&stream_id, time_ms| {
+            if now_ms >= *time_ms {
+                *time_ms = now_ms + HEARTBEAT_INTERVAL_MS;
+                messages.push(NodeMessage::FeedHeartbeat { stream_id });
+            }
+            self.cursors.keys().any(|&(cursor_stream_id, _)| cursor_stream_id == stream_id)
+        });
+        messages
     }
 }

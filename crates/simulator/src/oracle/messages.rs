@@ -2,7 +2,8 @@
 
 use hashbrown::{HashMap, HashSet};
 use lanecast_protocol::{
-    ConsensusMessage, LaneId, NodeId, NodeMessage, Role, Summary, Term, Timestamp, Verdict,
+    ConsensusMessage, FeedPriority, LaneId, NodeId, NodeMessage, Role, Summary, Term, Timestamp,
+    Verdict,
 };
 
 use super::Oracle;
@@ -34,10 +35,10 @@ impl Oracle {
                 for cursor in cursors {
                     self.observe_commit(cursor.lane, cursor.committed);
                     self.observe_commit(cursor.lane, cursor.frontier);
+                    let is_bypass = cursor.priority == FeedPriority::Fallback
+                        && envelope.destination.role == Role::Lane;
+                    self.coverage.record_if(RareState::ForwarderBypassed, is_bypass);
                 }
-            }
-            NodeMessage::FeedDelayed { .. } => {
-                self.coverage.record_if(RareState::ForwarderDelayed, true)
             }
             NodeMessage::Consensus { lane, message, .. } => {
                 self.observe_election(*lane, source, message);

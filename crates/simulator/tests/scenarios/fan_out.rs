@@ -1,6 +1,6 @@
 //! Fan-out trees over replicas and over relays: failures of their nodes, joins and leaves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{Endpoint, Entry, LaneId, NodeId, NodeMessage, Role};
@@ -35,7 +35,7 @@ fn start_cluster(role: Role) -> Cluster {
     cluster
 }
 
-/// Runs for half a second, and returns the edges that carried more than probes.
+/// Runs for half a second, and returns the edges that carried more than one message of a range.
 fn sample_edges(cluster: &mut Cluster) -> BTreeSet<Edge> {
     let records = record_messages(cluster, |envelope| match &envelope.message {
         NodeMessage::Feed(feed) if !feed.entries.is_empty() && feed.sent_bytes > 0 => {
@@ -49,23 +49,6 @@ fn sample_edges(cluster: &mut Cluster) -> BTreeSet<Edge> {
 
 fn count_member_edges(edges: &BTreeSet<Edge>) -> usize {
     edges.iter().filter(|edge| edge.0.role == Role::Lane).count()
-}
-
-/// Runs for `duration`. Returns the longest time in which one of `replicas` applied nothing.
-fn measure_gap(cluster: &mut Cluster, replicas: &[NodeId], duration: Duration) -> Duration {
-    let (start, mut gap) = (cluster.get_time(), Duration::ZERO);
-    let mut changes =
-        Vec::from_iter(replicas.iter().map(|&it| (cluster.get_applied_position(it), start)));
-    while cluster.get_time() < start + duration {
-        cluster.run_for(Duration::from_millis(1));
-        for (&replica, change) in replicas.iter().zip(&mut changes) {
-            gap = gap.max(cluster.get_time() - change.1);
-            if cluster.get_applied_position(replica) > change.0 {
-                *change = (cluster.get_applied_position(replica), cluster.get_time());
-            }
-        }
-    }
-    gap
 }
 
 /// Panics unless `replicas` apply the present order as soon as the marks of any region can arrive.
@@ -142,34 +125,42 @@ fn forwarder_that_receives_late_is_left() {
     });
 }
 
+/// The first two children of a root have no other forwarder to ask.
 #[test]
-fn only_roots_change_their_source_when_a_member_dies_or_is_slow() {
+fn only_roots_and_two_of_their_children_ask_the_members_when_one_dies_or_is_slow() {
     for role in [Role::Replica, Role::Relay] {
         for inject_fault in [Cluster::cut_power, delay_output] {
             let mut cluster = start_cluster(role);
-            let healthy_edges = sample_edges(&mut cluster);
-            let requests = record_messages(&mut cluster, |envelope| {
-                let NodeMessage::FeedRequest { cursors, .. } = &envelope.message else {
-                    return None;
-                };
-                let edges = cursors
-                    .iter()
-                    .filter(|it| it.credit_end_bytes > 1)
-                    .map(|it| (envelope.destination, envelope.source, it.lane));
-                Some(Vec::from_iter(edges))
+            let mut healthy_edges = sample_edges(&mut cluster);
+            let requests = record_messages(&mut cluster, |envelope| match &envelope.message {
+                NodeMessage::FeedRequest { cursors, .. }
+                    if envelope.destination.role == Role::Lane =>
+                {
+                    Some(Vec::from_iter(
+                        cursors.iter().map(|cursor| (cursor.lane, envelope.source)),
+                    ))
+                }
+                _ => None,
             });
             let member = cluster.list_nodes_with_role(Role::Lane)[2];
             inject_fault(&mut cluster, member);
             cluster.run_for(3 * SECOND);
-            let edges = sample_edges(&mut cluster);
+            let mut edges = sample_edges(&mut cluster);
+            // The roots try the slow member again from time to time.
+            edges.retain(|edge| edge.0.node != member);
             assert_eq!(count_member_edges(&edges), 3 * LANE_COUNT);
-            assert!(edges.iter().all(|edge| edge.0.node != member));
-            for edge @ (_, consumer, lane) in requests.take().concat() {
-                let is_root = healthy_edges
-                    .iter()
-                    .any(|it| (it.0.role, it.1, it.2) == (Role::Lane, consumer, lane));
-                assert!(is_root || healthy_edges.contains(&edge), "role={role} {edge:?}");
+            edges.retain(|edge| edge.0.role != Role::Lane);
+            healthy_edges.retain(|edge| edge.0.role != Role::Lane);
+            assert_eq!(edges, healthy_edges);
+            let mut consumer_counts = BTreeMap::<_, usize>::new();
+            for (lane, consumer) in BTreeSet::from_iter(requests.take().concat()) {
+                let region = cluster.get_config().get_region_index(consumer.node);
+                *consumer_counts.entry((lane, region)).or_default() += 1;
             }
+            assert!(
+                consumer_counts.values().all(|&count| count <= 3),
+                "role={role} {consumer_counts:?}"
+            );
             assert_recovery(&mut cluster);
         }
     }
@@ -229,7 +220,7 @@ fn latency_settles_while_the_only_relay_of_a_region_is_down() {
 #[test]
 fn stopped_replica_holds_no_memory_in_its_relay_and_catches_up_from_a_member() {
     let mut topology = Topology { relay_count: 3, ..Topology::default() };
-    (topology.replica_count, topology.settings.log_cache_mib) = (4, 4);
+    (topology.replica_count, topology.settings.log_cache_mib) = (4, 1);
     let mut cluster = Cluster::start(topology, 1);
     let [replica, relay] =
         [Role::Replica, Role::Relay].map(|it| cluster.list_nodes_with_role(it)[0]);
@@ -247,7 +238,7 @@ fn stopped_replica_holds_no_memory_in_its_relay_and_catches_up_from_a_member() {
     assert_eq!(sent_entries.take(), []);
     let status = cluster.find_forwarder(relay).unwrap().build_status();
     assert_eq!(status.consumer_count, 1);
-    assert!((900_000..=1 << 20).contains(&status.cached_bytes), "{status:?}");
+    assert!((1_900_000..=2 << 20).contains(&status.cached_bytes), "{status:?}");
 
     cluster.resume_node(replica);
     cluster.run_for(3 * SECOND);
@@ -305,7 +296,7 @@ fn replica_behind_all_caches_waits_for_a_silent_member() {
     let replica = cluster.list_nodes_with_role(Role::Replica)[0];
     cluster.pause_node(replica);
     cluster.start_load(Load { memo_bytes_max: 8000, ..Load::default() });
-    cluster.run_for(3 * SECOND);
+    cluster.run_for(9 * SECOND);
     cluster.stop_load();
     for member in cluster.list_nodes_with_role(Role::Lane) {
         cluster.set_link(member, replica, LinkState::Down);

@@ -211,3 +211,24 @@ pub fn assert_positions_are_stable(cluster: &mut Cluster) {
         assert!(status.is_none() || status == expected, "status={status:?} for {call:?}");
     }
 }
+
+/// Runs for `duration`. Returns the longest time in which one of `replicas` applied nothing.
+pub fn measure_gap(cluster: &mut Cluster, replicas: &[NodeId], duration: Duration) -> Duration {
+    let (start, mut gap) = (cluster.get_time(), Duration::ZERO);
+    let mut changes =
+        Vec::from_iter(replicas.iter().map(|&node| (cluster.get_applied_position(node), start)));
+    while cluster.get_time() < start + duration {
+        cluster.run_for(Duration::from_millis(1));
+        for (&replica, change) in replicas.iter().zip(&mut changes) {
+            gap = gap.max(cluster.get_time() - change.1);
+            if cluster.get_applied_position(replica) > change.0 {
+                *change = (cluster.get_applied_position(replica), cluster.get_time());
+            }
+        }
+    }
+    gap
+}
+
+pub fn count_entry_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(Entry::estimate_bytes).sum()
+}

@@ -1,0 +1,58 @@
+//! Connects the node's feed server to its logs and its disk.
+
+use lanecast_merge::{FeedRead, StreamKey};
+use lanecast_protocol::{Entry, FeedCursor, LaneId, Round, Timestamp};
+
+use super::LaneHost;
+use crate::effects::{Consumer, DiskRead, Effects};
+
+impl LaneHost {
+    pub(super) fn handle_feed_request(
+        &mut self,
+        now: Timestamp,
+        stream: StreamKey,
+        mut cursors: Vec<FeedCursor>,
+        effects: &mut Effects,
+    ) {
+        cursors.retain(|cursor| self.find_lane_index(cursor.lane).is_some());
+        self.feeds.handle_request(now, stream, &cursors, &mut effects.outbox);
+    }
+
+    /// Lowers the rate of backlogs while the order is late. Call it once per tick.
+    pub(super) fn adapt_feed_rate(&mut self, now: Timestamp, ended_round: Round) {
+        let lag_count = ended_round.0.saturating_sub(self.shared.order.get_end().round.0);
+        let tolerance_count = 2 * self.shared.ticks.get_round_count();
+        self.feeds.adapt_rate(self.order_lag.record_lag(now, lag_count, tolerance_count));
+    }
+
+    /// Call it last in a poll, so that appends and marks are written before any feed.
+    pub(super) fn poll_feeds(&mut self, now: Timestamp, effects: &mut Effects) {
+        let get_log = |lane: LaneId| {
+            let index = self.lane_indexes[lane.to_index()].expect("a cursor is of a hosted lane");
+            self.lanes[index].get_member().get_log()
+        };
+        self.feeds.poll(now, get_log, &mut effects.outbox);
+        for FeedRead { stream, lane, first_index, last_index, bytes_max } in self.feeds.take_reads()
+        {
+            let log = get_log(lane);
+            let last_index = last_index.min(log.get_commit_index()).min(log.get_synced_index());
+            let (consumer, queue_index) = (Consumer::Feed(stream), None);
+            let read = DiskRead { lane, first_index, last_index, bytes_max, consumer, queue_index };
+            effects.disk_reads.push(read);
+        }
+    }
+
+    pub(super) fn finish_feed_read(
+        &mut self,
+        now: Timestamp,
+        stream: StreamKey,
+        DiskRead { lane, first_index, last_index, bytes_max, .. }: DiskRead,
+        entries: Vec<Entry>,
+        effects: &mut Effects,
+    ) {
+        let index = self.find_lane_index(lane).expect("the read is of a hosted lane");
+        let log = self.lanes[index].get_member().get_log();
+        let read = FeedRead { stream, lane, first_index, last_index, bytes_max };
+        self.feeds.handle_read(now, read, entries, log, &mut effects.outbox);
+    }
+}

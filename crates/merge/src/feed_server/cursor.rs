@@ -1,0 +1,84 @@
+//! One consumer's position and credit in one lane.
+
+use lanecast_protocol::{
+    Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex, NodeMessage, Round, Timestamp,
+};
+
+use super::FeedLog;
+
+/// Entries are added to one message until they reach this size.
+const MESSAGE_ENTRY_BYTES: usize = 256 << 10;
+
+pub(super) struct Cursor {
+    pub lane: LaneId,
+    pub epoch: u32,
+    pub next_index: LogIndex,
+    pub last_index: LogIndex,
+    /// The consumer has committed the entries below this one, so no rewind goes further.
+    pub rewind_index_min: LogIndex,
+    /// The round of the last entry sent.
+    pub round: Round,
+    sent_bytes: u64,
+    pub credit_end_bytes: u64,
+    /// The last entry sent that was committed at the time.
+    sent_commit: EntryId,
+    pub sent_at: Timestamp,
+    pub is_reply_due: bool,
+    pub is_waiting_for_disk: bool,
+}
+
+impl Cursor {
+    pub fn new(now: Timestamp, request: &FeedCursor) -> Cursor {
+        Cursor {
+            lane: request.lane,
+            epoch: request.epoch,
+            next_index: request.committed.index.next(),
+            last_index: request.last_index,
+            rewind_index_min: request.committed.index.next(),
+            round: Round(0),
+            sent_bytes: request.received_bytes,
+            credit_end_bytes: request.credit_end_bytes,
+            sent_commit: EntryId::default(),
+            sent_at: now,
+            is_reply_due: true,
+            is_waiting_for_disk: false,
+        }
+    }
+
+    /// Returns whether `log` has the next entry and the consumer has credit for it.
+    pub fn is_ready(&self, log: &impl FeedLog) -> bool {
+        (log.get_first_index()..=log.get_last_index().min(self.last_index))
+            .contains(&self.next_index)
+            && self.sent_bytes < self.credit_end_bytes
+            && !self.is_waiting_for_disk
+    }
+
+    /// Returns the size limit of the next message. Requires `is_ready`.
+    pub fn get_message_limit(&self) -> usize {
+        MESSAGE_ENTRY_BYTES.min((self.credit_end_bytes - self.sent_bytes) as usize)
+    }
+
+    /// Advances past `entries`, which start at `next_index`. Returns their message and their size.
+    pub fn build_message(
+        &mut self,
+        now: Timestamp,
+        stream_id: u64,
+        entries: Vec<Entry>,
+        log: &impl FeedLog,
+    ) -> (NodeMessage, usize) {
+        let (sent_bytes, byte_count) =
+            (self.sent_bytes, entries.iter().map(Entry::estimate_bytes).sum());
+        self.sent_bytes += byte_count as u64;
+        self.next_index.0 += entries.len() as u64;
+        self.round = entries.last().map_or(self.round, |last| last.round);
+        (self.sent_at, self.is_reply_due) = (now, false);
+        // An entry that has left the memory is committed.
+        let commit = log.find_committed_id(LogIndex(self.next_index.0 - 1));
+        self.sent_commit =
+            commit.or_else(|| entries.last().map(Entry::compute_id)).unwrap_or(self.sent_commit);
+        let (lane, epoch, commit) = (self.lane, self.epoch, self.sent_commit);
+        let is_final = self.credit_end_bytes == 0;
+        let feed = FeedEntries { stream_id, lane, epoch, sent_bytes, commit, is_final, entries };
+        (NodeMessage::Feed(feed), byte_count)
+    }
+}

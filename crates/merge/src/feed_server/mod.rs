@@ -1,0 +1,409 @@
+//! The sending side of all feeds of a member or a forwarder; see `docs/fan-out.md`.
+//!
+//! Invariants:
+//! - A consumer is only cursors with credit over the sender's logs, so it holds no memory here.
+//! - Every entry is paid from one [`SendBudget`]: live entries first, and backlogs from the rest.
+//! - A consumer that follows the head hears from this server at least once per heartbeat interval.
+
+mod budget;
+mod cursor;
+mod release;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ClusterConfig, DIRECT_REPLICA_COUNT_MAX, Endpoint, Entry, EntryId, FeedCursor, FeedPriority,
+    LaneId, LogIndex, NodeMessage, Outbox, Role, Round, SUBSCRIPTION_LEASE, SUBSCRIPTION_RENEWAL,
+    Timestamp,
+};
+
+use budget::SendBudget;
+use cursor::Cursor;
+use release::{ReleaseSchedule, ReleasedLane};
+
+/// The copies of each new entry that a member's budget has for all consumers that are not roots. Two
+/// forwarders replace a root that has failed.
+const FALLBACK_COPY_COUNT_MAX: usize = 2;
+/// While both wait, other consumers get one of this many backlog messages, and roots the rest.
+const BACKLOG_TURN_COUNT: usize = 4;
+/// No backlog is served while this many disk reads are outstanding.
+const READ_COUNT_MAX: usize = 16;
+
+/// A consumer and one of its stream IDs.
+pub type StreamKey = (Endpoint, u64);
+
+/// The entries of one lane that a source can send.
+pub trait FeedLog {
+    fn get_first_index(&self) -> LogIndex;
+
+    fn get_last_index(&self) -> LogIndex;
+
+    fn get_last_round(&self) -> Round;
+
+    /// Returns whether a consumer that needs `index` next is catching up.
+    fn is_backlog(&self, index: LogIndex) -> bool;
+
+    /// Returns the size of the entries after `index` that are in memory.
+    fn count_bytes_after(&self, index: LogIndex) -> usize;
+
+    /// Returns the last committed entry at or below `index`, unless it is not in memory.
+    fn find_committed_id(&self, index: LogIndex) -> Option<EntryId>;
+
+    /// Iterates over the entries from `first_index` on, unless that one is not in memory.
+    fn iter_cached_entries(&self, first_index: LogIndex) -> Option<impl Iterator<Item = &Entry>>;
+}
+
+/// Entries that the caller reads from disk, and passes to [`FeedServer::handle_read`].
+#[derive(Clone, Copy, Debug)]
+pub struct FeedRead {
+    pub stream: StreamKey,
+    pub lane: LaneId,
+    pub first_index: LogIndex,
+    pub last_index: LogIndex,
+    pub bytes_max: usize,
+}
+
+struct Stream {
+    priority: FeedPriority,
+    cursors: Vec<Cursor>,
+    lease_end: Timestamp,
+    sent_at: Timestamp,
+    /// Whether a request or a disk read has arrived since the last poll.
+    has_changed: bool,
+    is_in_backlog_queue: bool,
+}
+
+/// Pays for entries and sends them.
+struct EntrySender {
+    budget: SendBudget,
+    new_reads: Vec<FeedRead>,
+    outstanding_read_count: usize,
+}
+
+impl EntrySender {
+    /// Sends the next message of `cursor`, or starts its disk read. Requires `cursor.is_ready(log)`.
+    fn send_entries(
+        &mut self,
+        now: Timestamp,
+        stream: StreamKey,
+        cursor: &mut Cursor,
+        log: &impl FeedLog,
+        outbox: &mut Outbox,
+    ) {
+        let Cursor { lane, next_index: first_index, last_index, .. } = *cursor;
+        let bytes_max = cursor.get_message_limit();
+        if let Some(entries) = log.iter_cached_entries(first_index) {
+            let mut remaining_bytes = bytes_max;
+            let entries = entries.take_while(|entry| {
+                let is_included = remaining_bytes > 0 && entry.index <= last_index;
+                remaining_bytes = remaining_bytes.saturating_sub(entry.estimate_bytes());
+                is_included
+            });
+            let entries = entries.cloned().collect();
+            let (message, byte_count) = cursor.build_message(now, stream.1, entries, log);
+            self.budget.take_tokens(byte_count);
+            outbox.send_message(stream.0, message);
+        } else {
+            cursor.is_waiting_for_disk = true;
+            self.budget.take_tokens(bytes_max);
+            self.outstanding_read_count += 1;
+            self.new_reads.push(FeedRead { stream, lane, first_index, last_index, bytes_max });
+        }
+    }
+}
+
+pub struct FeedServer {
+    streams: BTreeMap<StreamKey, Stream>,
+    /// Whether a cursor was added or removed since the last poll.
+    is_recount_due: bool,
+    release: ReleaseSchedule,
+    sender: EntrySender,
+    /// The most copies of each new entry that the budget has for roots, and for all other consumers.
+    copy_limits: (usize, usize),
+    /// The streams that may have a backlog to send: those of roots, and all others.
+    backlog_queues: [VecDeque<StreamKey>; 2],
+    backlog_turn: usize,
+    timer_interval: Duration,
+    next_timer_poll: Timestamp,
+}
+
+impl FeedServer {
+    /// Creates the server of `role`. A forwarder's budget has a copy of each new entry for every
+    /// consumer, since no acknowledgement waits for its link.
+    pub fn new(now: Timestamp, config: &ClusterConfig, role: Role) -> FeedServer {
+        let root_count_max = DIRECT_REPLICA_COUNT_MAX * config.regions.len();
+        FeedServer {
+            streams: BTreeMap::new(),
+            is_recount_due: false,
+            release: ReleaseSchedule::new(config),
+            sender: EntrySender {
+                budget: SendBudget::new(now),
+                new_reads: Vec::new(),
+                outstanding_read_count: 0,
+            },
+            copy_limits: match role {
+                Role::Lane => (root_count_max, FALLBACK_COPY_COUNT_MAX),
+                _ => (usize::MAX, usize::MAX),
+            },
+            backlog_queues: Default::default(),
+            backlog_turn: 0,
+            timer_interval: config.get_round_duration() / 2,
+            next_timer_poll: now,
+        }
+    }
+
+    pub fn iter_consumers(&self) -> impl Iterator<Item = Endpoint> {
+        self.streams.keys().map(|&(consumer, _)| consumer)
+    }
+
+    /// Returns whether a consumer has missed three renewals without ending its subscription.
+    pub fn has_silent_consumer(&self, now: Timestamp) -> bool {
+        let expected_end = now + (SUBSCRIPTION_LEASE - 3 * SUBSCRIPTION_RENEWAL);
+        self.streams.values().any(|stream| stream.lease_end < expected_end)
+    }
+
+    /// Returns the last entry of `lane` that does not wait for other lanes, if `lane` has cursors.
+    pub fn find_released_index(&self, lane: LaneId) -> Option<LogIndex> {
+        self.release.lanes.get(&lane).map(|lane| lane.last_index)
+    }
+
+    /// Adapts the rate for backlogs. A member calls this once per tick.
+    pub fn adapt_rate(&mut self, are_commits_late: bool) {
+        self.sender.budget.adapt_rate(are_commits_late);
+    }
+
+    /// Replaces the cursors of `key`. Requires that `poll` finds a log for each of `requests`.
+    pub fn handle_request(
+        &mut self,
+        now: Timestamp,
+        key: StreamKey,
+        requests: &[FeedCursor],
+        outbox: &mut Outbox,
+    ) {
+        let Some(&FeedCursor { priority, .. }) = requests.first() else {
+            self.is_recount_due |= self.streams.remove(&key).is_some();
+            return outbox.send_message(key.0, NodeMessage::FeedHeartbeat { stream_id: key.1 });
+        };
+        let stream = self.streams.entry(key).or_insert_with(|| Stream {
+            priority,
+            cursors: Vec::new(),
+            lease_end: now,
+            sent_at: now,
+            has_changed: true,
+            is_in_backlog_queue: false,
+        });
+        (stream.lease_end, stream.has_changed) = (now + SUBSCRIPTION_LEASE, true);
+        let cursor_count = stream.cursors.len();
+        stream.cursors.retain(|cursor| requests.iter().any(|request| request.lane == cursor.lane));
+        self.is_recount_due |= stream.cursors.len() != cursor_count
+            || std::mem::replace(&mut stream.priority, priority) != priority;
+        for request in requests {
+            match stream.cursors.iter_mut().find(|cursor| cursor.lane == request.lane) {
+                Some(cursor) if cursor.epoch > request.epoch => {}
+                Some(cursor) if cursor.epoch == request.epoch && request.credit_end_bytes == 0 => {
+                    (cursor.credit_end_bytes, cursor.is_reply_due) = (0, true);
+                }
+                Some(cursor) if cursor.epoch == request.epoch => {
+                    cursor.credit_end_bytes = cursor.credit_end_bytes.max(request.credit_end_bytes);
+                    cursor.last_index = cursor.last_index.max(request.last_index);
+                    cursor.rewind_index_min = request.committed.index.next();
+                    // The reply reveals a lost message, which otherwise the next entry does.
+                    cursor.is_reply_due |= now >= cursor.sent_at + SUBSCRIPTION_RENEWAL / 2;
+                }
+                Some(cursor) => *cursor = Cursor::new(now, request),
+                None => {
+                    stream.cursors.push(Cursor::new(now, request));
+                    self.is_recount_due = true;
+                }
+            }
+        }
+    }
+
+    /// Rewinds the cursors of `lane` that are past `index`, whose entry was replaced.
+    pub fn handle_truncation(&mut self, lane: LaneId, index: LogIndex) {
+        let cursors = self.streams.values_mut().flat_map(|stream| &mut stream.cursors);
+        for cursor in cursors.filter(|cursor| cursor.lane == lane) {
+            cursor.next_index = cursor.next_index.min(index.max(cursor.rewind_index_min));
+        }
+        if let Some(lane) = self.release.lanes.get_mut(&lane) {
+            lane.last_index = lane.last_index.min(LogIndex(index.0 - 1));
+        }
+    }
+
+    /// Returns the reads that the last polls have started.
+    pub fn take_reads(&mut self) -> impl Iterator<Item = FeedRead> {
+        self.sender.new_reads.drain(..)
+    }
+
+    /// Finishes `read`. `entries` is empty if the first one is trimmed.
+    pub fn handle_read(
+        &mut self,
+        now: Timestamp,
+        read: FeedRead,
+        entries: Vec<Entry>,
+        log: &impl FeedLog,
+        outbox: &mut Outbox,
+    ) {
+        self.sender.outstanding_read_count -= 1;
+        self.sender.budget.add_tokens(read.bytes_max);
+        let Some(stream) = self.streams.get_mut(&read.stream) else { return };
+        let Some(cursor) = stream.cursors.iter_mut().find(|cursor| cursor.lane == read.lane) else {
+            return;
+        };
+        (cursor.is_waiting_for_disk, stream.has_changed) = (false, true);
+        if entries.first().is_some_and(|first| first.index == cursor.next_index)
+            && cursor.is_ready(log)
+        {
+            let (message, byte_count) = cursor.build_message(now, read.stream.1, entries, log);
+            self.sender.budget.take_tokens(byte_count);
+            outbox.send_message(read.stream.0, message);
+        }
+    }
+
+    /// Sends what is due. Call it after each group of inputs, and at least once per tick.
+    pub fn poll<'a, L: FeedLog + 'a>(
+        &mut self,
+        now: Timestamp,
+        get_log: impl Fn(LaneId) -> &'a L,
+        outbox: &mut Outbox,
+    ) {
+        self.sender.budget.refill(now);
+        let is_timer_due = now >= self.next_timer_poll;
+        if is_timer_due {
+            self.next_timer_poll = now + self.timer_interval;
+            let stream_count = self.streams.len();
+            self.streams.retain(|_, stream| now < stream.lease_end);
+            self.is_recount_due |= self.streams.len() != stream_count;
+        }
+        if std::mem::take(&mut self.is_recount_due) {
+            self.count_cursors(&get_log);
+        }
+        let is_all_due = self.release_entries(now, &get_log) || is_timer_due;
+        let heartbeat_interval = self.release.get_heartbeat_interval();
+        for is_root in [true, false] {
+            for (&key, stream) in &mut self.streams {
+                if (stream.priority == FeedPriority::Root) != is_root
+                    || !(std::mem::take(&mut stream.has_changed) || is_all_due)
+                {
+                    continue;
+                }
+                let (sender, lanes) = (&mut self.sender, &self.release.lanes);
+                let has_backlog =
+                    stream.send_live_entries(now, key, sender, lanes, &get_log, outbox);
+                if has_backlog && !std::mem::replace(&mut stream.is_in_backlog_queue, true) {
+                    self.backlog_queues[usize::from(!is_root)].push_back(key);
+                }
+                if stream.priority != FeedPriority::History
+                    && now >= stream.sent_at + heartbeat_interval
+                {
+                    stream.sent_at = now;
+                    outbox.send_message(key.0, NodeMessage::FeedHeartbeat { stream_id: key.1 });
+                }
+            }
+        }
+        self.send_backlogs(now, &get_log, outbox);
+    }
+
+    fn count_cursors<'a, L: FeedLog + 'a>(&mut self, get_log: impl Fn(LaneId) -> &'a L) {
+        let lanes = &mut self.release.lanes;
+        lanes.values_mut().for_each(|lane| lane.cursor_counts = [0; 3]);
+        for stream in self.streams.values() {
+            for cursor in &stream.cursors {
+                let lane = lanes.entry(cursor.lane).or_insert_with(|| ReleasedLane {
+                    last_index: get_log(cursor.lane).get_last_index(),
+                    cursor_counts: [0; 3],
+                });
+                lane.cursor_counts[stream.priority as usize] += 1;
+            }
+        }
+        lanes.retain(|_, lane| lane.cursor_counts != [0; 3]);
+    }
+
+    /// Releases the held entries if that is due, and adds the tokens for their copies.
+    fn release_entries<'a, L: FeedLog + 'a>(
+        &mut self,
+        now: Timestamp,
+        get_log: impl Fn(LaneId) -> &'a L,
+    ) -> bool {
+        let (budget, (root_count_max, other_count_max)) =
+            (&mut self.sender.budget, self.copy_limits);
+        self.release.poll_release(now, get_log, |lane, byte_count| {
+            let [root_count, fallback_count, history_count] = lane.cursor_counts;
+            let other_count =
+                fallback_count + if budget.is_throttled() { 0 } else { history_count };
+            let copy_count = root_count.min(root_count_max) + other_count.min(other_count_max);
+            budget.add_tokens(copy_count * byte_count);
+        })
+    }
+
+    /// Gives the streams one message each in turn, from the lane that their merge needs first.
+    fn send_backlogs<'a, L: FeedLog + 'a>(
+        &mut self,
+        now: Timestamp,
+        get_log: impl Fn(LaneId) -> &'a L,
+        outbox: &mut Outbox,
+    ) {
+        while self.sender.budget.allows_backlog()
+            && self.sender.outstanding_read_count < READ_COUNT_MAX
+        {
+            let [roots, others] = &mut self.backlog_queues;
+            let is_turn_of_others = self.backlog_turn == 0 && !others.is_empty();
+            let queue = if roots.is_empty() || is_turn_of_others { others } else { roots };
+            let Some(key) = queue.pop_front() else { return };
+            let Some(stream) = self.streams.get_mut(&key) else { continue };
+            let cursors = stream.cursors.iter_mut().filter(|cursor| {
+                let log = get_log(cursor.lane);
+                cursor.is_ready(log) && log.is_backlog(cursor.next_index)
+            });
+            let Some(cursor) = cursors.min_by_key(|cursor| cursor.round) else {
+                // A cursor may have reached the live entries.
+                (stream.is_in_backlog_queue, stream.has_changed) = (false, true);
+                continue;
+            };
+            self.sender.send_entries(now, key, cursor, get_log(cursor.lane), outbox);
+            stream.sent_at = stream.sent_at.max(cursor.sent_at);
+            queue.push_back(key);
+            self.backlog_turn = (self.backlog_turn + 1) % BACKLOG_TURN_COUNT;
+        }
+    }
+}
+
+impl Stream {
+    /// Sends the released live entries and the replies that are due. Returns whether a cursor is ready
+    /// for a backlog.
+    fn send_live_entries<'a, L: FeedLog + 'a>(
+        &mut self,
+        now: Timestamp,
+        key @ (consumer, stream_id): StreamKey,
+        sender: &mut EntrySender,
+        lanes: &BTreeMap<LaneId, ReleasedLane>,
+        get_log: impl Fn(LaneId) -> &'a L,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let mut has_backlog = false;
+        for cursor in &mut self.cursors {
+            let (lane, log) = (cursor.lane, get_log(cursor.lane));
+            let is_backlog = log.is_backlog(cursor.next_index);
+            has_backlog |= is_backlog && cursor.is_ready(log);
+            while !is_backlog
+                && cursor.is_ready(log)
+                && cursor.next_index <= lanes[&lane].last_index
+                && sender.budget.allows_live_entries(self.priority)
+            {
+                sender.send_entries(now, key, cursor, log, outbox);
+            }
+            if cursor.is_reply_due {
+                let first_index = log.get_first_index();
+                let (reply, _) = cursor.build_message(now, stream_id, Vec::new(), log);
+                let reply = match cursor.next_index < first_index {
+                    true => NodeMessage::FeedTrimmed { stream_id, lane, first_index },
+                    false => reply,
+                };
+                outbox.send_message(consumer, reply);
+            }
+            self.sent_at = self.sent_at.max(cursor.sent_at);
+        }
+        has_backlog
+    }
+}

@@ -1,0 +1,98 @@
+//! What a consumer asks of a source of entries, and what it gets; see `docs/fan-out.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, EntryId, LaneId, LogIndex};
+
+/// The order in which a source serves its consumers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedPriority {
+    /// The root of a tree, or a replica of a region without trees.
+    Root,
+    /// A replica or forwarder whose first choice is a forwarder.
+    Fallback,
+    /// A reader of applied history. It gets no heartbeats.
+    History,
+}
+
+/// A consumer's range in one lane: the entries after `committed` and through `last_index`, as far as its
+/// credit reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCursor {
+    pub lane: LaneId,
+    pub priority: FeedPriority,
+    /// A higher value than before starts a new range; a lower one is ignored.
+    pub epoch: u32,
+    /// The total [`Entry::estimate_bytes`] that the consumer has received in `epoch`.
+    pub received_bytes: u64,
+    /// The source sends more entries while its total for `epoch` is below this value. 0 revokes the
+    /// credit, and is answered behind the entries in flight.
+    pub credit_end_bytes: u64,
+    /// The last entry that the consumer has committed. The source starts after it when `epoch` is
+    /// new to it, which includes after its own restart.
+    pub committed: EntryId,
+    pub last_index: LogIndex,
+    /// The last entry that the consumer knows to be committed.
+    pub frontier: EntryId,
+}
+
+/// Consecutive entries from a member's log. They replace the consumer's uncommitted entries from
+/// the first one that differs, and are committed only once a committed ID chains to them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedEntries {
+    pub stream_id: u64,
+    pub lane: LaneId,
+    pub epoch: u32,
+    /// The source's total for `epoch` before `entries`. If it exceeds the consumer's total, a message
+    /// was lost, and the consumer starts a new epoch.
+    pub sent_bytes: u64,
+    /// The highest committed entry that the source has sent, or the default ID.
+    pub commit: EntryId,
+    /// Whether the credit is revoked, so that no entry follows in `epoch`.
+    pub is_final: bool,
+    pub entries: Vec<Entry>,
+}
+
+/// Why a consumer asks another source for a lane.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SourceChange {
+    /// The source has sent nothing within its timeout.
+    Silent,
+    /// The source delivers later than the summaries allow, or does not reduce a backlog.
+    Late,
+    /// The source no longer holds the next entry, or holds a damaged copy.
+    Missing,
+    /// A source that ranks higher is tried again.
+    Preferred,
+    /// The next range of a backlog goes to a source with less work.
+    Balanced,
+}
+
+/// What a replica or a relay has fetched since its process started, without its readers of history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedCounters {
+    /// Indexed by [`SourceChange`].
+    change_counts: [u64; 5],
+    pub received_bytes: u64,
+    /// The part of `received_bytes` that had arrived before, or is requested again.
+    pub duplicate_bytes: u64,
+}
+
+impl FeedCounters {
+    pub fn record_change(&mut self, cause: SourceChange) {
+        self.change_counts[cause as usize] += 1;
+    }
+
+    /// Iterates over the name and the count of each [`SourceChange`].
+    pub fn iter_changes(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        ["silent", "late", "missing", "preferred", "balanced"].into_iter().zip(self.change_counts)
+    }
+
+    pub fn add_counters(mut self, other: FeedCounters) -> FeedCounters {
+        let count_pairs = self.change_counts.iter_mut().zip(other.change_counts);
+        count_pairs.for_each(|(count, other_count)| *count += other_count);
+        self.received_bytes += other.received_bytes;
+        self.duplicate_bytes += other.duplicate_bytes;
+        self
+    }
+}

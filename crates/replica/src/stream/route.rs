@@ -1,0 +1,161 @@
+//! The sources of one lane in order of preference, and which of them to ask next.
+
+use std::time::Duration;
+
+use lanecast_protocol::{Endpoint, LogIndex, NodeId, Timestamp};
+
+use super::source::{DetectorTime, Sources, is_forwarder};
+
+/// A source that lacked a usable entry is asked for it again after this time.
+const MISS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A backlog moves to a forwarder other than the first if that halves its wait and saves this time.
+const BALANCE_MARGIN: Duration = Duration::from_millis(20);
+
+struct Candidate {
+    source: Endpoint,
+    /// Until then, the source is asked only if the lane has no other choice.
+    hold_off_end: DetectorTime,
+    /// Until `miss_end`, the source is taken to lack the entries below `first_index`.
+    first_index: LogIndex,
+    miss_end: DetectorTime,
+}
+
+/// What decides whether a source can be asked.
+#[derive(Clone, Copy)]
+pub(super) struct Demand<'a> {
+    pub time: DetectorTime,
+    pub next_index: LogIndex,
+    pub sources: &'a Sources,
+}
+
+impl Candidate {
+    fn is_missing_entry(&self, demand: Demand) -> bool {
+        demand.next_index < self.first_index && demand.time < self.miss_end
+    }
+
+    fn is_usable(&self, demand: Demand) -> bool {
+        !self.is_missing_entry(demand) && !demand.sources.is_silent(self.source)
+    }
+
+    fn is_available(&self, demand: Demand) -> bool {
+        demand.time >= self.hold_off_end && self.is_usable(demand)
+    }
+}
+
+pub(super) struct Route {
+    /// Forwarders, then members.
+    candidates: Vec<Candidate>,
+    /// The consumer's own node.
+    node: NodeId,
+}
+
+impl Route {
+    pub fn new(sources: &[Endpoint], node: NodeId) -> Route {
+        let candidates = sources.iter().map(|&source| Candidate {
+            source,
+            hold_off_end: Timestamp(0),
+            first_index: LogIndex(0),
+            miss_end: Timestamp(0),
+        });
+        Route { candidates: candidates.collect(), node }
+    }
+
+    pub fn iter_sources(&self) -> impl Iterator<Item = Endpoint> {
+        self.candidates.iter().map(|candidate| candidate.source)
+    }
+
+    pub fn get_first_source(&self) -> Endpoint {
+        self.candidates[0].source
+    }
+
+    /// A source of an earlier revision of the cluster file ranks last.
+    pub fn get_rank(&self, source: Endpoint) -> usize {
+        self.iter_sources().position(|other| other == source).unwrap_or(usize::MAX)
+    }
+
+    /// Returns whether `source` is this replica's own forwarder, which fetches the entries in any case.
+    pub fn is_own_forwarder(&self, source: Endpoint) -> bool {
+        source == self.get_first_source() && source.node == self.node && is_forwarder(source)
+    }
+
+    pub fn is_missing_entry(&self, source: Endpoint, demand: Demand) -> bool {
+        let candidate = self.candidates.get(self.get_rank(source));
+        candidate.is_some_and(|candidate| candidate.is_missing_entry(demand))
+    }
+
+    pub fn is_held_off(&self, source: Endpoint, time: DetectorTime) -> bool {
+        self.candidates
+            .get(self.get_rank(source))
+            .is_some_and(|candidate| time < candidate.hold_off_end)
+    }
+
+    /// Records that `source` has no usable entry below `first_index`.
+    pub fn record_miss(&mut self, time: DetectorTime, source: Endpoint, first_index: LogIndex) {
+        for candidate in self.candidates.iter_mut().filter(|candidate| candidate.source == source) {
+            (candidate.first_index, candidate.miss_end) = (first_index, time + MISS_TIMEOUT);
+        }
+    }
+
+    /// Replaces the end of each source's hold-off by `get_end(rank, end)`.
+    pub fn update_hold_offs(&mut self, get_end: impl Fn(usize, DetectorTime) -> DetectorTime) {
+        for (rank, candidate) in self.candidates.iter_mut().enumerate() {
+            candidate.hold_off_end = get_end(rank, candidate.hold_off_end);
+        }
+    }
+
+    pub fn hold_off(&mut self, source: Endpoint, new_end: DetectorTime) {
+        let source_rank = self.get_rank(source);
+        self.update_hold_offs(|rank, end| if rank == source_rank { new_end } else { end });
+    }
+
+    /// Returns the first source that is usable, whether or not it is held off.
+    pub fn find_first_usable(&self, demand: Demand) -> Option<Endpoint> {
+        let mut candidates = self.candidates.iter();
+        candidates.find(|candidate| candidate.is_usable(demand)).map(|candidate| candidate.source)
+    }
+
+    /// Returns the first source that is usable and not held off.
+    pub fn find_first_available(&self, demand: Demand) -> Option<Endpoint> {
+        self.iter_available(demand).next()
+    }
+
+    /// Returns the source to ask in place of `failed`: the usable one whose hold-off ends first.
+    pub fn find_replacement(&self, failed: Endpoint, demand: Demand) -> Option<Endpoint> {
+        (self.candidates.iter())
+            .filter(|candidate| candidate.source != failed && candidate.is_usable(demand))
+            .min_by_key(|candidate| candidate.hold_off_end.max(demand.time))
+            .map(|candidate| candidate.source)
+    }
+
+    /// Returns the source to ask beside `late`. Lateness alone never takes a consumer with two
+    /// forwarders to a member: its cause may be this consumer, or above both forwarders.
+    pub fn find_second_source(&self, late: Endpoint, demand: Demand) -> Option<Endpoint> {
+        let source = self.iter_available(demand).find(|&source| source != late)?;
+        (is_forwarder(source) || !self.has_two_forwarders(demand)).then_some(source)
+    }
+
+    pub fn has_two_forwarders(&self, demand: Demand) -> bool {
+        let forwarders = self.candidates.iter().filter(|candidate| is_forwarder(candidate.source));
+        forwarders.filter(|candidate| candidate.is_usable(demand)).count() >= 2
+    }
+
+    /// Returns the source for the next range of a backlog: among forwarders, the one for which the
+    /// other lanes wait least. A slow one thereby gets less work.
+    pub fn select_range_source(&self, demand: Demand) -> Option<Endpoint> {
+        let first = self.find_first_available(demand)?;
+        if !is_forwarder(first) || self.is_own_forwarder(first) {
+            return Some(first);
+        }
+        self.iter_available(demand).filter(|&source| is_forwarder(source)).min_by_key(|source| {
+            let state = demand.sources.by_endpoint.get(source);
+            let wait = state.map_or(Duration::ZERO, |state| state.backlog_wait);
+            if *source == first { wait } else { 2 * wait + BALANCE_MARGIN }
+        })
+    }
+
+    fn iter_available(&self, demand: Demand) -> impl Iterator<Item = Endpoint> {
+        let candidates =
+            self.candidates.iter().filter(move |candidate| candidate.is_available(demand));
+        candidates.map(|candidate| candidate.source)
+    }
+}
