@@ -37,7 +37,8 @@ impl Scenario {
     async fn start() -> Scenario {
         let cluster = TestCluster::start().await;
         let postings = BANKS.flat_map(|bank| build_transfers(bank, "old", 3000));
-        let old_calls = cluster.submit_postings(postings.map(|it| it.append_memo(&[0; 200]))).await;
+        let old_calls =
+            cluster.submit_postings(postings.map(|it| it.append_random_memo(200))).await;
         Scenario { cluster, old_calls }
     }
 
@@ -145,7 +146,7 @@ async fn damaged_identity_file_is_repaired_from_the_peers() {
 async fn damaged_location_file_is_rewritten() {
     let mut scenario = Scenario::start().await;
     let postings = BANKS.flat_map(|bank| build_transfers(bank, "large", 1500));
-    let postings = postings.map(|posting| posting.append_memo(&[0; 32_000]));
+    let postings = postings.map(|posting| posting.append_random_memo(32_000));
     assert_all_acknowledged(&scenario.cluster.submit_postings(postings).await);
     scenario.cluster.change_settings(|settings| settings.log_cache_mib = 16).await;
     wait_until("a segment is cold", async || !scenario.list_files("wal", ".index").is_empty())

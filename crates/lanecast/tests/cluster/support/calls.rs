@@ -58,6 +58,13 @@ impl Posting {
         Posting { payload: [&self.payload, memo].concat().into(), ..self.clone() }
     }
 
+    /// The memo is incompressible, so that it takes `memo_bytes` on disks and links.
+    pub fn append_random_memo(&self, memo_bytes: usize) -> Posting {
+        let (mut hasher, mut memo) = (blake3::Hasher::new(), vec![0; memo_bytes]);
+        hasher.update(&self.client.to_le_bytes()).update(&self.id).finalize_xof().fill(&mut memo);
+        self.append_memo(&memo)
+    }
+
     pub fn as_transaction(&self) -> Transaction<'_> {
         Transaction { client_id: ClientId(self.client), id: &self.id, payload: &self.payload }
     }

@@ -44,7 +44,7 @@ impl Load {
         for bank in options.banks {
             let (is_stopped, counter) = (load.is_stopped.clone(), load.acknowledged_count.clone());
             let mut client = RecordingClient::open(cluster, bank, options.client.clone(), counter);
-            let mut memo = vec![0; options.memo_bytes];
+            let memo_bytes = options.memo_bytes;
             load.banks.spawn(async move {
                 let (start, mut index, mut payloads) = (Instant::now(), 0, Vec::new());
                 while !is_stopped.load(Ordering::Relaxed) {
@@ -54,14 +54,8 @@ impl Load {
                     }
                     let id = format!("{prefix}-{index}");
                     if payloads.len() < PAYLOAD_COUNT_MAX {
-                        // Incompressible, so that a memo takes its size on disks and links.
-                        let mut hasher = blake3::Hasher::new();
-                        hasher
-                            .update(format!("{bank} {id}").as_bytes())
-                            .finalize_xof()
-                            .fill(&mut memo);
-                        payloads
-                            .push(Posting::build_transfer(bank, &id).append_memo(&memo).payload);
+                        let posting = Posting::build_transfer(bank, &id);
+                        payloads.push(posting.append_random_memo(memo_bytes).payload);
                     }
                     let payload = payloads[index % PAYLOAD_COUNT_MAX].clone();
                     client.submit_posting(Posting { client: bank, id: id.into(), payload }).await;
