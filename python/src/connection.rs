@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use lanecast_client::{Client, ClientError, ClientOptions, Outcome, Reader, SubmitWindow, Tail};
+use lanecast_client::{Client, ClientError, ClientOptions, Outcome, Reader, StallDetector, Tail};
 use lanecast_ledger::{
     AccountId, QUERY_ACCOUNT_COUNT_MAX, decode_balance_response, encode_balance_query,
 };
@@ -65,12 +65,12 @@ impl Session {
 
     async fn submit_postings(&self, postings: Vec<Posting>) -> Result<Vec<Outcome>, ClientError> {
         let client = self.connect_client().await?;
-        let mut window = SubmitWindow::new(Instant::now(), self.options.deadline);
+        let mut stall_detector = StallDetector::new(Instant::now(), self.options.deadline);
         let (mut outcomes, mut submissions) = (Vec::with_capacity(postings.len()), VecDeque::new());
         let mut postings = postings.into_iter();
         loop {
-            while submissions.len() < window.get_call_count_max()
-                && !window.is_stalled()
+            while (submissions.is_empty() || client.has_credit())
+                && !stall_detector.is_stalled()
                 && let Some(Posting { id, payload }) = postings.next()
             {
                 submissions.push_back(client.submit(&id, &payload).await?);
@@ -79,7 +79,7 @@ impl Session {
             }
             let Some(submission) = submissions.pop_front() else { break };
             let outcome = submission.wait_for_outcome().await;
-            window.record_status(Instant::now(), outcome.status);
+            stall_detector.record_status(Instant::now(), outcome.status);
             outcomes.push(outcome);
         }
         let status = SubmitStatus::Refused(Refusal::Unavailable);

@@ -104,6 +104,11 @@ impl Client {
         submission.has_call = true;
         Ok(submission)
     }
+
+    /// See [`Submitter::has_credit`].
+    pub fn has_credit(&self) -> bool {
+        self.submitter.has_credit()
+    }
 }
 
 /// Releases the waiting submissions if the dispatch task is dropped with its runtime.

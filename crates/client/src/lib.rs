@@ -33,7 +33,7 @@ mod pipeline;
 mod pipeline_core;
 mod ranking;
 mod reader;
-mod submit_window;
+mod stall_detector;
 
 pub use client::{Client, Outcome, Submission};
 pub use connection::{
@@ -44,4 +44,4 @@ pub use options::ClientOptions;
 pub use pipeline::{EventReceiver, Submitter, open_pipeline};
 pub use pipeline_core::{Action, Event, GatewayIndex, MemoryFull, PipelineCore};
 pub use reader::{QueryAnswer, Reader, Tail, TailBatch};
-pub use submit_window::SubmitWindow;
+pub use stall_detector::StallDetector;

@@ -149,6 +149,13 @@ impl Submitter {
         start_call(self.guard.0.lock_state(), tag, id, payload)
     }
 
+    /// Returns whether a new call would leave within about one latency. A call's deadline runs while
+    /// it waits for credit, so start the calls of a large batch only while this holds. If it does
+    /// not, an event follows.
+    pub fn has_credit(&self) -> bool {
+        self.guard.0.lock_state().core.has_credit()
+    }
+
     /// Waits until a gateway is connected, for at most the deadline of a call. Submitting does not
     /// require it.
     pub async fn wait_until_connected(&self) -> Result<(), ClientError> {

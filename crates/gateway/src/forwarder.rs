@@ -1,17 +1,25 @@
 //! Sends transactions to their lanes' leaders, and remembers each request until it is answered.
+//!
+//! A transaction waits for the end of its round anyway, so a busy gateway sends each leader one
+//! request per round, at the cutoff.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchBuilder, Endpoint, LaneId, NodeId, NodeMessage, Outbox, Refusal, Role, Term, Timestamp,
-    Transaction,
+    BatchBuilder, Endpoint, LaneId, NodeId, NodeMessage, Outbox, Refusal, Role, RoundCutoff, Term,
+    Timestamp, Transaction,
 };
 
 use super::sessions::Attempt;
 
 /// A request is sent as soon as it reaches this size.
 const REQUEST_BYTES_MAX: usize = 256 << 10;
+/// A gateway with this many transactions per round is busy. With fewer, a shared request would save
+/// little, and its cutoff would have few samples.
+const BUSY_TRANSACTION_COUNT: f32 = 32.0;
+/// A flush that is later than this was delayed by a stall, which the cutoff must not allow for.
+const TIMER_DELAY_US_MAX: u64 = 2000;
 /// The most unanswered bytes per leader. Past it, its lanes are `busy`.
 const LEADER_BYTES_MAX: usize = 64 << 20;
 /// A request without an answer for this long was lost, or its leader is stopped.
@@ -49,6 +57,13 @@ pub struct Forwarder {
     queues: BTreeMap<NodeId, LeaderQueue>,
     requests: BTreeMap<u64, SentRequest>,
     next_request_id: u64,
+    /// Set while a queue has transactions.
+    flush_time: Option<Timestamp>,
+    /// The rounds that have completed since `flush_time` was set.
+    waited_round_count: u32,
+    /// The transactions queued since the last complete round, and their recent mean per round.
+    transaction_count: u32,
+    mean_transaction_count: f32,
 }
 
 impl Forwarder {
@@ -58,6 +73,10 @@ impl Forwarder {
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
             next_request_id: first_request_id,
+            flush_time: None,
+            waited_round_count: 0,
+            transaction_count: 0,
+            mean_transaction_count: 0.0,
         }
     }
 
@@ -122,6 +141,7 @@ impl Forwarder {
         if queue.unanswered_bytes >= LEADER_BYTES_MAX {
             return Err(Refusal::Busy);
         }
+        self.transaction_count = self.transaction_count.saturating_add(1);
         queue.batch.push(transaction);
         queue.attempts.push((lane, Some(attempt)));
         if queue.batch.get_byte_count() >= REQUEST_BYTES_MAX {
@@ -130,10 +150,35 @@ impl Forwarder {
         Ok(())
     }
 
-    pub fn flush_requests(&mut self, now: Timestamp, outbox: &mut Outbox) {
+    pub fn get_flush_time(&self) -> Option<Timestamp> {
+        self.flush_time
+    }
+
+    pub fn handle_complete_round(&mut self) {
+        let count = std::mem::take(&mut self.transaction_count) as f32;
+        self.mean_transaction_count = (self.mean_transaction_count * 0.75 + count * 0.25).floor();
+        self.waited_round_count = self.waited_round_count.saturating_add(1);
+    }
+
+    /// Sends the queued transactions at `cutoff` if the gateway is busy, and otherwise at once.
+    pub fn flush_at_cutoff(&mut self, now: Timestamp, cutoff: &RoundCutoff, outbox: &mut Outbox) {
+        if self.flush_time.is_none() && self.queues.values().any(|queue| !queue.batch.is_empty()) {
+            let is_busy = self.mean_transaction_count >= BUSY_TRANSACTION_COUNT;
+            self.waited_round_count = 0;
+            self.flush_time =
+                Some(now + cutoff.get_slack(now).filter(|_| is_busy).unwrap_or_default());
+        }
+        // Rounds also pass while this node's clock is stopped.
+        let is_due = |time: &mut Timestamp| *time <= now || self.waited_round_count > 2;
+        let Some(flush_time) = self.flush_time.take_if(is_due) else { return };
         while let Some((&leader, _)) = self.queues.iter().find(|(_, queue)| !queue.batch.is_empty())
         {
-            self.send_request(now, leader, outbox);
+            // The planned time, so that the cutoff also allows for a timer that fires late.
+            self.send_request(
+                flush_time.clamp(Timestamp(now.0.saturating_sub(TIMER_DELAY_US_MAX)), now),
+                leader,
+                outbox,
+            );
         }
     }
 
@@ -195,8 +240,13 @@ mod tests {
         let (now, lane, leader) = (Timestamp(0), LaneId(0), NodeId(1));
         let mut forwarder = Forwarder::new(1, 0);
         forwarder.handle_leaderships(now, leader, &[(lane, Term(0).advance_to_owner(leader))]);
-        let attempt =
-            Attempt { session: SessionId(1), tag: 7, record_bytes: 16, quota: Default::default() };
+        let attempt = Attempt {
+            session: SessionId(1),
+            tag: 7,
+            record_bytes: 16,
+            index_cost: 0,
+            quota: Default::default(),
+        };
         let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: b"payload" };
         let outbox = &mut Outbox::default();
         forwarder.forward_transaction(now, lane, attempt, transaction, outbox).unwrap();

@@ -2,18 +2,20 @@
 //!
 //! A leader's verdict names the entry that will hold a transaction. The gateway acknowledges only
 //! when a summary names that same entry, by term and index, in a complete round. It keeps no
-//! payloads and never retries: when in doubt it answers `unknown`, and the client submits again.
+//! forwarded payloads and never retries: when in doubt it answers `unknown`, and the client submits again.
 //! It passes on a refusal only for an attempt that no leader has admitted.
 //!
 //! An attempt passes through `submissions`, `forwarder`, `verdicts` and `results`, in that order.
 
-mod admission_window;
+mod congestion;
+mod credit;
 mod forwarder;
 mod look_ups;
 mod quotas;
 mod results;
 mod role_core;
 mod sessions;
+mod slowness;
 mod submissions;
 mod verdicts;
 
@@ -24,25 +26,41 @@ use std::time::Duration;
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
     AnswerCounters, CalibratedClock, ClusterConfig, Endpoint, GatewayStatus, Input, LogIndex,
-    NodeConfig, NodeId, NodeMessage, Outbox, Request, Role, RoleStatus, RoundCutoff,
+    NodeConfig, NodeId, NodeMessage, Outbox, Position, Request, Role, RoleStatus, RoundCutoff,
     SUBSCRIPTION_RENEWAL, SessionId, Term, Timestamp,
 };
 
+use congestion::{CongestionControl, Windows};
 use forwarder::Forwarder;
 use look_ups::LookUps;
 use results::ResultTracker;
 use sessions::Sessions;
+use slowness::SlownessDetector;
 use verdicts::EntryWaiters;
 
 /// Answers are flushed with each summary. Without one they are flushed a quarter of a round late,
 /// and after this long at most.
 const FLUSH_TIMEOUT_MAX: Duration = Duration::from_millis(10);
 
+/// The requests that join their round for each one that misses it. A transaction that has missed the
+/// gateway's cutoff must rarely lose a second round.
+const ON_TIME_REQUEST_COUNT: u64 = 32;
+/// An ID becomes old between one and two of these intervals after it got its position.
+const OLD_ID_INTERVAL: Duration = Duration::from_secs(4);
+
 pub struct Gateway {
     /// Converts the raw times of the public methods. All other times are calibrated.
     clock: CalibratedClock,
     config: Arc<ClusterConfig>,
     sessions: Sessions,
+    congestion: CongestionControl,
+    slowness: SlownessDetector,
+    /// As of the last flush.
+    windows: Windows,
+    /// The size of the queues of all clients.
+    queued_bytes: usize,
+    /// The next value of `sessions.old_end`, and when it takes effect.
+    next_old_end: (Position, Timestamp),
     forwarder: Forwarder,
     /// When transactions must be forwarded to join the current round of a leader in this region.
     cutoff: RoundCutoff,
@@ -72,11 +90,17 @@ impl Gateway {
         first_request_id: u64,
         now: Timestamp,
     ) -> Gateway {
+        let congestion = CongestionControl::new(&config, &node.region);
         Gateway {
+            windows: congestion.get_windows(Default::default(), |total| total),
+            congestion,
+            slowness: SlownessDetector::default(),
+            queued_bytes: 0,
+            next_old_end: (Position(0), now),
             clock: CalibratedClock::new(&config, node, now),
-            sessions: Sessions::new(node.draining),
+            sessions: Sessions::new(node.draining, config.get_failure_timeout()),
             forwarder: Forwarder::new(config.lanes.len(), first_request_id),
-            cutoff: RoundCutoff::new(config.get_round_duration()),
+            cutoff: RoundCutoff::new(config.get_round_duration(), ON_TIME_REQUEST_COUNT),
             node: node.id,
             region: node.region.clone(),
             look_ups: LookUps::new(first_request_id),
@@ -96,7 +120,11 @@ impl Gateway {
 
     /// Returns when [`Gateway::poll`] must next be called, if nothing arrives before.
     pub fn get_next_poll(&self) -> Timestamp {
-        self.clock.convert_deadline(self.next_flush)
+        self.clock.convert_deadline(
+            self.forwarder
+                .get_flush_time()
+                .map_or(self.next_flush, |time| time.min(self.next_flush)),
+        )
     }
 
     pub fn handle_input(&mut self, now: Timestamp, input: Input, outbox: &mut Outbox) {
@@ -110,7 +138,9 @@ impl Gateway {
             Input::Request { session, request } => {
                 self.handle_request(now, session, request, outbox)
             }
-            Input::SessionClosed { session } => self.sessions.close_session(session),
+            Input::SessionClosed { session } => {
+                self.queued_bytes -= self.sessions.close_session(session)
+            }
             Input::ConfigChanged(config) => self.adopt_config(now, config),
         }
     }
@@ -118,19 +148,28 @@ impl Gateway {
     /// Sends what is due. Call it after each group of inputs, and at [`Gateway::get_next_poll`].
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let now = self.clock.poll(now, outbox);
-        self.forwarder.flush_requests(now, outbox);
         self.look_ups.poll(now, &self.order, &self.results, outbox);
-        if now < self.next_flush {
-            return;
+        if now >= self.next_flush {
+            self.flush_answers(now, outbox);
         }
+        self.forwarder.flush_at_cutoff(now, &self.cutoff, outbox);
+    }
+
+    fn flush_answers(&mut self, now: Timestamp, outbox: &mut Outbox) {
         if now >= self.next_expiry {
             self.next_expiry = now + SUBSCRIPTION_RENEWAL;
             self.abandon_expired(now);
         }
+        if now >= self.next_old_end.1 {
+            self.sessions.old_end = self.next_old_end.0;
+            self.next_old_end = (self.order.get_end().position, now + OLD_ID_INTERVAL);
+        }
+        self.drain_queues(now, outbox);
         self.order.poll(now, outbox);
         self.results.poll(now, outbox);
         let response_count = outbox.responses.len();
-        let is_any_waiting = self.sessions.flush_answers(now, outbox) || !self.look_ups.is_empty();
+        let is_any_waiting = self.sessions.flush_answers(now, &self.get_credit_terms(now), outbox)
+            || !self.look_ups.is_empty();
         self.answers.count_responses(outbox.responses[response_count..].iter().map(|it| &it.1));
         self.next_flush =
             now + if is_any_waiting { self.flush_timeout } else { SUBSCRIPTION_RENEWAL };
@@ -146,18 +185,16 @@ impl Gateway {
         let Some(client) = self.sessions.find_session(session) else { return };
         match request {
             Request::Submit { tags, batch } => {
-                self.handle_submit(now, session, &tags, &batch, outbox)
+                self.handle_submit(now, session, tags, batch, outbox)
             }
             Request::CutoffProbe { sent_at } => {
                 let slack_us = self.cutoff.get_slack(now).map(|slack| slack.as_micros() as u64);
                 client.cutoff = slack_us.map(|us| Timestamp(sent_at.0.wrapping_add(us)));
-                return;
             }
             Request::LookUp { batch } => self.handle_look_up(now, session, &batch, outbox),
             Request::Head => self.handle_head_request(now, session, outbox),
             _ => outbox.answer_status_request(session, &request, || self.get_status(now)),
         }
-        self.sessions.limit_reading(now, session, outbox);
     }
 
     /// Leaders announce themselves, so lane nodes that are added or removed need nothing here.

@@ -1,21 +1,25 @@
-//! Each client's use of a gateway, and its limits. See `docs/limits.md`.
+//! Each client's queue at a gateway, its limits and its share of the windows. See `docs/limits.md`.
 //!
 //! A quota outlives its client's sessions, so reconnecting or opening more sessions gains nothing.
 //! There is at most one per client certificate that the operator has issued.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use lanecast_protocol::{ClientId, ClientLimits, LimitsConfig, Refusal, Timestamp, TokenBucket};
+use lanecast_protocol::{
+    AttemptTag, Batch, ClientId, ClientLimits, LimitsConfig, Refusal, SessionId, SubmitStatus,
+    Timestamp, TokenBucket,
+};
 
-/// The bytes per second that a client may have refused, besides half of those that are admitted.
-/// A client that throttles itself has at most a third of its attempts refused.
-const REFUSED_BYTES_PER_S: f64 = (2 << 20) as f64;
-/// The refused bytes that cause no pause: what a client with default options can have sent before
-/// the first refusal reaches it.
-const REFUSED_BURST_BYTES: f64 = (32 << 20) as f64;
-/// What a refusal counts besides the bytes of its request.
-const REFUSAL_OVERHEAD_BYTES: usize = 64;
+use crate::congestion::{Usage, Windows};
+use crate::sessions::Attempt;
+
+/// What an old ID costs besides its record: a page of the ID index.
+const INDEX_READ_COST: f32 = 4096.0;
+/// A client's share of old IDs is an average over about this many positions.
+const OLD_SHARE_SAMPLE_COUNT: f32 = 64.0;
+/// The rate at which a gateway reads the bytes that the client library would not have sent.
+const EXCESS_BYTES_PER_S: f64 = (8 << 20) as f64;
 /// Shorter pauses are deferred, so that each one saves more than it costs.
 const READ_PAUSE_MIN: Duration = Duration::from_millis(20);
 /// Below the 2 s after which a client without progress changes its gateway.
@@ -27,14 +31,41 @@ const RETRY_AFTER_MIN: Duration = Duration::from_millis(10);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct QuotaIndex(u32);
 
+/// A `Submit` request whose attempts from `next_index` on are neither forwarded nor refused.
+pub struct QueuedRequest {
+    pub session: SessionId,
+    pub tags: Vec<AttemptTag>,
+    pub batch: Batch,
+    pub next_index: usize,
+    pub received_at: Timestamp,
+}
+
+#[derive(Default)]
 pub struct Quota {
     limits: ClientLimits,
     transaction_tokens: TokenBucket,
     pub look_up_tokens: TokenBucket,
-    pub unanswered_bytes: usize,
-    /// The refused bytes that neither time nor admitted bytes have offset.
-    refused_bytes: f64,
-    refilled_at: Timestamp,
+    pub queue: VecDeque<QueuedRequest>,
+    pub queued_bytes: usize,
+    /// The sessions that had unanswered attempts at the last flush. They share the client's credit.
+    pub active_session_count: usize,
+    /// The mean size of the records of the latest request.
+    pub record_bytes: usize,
+    /// The attempts that are forwarded and have no status.
+    unanswered_bytes: usize,
+    unanswered_cost: usize,
+    /// The cost that pacing would let leave now is a burst less this.
+    pacing_debt: f64,
+    paced_at: Timestamp,
+    /// The recent share of old IDs, which predicts the cost of the next attempts.
+    old_share: f32,
+    /// Since the last [`Quotas::take_usage`].
+    completed_cost: usize,
+    ordered_count: u64,
+    ordered_bytes: usize,
+    is_window_full: bool,
+    /// When the excess bytes so far will have been paid for at [`EXCESS_BYTES_PER_S`].
+    excess_paid_at: Timestamp,
 }
 
 /// Converts the wait for a token into the hint of a refusal.
@@ -43,45 +74,99 @@ pub fn compute_retry_after_ms(delay: Duration) -> u16 {
 }
 
 impl Quota {
-    /// Call it once per request, before the other methods.
+    /// Call it before the methods that check or take tokens.
     pub fn refill_tokens(&mut self, now: Timestamp) {
         self.transaction_tokens.refill_tokens(now, self.limits.transactions_per_s);
         self.look_up_tokens.refill_tokens(now, self.limits.look_ups_per_s);
-        let elapsed = now.duration_since(std::mem::replace(&mut self.refilled_at, now));
-        self.refused_bytes =
-            (self.refused_bytes - REFUSED_BYTES_PER_S * elapsed.as_secs_f64()).max(0.0);
     }
 
-    /// Checks that the client's own limits allow another attempt.
+    /// Call it before `check_admission`.
+    pub fn advance_pacing(&mut self, now: Timestamp, windows: &Windows) {
+        let elapsed = now.duration_since(std::mem::replace(&mut self.paced_at, now));
+        let debt = self.pacing_debt.min(windows.client_burst + f64::from(u16::MAX));
+        self.pacing_debt = (debt - windows.client_cost_per_s * elapsed.as_secs_f64()).max(0.0);
+    }
+
+    /// Checks that another attempt may be forwarded. If not, returns its refusal at a timeout.
     #[inline]
-    pub fn check_limits(&self) -> Result<(), Refusal> {
-        if self.transaction_tokens.has_token()
-            && self.unanswered_bytes < self.limits.in_flight_bytes
+    pub fn check_admission(&mut self, windows: &Windows) -> Result<(), Refusal> {
+        if !self.transaction_tokens.has_token()
+            || self.unanswered_bytes >= self.limits.in_flight_bytes
         {
-            return Ok(());
+            return Err(self.build_rate_refusal());
         }
+        if self.unanswered_cost as f64 >= windows.client || self.pacing_debt >= windows.client_burst
+        {
+            self.is_window_full = true;
+            return Err(Refusal::Busy);
+        }
+        Ok(())
+    }
+
+    fn build_rate_refusal(&self) -> Refusal {
         let retry_after_ms = compute_retry_after_ms(self.transaction_tokens.get_delay());
-        Err(Refusal::RateLimited { retry_after_ms })
+        Refusal::RateLimited { retry_after_ms }
+    }
+
+    /// Returns the expected cost of the next attempt, besides its record.
+    #[inline]
+    pub fn get_index_cost(&self) -> u16 {
+        (self.old_share * INDEX_READ_COST) as u16
     }
 
     #[inline]
-    pub fn add_attempt(&mut self, record_bytes: u32) {
+    pub fn add_attempt(&mut self, attempt: Attempt) {
         self.transaction_tokens.take_tokens(1);
-        self.unanswered_bytes += record_bytes as usize;
-        self.refused_bytes -= f64::from(record_bytes + REFUSAL_OVERHEAD_BYTES as u32) / 2.0;
+        self.unanswered_bytes += usize::from(attempt.record_bytes);
+        self.unanswered_cost += attempt.get_cost();
+        self.pacing_debt += attempt.get_cost() as f64;
     }
 
-    /// Counts a refusal that the client could have avoided by sending less.
-    pub fn record_refusal(&mut self, request_bytes: usize) {
-        let bytes_max = REFUSED_BURST_BYTES + REFUSED_BYTES_PER_S * READ_PAUSE_MAX.as_secs_f64();
-        let byte_count = (request_bytes + REFUSAL_OVERHEAD_BYTES) as f64;
-        self.refused_bytes = (self.refused_bytes + byte_count).min(bytes_max);
+    /// `is_old` states whether the position of `status` was probably read from disk.
+    #[inline]
+    pub fn remove_attempt(&mut self, attempt: Attempt, status: SubmitStatus, is_old: bool) {
+        self.unanswered_bytes -= usize::from(attempt.record_bytes);
+        self.unanswered_cost -= attempt.get_cost();
+        if let SubmitStatus::Ordered(_) = status {
+            self.ordered_count += 1;
+            self.ordered_bytes += usize::from(attempt.record_bytes);
+        }
+        if status.get_position().is_some() {
+            self.completed_cost += attempt.get_cost();
+            // The truncation to 0 avoids subnormal numbers.
+            let step = (f32::from(is_old) - self.old_share) / OLD_SHARE_SAMPLE_COUNT;
+            self.old_share = (self.old_share + step - 1e-6).max(0.0);
+        }
     }
 
-    /// Returns for how long not to read a session of this client, if it ignores refusals.
-    pub fn find_read_pause(&self) -> Option<Duration> {
-        let duration_s = (self.refused_bytes - REFUSED_BURST_BYTES) / REFUSED_BYTES_PER_S;
-        (duration_s >= READ_PAUSE_MIN.as_secs_f64()).then(|| Duration::from_secs_f64(duration_s))
+    /// Returns the bytes that one session may have sent beyond those that have left the queue, and
+    /// the refusal for more.
+    pub fn compute_credit_window(&self, windows: &Windows) -> (usize, Option<Refusal>) {
+        let shared_bytes = (windows.credit / self.get_cost_per_byte()) as usize;
+        let burst_count =
+            f64::from(self.limits.transactions_per_s) * TokenBucket::BURST_DURATION.as_secs_f64();
+        let own_bytes =
+            ((burst_count * self.record_bytes as f64) as usize).min(self.limits.in_flight_bytes);
+        // The default limits allow fewer tiny records than a window holds, without binding.
+        let (window_bytes, refusal) = if own_bytes < shared_bytes && self.record_bytes > 0 {
+            let is_limited = !self.queue.is_empty();
+            (own_bytes, is_limited.then(|| self.build_rate_refusal()))
+        } else {
+            (shared_bytes, windows.is_congested.then_some(Refusal::Busy))
+        };
+        ((window_bytes / self.active_session_count.max(1)).max(1), refusal)
+    }
+
+    fn get_cost_per_byte(&self) -> f64 {
+        1.0 + f64::from(self.get_index_cost()) / self.record_bytes.max(1) as f64
+    }
+
+    /// Counts `byte_count` bytes that were beyond a credit, invalid or refused. Returns for how long
+    /// not to read the session that sent them.
+    pub fn record_excess(&mut self, now: Timestamp, byte_count: usize) -> Option<Duration> {
+        let duration = Duration::from_secs_f64(byte_count as f64 / EXCESS_BYTES_PER_S);
+        self.excess_paid_at = (self.excess_paid_at.max(now) + duration).min(now + READ_PAUSE_MAX);
+        Some(self.excess_paid_at.duration_since(now)).filter(|&pause| pause >= READ_PAUSE_MIN)
     }
 }
 
@@ -94,14 +179,8 @@ pub struct Quotas {
 impl Quotas {
     pub fn find_or_insert(&mut self, client_id: ClientId, config: &LimitsConfig) -> QuotaIndex {
         *self.indexes.entry(client_id).or_insert_with(|| {
-            self.quotas.push(Quota {
-                limits: config.get_client_limits(client_id),
-                transaction_tokens: TokenBucket::default(),
-                look_up_tokens: TokenBucket::default(),
-                unanswered_bytes: 0,
-                refused_bytes: 0.0,
-                refilled_at: Timestamp(0),
-            });
+            self.quotas
+                .push(Quota { limits: config.get_client_limits(client_id), ..Quota::default() });
             QuotaIndex(self.quotas.len() as u32 - 1)
         })
     }
@@ -117,22 +196,53 @@ impl Quotas {
         }
     }
 
-    /// Returns the max-min fair share of `window_bytes`: the limit per client under which the
-    /// unanswered bytes would just fit. It is `usize::MAX` if they fit without one.
-    pub fn compute_fair_share(&self, window_bytes: usize) -> usize {
-        let mut sizes: Vec<_> =
-            self.quotas.iter().map(|it| it.unanswered_bytes).filter(|&size| size > 0).collect();
-        sizes.sort_unstable();
-        let mut remaining_bytes = window_bytes;
-        for (index, &size) in sizes.iter().enumerate() {
-            let share = remaining_bytes / (sizes.len() - index);
-            if size >= share {
-                return share;
-            }
-            remaining_bytes -= size;
-        }
-        usize::MAX
+    /// Returns the quotas that have queued attempts.
+    pub fn list_backlogged(&self) -> Vec<QuotaIndex> {
+        let quotas = (0..).map(QuotaIndex).zip(&self.quotas);
+        quotas.filter(|(_, quota)| !quota.queue.is_empty()).map(|(index, _)| index).collect()
     }
+
+    pub fn take_usage(&mut self) -> Usage {
+        let mut usage = Usage::default();
+        for quota in &mut self.quotas {
+            let cost = std::mem::take(&mut quota.completed_cost) as f64;
+            let count = std::mem::take(&mut quota.ordered_count);
+            usage.completed_cost += cost;
+            usage.ordered_count += count;
+            usage.ordered_bytes += std::mem::take(&mut quota.ordered_bytes) as f64;
+            usage.client_completed_cost = usage.client_completed_cost.max(cost);
+            usage.client_ordered_count = usage.client_ordered_count.max(count);
+            usage.is_window_full |= std::mem::take(&mut quota.is_window_full);
+        }
+        usage
+    }
+
+    /// Returns the max-min fair share of `total_window`, given what the clients have forwarded and queued.
+    pub fn compute_fair_share(&self, total_window: f64) -> f64 {
+        let demands = self.quotas.iter().map(|quota| {
+            quota.unanswered_cost as f64 + quota.queued_bytes as f64 * quota.get_cost_per_byte()
+        });
+        divide_window(demands.filter(|&demand| demand > 0.0).collect(), total_window)
+    }
+}
+
+/// Returns the limit per client at which `demands` would just fill `window`. If they do not fill it,
+/// the largest may grow by the remainder.
+fn divide_window(mut demands: Vec<f64>, window: f64) -> f64 {
+    let demand_sum: f64 = demands.iter().sum();
+    if demand_sum <= window {
+        return demands.into_iter().fold(0.0, f64::max) + window - demand_sum;
+    }
+    demands.sort_unstable_by(f64::total_cmp);
+    let (mut remainder, mut share) = (window, 0.0);
+    for (index, &demand) in demands.iter().enumerate() {
+        share = remainder / (demands.len() - index) as f64;
+        if demand >= share {
+            break;
+        }
+        remainder -= demand;
+    }
+    share
 }
 
 #[cfg(test)]
@@ -141,12 +251,8 @@ mod tests {
 
     #[test]
     fn fair_share_divides_what_the_small_clients_leave() {
-        let mut quotas = Quotas::default();
-        for (client_id, size) in (0..).map(ClientId).zip([500, 0, 10, 9000, 30]) {
-            let index = quotas.find_or_insert(client_id, &LimitsConfig::default());
-            quotas.get_quota(index).add_attempt(size);
-        }
-        let shares = [20, 440, 2000, 9540, 9541].map(|window| quotas.compute_fair_share(window));
-        assert_eq!(shares, [5, 200, 1460, 9000, usize::MAX]);
+        let shares = [20.0, 440.0, 2000.0, 9540.0, 9550.0]
+            .map(|window| divide_window(vec![500.0, 10.0, 9000.0, 30.0], window));
+        assert_eq!(shares, [5.0, 200.0, 1460.0, 9000.0, 9010.0]);
     }
 }

@@ -4,18 +4,15 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lanecast_protocol::limits::INITIAL_CREDIT_BYTES;
 use lanecast_protocol::{
     AttemptTag, ClientId, ClientIdentity, ClusterConfig, LaneRouter, LimitsConfig, Outbox,
-    Response, ResultCode, SessionId, SubmitStatus, Timestamp,
+    Position, Refusal, Response, ResultCode, SessionId, SubmitStatus, Timestamp, Transaction,
 };
 
-use super::admission_window::AdmissionWindow;
+use super::credit::{CreditTerms, SessionCredit};
 use super::quotas::{Quota, QuotaIndex, Quotas};
 
-/// Results wait this long for a status to share a frame with.
-const RESULT_DELAY: Duration = Duration::from_millis(4);
-/// A session with outstanding attempts gets an empty frame at the first flush after this silence.
-const KEEPALIVE_DELAY: Duration = Duration::from_millis(5);
 /// The most statuses, and the most results, in one frame.
 const ANSWER_COUNT_MAX: usize = 1 << 16;
 
@@ -24,15 +21,25 @@ const ANSWER_COUNT_MAX: usize = 1 << 16;
 pub struct Attempt {
     pub session: SessionId,
     pub tag: AttemptTag,
-    pub record_bytes: u32,
+    pub record_bytes: u16,
+    /// The expected cost of its look-up in the ID index.
+    pub index_cost: u16,
     pub quota: QuotaIndex,
+}
+
+impl Attempt {
+    pub fn get_cost(self) -> usize {
+        usize::from(self.record_bytes) + usize::from(self.index_cost)
+    }
 }
 
 pub struct Session {
     pub client_id: ClientId,
     pub router: LaneRouter,
     pub quota: QuotaIndex,
-    pub has_submitted: bool,
+    pub credit: SessionCredit,
+    /// Whether `active_session_count` of `quota` includes it.
+    is_active: bool,
     /// The value of the last [`Response::Draining`].
     is_draining_reported: bool,
     /// The connection is not read until this time.
@@ -48,17 +55,42 @@ pub struct Session {
     sent_at: Timestamp,
 }
 
+impl Session {
+    #[inline]
+    pub fn check_transaction(&self, transaction: Transaction<'_>) -> Result<(), Refusal> {
+        Refusal::check_sizes(transaction.id, transaction.payload)?;
+        if transaction.client_id != self.client_id || self.client_id.is_auditor() {
+            return Err(Refusal::Unauthorized);
+        }
+        Ok(())
+    }
+
+    /// Returns the credit to send, if it has changed. An `outage` refuses attempts at once, so it
+    /// leaves enough credit for each call to learn its own refusal.
+    fn renew_credit(&mut self, quota: &Quota, terms: &CreditTerms) -> Option<Response> {
+        let (window_bytes, refusal) = match terms.outage {
+            Some(refusal) => (INITIAL_CREDIT_BYTES as usize, Some(refusal)),
+            None => quota.compute_credit_window(&terms.windows),
+        };
+        self.credit.renew_credit(window_bytes, refusal, terms.is_slow).map(Response::Credit)
+    }
+}
+
 #[derive(Default)]
 pub struct Sessions {
     sessions: BTreeMap<SessionId, Session>,
-    window: AdmissionWindow,
-    quotas: Quotas,
+    pub quotas: Quotas,
+    /// An ID below this position is old: its record is probably not in memory.
+    pub old_end: Position,
     pub is_draining: bool,
+    /// A session with outstanding attempts gets a frame at the first flush after this silence. Until
+    /// then, its results wait for a status to share a frame with.
+    keepalive_delay: Duration,
 }
 
 impl Sessions {
-    pub fn new(is_draining: bool) -> Sessions {
-        Sessions { is_draining, ..Sessions::default() }
+    pub fn new(is_draining: bool, failure_timeout: Duration) -> Sessions {
+        Sessions { is_draining, keepalive_delay: failure_timeout * 2 / 5, ..Sessions::default() }
     }
 
     pub fn update_limits(&mut self, limits: &LimitsConfig) {
@@ -75,7 +107,8 @@ impl Sessions {
             client_id: identity.client_id,
             router: config.build_lane_router(identity),
             quota: self.quotas.find_or_insert(identity.client_id, &config.limits),
-            has_submitted: false,
+            credit: SessionCredit::default(),
+            is_active: false,
             is_draining_reported: false,
             paused_until: Timestamp::default(),
             unanswered_count: 0,
@@ -88,8 +121,14 @@ impl Sessions {
         self.sessions.insert(id, session);
     }
 
-    pub fn close_session(&mut self, id: SessionId) {
-        self.sessions.remove(&id);
+    /// Drops the session and its queued attempts. Returns their size.
+    pub fn close_session(&mut self, id: SessionId) -> usize {
+        let Some(session) = self.sessions.remove(&id) else { return 0 };
+        let quota = self.quotas.get_quota(session.quota);
+        quota.queue.retain(|request| request.session != id);
+        quota.active_session_count -= usize::from(session.is_active);
+        quota.queued_bytes -= session.credit.get_queued_bytes();
+        session.credit.get_queued_bytes()
     }
 
     pub fn find_session(&mut self, id: SessionId) -> Option<&mut Session> {
@@ -103,26 +142,25 @@ impl Sessions {
         (session, quota)
     }
 
-    /// Returns what decides on the attempts of a session. A full window's fair share is computed
-    /// once per flush.
-    pub fn find_admission_state(
-        &mut self,
-        id: SessionId,
-    ) -> Option<(&mut Session, &mut Quota, &mut AdmissionWindow)> {
-        let Sessions { sessions, window, quotas, .. } = self;
-        if window.is_full() && window.fair_share_bytes.is_none() {
-            window.fair_share_bytes = Some(quotas.compute_fair_share(window.get_limit_bytes()));
-        }
-        let session = sessions.get_mut(&id)?;
-        let quota = quotas.get_quota(session.quota);
-        Some((session, quota, window))
+    /// Sends an open session its credit, if that has changed.
+    pub fn grant_credit(&mut self, id: SessionId, terms: &CreditTerms, outbox: &mut Outbox) {
+        let (session, quota) = self.get_session_and_quota(id);
+        outbox.responses.extend(session.renew_credit(quota, terms).map(|credit| (id, credit)));
     }
 
-    /// Pauses the reading of an open session if its client ignores refusals.
-    pub fn limit_reading(&mut self, now: Timestamp, id: SessionId, outbox: &mut Outbox) {
+    /// Pauses the reading of an open session for `byte_count` bytes that it should not have sent.
+    pub fn record_excess(
+        &mut self,
+        now: Timestamp,
+        id: SessionId,
+        byte_count: usize,
+        outbox: &mut Outbox,
+    ) {
+        if byte_count == 0 {
+            return;
+        }
         let (session, quota) = self.get_session_and_quota(id);
-        quota.refill_tokens(now);
-        if let Some(duration) = quota.find_read_pause() {
+        if let Some(duration) = quota.record_excess(now, byte_count) {
             session.paused_until = now + duration;
             outbox.read_pauses.pop_if(|last| last.0 == id);
             outbox.read_pauses.push((id, duration));
@@ -135,8 +173,8 @@ impl Sessions {
 
     /// Queues the last status of `attempt`. If it acknowledges, `finish_result` must follow.
     pub fn finish_status(&mut self, attempt: Attempt, status: SubmitStatus) {
-        self.window.remove_attempt(attempt.record_bytes, status.get_position().is_some());
-        self.quotas.get_quota(attempt.quota).unanswered_bytes -= attempt.record_bytes as usize;
+        let is_old = status.get_position().is_some_and(|position| position < self.old_end);
+        self.quotas.get_quota(attempt.quota).remove_attempt(attempt, status, is_old);
         if let Some(session) = self.find_session(attempt.session) {
             session.unanswered_count -= 1;
             session.acknowledged_count += usize::from(status.is_acknowledged());
@@ -160,14 +198,24 @@ impl Sessions {
     }
 
     /// Sends the frames that are due. Returns whether any session awaits a later one.
-    pub fn flush_answers(&mut self, now: Timestamp, outbox: &mut Outbox) -> bool {
-        self.window.apply_decay(now);
+    pub fn flush_answers(
+        &mut self,
+        now: Timestamp,
+        terms: &CreditTerms,
+        outbox: &mut Outbox,
+    ) -> bool {
         let mut is_any_waiting = false;
         // Writing to all sessions takes milliseconds, so those with the most answers go first.
         let mut sessions: Vec<_> = self.sessions.iter_mut().collect();
         sessions.sort_by_key(|(_, session)| Reverse(session.statuses.len()));
         for (&id, session) in sessions {
-            if session.has_submitted && session.is_draining_reported != self.is_draining {
+            let quota = self.quotas.get_quota(session.quota);
+            quota.active_session_count -= usize::from(session.is_active);
+            session.is_active = session.unanswered_count > 0;
+            quota.active_session_count += usize::from(session.is_active);
+            let credit = session.renew_credit(quota, terms);
+            outbox.responses.extend(credit.map(|credit| (id, credit)));
+            if session.credit.has_submitted() && session.is_draining_reported != self.is_draining {
                 session.is_draining_reported = self.is_draining;
                 outbox.send_response(id, Response::Draining(self.is_draining));
             }
@@ -176,8 +224,8 @@ impl Sessions {
                 || now < session.paused_until;
             let silence = now.duration_since(session.sent_at);
             let mut is_due = !session.statuses.is_empty()
-                || (!session.results.is_empty() && (silence >= RESULT_DELAY || !is_waiting))
-                || (is_waiting && silence >= KEEPALIVE_DELAY);
+                || (!session.results.is_empty() && !is_waiting)
+                || (is_waiting && silence >= self.keepalive_delay);
             if let Some(cutoff) = session.cutoff.take_if(|_| is_due) {
                 outbox.send_response(id, Response::Cutoff(cutoff));
             }

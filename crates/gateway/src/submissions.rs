@@ -1,4 +1,7 @@
-//! Decides which attempts of a `Submit` request are forwarded, and why the others are refused.
+//! Queues the attempts of `Submit` requests per client, and forwards them as the windows allow.
+//!
+//! Credit keeps each queue about one latency long. An attempt is refused for lack of capacity only
+//! if it has waited for [`QUEUE_TIMEOUT`].
 
 use std::time::Duration;
 
@@ -6,14 +9,17 @@ use lanecast_protocol::{
     AttemptTag, Batch, ErrorKind, Outbox, Refusal, Response, SessionId, SubmitStatus, Timestamp,
 };
 
-use super::Gateway;
-use super::sessions::Attempt;
-use super::verdicts::ENTRY_TIMEOUT;
+use crate::Gateway;
+use crate::credit::CreditTerms;
+use crate::quotas::{QueuedRequest, QuotaIndex};
+use crate::sessions::Attempt;
+use crate::verdicts::ENTRY_TIMEOUT;
 
 /// After this long without a complete round, a refusal names the stall and not the load.
 const STALL_DURATION_MIN: Duration = Duration::from_secs(1);
-/// The most unanswered attempts of one session. Further ones are refused as `busy`.
-const SESSION_ATTEMPT_COUNT_MAX: usize = 1 << 20;
+const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Above this size of all queues, an attempt that must wait is refused at once.
+const QUEUED_BYTES_MAX: usize = 256 << 20;
 /// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
 const WAITER_COUNT_MAX: usize = 1 << 23;
 
@@ -22,81 +28,128 @@ impl Gateway {
         &mut self,
         now: Timestamp,
         session_id: SessionId,
-        tags: &[AttemptTag],
-        batch: &Batch,
+        tags: Vec<AttemptTag>,
+        batch: Batch,
         outbox: &mut Outbox,
     ) {
-        let refusal = self.select_refusal(now);
-        let Some((session, quota, window)) = self.sessions.find_admission_state(session_id) else {
-            return;
-        };
-        let (tag_count, count) = (tags.len(), batch.get_count());
-        if tag_count != count as usize {
+        let (tag_count, count) = (tags.len(), batch.get_count() as usize);
+        if tag_count != count {
             let message = format!("Submit has {tag_count} tags for {count} transactions");
             outbox
                 .send_response(session_id, Response::Error { kind: ErrorKind::Malformed, message });
             return;
         }
-        session.has_submitted = true;
-        quota.refill_tokens(now);
-        // Attempts that time out free the window, so it alone would not end a stall's intake.
-        let is_stalled = now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT;
-        for (&tag, transaction) in tags.iter().zip(batch.iter()) {
-            let result = Refusal::check_sizes(transaction.id, transaction.payload).and_then(|()| {
-                if transaction.client_id != session.client_id || session.client_id.is_auditor() {
-                    return Err(Refusal::Unauthorized);
-                }
-                if session.unanswered_count >= SESSION_ATTEMPT_COUNT_MAX
-                    || self.waiter_count >= WAITER_COUNT_MAX
-                {
-                    return Err(Refusal::Busy);
-                }
-                let lane = session.router.select_lane(transaction.id);
-                if self.forwarder.has_leader(now, lane) {
-                    if is_stalled
-                        || (window.check_overload(now)
-                            && window.has_fair_share(quota.unanswered_bytes))
-                    {
-                        return Err(refusal);
-                    }
-                    // A stall fills the quota too, and is then the reason to give.
-                    quota
-                        .check_limits()
-                        .map_err(|own| if refusal == Refusal::Busy { own } else { refusal })?;
-                }
-                let record_bytes = transaction.get_record_bytes() as u32;
-                let attempt =
-                    Attempt { session: session_id, tag, record_bytes, quota: session.quota };
-                self.forwarder.forward_transaction(now, lane, attempt, transaction, outbox)?;
-                window.add_attempt(record_bytes);
-                quota.add_attempt(record_bytes);
-                Ok(())
-            });
-            match result {
-                Ok(()) => session.unanswered_count += 1,
-                Err(refusal) => {
-                    session.statuses.push((tag, SubmitStatus::Refused(refusal)));
-                    if !matches!(
-                        refusal,
-                        Refusal::Stalled | Refusal::Unavailable | Refusal::DiskFull
-                    ) {
-                        quota.record_refusal(transaction.get_record_bytes());
-                    }
-                }
-            }
+        let (session, quota) = self.sessions.get_session_and_quota(session_id);
+        let (quota_index, byte_count) = (session.quota, batch.as_bytes().len());
+        let excess_bytes = session.credit.record_request(byte_count);
+        if count > 0 {
+            session.unanswered_count += count;
+            (quota.queued_bytes, quota.record_bytes) =
+                (quota.queued_bytes + byte_count, byte_count / count);
+            self.queued_bytes += byte_count;
+            let request =
+                QueuedRequest { session: session_id, tags, batch, next_index: 0, received_at: now };
+            quota.queue.push_back(request);
         }
+        self.sessions.record_excess(now, session_id, excess_bytes, outbox);
+        self.drain_queue(now, quota_index, outbox);
+        self.sessions.grant_credit(session_id, &self.get_credit_terms(now), outbox);
         self.next_flush = self.next_flush.min(now + self.flush_timeout);
     }
 
-    /// Returns the reason to give for an attempt that the gateway does not admit.
-    pub(super) fn select_refusal(&self, now: Timestamp) -> Refusal {
+    /// Resizes the windows after answers, and forwards what now fits.
+    pub(super) fn drain_queues(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let (end, quotas) = (self.order.get_end(), &mut self.sessions.quotas);
+        if self.congestion.is_update_due(now) {
+            self.congestion.update_windows(now, end, quotas.take_usage());
+        }
+        self.windows = self.congestion.get_windows(end, |total| quotas.compute_fair_share(total));
+        for index in quotas.list_backlogged() {
+            self.drain_queue(now, index, outbox);
+        }
+    }
+
+    /// Forwards or refuses the attempts of one client, in order, until one must wait.
+    fn drain_queue(&mut self, now: Timestamp, quota_index: QuotaIndex, outbox: &mut Outbox) {
+        let outage = self.find_outage(now);
+        // Attempts that time out free the windows, so those alone would not end a stall's intake.
+        let is_closed = now.duration_since(self.advanced_at) >= ENTRY_TIMEOUT
+            || self.waiter_count >= WAITER_COUNT_MAX;
+        let quota = self.sessions.quotas.get_quota(quota_index);
+        quota.refill_tokens(now);
+        quota.advance_pacing(now, &self.windows);
+        while let Some(mut request) = self.sessions.quotas.get_quota(quota_index).queue.pop_front()
+        {
+            let may_wait = now.duration_since(request.received_at) < QUEUE_TIMEOUT
+                && self.queued_bytes <= QUEUED_BYTES_MAX;
+            let (session, quota) = self.sessions.get_session_and_quota(request.session);
+            let (mut byte_count, mut invalid_bytes) = (0, 0);
+            let attempts = request.tags.iter().zip(request.batch.iter()).skip(request.next_index);
+            for (&tag, transaction) in attempts {
+                let record_bytes = transaction.get_record_bytes();
+                let outcome = 'attempt: {
+                    if let Err(refusal) = session.check_transaction(transaction) {
+                        invalid_bytes += record_bytes;
+                        break 'attempt Some(Err(refusal));
+                    }
+                    let lane = session.router.select_lane(transaction.id);
+                    if self.forwarder.has_leader(now, lane) {
+                        if is_closed {
+                            break 'attempt Some(Err(outage.unwrap_or(Refusal::Busy)));
+                        }
+                        if let Err(refusal) = quota.check_admission(&self.windows) {
+                            break 'attempt (!may_wait).then_some(Err(outage.unwrap_or(refusal)));
+                        }
+                    }
+                    let attempt = Attempt {
+                        session: request.session,
+                        tag,
+                        record_bytes: record_bytes as u16,
+                        index_cost: quota.get_index_cost(),
+                        quota: quota_index,
+                    };
+                    let result =
+                        self.forwarder.forward_transaction(now, lane, attempt, transaction, outbox);
+                    Some(result.map(|()| quota.add_attempt(attempt)))
+                };
+                let Some(result) = outcome else { break };
+                if let Err(refusal) = result {
+                    session.unanswered_count -= 1;
+                    session.statuses.push((tag, SubmitStatus::Refused(refusal)));
+                }
+                request.next_index += 1;
+                byte_count += record_bytes;
+            }
+            session.credit.record_dequeue(byte_count);
+            quota.queued_bytes -= byte_count;
+            self.queued_bytes -= byte_count;
+            let (session_id, is_waiting) =
+                (request.session, request.next_index < request.tags.len());
+            if is_waiting {
+                quota.queue.push_front(request);
+            }
+            self.sessions.record_excess(now, session_id, invalid_bytes, outbox);
+            if is_waiting {
+                return;
+            }
+        }
+    }
+
+    pub(super) fn get_credit_terms(&self, now: Timestamp) -> CreditTerms {
+        CreditTerms {
+            windows: self.windows,
+            outage: self.find_outage(now),
+            is_slow: self.slowness.is_slow(now),
+        }
+    }
+
+    /// Returns the reason for all refusals while the order does not advance.
+    pub(super) fn find_outage(&self, now: Timestamp) -> Option<Refusal> {
         if now.duration_since(self.summarized_at) >= ENTRY_TIMEOUT {
             // A gateway that hears no aggregator is cut off, and its clients should use another one.
-            Refusal::Unavailable
-        } else if now.duration_since(self.advanced_at) >= STALL_DURATION_MIN {
-            Refusal::Stalled
+            Some(Refusal::Unavailable)
         } else {
-            Refusal::Busy
+            (now.duration_since(self.advanced_at) >= STALL_DURATION_MIN).then_some(Refusal::Stalled)
         }
     }
 }

@@ -39,9 +39,18 @@ impl Gateway {
     ) {
         let sent_at = self.forwarder.get_send_time(request_id);
         if let Some((sent_at, slack_us)) = sent_at.zip(slack_us)
-            && self.config.find_node(leader).is_some_and(|node| node.region == self.region)
+            && let Some(leader) = self.config.find_node(leader)
         {
-            self.cutoff.record_sample(sent_at + Duration::from_micros(slack_us.into()));
+            let cutoff = sent_at + Duration::from_micros(slack_us.into());
+            if leader.region == self.region {
+                self.cutoff.record_sample(cutoff);
+            }
+            let old_end = self.sessions.old_end;
+            let is_old = |verdict: &Verdict| matches!(*verdict, Verdict::Final { position, .. } if position < old_end);
+            if verdicts.iter().any(is_old) {
+                let round_trip = self.config.get_round_trip(&self.region, &leader.region);
+                self.congestion.record_index_delay(now, now.duration_since(cutoff + round_trip));
+            }
         }
         let attempts = self.forwarder.take_request(request_id).into_iter().flatten();
         for ((lane, attempt), verdict) in attempts.zip(verdicts) {
@@ -66,7 +75,7 @@ impl Gateway {
             }
             // A lane that is full because the order has stalled says nothing about capacity.
             Verdict::Refused(Refusal::Busy) => {
-                let status = SubmitStatus::Refused(self.select_refusal(now));
+                let status = SubmitStatus::Refused(self.find_outage(now).unwrap_or(Refusal::Busy));
                 return self.sessions.finish_status(attempt, status);
             }
             Verdict::Refused(refusal) => {
@@ -77,6 +86,9 @@ impl Gateway {
         if slots.back().is_some_and(|last| last.header.index >= index) {
             let slot = slots[slots.partition_point(|slot| slot.header.index < index)];
             let is_named = (slot.header.index, slot.header.term) == (index, term);
+            if is_named && relation == Relation::Original {
+                self.congestion.record_latency(now.duration_since(forwarded_at), 1);
+            }
             let position = is_named.then(|| Position(slot.position.0 + u64::from(offset)));
             return self.answer_attempt(attempt, relation, position);
         }
@@ -90,7 +102,9 @@ impl Gateway {
     pub(super) fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         self.summarized_at = now;
         let Some(slots) = self.order.handle_summary(now, source, summary) else { return };
+        self.congestion.record_gap(now, now.duration_since(self.advanced_at));
         self.advanced_at = now;
+        self.forwarder.handle_complete_round();
         for slot in slots {
             let named_entry = (slot.header.index, slot.header.term);
             while let Some(entry) = self.entries[slot.lane.to_index()].first_entry()
@@ -101,6 +115,11 @@ impl Gateway {
                     let latency = now.duration_since(waiters.forwarded_at);
                     let count = waiters.attempts.len() as u64;
                     self.answers.ordering_latency.record_samples(latency, count);
+                    // A retry can join an entry that is about to commit.
+                    if waiters.attempts[0].1 == Relation::Original {
+                        self.congestion.record_latency(latency, waiters.attempts.len());
+                        self.slowness.record_entry(now, self.congestion.is_late(latency));
+                    }
                 }
                 self.answer_waiters(waiters, (key == named_entry).then_some(slot.position));
             }
@@ -111,6 +130,7 @@ impl Gateway {
     /// Makes clients resend what the previous leaders of `lanes` may have lost. The entries that
     /// those leaders named may still commit, so their waiters remain.
     pub(super) fn handle_new_leaders(&mut self, now: Timestamp, lanes: &[LaneId]) {
+        self.congestion.start_recovery(now);
         self.forwarder.abandon_lanes(lanes, |attempt| {
             self.sessions.finish_status(attempt, SubmitStatus::Unknown);
         });

@@ -44,6 +44,7 @@ fn submit_after_summary(summary_round: Option<Round>) -> Vec<SubmitStatus> {
     gateway.poll(now, &mut outbox);
     let statuses = outbox.responses.into_iter().flat_map(|(_, response)| match response {
         Response::Answers { statuses, .. } => statuses,
+        Response::Credit(_) => Vec::new(),
         other => panic!("expected answers, got {other:?}"),
     });
     statuses.map(|(_, status)| status).collect()

@@ -8,9 +8,9 @@ use std::fmt;
 use bytes::Bytes;
 use prefetch_index::prefetch_index;
 
+use crate::limits::RECORD_HEADER_BYTES;
 use crate::{ClientId, DecodeError};
 
-const RECORD_HEADER_BYTES: usize = 7;
 /// Iteration prefetches this many bytes per record, at this distance; see `journal/client-cutoff.md`.
 const PREFETCH_BYTES: usize = 320;
 const PREFETCH_DISTANCE_BYTES: usize = 2048;

@@ -34,7 +34,7 @@ pub struct LimitOverride {
 }
 
 /// The limits in force for one client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClientLimits {
     pub transactions_per_s: u32,
     pub in_flight_bytes: usize,

@@ -20,7 +20,8 @@ const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A frame from a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
-    /// To a gateway: `tags` has one element per transaction of `batch`.
+    /// To a gateway: `tags` has one element per transaction of `batch`, which must fit the session's
+    /// [`Credit`]. An empty one asks for credit.
     Submit {
         tags: Vec<AttemptTag>,
         #[serde(skip)]
@@ -63,7 +64,7 @@ pub enum Request {
 /// A frame from a node to a client.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
-    /// A gateway sends this about every 10 ms, empty if need be, while a session has attempts
+    /// A gateway sends this at least once per failure timeout, empty if need be, while a session has attempts
     /// outstanding. A result follows its attempt's `Ordered` or `Duplicate` status.
     Answers {
         statuses: Vec<(AttemptTag, SubmitStatus)>,
@@ -110,6 +111,21 @@ pub enum Response {
     TailPing,
     /// What any client but the operator gets of that: the revision of the node's cluster file.
     Revision(u64),
+    /// From a gateway, to a session that has submitted. It replaces the previous credit.
+    Credit(Credit),
+}
+
+/// How much a session may submit. Sizes are those of the records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credit {
+    /// An attempt may start while all earlier attempts of the session have fewer bytes than this.
+    pub limit_bytes: u64,
+    /// How far `limit_bytes` is ahead of the attempts that the gateway has forwarded or refused.
+    pub window_bytes: u64,
+    /// Why the credit is scarce, if it is.
+    pub refusal: Option<Refusal>,
+    /// Whether new attempts should use another gateway at the same distance, unless that is slow too.
+    pub is_slow: bool,
 }
 
 /// The class of a failed request.

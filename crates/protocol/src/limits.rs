@@ -6,6 +6,13 @@ pub const WIRE_VERSION: u16 = 2;
 pub const TRANSACTION_ID_BYTES_MAX: usize = 64;
 /// The largest transaction payload.
 pub const PAYLOAD_BYTES_MAX: usize = 32 << 10;
+/// What a record of a batch has besides its ID and payload.
+pub const RECORD_HEADER_BYTES: usize = 7;
+/// The largest valid record.
+pub const RECORD_BYTES_MAX: usize =
+    RECORD_HEADER_BYTES + TRANSACTION_ID_BYTES_MAX + PAYLOAD_BYTES_MAX;
+/// The credit of a session until its gateway grants another.
+pub const INITIAL_CREDIT_BYTES: u64 = 256 << 10;
 /// The largest batch in one log entry.
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 /// The largest frame that a node accepts from a client.

@@ -8,21 +8,25 @@ use std::time::Duration;
 
 use crate::Timestamp;
 
-/// The most that one sample moves the estimate earlier, and later. Their ratio is the share of
-/// frames that miss the cutoff.
+/// The most that one sample moves the estimate earlier.
 const EARLIER_STEP_US: u64 = 200;
-const LATER_STEP_US: u64 = 25;
 
 /// A low quantile of the sampled cutoffs, modulo the round duration.
 #[derive(Clone, Copy, Debug)]
 pub struct RoundCutoff {
     round_us: u64,
+    later_step_us: u64,
     phase_us: Option<u64>,
 }
 
 impl RoundCutoff {
-    pub fn new(round_duration: Duration) -> RoundCutoff {
-        RoundCutoff { round_us: round_duration.as_micros() as u64, phase_us: None }
+    /// The estimate settles where `on_time_count` frames are on time for each that is late.
+    pub fn new(round_duration: Duration, on_time_count: u64) -> RoundCutoff {
+        RoundCutoff {
+            round_us: round_duration.as_micros() as u64,
+            later_step_us: EARLIER_STEP_US / on_time_count,
+            phase_us: None,
+        }
     }
 
     /// Records that a frame sent at `cutoff` would just have joined some round.
@@ -32,7 +36,7 @@ impl RoundCutoff {
         let phase_us = self.phase_us.unwrap_or(sample_us);
         let later_us = (sample_us + round_us - phase_us) % round_us;
         let step_us = if later_us < round_us / 2 {
-            later_us.min(LATER_STEP_US)
+            later_us.min(self.later_step_us)
         } else {
             round_us - (round_us - later_us).min(EARLIER_STEP_US)
         };
@@ -55,7 +59,7 @@ mod tests {
     #[test]
     fn estimate_precedes_most_samples_from_any_initial_phase() {
         for initial_us in (0..ROUND_US).step_by(500) {
-            let mut cutoff = RoundCutoff::new(Duration::from_micros(ROUND_US));
+            let mut cutoff = RoundCutoff::new(Duration::from_micros(ROUND_US), 8);
             assert_eq!(cutoff.get_slack(Timestamp(0)), None);
             cutoff.record_sample(Timestamp(initial_us));
             // The samples are spread over the 2 ms around the start of the period.

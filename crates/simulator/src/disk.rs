@@ -50,6 +50,8 @@ pub(crate) struct NodeDisk {
     pub frontiers: Option<Vec<LogEnd>>,
     pub latency: Duration,
     pub id_latency: Duration,
+    /// What each record that a look-up finds adds to the next group of ID commands.
+    pub id_read_time: Duration,
     /// The rate at which entries are written, on top of `latency`, if it is limited.
     pub bytes_per_s: Option<u64>,
     pub is_stalled: bool,
@@ -186,7 +188,9 @@ impl DiskWorkers {
             if self.id_commands.waiting.iter().any(|it| matches!(it, IdCommand::ListDurable(_))) {
                 disk.id_store.flush_inserts(random);
             }
-            schedule_end(self.id_commands.start_work(now, disk.id_latency, random));
+            let reads_end =
+                self.id_commands.end_time + disk.id_read_time * disk.id_store.take_found_count();
+            schedule_end(self.id_commands.start_work(now.max(reads_end), disk.id_latency, random));
         }
         if self.transfers.can_start() {
             schedule_end(self.transfers.start_work(now, disk.latency, random));

@@ -21,6 +21,8 @@ struct Contents {
     durable_count: usize,
     /// Every gap ever recorded, oldest first. Each has an element of `inserts`, without keys.
     imports: Vec<Import>,
+    /// The records that look-ups have found since `take_found_count`.
+    found_count: u32,
 }
 
 /// Small, so that a few hundred IDs take several chunks.
@@ -74,6 +76,10 @@ impl MemoryIdStore {
         self.0.borrow().records.get(&(lane, key)).copied()
     }
 
+    pub fn take_found_count(&self) -> u32 {
+        std::mem::take(&mut self.0.borrow_mut().found_count)
+    }
+
     pub fn clear_records(&self) {
         self.0.take();
     }
@@ -87,7 +93,7 @@ impl MemoryIdStore {
 
     /// Keeps all inserts, or a random prefix of them that includes the durable ones.
     pub fn lose_recent_inserts(&self, random: &mut Random) {
-        let Contents { records, inserts, durable_count, imports } = &mut *self.0.borrow_mut();
+        let Contents { records, inserts, durable_count, imports, .. } = &mut *self.0.borrow_mut();
         let kept_count = inserts.len().min(random.random_range(0..=inserts.len() * 3 / 2));
         for (lane, index, keys) in inserts.drain(kept_count.max(*durable_count)..) {
             imports.retain(|import| (import.gap.lane, import.gap.last_index) != (lane, index));
@@ -159,8 +165,9 @@ impl IdStore for MemoryIdStore {
         keys: &[(LaneId, IdKey)],
         records: &mut Vec<Option<IdRecord>>,
     ) -> Result<(), IdIndexError> {
-        let contents = self.0.borrow();
+        let (mut contents, first_index) = (self.0.borrow_mut(), records.len());
         records.extend(keys.iter().map(|key| contents.records.get(key).copied()));
+        contents.found_count += records[first_index..].iter().flatten().count() as u32;
         Ok(())
     }
 }
@@ -192,7 +199,7 @@ impl IdTransferStore for MemoryIdStore {
         gap: IdGap,
         chunk: Option<&IdChunk>,
     ) -> Result<ImportState, IdIndexError> {
-        let Contents { records, inserts, durable_count, imports } = &mut *self.0.borrow_mut();
+        let Contents { records, inserts, durable_count, imports, .. } = &mut *self.0.borrow_mut();
         let import = imports.iter_mut().find(|it| it.gap == gap).expect("the gap was recorded");
         if import.records.is_empty() {
             *durable_count = inserts.len();

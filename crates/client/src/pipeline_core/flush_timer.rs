@@ -9,6 +9,8 @@ use lanecast_protocol::{Request, RoundCutoff, Timestamp};
 
 /// A call is unlikely to share a frame if there was no flush for this many linger times.
 const QUIET_LINGER_COUNT: u32 = 2;
+/// The frames that reach the gateway before its cutoff for each one that misses it.
+const ON_TIME_FRAME_COUNT: u64 = 8;
 
 #[derive(Debug)]
 pub(super) struct FlushTimer {
@@ -23,7 +25,7 @@ pub(super) struct FlushTimer {
 
 impl FlushTimer {
     pub fn new(linger: Duration, round_duration: Duration) -> FlushTimer {
-        let cutoff = RoundCutoff::new(round_duration);
+        let cutoff = RoundCutoff::new(round_duration, ON_TIME_FRAME_COUNT);
         FlushTimer { linger, cutoff, flush_time: None, probe_time: None, last_flush: Timestamp(0) }
     }
 

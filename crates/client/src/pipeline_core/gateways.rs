@@ -6,7 +6,9 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ClientId, ClusterConfig, Endpoint, Request, Role, Timestamp};
+use lanecast_protocol::{
+    ClientId, ClusterConfig, Credit, Endpoint, Refusal, Request, Role, Timestamp,
+};
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
@@ -22,7 +24,8 @@ const SILENT_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// new bytes make it reset the connection.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// For this long after it recovers, a gateway ranks last among those at its distance.
-const PROBATION_DURATION: Duration = Duration::from_secs(5);
+const HOLD_DOWN_DURATION_MIN: Duration = Duration::from_secs(5);
+const HOLD_DOWN_DURATION_MAX: Duration = Duration::from_secs(160);
 /// The longest random delay before a lost connection is replaced while another one works. It keeps
 /// the TLS handshakes of all of a gateway's clients from coinciding with their resends.
 const REPLACEMENT_DELAY_MAX: Duration = Duration::from_secs(1);
@@ -40,7 +43,7 @@ enum State {
         stagger_end: Timestamp,
     },
     Responsive {
-        probation_end: Timestamp,
+        hold_down_end: Timestamp,
     },
     Suspected {
         probe_time: Timestamp,
@@ -61,9 +64,39 @@ struct Gateway {
     is_write_blocked: bool,
     /// Whether the current connection has asked for new attempts to use another gateway.
     is_draining: bool,
+    /// What the credit of the current connection reports.
+    has_outage: bool,
+    is_slow: bool,
+    /// The length and the end of the latest hold-down.
+    hold_down: (Duration, Timestamp),
 }
 
 impl Gateway {
+    /// Returns a key that is lower for a better gateway, if this one is responsive.
+    fn get_rank(&self, now: Timestamp) -> Option<(bool, bool, Duration, bool, Timestamp)> {
+        let State::Responsive { hold_down_end } = self.state else { return None };
+        Some((
+            self.has_outage,
+            self.is_draining,
+            self.round_trip,
+            self.is_slow,
+            hold_down_end.max(now),
+        ))
+    }
+
+    /// Ends a suspicion. The hold-down doubles if the previous one has ended only recently.
+    fn start_hold_down(&mut self, now: Timestamp) {
+        let (duration, end) = self.hold_down;
+        let duration = match now {
+            _ if now < end => duration,
+            _ if now < end + 2 * duration => 2 * duration,
+            _ => Duration::ZERO,
+        };
+        let duration = duration.clamp(HOLD_DOWN_DURATION_MIN, HOLD_DOWN_DURATION_MAX);
+        self.hold_down = (duration, now + duration);
+        self.state = State::Responsive { hold_down_end: now + duration };
+    }
+
     fn is_responsive(&self) -> bool {
         matches!(self.state, State::Responsive { .. })
     }
@@ -99,6 +132,9 @@ impl GatewayPool {
                 is_rejecting: false,
                 is_write_blocked: false,
                 is_draining: false,
+                has_outage: false,
+                is_slow: false,
+                hold_down: Default::default(),
             })
             .collect();
         GatewayPool {
@@ -116,6 +152,10 @@ impl GatewayPool {
 
     fn iter_gateways(&self) -> impl Iterator<Item = (GatewayIndex, &Gateway)> {
         (0..=u16::MAX).map(GatewayIndex).zip(&self.gateways)
+    }
+
+    pub fn iter_responsive(&self) -> impl Iterator<Item = GatewayIndex> {
+        self.iter_gateways().filter(|(_, gateway)| gateway.is_responsive()).map(|(index, _)| index)
     }
 
     pub fn get_responsive_count(&self) -> usize {
@@ -139,15 +179,25 @@ impl GatewayPool {
         self.replacement_time = now + draw_delay(&mut self.random, REPLACEMENT_DELAY_MAX);
     }
 
+    pub fn record_condition(&mut self, gateway: GatewayIndex, credit: Credit) {
+        let gateway = &mut self.gateways[gateway.to_index()];
+        gateway.has_outage =
+            matches!(credit.refusal, Some(Refusal::Stalled | Refusal::Unavailable));
+        gateway.is_slow = credit.is_slow;
+    }
+
     /// Returns the gateway that gets new attempts.
     pub fn select_active(&self, now: Timestamp) -> Option<GatewayIndex> {
-        let keys = self.iter_gateways().filter_map(|(index, gateway)| match gateway.state {
-            State::Responsive { probation_end } => {
-                Some((gateway.is_draining, gateway.round_trip, now < probation_end, index))
-            }
-            State::Disconnected { .. } | State::Dialing { .. } | State::Suspected { .. } => None,
-        });
-        keys.min().map(|(.., index)| index)
+        let keys = self
+            .iter_gateways()
+            .filter_map(|(index, gateway)| Some((gateway.get_rank(now)?, index)));
+        keys.min().map(|(_, index)| index)
+    }
+
+    /// Returns whether only the rotation among clients prefers one of the gateways.
+    pub fn is_equivalent(&self, now: Timestamp, first: GatewayIndex, second: GatewayIndex) -> bool {
+        self.gateways[first.to_index()].get_rank(now)
+            == self.gateways[second.to_index()].get_rank(now)
     }
 
     /// Returns the best-ranked gateway other than `active` that can take attempts.
@@ -169,9 +219,11 @@ impl GatewayPool {
     pub fn handle_connected(&mut self, now: Timestamp, gateway: GatewayIndex) {
         self.has_ever_connected = true;
         let gateway = &mut self.gateways[gateway.to_index()];
-        let probation_end = if gateway.failure_count > 0 { now + PROBATION_DURATION } else { now };
-        gateway.state = State::Responsive { probation_end };
+        let hold_down_end =
+            if gateway.failure_count > 0 { now + HOLD_DOWN_DURATION_MIN } else { now };
+        gateway.state = State::Responsive { hold_down_end };
         (gateway.is_rejecting, gateway.is_draining) = (false, false);
+        (gateway.has_outage, gateway.is_slow) = (false, false);
     }
 
     pub fn handle_frame(&mut self, now: Timestamp, gateway: GatewayIndex) {
@@ -179,7 +231,7 @@ impl GatewayPool {
         gateway.detector.record_frame(now);
         gateway.failure_count = 0;
         if let State::Suspected { .. } = gateway.state {
-            gateway.state = State::Responsive { probation_end: now + PROBATION_DURATION };
+            gateway.start_hold_down(now);
         }
     }
 
@@ -283,7 +335,8 @@ impl GatewayPool {
                     responsive_count += 1;
                 }
                 State::Suspected { probe_time, close_time } => {
-                    schedule_update(probe_time.min(close_time))
+                    // These times pass unnoticed while the client is idle.
+                    schedule_update(probe_time.min(close_time).max(now + Duration::from_millis(1)))
                 }
                 State::Disconnected { .. } | State::Dialing { .. } => {}
             }

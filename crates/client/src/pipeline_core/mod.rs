@@ -1,4 +1,4 @@
-//! The sans-I/O logic of a pipeline: batching, retries, throttling, deadlines and gateway failover.
+//! The sans-I/O logic of a pipeline: batching, retries, credit, deadlines and gateway failover.
 //!
 //! A driver reports what happened through `try_submit` and the `handle_*` methods, then calls
 //! [`PipelineCore::poll_actions`] and executes the actions in order. It calls
@@ -6,26 +6,26 @@
 //! all frames that have arrived. An idle core has no timeout.
 
 mod calls;
+mod credit;
 mod failure_detector;
 mod flush_timer;
 mod gateways;
 #[cfg(test)]
 mod tests;
-mod throttle;
 
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, ClientIdentity, ClusterConfig, Endpoint, Refusal, Request, Response, ResultCode,
-    SubmitStatus, Timestamp, Transaction,
+    Batch, ClientId, ClientIdentity, ClusterConfig, Endpoint, Refusal, Request, Response,
+    ResultCode, SubmitStatus, Timestamp, Transaction,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::calls::{CallTable, RetryPolicy};
+use self::credit::{CreditBalance, RateMeter};
 use self::flush_timer::FlushTimer;
 use self::gateways::GatewayPool;
-use self::throttle::Throttle;
 use crate::ClientOptions;
 
 /// A gateway that sends frames but no position or result for this long may be cut off from the
@@ -36,9 +36,12 @@ const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(16);
 /// A call of this age that gets `unknown` or `unavailable` is resent through the other gateway: the
 /// first may be unable to reach the lane's leader. An ordinary takeover ends sooner.
 const OVERDUE_AGE: Duration = Duration::from_millis(250);
-/// A throttled call that has not left this long before its deadline, or after half of a shorter
+/// A call that has had no credit this long before its deadline, or after half of a shorter
 /// one, is refused. Sent later, it would use capacity and still end as `unknown`.
 const SEND_MARGIN: Duration = Duration::from_secs(2);
+/// Without `retry_refusals`, a call waits this long for the credit of a congested gateway, so that
+/// a burst or a failover causes no refusal.
+const BUSY_WAIT_MAX: Duration = Duration::from_millis(400);
 
 /// What became of a call. `tag` is the value that the caller gave to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +94,12 @@ pub struct PipelineCore {
     calls: CallTable,
     pool: GatewayPool,
     flush_timer: FlushTimer,
-    throttle: Throttle,
+    /// The credit of the connection to each gateway.
+    credits: Vec<CreditBalance>,
+    /// The credit window of the gateway that was last active.
+    window_bytes: u64,
+    /// Decides whether new calls are spread over two gateways.
+    rate_meter: RateMeter,
     /// Until this time, failed gateways are redialed even without calls.
     connect_deadline: Timestamp,
     /// Since when calls have waited on a connected gateway without a position or result.
@@ -118,8 +126,10 @@ impl PipelineCore {
             flush_timer: FlushTimer::new(options.get_linger(), config.get_round_duration()),
             options,
             calls: CallTable::new(pool.get_count()),
+            credits: vec![CreditBalance::default(); pool.get_count()],
             pool,
-            throttle: Throttle::default(),
+            window_bytes: CreditBalance::default().get_window_bytes(),
+            rate_meter: RateMeter::default(),
             connect_deadline: Timestamp(0),
             stall_start: None,
             progress_timeout: PROGRESS_TIMEOUT_INITIAL,
@@ -142,6 +152,11 @@ impl PipelineCore {
         let (was_open, was_large) = (self.calls.has_open_calls(), self.calls.has_large_frame());
         self.calls.start_call(tag, transaction);
         Ok(!was_open || (!was_large && self.calls.has_large_frame()))
+    }
+
+    /// Returns whether a new call would leave within about one latency. If not, an event follows.
+    pub fn has_credit(&self) -> bool {
+        self.calls.get_backlog_bytes() < self.window_bytes
     }
 
     pub fn has_unfinished_calls(&self) -> bool {
@@ -179,6 +194,7 @@ impl PipelineCore {
 
     pub fn handle_connected(&mut self, now: Timestamp, gateway: GatewayIndex) {
         self.pool.handle_connected(now, gateway);
+        self.credits[gateway.to_index()] = CreditBalance::default();
     }
 
     /// Reports a failed dial or a lost connection. `is_permanent` means that a redial will fail too.
@@ -202,6 +218,13 @@ impl PipelineCore {
             Response::Answers { statuses, results } => (statuses, results),
             Response::Cutoff(cutoff) => return self.flush_timer.record_cutoff(cutoff),
             Response::Status(_) => return self.pool.handle_frame(now, gateway),
+            Response::Credit(credit) => {
+                if credit.refusal.is_some() {
+                    self.rate_meter.reset_rate(now);
+                }
+                self.pool.record_condition(gateway, credit);
+                return self.credits[gateway.to_index()].update_credit(credit);
+            }
             Response::Draining(is_draining) => {
                 return self.pool.set_draining(now, gateway, is_draining);
             }
@@ -220,14 +243,6 @@ impl PipelineCore {
         };
         self.pool.handle_frame(now, gateway);
         let has_positions = statuses.iter().any(|(_, status)| status.get_position().is_some());
-        // A permanent refusal earns credit too, or a backlog of expired IDs would leave only as probes.
-        let final_statuses = statuses.iter().filter(|(_, status)| match status {
-            SubmitStatus::Refused(refusal) => !refusal.is_transient(),
-            _ => status.get_position().is_some(),
-        });
-        if final_statuses.clone().next().is_some() {
-            self.throttle.record_final_statuses(now, || final_statuses.count());
-        }
         if has_positions || !results.is_empty() {
             (self.stall_start, self.progress_timeout) = (None, PROGRESS_TIMEOUT_INITIAL);
         }
@@ -241,14 +256,9 @@ impl PipelineCore {
             overdue_deadline,
         };
         for (attempt, status) in statuses {
-            if let SubmitStatus::Refused(refusal) = status {
-                self.throttle.record_refusal(now, refusal);
-                // Without retries, a held call would end as `busy` instead of with its lane's refusal.
-                if !self.options.retry_refusals
-                    && matches!(refusal, Refusal::Unavailable | Refusal::DiskFull)
-                {
-                    self.throttle.record_unavailable_lane();
-                }
+            if matches!(status, SubmitStatus::Unknown | SubmitStatus::Refused(Refusal::Unavailable))
+            {
+                self.rate_meter.reset_rate(now);
             }
             self.calls.handle_status(attempt, status, retry);
         }
@@ -262,7 +272,6 @@ impl PipelineCore {
         let timeouts = [
             self.flush_timer.get_flush_time().filter(|_| self.calls.has_open_calls()),
             self.stall_start.map(|start| start + self.progress_timeout),
-            self.throttle.get_probe_time().filter(|_| self.calls.has_queued_calls()),
             self.calls.get_next_timeout(),
             self.pool.get_next_timeout(),
         ];
@@ -287,7 +296,13 @@ impl PipelineCore {
     /// Appends what the driver must do now.
     pub fn poll_actions(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
         actions.append(&mut self.actions);
-        self.throttle.update_limit(now, || self.calls.has_queued_calls());
+        for gateway in self.pool.iter_responsive() {
+            // A standby has its credit before a failover needs it.
+            if self.credits[gateway.to_index()].take_first_request() {
+                let request = Request::Submit { tags: Vec::new(), batch: Batch::default() };
+                actions.push(Action::Send { gateway, request });
+            }
+        }
         let may_wait = self.calls.has_flushed_calls() && !self.calls.has_large_frame();
         if self.calls.has_open_calls() && self.flush_timer.poll_flush(now, may_wait) {
             self.calls.seal_calls(now + self.options.get_deadline());
@@ -296,6 +311,7 @@ impl PipelineCore {
         let active = self.pool.select_active(now);
         if let Some(gateway) = active {
             self.connect_deadline = Timestamp(0);
+            self.window_bytes = self.credits[gateway.to_index()].get_window_bytes();
             // Attempts stay on a suspected gateway for as long as no other one can take them.
             for index in (0..=u16::MAX).take(self.pool.get_count()).map(GatewayIndex) {
                 if self.pool.is_suspected(index) {
@@ -306,9 +322,7 @@ impl PipelineCore {
                 self.send_calls(now, gateway, actions);
                 actions.extend(probe.map(|request| Action::Send { gateway, request }));
             }
-            if self.throttle.covers_first_attempts() {
-                self.refuse_held_calls(now);
-            }
+            self.refuse_held_calls(now, gateway);
         }
         let has_calls = self.has_unfinished_calls();
         self.stall_start = (has_calls && active.is_some()).then(|| self.stall_start.unwrap_or(now));
@@ -318,32 +332,39 @@ impl PipelineCore {
         self.pool.update_connections(now, is_needed, in_flight_counts, actions);
     }
 
-    /// Starts as many attempts as the throttle allows, resends first.
+    /// Starts as many attempts as the credit allows, resends first.
     fn send_calls(&mut self, now: Timestamp, active: GatewayIndex, actions: &mut Vec<Action>) {
-        if self.options.retry_refusals
-            && let Some((call_count, deadline)) = self.calls.find_backlog()
-        {
-            let age = (now + self.options.get_deadline()).duration_since(deadline);
-            self.throttle.record_backlog(now, call_count, age);
-        }
         let send = &mut |gateway, request| actions.push(Action::Send { gateway, request });
-        let gateways = (active, self.pool.select_standby(active));
-        let count = self.calls.resend_calls(gateways, self.throttle.get_credit(), send);
-        self.throttle.spend_credit(count);
-        if self.throttle.covers_first_attempts() {
-            let count = self.calls.send_new_calls(active, self.throttle.get_credit(), send);
-            self.throttle.spend_credit(count);
-        } else {
-            self.calls.send_new_calls(active, usize::MAX, send);
+        let standby = self.pool.select_standby(active);
+        self.calls.resend_calls((active, standby), &mut self.credits, send);
+        let counts = self.calls.get_in_flight_counts();
+        let alternative = standby.filter(|&standby| {
+            self.rate_meter.is_large()
+                && self.pool.is_equivalent(now, active, standby)
+                && self.credits[standby.to_index()].get_refusal().is_none()
+                && counts[standby.to_index()] < counts[active.to_index()]
+        });
+        for gateway in alternative.into_iter().chain([active]) {
+            let credit = &mut self.credits[gateway.to_index()];
+            self.rate_meter.record_bytes(now, self.calls.send_new_calls(gateway, credit, send));
         }
     }
 
-    /// Refuses the new calls that must not wait for credit any longer.
-    fn refuse_held_calls(&mut self, now: Timestamp) {
-        let deadline = self.options.get_deadline();
-        let margin =
-            if self.options.retry_refusals { SEND_MARGIN.min(deadline / 2) } else { deadline };
-        self.calls.refuse_unsent_calls(now + margin, self.throttle.get_refusal(now));
+    /// Refuses the new calls that must not wait for the credit of `active` any longer.
+    fn refuse_held_calls(&mut self, now: Timestamp, active: GatewayIndex) {
+        let (credit, deadline) = (self.credits[active.to_index()], self.options.get_deadline());
+        if credit.get_available_bytes() > 0 {
+            return;
+        }
+        let refusal = credit.get_refusal();
+        let wait_max = match refusal {
+            Some(Refusal::Busy) if !self.options.retry_refusals => BUSY_WAIT_MAX,
+            Some(Refusal::RateLimited { .. }) if !self.options.retry_refusals => Duration::ZERO,
+            // During an outage, only the gateway knows the refusal of each lane.
+            Some(_) | None => deadline,
+        };
+        let margin = SEND_MARGIN.min(deadline / 2).max(deadline.saturating_sub(wait_max));
+        self.calls.refuse_unsent_calls(now + margin, refusal.unwrap_or(Refusal::Busy));
     }
 
     fn close_connection(&mut self, now: Timestamp, gateway: GatewayIndex) {

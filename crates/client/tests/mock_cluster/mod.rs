@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use lanecast_protocol::{
-    ClientId, ClusterConfig, Generation, GenerationState, Input, Outbox, Request, Response, Role,
+    ClientId, ClusterConfig, Credit, Generation, GenerationState, Input, Outbox, Request, Response,
+    Role,
 };
 use lanecast_transport::{
     Bus, ClusterDirectory, InitOptions, NodeCredentials, NodeNetwork, initialize_cluster,
@@ -20,6 +21,9 @@ pub struct MockCluster {
     /// Bound but not listening, so that a stopped node refuses dials and keeps its port.
     _reserved_ports: Vec<TcpSocket>,
 }
+
+const UNLIMITED_CREDIT: Credit =
+    Credit { limit_bytes: u64::MAX, window_bytes: u64::MAX, refusal: None, is_slow: false };
 
 /// A running role. Dropping it closes its listener and connections.
 pub struct MockNode {
@@ -100,7 +104,12 @@ impl MockCluster {
                     if let Input::SessionOpened { session, identity } = input {
                         client_ids.insert(session, identity.client_id);
                     } else if let Input::Request { session, request } = input {
-                        let responses = answer_request(client_ids[&session], request);
+                        let responses = match &request {
+                            Request::Submit { tags, .. } if tags.is_empty() => {
+                                vec![Response::Credit(UNLIMITED_CREDIT)]
+                            }
+                            _ => answer_request(client_ids[&session], request),
+                        };
                         outbox.responses.extend(responses.into_iter().map(|it| (session, it)));
                     }
                 }

@@ -83,7 +83,9 @@ impl Gateway {
                 let answer = Answer::Statuses(vec![status; batch.get_count() as usize]);
                 self.start_look_up(now, session, answer, split_ids(batch, &routers), outbox);
             }
-            Err(failure) => self.refuse_look_up(session, batch.as_bytes().len(), failure, outbox),
+            Err(failure) => {
+                self.refuse_look_up(now, session, batch.as_bytes().len(), failure, outbox)
+            }
         }
     }
 
@@ -95,7 +97,7 @@ impl Gateway {
         outbox: &mut Outbox,
     ) {
         if let Err(failure) = self.check_look_up_limits(now, session, 0) {
-            return self.refuse_look_up(session, 0, failure, outbox);
+            return self.refuse_look_up(now, session, 0, failure, outbox);
         }
         let lanes = self.config.iter_lanes().filter_map(|(lane, _)| {
             let leader = self.config.find_node(self.forwarder.find_leader(now, lane)?.node);
@@ -153,13 +155,13 @@ impl Gateway {
 
     fn refuse_look_up(
         &mut self,
+        now: Timestamp,
         session: SessionId,
         request_bytes: usize,
         (kind, message): Failure,
         outbox: &mut Outbox,
     ) {
-        let (_, quota) = self.sessions.get_session_and_quota(session);
-        quota.record_refusal(request_bytes + message.len());
+        self.sessions.record_excess(now, session, request_bytes + message.len(), outbox);
         outbox.send_response(session, Response::Error { kind, message });
     }
 

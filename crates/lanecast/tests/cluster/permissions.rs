@@ -40,6 +40,16 @@ async fn open_session(
     Connector::new(config.clone(), credentials).unwrap().connect(endpoint).await.unwrap()
 }
 
+/// Returns the next response that is not a credit.
+async fn read_answer(reader: &mut MessageReader<Response>) -> Response {
+    loop {
+        match reader.read_message().await.unwrap().expect("the session is open") {
+            Response::Credit(_) => {}
+            response => return response,
+        }
+    }
+}
+
 /// Sends one frame without the client library, and requires it to be refused as unauthorized.
 async fn assert_unauthorized(
     cluster: &TestCluster,
@@ -50,7 +60,7 @@ async fn assert_unauthorized(
     let (mut reader, mut writer) = open_session(cluster, credentials, role).await;
     writer.queue_message(request.clone());
     writer.flush().await.unwrap();
-    match timeout(WAIT_TIMEOUT, reader.read_message()).await.unwrap().unwrap().unwrap() {
+    match timeout(WAIT_TIMEOUT, read_answer(&mut reader)).await.unwrap() {
         Response::Error { kind: ErrorKind::Unauthorized, .. } => {}
         Response::Answers { statuses, .. }
             if statuses == [(0, SubmitStatus::Refused(Refusal::Unauthorized))] => {}
@@ -195,7 +205,7 @@ async fn bank_reaches_only_its_own_data_and_an_auditor_only_reads() {
     assert_eq!(order.transactions.last().unwrap().0, calls[4].posting);
 }
 
-/// Sends 38 MiB that are all refused. The gateway reads 32 MiB at once, and then 2 MiB per second.
+/// Sends 38 MiB that are all refused. The gateway reads 8 MiB of them per second.
 async fn measure_refused_input(cluster: &TestCluster) -> Duration {
     const FRAME_COUNT: usize = 38 * 32;
     let (mut reader, mut writer) =
@@ -206,8 +216,8 @@ async fn measure_refused_input(cluster: &TestCluster) -> Duration {
     writer.flush().await.unwrap();
     let mut status_count = 0;
     while status_count < FRAME_COUNT {
-        let Some(Response::Answers { statuses, .. }) = reader.read_message().await.unwrap() else {
-            panic!("the session ends after status_count={status_count}");
+        let Response::Answers { statuses, .. } = read_answer(&mut reader).await else {
+            panic!("an error follows status_count={status_count}");
         };
         status_count += statuses.len();
     }

@@ -26,6 +26,11 @@ impl Cluster {
         self.change_disk(node).id_latency = latency;
     }
 
+    /// Makes each ID that the index finds cost `read_time`, as if no page were cached.
+    pub fn set_id_read_time(&mut self, node: NodeId, read_time: Duration) {
+        self.change_disk(node).id_read_time = read_time;
+    }
+
     /// Lets no sync or read complete until [`Cluster::heal_disk`].
     pub fn stall_disk(&mut self, node: NodeId) {
         tracing::info!(%node, "disk stall");

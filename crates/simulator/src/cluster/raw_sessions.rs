@@ -102,7 +102,10 @@ impl Cluster {
         response: &Response,
     ) -> bool {
         let Some(raw) = self.find_raw_session(session) else { return false };
-        if !matches!(response, Response::Answers { .. } | Response::Draining(_)) {
+        if !matches!(
+            response,
+            Response::Answers { .. } | Response::Draining(_) | Response::Credit(_)
+        ) {
             let (request, initial_end) = raw.read.take().expect("each request has one response");
             raw.response = Some(response.clone());
             self.oracle.check_read(&request, initial_end, response);

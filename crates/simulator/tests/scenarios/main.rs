@@ -3,6 +3,7 @@
 //! The simulator checks the safety promises at every step. Each test adds the outcome that its
 //! scenario requires, and asserts that the intended situation arose.
 
+mod admission;
 mod aggregators;
 mod archive;
 mod clocks;

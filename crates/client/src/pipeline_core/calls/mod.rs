@@ -14,6 +14,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use lanecast_protocol::limits::RECORD_HEADER_BYTES;
 use lanecast_protocol::{
     AttemptTag, Batch, BatchBuilder, Refusal, ResultCode, SubmitStatus, Timestamp, Transaction,
 };
@@ -61,6 +62,10 @@ struct Call {
 }
 
 impl Call {
+    fn get_record_bytes(&self) -> u64 {
+        (RECORD_HEADER_BYTES + usize::from(self.id_bytes) + usize::from(self.payload_bytes)) as u64
+    }
+
     fn set_phase(&mut self, phase: Phase, in_flight_counts: &mut [usize]) {
         if let Phase::InFlight(gateway) = mem::replace(&mut self.phase, phase) {
             in_flight_counts[gateway.to_index()] -= 1;
@@ -86,6 +91,8 @@ impl Call {
 #[derive(Debug)]
 struct Segment {
     first_sequence: u64,
+    /// The size of the records of all earlier segments.
+    first_byte: u64,
     /// `None` until the first flush after the segment was sealed.
     deadline: Option<Timestamp>,
     batch: Batch,
@@ -122,11 +129,15 @@ pub(super) struct CallTable {
     open_calls: Vec<Call>,
     /// The sequence number of the first open call.
     open_sequence: u64,
+    /// The size of the records of all segments so far.
+    sealed_bytes: u64,
     /// The sealed segments that have an unfinished call.
     segments: VecDeque<Segment>,
     /// The calls from this sequence number on have never been sent or refused.
     unsent_sequence: u64,
     resend_queue: VecDeque<u64>,
+    /// The calls that were refused as stalled, while the credit still reports that stall.
+    stalled_queue: VecDeque<u64>,
     backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
     in_flight_counts: Vec<usize>,
     call_bytes: usize,
@@ -219,6 +230,7 @@ impl CallTable {
         if self.segments.is_empty() {
             // These belong to finished calls, and no timer ran to remove them.
             self.backoff_queue.clear();
+            self.stalled_queue.clear();
         }
         // The copy has the exact size, and `open_calls` keeps its capacity for the next segment.
         let mut calls = Vec::with_capacity(self.open_calls.len());
@@ -226,8 +238,11 @@ impl CallTable {
         let first_sequence = self.open_sequence;
         self.open_sequence += calls.len() as u64;
         assert!(self.open_sequence < 1 << SEQUENCE_BITS, "sequence numbers are exhausted");
+        let first_byte = self.sealed_bytes;
+        self.sealed_bytes += self.open_records.get_byte_count() as u64;
         self.segments.push_back(Segment {
             first_sequence,
+            first_byte,
             deadline: None,
             batch: self.open_records.take_batch(),
             unfinished_count: calls.len(),

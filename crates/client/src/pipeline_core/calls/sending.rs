@@ -5,62 +5,79 @@ use std::mem;
 use lanecast_protocol::{BatchBuilder, Refusal, Request, Timestamp, Transaction};
 
 use super::{CallTable, FRAME_BATCH_BYTES, GatewayIndex, Phase, SEQUENCE_BITS, Segment};
+use crate::pipeline_core::credit::CreditBalance;
 
 type Sender<'a> = &'a mut dyn FnMut(GatewayIndex, Request);
 
 impl CallTable {
-    /// Returns whether a flushed call waits for an attempt, other than in backoff.
-    pub fn has_queued_calls(&self) -> bool {
+    /// Returns the size of the segments that have a call that was never sent, and of the open calls.
+    /// It is `u64::MAX` while a resend waits.
+    pub fn get_backlog_bytes(&self) -> u64 {
         // The queue can still name calls that have finished.
-        (!self.resend_queue.is_empty() && !self.segments.is_empty())
-            || self.find_unsent_segment().is_some()
+        if self.resend_queue.len() + self.stalled_queue.len() > 0 && !self.segments.is_empty() {
+            return u64::MAX;
+        }
+        let first_unsent = self.segments.get(self.count_sent_segments());
+        let first_byte = first_unsent.map_or(self.sealed_bytes, |segment| segment.first_byte);
+        self.sealed_bytes - first_byte + self.open_records.get_byte_count() as u64
     }
 
-    /// Returns the number of sealed calls that were never sent, and the deadline of the oldest.
-    pub fn find_backlog(&self) -> Option<(u64, Timestamp)> {
-        let segment = &self.segments[self.find_unsent_segment()?];
-        let start = self.unsent_sequence.max(segment.first_sequence);
-        Some((self.open_sequence - start, segment.deadline?))
-    }
-
-    /// Resends at most `count_max` queued calls, and returns their number. Those that avoid
-    /// `active` go to `standby`.
+    /// Resends queued calls until one finds no credit. Those that avoid `active` go to `standby`.
     pub fn resend_calls(
         &mut self,
         (active, standby): (GatewayIndex, Option<GatewayIndex>),
-        count_max: usize,
+        credits: &mut [CreditBalance],
         send: Sender<'_>,
-    ) -> usize {
-        let (mut sequences, mut diverted) = (Vec::new(), Vec::new());
-        while sequences.len() + diverted.len() < count_max
-            && let Some(sequence) = self.resend_queue.pop_front()
-        {
-            let Some((segment_index, call_index)) = self.find_call(sequence) else { continue };
-            let call = &self.segments[segment_index].calls[call_index];
-            let is_diverted = standby.is_some() && call.avoided_gateway == Some(active);
-            if is_diverted { &mut diverted } else { &mut sequences }.push(sequence);
+    ) {
+        let is_stalled = credits[active.to_index()].get_refusal() == Some(Refusal::Stalled);
+        if !is_stalled {
+            self.resend_queue.append(&mut self.stalled_queue);
         }
-        let count = sequences.len() + diverted.len();
+        while self.stalled_queue.front().is_some_and(|&sequence| self.find_call(sequence).is_none())
+        {
+            self.stalled_queue.pop_front();
+        }
+        let (mut sequences, mut diverted) = (Vec::new(), Vec::new());
+        while let Some(&sequence) = self.resend_queue.front() {
+            if let Some((segment_index, call_index)) = self.find_call(sequence) {
+                let call = &self.segments[segment_index].calls[call_index];
+                let mut try_spend = |gateway: GatewayIndex| {
+                    credits[gateway.to_index()].try_spend(call.get_record_bytes())
+                };
+                if is_stalled && call.latest_refusal == Some(Refusal::Stalled) {
+                    self.stalled_queue.push_back(sequence);
+                } else if call.avoided_gateway == Some(active)
+                    && standby.is_some_and(&mut try_spend)
+                {
+                    diverted.push(sequence);
+                } else if try_spend(active) {
+                    sequences.push(sequence);
+                } else {
+                    break;
+                }
+            }
+            self.resend_queue.pop_front();
+        }
         self.send_copies(diverted, standby.unwrap_or(active), send);
         self.send_copies(sequences, active, send);
-        count
     }
 
-    /// Starts the first attempts of at most `count_max` flushed calls, and returns their number.
+    /// Starts the first attempts of the flushed calls that `credit` covers. Returns their size.
     pub fn send_new_calls(
         &mut self,
         gateway: GatewayIndex,
-        count_max: usize,
+        credit: &mut CreditBalance,
         send: Sender<'_>,
-    ) -> usize {
-        let mut count = 0;
-        while count < count_max
+    ) -> u64 {
+        let initial_bytes = credit.get_sent_bytes();
+        while credit.get_available_bytes() > 0
             && let Some(segment_index) = self.find_unsent_segment()
         {
             let segment = &mut self.segments[segment_index];
             let start = self.unsent_sequence.max(segment.first_sequence);
-            let length = (count_max - count).min((segment.get_end_sequence() - start) as usize);
-            (count, self.unsent_sequence) = (count + length, start + length as u64);
+            let calls = segment.calls[(start - segment.first_sequence) as usize..].iter();
+            let length = calls.take_while(|call| credit.try_spend(call.get_record_bytes())).count();
+            self.unsent_sequence = start + length as u64;
             let sequences = start..self.unsent_sequence;
             if length < segment.calls.len() {
                 self.send_copies(sequences, gateway, send);
@@ -74,7 +91,7 @@ impl CallTable {
                 Request::Submit { tags: sequences.collect(), batch: segment.batch.clone() },
             );
         }
-        count
+        credit.get_sent_bytes() - initial_bytes
     }
 
     /// Ends with `refusal` the calls that were never sent and have a deadline up to `deadline_max`.
@@ -94,12 +111,16 @@ impl CallTable {
 
     /// Returns the index of the first flushed segment with a call that was never sent.
     fn find_unsent_segment(&self) -> Option<usize> {
+        let index = self.count_sent_segments();
+        self.segments.get(index)?.deadline.map(|_| index)
+    }
+
+    fn count_sent_segments(&self) -> usize {
         let is_sent = |segment: &Segment| segment.get_end_sequence() <= self.unsent_sequence;
         if self.segments.back().is_none_or(is_sent) {
-            return None;
+            return self.segments.len();
         }
-        let index = self.segments.partition_point(is_sent);
-        self.segments[index].deadline.map(|_| index)
+        self.segments.partition_point(is_sent)
     }
 
     /// Starts an attempt of each unfinished call of `sequences`, in frames that copy their records.

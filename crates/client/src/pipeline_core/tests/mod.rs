@@ -1,12 +1,14 @@
 //! Scenarios for the core in virtual time, with the test in the role of driver and gateways.
 
 mod connections;
+mod credit;
 mod statuses;
-mod throttling;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanecast_protocol::{AttemptTag, ClusterId, NodeConfig, NodeId, Position, Role, Settings};
+use lanecast_protocol::{
+    AttemptTag, ClusterId, Credit, NodeConfig, NodeId, Position, Role, Settings,
+};
 
 use super::*;
 
@@ -48,6 +50,8 @@ struct Harness {
     attempts: Vec<Attempt>,
     frame_sizes: Vec<usize>,
     probes: Vec<GatewayIndex>,
+    /// The answer to a request for credit.
+    initial_credit: Credit,
 }
 
 fn build_options() -> ClientOptions {
@@ -95,6 +99,12 @@ impl Harness {
             attempts: Vec::new(),
             frame_sizes: Vec::new(),
             probes: Vec::new(),
+            initial_credit: Credit {
+                limit_bytes: u64::MAX,
+                window_bytes: u64::MAX,
+                refusal: None,
+                is_slow: false,
+            },
         }
     }
 
@@ -144,6 +154,10 @@ impl Harness {
             return self.probes.push(gateway);
         };
         assert_eq!(tags.len(), batch.get_count() as usize);
+        if tags.is_empty() {
+            let credit = Response::Credit(self.initial_credit);
+            return self.core.handle_response(self.now, gateway, credit);
+        }
         let time_ms = self.now.0 / 1000;
         for (&tag, Transaction { id, payload, .. }) in tags.iter().zip(batch.iter()) {
             let (id, payload) = (id.to_vec(), payload.to_vec());

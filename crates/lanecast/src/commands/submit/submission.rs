@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use lanecast_client::{Event, EventReceiver, Outcome, SubmitWindow, Submitter, TrySubmitError};
+use lanecast_client::{Event, EventReceiver, Outcome, StallDetector, Submitter, TrySubmitError};
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
@@ -15,6 +15,8 @@ use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
 use crate::commands::posting_input::{InputRow, RowReceiver};
 use crate::commands::row_output::AnswerPrinter;
 
+/// The most rows that wait to be printed.
+const WINDOW_ROW_COUNT_MAX: usize = 1 << 17;
 /// The limit on the payloads of the rows that wait for another row or for the pipeline.
 const WAITING_BYTES_MAX: usize = 32 << 20;
 
@@ -48,7 +50,7 @@ struct WindowRow {
 
 pub struct Submission {
     submitter: Submitter,
-    window: SubmitWindow,
+    stall_detector: StallDetector,
     schedule: Schedule,
     is_sequential: bool,
     is_regular_file: bool,
@@ -83,7 +85,7 @@ impl Submission {
     ) -> io::Result<Submission> {
         Ok(Submission {
             submitter,
-            window: SubmitWindow::new(Instant::now(), deadline),
+            stall_detector: StallDetector::new(Instant::now(), deadline),
             schedule: Schedule::new(arguments.unordered),
             is_sequential: arguments.sequential,
             is_regular_file,
@@ -145,7 +147,7 @@ impl Submission {
     /// Moves rows from `queued_rows` to `window_rows` while there is room, and submits those that
     /// wait for no other row.
     fn start_calls(&mut self) -> Result<(), TrySubmitError> {
-        let row_count_max = if self.is_sequential { 1 } else { self.window.get_call_count_max() };
+        let row_count_max = if self.is_sequential { 1 } else { WINDOW_ROW_COUNT_MAX };
         while self.apply_decisions()?
             && self.window_rows.len() < row_count_max
             && self.waiting_bytes < WAITING_BYTES_MAX
@@ -180,15 +182,19 @@ impl Submission {
 
     /// A stream never stalls: its later rows may arrive after the cluster has recovered.
     fn is_stalled(&self) -> bool {
-        self.is_regular_file && (self.has_skipped_row || self.window.is_stalled())
+        self.is_regular_file && (self.has_skipped_row || self.stall_detector.is_stalled())
     }
 
-    /// Submits or withholds each row that `schedule` releases. Returns false if the pipeline is full.
+    /// Submits or withholds each row that `schedule` releases. Returns false if the pipeline is full
+    /// or has no credit.
     fn apply_decisions(&mut self) -> Result<bool, TrySubmitError> {
         while let Some((tag, decision)) = self.schedule.peek_decision() {
             let row = &mut self.window_rows[(tag - self.first_tag) as usize];
             let posting = row.input.row.content.as_mut().expect("a scheduled row is valid");
             match decision {
+                Decision::Submit if self.call_count > 0 && !self.submitter.has_credit() => {
+                    return Ok(false);
+                }
                 Decision::Submit => {
                     if let Err(error) =
                         self.submitter.try_submit(tag, &posting.id, &posting.payload)
@@ -238,7 +244,7 @@ impl Submission {
             self.first_tag += 1;
             read_bytes = row.input.read_bytes;
             if row.input.row.content.is_ok() && row.withholding.is_none() {
-                self.window.record_status(now, row.outcome.status);
+                self.stall_detector.record_status(now, row.outcome.status);
             }
             self.print_row(&row)?;
         }

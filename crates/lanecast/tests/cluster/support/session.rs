@@ -80,6 +80,9 @@ impl GatewaySession {
             assert!(matches!(next, Ok(Ok(None) | Err(_))), "{next:?} follows {response:?}");
             return None;
         }
+        if let Response::Credit(_) = response {
+            return Some(Vec::new());
+        }
         let Response::Answers { statuses, results } = response else { panic!("{response:?}") };
         let mut failed_tags = Vec::new();
         for (tag, status) in statuses {

@@ -1,0 +1,91 @@
+//! What a client may send on a connection, and whether it sends enough to use two.
+
+use std::time::Duration;
+
+use lanecast_protocol::limits::INITIAL_CREDIT_BYTES;
+use lanecast_protocol::{Credit, Refusal, Timestamp};
+
+/// A client is large once it has sent this much within [`METER_PERIOD`]: 64,000 postings of 250 bytes.
+const LARGE_CLIENT_BYTES: u64 = 16_000_000;
+const METER_PERIOD: Duration = Duration::from_secs(1);
+
+/// The gateway's latest credit, and the record bytes sent on the connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct CreditBalance {
+    credit: Credit,
+    sent_bytes: u64,
+    has_requested: bool,
+}
+
+impl Default for CreditBalance {
+    fn default() -> CreditBalance {
+        let bytes = INITIAL_CREDIT_BYTES;
+        let credit =
+            Credit { limit_bytes: bytes, window_bytes: bytes, refusal: None, is_slow: false };
+        CreditBalance { credit, sent_bytes: 0, has_requested: false }
+    }
+}
+
+impl CreditBalance {
+    /// Returns true once per connection.
+    pub fn take_first_request(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_requested, true)
+    }
+
+    pub fn update_credit(&mut self, credit: Credit) {
+        self.credit = credit;
+    }
+
+    pub fn get_sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    pub fn get_available_bytes(&self) -> u64 {
+        self.credit.limit_bytes.saturating_sub(self.sent_bytes)
+    }
+
+    pub fn get_window_bytes(&self) -> u64 {
+        self.credit.window_bytes.max(1)
+    }
+
+    pub fn get_refusal(&self) -> Option<Refusal> {
+        self.credit.refusal
+    }
+
+    /// Counts a record of `record_bytes` if any credit remains, and returns whether it does.
+    #[inline]
+    pub fn try_spend(&mut self, record_bytes: u64) -> bool {
+        let has_credit = self.sent_bytes < self.credit.limit_bytes;
+        self.sent_bytes += if has_credit { record_bytes } else { 0 };
+        has_credit
+    }
+}
+
+/// Measures the bytes of first attempts per [`METER_PERIOD`].
+#[derive(Debug, Default)]
+pub(super) struct RateMeter {
+    period_start: Timestamp,
+    byte_count: u64,
+    is_large: bool,
+}
+
+impl RateMeter {
+    /// Returns whether the previous period had [`LARGE_CLIENT_BYTES`].
+    pub fn is_large(&self) -> bool {
+        self.is_large
+    }
+
+    pub fn record_bytes(&mut self, now: Timestamp, byte_count: u64) {
+        if now >= self.period_start + METER_PERIOD {
+            let is_large = self.byte_count >= LARGE_CLIENT_BYTES;
+            *self = RateMeter { period_start: now, byte_count: 0, is_large };
+        }
+        self.byte_count += byte_count;
+    }
+
+    /// Ends the spreading for at least a period. A second gateway would double a limit or a fair
+    /// share, and one that cannot reach a leader would attract calls by answering them at once.
+    pub fn reset_rate(&mut self, now: Timestamp) {
+        *self = RateMeter { period_start: now, ..RateMeter::default() };
+    }
+}

@@ -1,0 +1,349 @@
+//! Sizes the two windows that bound what a gateway has in the cluster, from the latency of the order.
+//!
+//! Windows are in **cost**: record bytes, plus an index read per old ID. They follow the completed
+//! cost per second times the **base latency**, the lowest one of the last seconds, so they fit
+//! hardware of any speed. They change only when answers arrive, so a stall does not shrink them.
+//!
+//! | State | Window of all clients | Window of one client |
+//! |---|---|---|
+//! | Open | Three base latencies of work, and large from the start | Two of the largest client's |
+//! | Congested: a queue stands | About two, so that the cluster stays busy | Shrinks until the latency is near the base, but not below a fifth of the cluster's work |
+//!
+//! `journal/credit.md` has the reasons and the measurements.
+
+use std::time::Duration;
+
+use lanecast_protocol::{Checkpoint, ClusterConfig, Role, Timestamp};
+
+/// Each update uses the lowest latency of at least this long, which ignores jitter and the burst
+/// of late answers after a stall.
+const INTERVAL: Duration = Duration::from_millis(32);
+/// The open windows' lower bounds: 80 ms of 800,000 and of 200,000 postings of 250 bytes per second.
+const OPEN_TOTAL_WINDOW_MIN: f64 = (16 << 20) as f64;
+const OPEN_CLIENT_WINDOW_MIN: f64 = (4 << 20) as f64;
+/// The lower bound of a congested window.
+const WINDOW_MIN: f64 = (32 << 10) as f64;
+/// A peak rate is multiplied by this at each update.
+const PEAK_DECAY: f64 = 0.96;
+/// The queueing delay when all gateways are congested: about one latency of three regions.
+const QUEUE_DELAY_S: f64 = 0.08;
+/// The part of it that one gateway alone keeps. The gateways have equal shares of the rest.
+const TARGET_DELAY_S: f64 = 0.048;
+/// The time constant of the mean rates. Answers of a congested cluster come in bursts.
+const RATE_TIME_CONSTANT_S: f64 = 0.25;
+/// The most that the base latency of a congested gateway rises per probe period.
+const BASE_GROWTH_MAX: f64 = 1.5;
+/// A latency above this is congestion, however slowly it has grown.
+const LATENCY_MAX_S: f64 = 0.4;
+/// A latency is elevated above `ELEVATED_FACTOR` times the base, plus `ELEVATED_MARGIN_S`.
+const ELEVATED_FACTOR: f64 = 1.15;
+const ELEVATED_MARGIN_S: f64 = 0.008;
+/// What a client that fills its window keeps queued, as a share of the cluster's work in flight.
+const CLIENT_QUEUE_SHARE: f64 = 0.05;
+/// A client with less than this share of the cluster's throughput is limited only by its fair share.
+const DOMINANT_SHARE: f64 = 0.2;
+/// Congestion ends after this many updates in which no client has waited for a window.
+const EXIT_UPDATE_COUNT: u32 = 8;
+/// At the start of each such period of rounds, all congested gateways drain the queue together, and
+/// so measure the base latency. It is the lowest latency of this period and the previous one.
+const PROBE_PERIOD: Duration = Duration::from_secs(1);
+const PROBE_DURATION_S: f64 = 0.16;
+/// The share of the work of one base latency that stays in flight during a probe.
+const PROBE_GAIN: f64 = 0.7;
+/// After a stall or a failover, backlogs drain at the full capacity for this long, plus twice the stall.
+const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+
+/// What the clients of a gateway did since the previous update.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub completed_cost: f64,
+    pub ordered_count: u64,
+    pub ordered_bytes: f64,
+    /// The largest `completed_cost` and `ordered_count` of one client.
+    pub client_completed_cost: f64,
+    pub client_ordered_count: u64,
+    /// Whether an attempt has waited for a window.
+    pub is_window_full: bool,
+}
+
+/// The limits of each client.
+#[derive(Clone, Copy, Debug)]
+pub struct Windows {
+    /// The cost of its attempts that are forwarded and have no status.
+    pub client: f64,
+    /// The cost that it may have sent besides those.
+    pub credit: f64,
+    /// A client's attempts leave at `client` per base latency, in bursts of up to `client_burst`.
+    pub client_cost_per_s: f64,
+    pub client_burst: f64,
+    pub is_congested: bool,
+}
+
+/// A completed cost per second.
+#[derive(Clone, Copy, Default)]
+struct Rate {
+    mean: f64,
+    /// The mean of the last few intervals, and its slowly decaying maximum.
+    recent: f64,
+    peak: f64,
+}
+
+impl Rate {
+    fn record_interval(&mut self, cost: f64, elapsed_s: f64) {
+        let weight = (elapsed_s / RATE_TIME_CONSTANT_S).min(0.5);
+        self.mean += weight * (cost / elapsed_s - self.mean);
+        self.recent = (self.recent + cost / elapsed_s) / 2.0;
+        self.peak = self.recent.max(self.peak * PEAK_DECAY);
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Congestion {
+    total_window: f64,
+    client_window: f64,
+    /// A quarter of the first `client_window`. It bounds the harm of latency that is not a queue.
+    client_window_min: f64,
+    /// The consecutive updates without a full window.
+    calm_update_count: u32,
+}
+
+pub struct CongestionControl {
+    round_duration: Duration,
+    gateway_count: usize,
+    /// The sum and count of the latencies since the last `is_update_due`, whose mean is one sample.
+    latency_sum_s: f64,
+    latency_count: usize,
+    /// When the first sample of this interval was taken, and the lowest of each kind.
+    first_sample_at: Option<Timestamp>,
+    order_latency_s: Option<f64>,
+    index_delay_s: Option<f64>,
+    updated_at: Timestamp,
+    updated_end: Checkpoint,
+    /// The latencies of the last updates, the newest first.
+    latencies_s: [f64; 3],
+    /// The lowest latency of the previous probe period that had one, and of `period_number`.
+    period_latencies_s: [f64; 2],
+    period_number: u64,
+    base_latency_s: f64,
+    total_rate: Rate,
+    client_rate: Rate,
+    cluster_rate: Rate,
+    was_window_full: bool,
+    recovery_end: Timestamp,
+    congestion: Option<Congestion>,
+}
+
+impl CongestionControl {
+    pub fn new(config: &ClusterConfig, region: &str) -> CongestionControl {
+        let round_duration = config.get_round_duration();
+        let round_trips = config.regions.iter().map(|other| config.get_round_trip(region, other));
+        let initial_latency = round_trips.max().unwrap_or_default() + round_duration;
+        CongestionControl {
+            round_duration,
+            gateway_count: config.rank_endpoints(Role::Gateway, region, 0).len().max(1),
+            latency_sum_s: 0.0,
+            latency_count: 0,
+            first_sample_at: None,
+            order_latency_s: None,
+            index_delay_s: None,
+            updated_at: Timestamp(0),
+            updated_end: Checkpoint::default(),
+            latencies_s: [0.0; 3],
+            period_latencies_s: [f64::INFINITY; 2],
+            period_number: 0,
+            base_latency_s: initial_latency.as_secs_f64(),
+            total_rate: Rate::default(),
+            client_rate: Rate::default(),
+            cluster_rate: Rate::default(),
+            was_window_full: false,
+            recovery_end: Timestamp(0),
+            congestion: None,
+        }
+    }
+
+    /// Records that `count` new IDs got their positions `latency` after they were forwarded.
+    pub fn record_latency(&mut self, latency: Duration, count: usize) {
+        self.latency_sum_s += latency.as_secs_f64() * count as f64;
+        self.latency_count += count;
+    }
+
+    /// Returns whether `latency` exceeds the base by most of what congestion would add.
+    pub fn is_late(&self, latency: Duration) -> bool {
+        latency.as_secs_f64() > self.base_latency_s + 0.7 * TARGET_DELAY_S
+    }
+
+    /// Records that a request with old IDs has waited `delay` for its leader's ID index.
+    pub fn record_index_delay(&mut self, now: Timestamp, delay: Duration) {
+        self.first_sample_at.get_or_insert(now);
+        lower_minimum(&mut self.index_delay_s, delay.as_secs_f64());
+    }
+
+    /// Records that the order has advanced after `gap`. A gap under a full window is no stall, since
+    /// the load may have caused it.
+    pub fn record_gap(&mut self, now: Timestamp, gap: Duration) {
+        if gap.as_secs_f64() > QUEUE_DELAY_S && !self.was_window_full {
+            self.start_recovery(now + 2 * gap.min(RECOVERY_DURATION));
+        }
+    }
+
+    /// Lets the largest clients drain their backlogs at the expense of the others' latency.
+    pub fn start_recovery(&mut self, start: Timestamp) {
+        // The first leaders and the first summary of a gateway end no stall.
+        if self.updated_at > Timestamp(0) {
+            self.recovery_end = self.recovery_end.max(start + RECOVERY_DURATION);
+        }
+    }
+
+    /// Takes a sample from the recorded latencies. Returns whether `update_windows` must be called.
+    pub fn is_update_due(&mut self, now: Timestamp) -> bool {
+        if self.latency_count > 0 {
+            let count = std::mem::take(&mut self.latency_count) as f64;
+            let latency_s = std::mem::take(&mut self.latency_sum_s) / count;
+            lower_minimum(&mut self.order_latency_s, latency_s);
+            self.first_sample_at.get_or_insert(now);
+        }
+        // The first sample follows the previous update by about a round.
+        self.first_sample_at.is_some_and(|time| now + self.round_duration > time + INTERVAL)
+            && now > self.updated_at
+    }
+
+    /// Ends the interval. `end` is the end of the order.
+    pub fn update_windows(&mut self, now: Timestamp, end: Checkpoint, usage: Usage) {
+        let elapsed_s = now.duration_since(self.updated_at).as_secs_f64();
+        let position_count = end.position.0.saturating_sub(self.updated_end.position.0);
+        (self.updated_at, self.updated_end, self.first_sample_at) = (now, end, None);
+        let record_bytes = usage.ordered_bytes / usage.ordered_count.max(1) as f64;
+        let cluster_cost = usage.completed_cost.max(position_count as f64 * record_bytes);
+        self.total_rate.record_interval(usage.completed_cost, elapsed_s);
+        self.client_rate.record_interval(usage.client_completed_cost, elapsed_s);
+        self.cluster_rate.record_interval(cluster_cost, elapsed_s);
+        self.was_window_full = usage.is_window_full;
+        self.update_latencies(end);
+
+        let is_recovering = now < self.recovery_end;
+        let Some(mut congestion) = self.congestion else {
+            if self.detect_congestion(usage.is_window_full && !is_recovering) {
+                let rate = self.client_rate.peak.max(usage.client_completed_cost / elapsed_s);
+                let client_window = (rate * self.base_latency_s).max(self.get_dominant_window());
+                self.congestion = Some(Congestion {
+                    total_window: (self.total_rate.peak * (self.base_latency_s + QUEUE_DELAY_S))
+                        .max(WINDOW_MIN),
+                    client_window,
+                    client_window_min: client_window / 4.0,
+                    calm_update_count: 0,
+                });
+            }
+            return;
+        };
+        let (base_s, cluster_rate) = (self.base_latency_s, self.cluster_rate.mean);
+        let queued_cost =
+            (QUEUE_DELAY_S - TARGET_DELAY_S) * cluster_rate / self.gateway_count as f64;
+        let target_s = base_s + TARGET_DELAY_S;
+        let total_window =
+            self.adjust_window(congestion.total_window, target_s, queued_cost, elapsed_s);
+        // A window that is not used must not grow without limit.
+        congestion.total_window =
+            total_window.min(2.0 * self.total_rate.peak * target_s).max(WINDOW_MIN);
+        // A short queue gains nothing for a client that has the cluster to itself.
+        let is_shared = position_count > usage.client_ordered_count;
+        congestion.client_window = if is_shared && !is_recovering {
+            let queued_cost = CLIENT_QUEUE_SHARE * cluster_rate * base_s;
+            (self.adjust_window(congestion.client_window, base_s, queued_cost, elapsed_s))
+                .max(congestion.client_window_min)
+                .max(self.get_dominant_window())
+                .min(congestion.total_window)
+        } else {
+            congestion.total_window
+        };
+        let is_calm = !usage.is_window_full && self.latencies_s[0] <= LATENCY_MAX_S;
+        congestion.calm_update_count = if is_calm { congestion.calm_update_count + 1 } else { 0 };
+        self.congestion = (congestion.calm_update_count < EXIT_UPDATE_COUNT).then_some(congestion);
+    }
+
+    /// Returns the windows while the order ends at `end`. `divide` returns the fair share of a window.
+    pub fn get_windows(&self, end: Checkpoint, divide: impl Fn(f64) -> f64) -> Windows {
+        let base_s = self.base_latency_s;
+        let Some(Congestion { total_window, mut client_window, .. }) = self.congestion else {
+            let total = (3.0 * self.total_rate.peak * base_s).max(OPEN_TOTAL_WINDOW_MIN);
+            let largest = (2.0 * self.client_rate.peak * base_s).max(OPEN_CLIENT_WINDOW_MIN);
+            let client = largest.min(divide(total));
+            return Windows {
+                client,
+                credit: client,
+                client_cost_per_s: largest / base_s,
+                client_burst: largest,
+                is_congested: false,
+            };
+        };
+        let mut share = divide(total_window);
+        // Reading a large credit at once would take the CPU from the attempts in flight.
+        let credit = client_window.min(share) / 2.0;
+        // Without pacing, a window moves through the cluster as one burst, and leaves each stage idle in turn.
+        let share_per_s = share / (base_s + TARGET_DELAY_S);
+        if self.locate_round(end).1 < PROBE_DURATION_S {
+            share = divide(total_window * PROBE_GAIN * base_s / (base_s + TARGET_DELAY_S));
+            client_window *= PROBE_GAIN;
+        }
+        let (client, client_cost_per_s) =
+            (client_window.min(share), share_per_s.min(client_window / base_s));
+        let client_burst = client_cost_per_s * 2.0 * self.round_duration.as_secs_f64();
+        Windows { client, credit, client_cost_per_s, client_burst, is_congested: true }
+    }
+
+    /// Returns the number of the probe period of `end`, and the seconds since its start.
+    fn locate_round(&self, end: Checkpoint) -> (u64, f64) {
+        let round_count = PROBE_PERIOD.div_duration_f64(self.round_duration) as u64;
+        let offset_s = (end.round.0 % round_count) as f64 * self.round_duration.as_secs_f64();
+        (end.round.0 / round_count, offset_s)
+    }
+
+    fn update_latencies(&mut self, end: Checkpoint) {
+        let order_latency_s = self.order_latency_s.take();
+        if let Some(latency_s) = order_latency_s {
+            let period_number = self.locate_round(end).0;
+            if std::mem::replace(&mut self.period_number, period_number) != period_number {
+                let factor =
+                    if self.congestion.is_some() { BASE_GROWTH_MAX } else { f64::INFINITY };
+                let previous_s = self.period_latencies_s[1].min(factor * self.base_latency_s);
+                self.period_latencies_s = [previous_s, f64::INFINITY];
+            }
+            let [previous_s, current_s] = &mut self.period_latencies_s;
+            *current_s = current_s.min(latency_s);
+            self.base_latency_s = previous_s.min(*current_s).max(self.round_duration.as_secs_f64());
+        }
+        let index_latency_s = self.base_latency_s + self.index_delay_s.take().unwrap_or(0.0);
+        self.latencies_s.rotate_right(1);
+        self.latencies_s[0] = index_latency_s.max(order_latency_s.unwrap_or(0.0));
+    }
+
+    /// A slower path raises the latency in one step. Only a queue makes it rise further.
+    fn detect_congestion(&self, is_window_full: bool) -> bool {
+        let [latest_s, previous_s, earliest_s] = self.latencies_s;
+        let elevated_s = ELEVATED_FACTOR * self.base_latency_s + ELEVATED_MARGIN_S;
+        let is_rising = latest_s > previous_s + ELEVATED_MARGIN_S
+            && previous_s > earliest_s + ELEVATED_MARGIN_S
+            && latest_s > self.base_latency_s + TARGET_DELAY_S;
+        (is_window_full && latest_s > elevated_s) || is_rising || latest_s > LATENCY_MAX_S
+    }
+
+    /// Returns `window` after one step of FAST TCP. It approaches the value at which the latency exceeds
+    /// `target_s` by the time of `queued_cost`. All gateways see the same queue, so equal values of
+    /// `queued_cost` get equal rates.
+    fn adjust_window(&self, window: f64, target_s: f64, queued_cost: f64, elapsed_s: f64) -> f64 {
+        let latency_s = self.latencies_s[0];
+        let weight = (0.5 * elapsed_s / latency_s).min(0.3);
+        let step = weight * (window * target_s / latency_s + queued_cost - window);
+        // The latencies of a probe say nothing about spare capacity.
+        let is_probe = self.locate_round(self.updated_end).1 < PROBE_DURATION_S + latency_s;
+        window + if is_probe { step.min(0.0) } else { step }
+    }
+
+    fn get_dominant_window(&self) -> f64 {
+        let latency_s = self.latencies_s[0].min(self.base_latency_s + QUEUE_DELAY_S);
+        (DOMINANT_SHARE * self.cluster_rate.mean * latency_s).max(WINDOW_MIN)
+    }
+}
+
+fn lower_minimum(minimum: &mut Option<f64>, value: f64) {
+    *minimum = Some(minimum.map_or(value, |minimum| minimum.min(value)));
+}

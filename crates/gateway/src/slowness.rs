@@ -1,0 +1,74 @@
+//! Decides when a gateway asks its clients to prefer another one at the same distance.
+//!
+//! Trouble of the whole cluster makes all gateways slow, so that no client moves.
+
+use std::time::Duration;
+
+use lanecast_protocol::Timestamp;
+
+/// A gateway is slow if a third of its entries are late in each of [`LATE_PERIOD_COUNT`] consecutive
+/// periods. One stall, or the start of a flood, is shorter.
+const PERIOD: Duration = Duration::from_millis(300);
+const LATE_PERIOD_COUNT: u32 = 3;
+/// How long a gateway stays slow. Without clients it cannot measure its recovery, so this doubles
+/// with each relapse, and is reset once the gateway has been well for [`HOLD_DOWN_DURATION_MAX`].
+const HOLD_DOWN_DURATION_MIN: Duration = Duration::from_secs(5);
+const HOLD_DOWN_DURATION_MAX: Duration = Duration::from_secs(160);
+
+#[derive(Default)]
+pub struct SlownessDetector {
+    period_end: Timestamp,
+    entry_count: u32,
+    late_entry_count: u32,
+    late_period_count: u32,
+    hold_down_duration: Duration,
+    slow_until: Timestamp,
+}
+
+impl SlownessDetector {
+    pub fn is_slow(&self, now: Timestamp) -> bool {
+        now < self.slow_until
+    }
+
+    /// Records that the attempts of one entry got their positions.
+    pub fn record_entry(&mut self, now: Timestamp, is_late: bool) {
+        if now >= self.period_end {
+            let was_late =
+                now < self.period_end + PERIOD && 3 * self.late_entry_count > self.entry_count;
+            self.late_period_count = if was_late { self.late_period_count + 1 } else { 0 };
+            if self.late_period_count >= LATE_PERIOD_COUNT {
+                self.record_slowness(now);
+            }
+            (self.period_end, self.entry_count, self.late_entry_count) = (now + PERIOD, 0, 0);
+        }
+        self.entry_count += 1;
+        self.late_entry_count += u32::from(is_late);
+    }
+
+    /// Makes the gateway slow for the hold-down duration from `now`.
+    pub fn record_slowness(&mut self, now: Timestamp) {
+        if !self.is_slow(now) {
+            let is_relapse = now < self.slow_until + HOLD_DOWN_DURATION_MAX;
+            let duration = if is_relapse { 2 * self.hold_down_duration } else { Duration::ZERO };
+            self.hold_down_duration =
+                duration.clamp(HOLD_DOWN_DURATION_MIN, HOLD_DOWN_DURATION_MAX);
+        }
+        self.slow_until = now + self.hold_down_duration;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hold_down_doubles_with_each_relapse_until_a_long_recovery() {
+        let mut detector = SlownessDetector::default();
+        let durations_s = [0, 1, 7, 20, 300].map(|time_s| {
+            let now = Timestamp(time_s * 1_000_000);
+            detector.record_slowness(now);
+            detector.slow_until.duration_since(now).as_secs()
+        });
+        assert_eq!(durations_s, [5, 5, 10, 20, 5]);
+    }
+}

@@ -1,0 +1,254 @@
+//! Overload, stalls and floods in a CPU-limited cluster with default limits and skewed banks.
+//!
+//! Each of three lane nodes is its region's only gateway, or has two dedicated ones. The CPU time of
+//! a lane node follows the bytes that it receives.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lanecast_client::ClientOptions;
+use lanecast_protocol::{ClientId, Role, SubmitStatus};
+use lanecast_simulator::{Call, CallId, ClientHandle, ClientSetup, Cluster, Topology};
+
+use crate::support::*;
+
+const MEMO_BYTES: usize = 4000;
+const BANKS_PER_REGION: usize = 8;
+const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_micros(500);
+
+#[derive(Clone, Copy)]
+enum Extra {
+    None,
+    /// New postings of the last bank, as a share of the capacity.
+    Postings(f64),
+    /// Its earlier postings again, per second.
+    OldIds(f64),
+}
+
+struct Scenario {
+    cluster: Cluster,
+    /// An upper bound on the postings per second, since it counts only their memos.
+    capacity: f64,
+    /// Each bank, its share of the load, and the fraction of a posting that is due.
+    banks: Vec<(ClientHandle, f64, f64)>,
+    old_calls: Vec<CallId>,
+}
+
+impl Scenario {
+    /// A lane node receives each posting once, and those of its region again if it is their gateway.
+    fn start(node_bytes_per_s: u64, gateway_count: usize, options: ClientOptions) -> Scenario {
+        let topology = Topology {
+            lane_node_bytes_per_s: Some(node_bytes_per_s),
+            gateway_count,
+            replica_count: 1,
+            ..Topology::default()
+        };
+        let mut cluster = Cluster::start(topology, 1);
+        let options = ClientOptions { memory_bytes_max: usize::MAX, ..options };
+        let weight_sum: f64 = (1..=BANKS_PER_REGION).map(|rank| 3.0 / rank as f64).sum();
+        let add_bank = |index: usize| {
+            let (client_id, options) = (ClientId(1 + index as u32), options.clone());
+            let client = cluster.add_client(ClientSetup { client_id, gateway: None, options });
+            (client, 1.0 / (1 + index / 3) as f64 / weight_sum, index as f64 / 24.0)
+        };
+        let banks = (0..3 * BANKS_PER_REGION).map(add_bank).collect();
+        cluster.run_for(SECOND);
+        let copy_count = if gateway_count == 0 { 4.0 / 3.0 } else { 1.0 };
+        let capacity = node_bytes_per_s as f64 / MEMO_BYTES as f64 / copy_count;
+        Scenario { cluster, capacity, banks, old_calls: Vec::new() }
+    }
+
+    fn get_last_bank(&self) -> ClientHandle {
+        self.banks.last().unwrap().0
+    }
+
+    fn submit_posting(&mut self, client: ClientHandle, memo_bytes: usize) -> CallId {
+        let (id, payload) =
+            (self.cluster.generate_id(), self.cluster.generate_transfer(client, memo_bytes));
+        self.cluster.submit_transaction(client, &id, &payload)
+    }
+
+    /// Submits `share` times the capacity and `extra`, open loop. Returns the period.
+    fn run_load(&mut self, share: f64, extra: Extra, duration: Duration) -> Range<Duration> {
+        let (start_time, step_count) =
+            (self.cluster.get_time(), self.capacity * STEP.as_secs_f64());
+        let (last_bank, mut extra_count, mut due_count) = (self.get_last_bank(), 0, 0.0);
+        while self.cluster.get_time() < start_time + duration {
+            for index in 0..self.banks.len() {
+                self.banks[index].2 += share * self.banks[index].1 * step_count;
+                while self.banks[index].2 >= 1.0 {
+                    self.banks[index].2 -= 1.0;
+                    self.submit_posting(self.banks[index].0, MEMO_BYTES);
+                }
+            }
+            due_count += match extra {
+                Extra::None => 0.0,
+                Extra::Postings(share) => share * step_count,
+                Extra::OldIds(rate) => rate * STEP.as_secs_f64(),
+            };
+            while extra_count < due_count as usize {
+                extra_count += 1;
+                if let Extra::OldIds(_) = extra {
+                    let call = self.old_calls[extra_count % self.old_calls.len()];
+                    self.cluster.resubmit_call(call, last_bank);
+                } else {
+                    self.submit_posting(last_bank, MEMO_BYTES);
+                }
+            }
+            self.cluster.run_for(STEP);
+        }
+        start_time..self.cluster.get_time()
+    }
+
+    fn iter_calls(&self, period: &Range<Duration>) -> impl Iterator<Item = &Call> {
+        let calls = self.cluster.iter_calls().map(|(_, call)| call);
+        calls.filter(move |call| period.contains(&call.start_time))
+    }
+
+    /// Returns the p99 of the calls that `select` accepts, all of which must be acknowledged.
+    #[track_caller]
+    fn compute_p99(&self, period: &Range<Duration>, select: impl Fn(&Call) -> bool) -> Duration {
+        let mut latencies = Vec::new();
+        for call in self.iter_calls(period).filter(|call| select(call)) {
+            assert!(is_acknowledged(call), "status={:?} at {:?}", call.status, call.start_time);
+            latencies.push(call.status_time.unwrap() - call.start_time);
+        }
+        latencies.sort();
+        latencies[latencies.len() * 99 / 100]
+    }
+
+    /// Returns the acknowledgements in each second of `period`, as a share of the capacity.
+    fn compute_shares(&self, period: &Range<Duration>) -> Vec<f64> {
+        let mut shares = vec![0.0; (period.end - period.start).as_secs() as usize];
+        for (_, call) in self.cluster.iter_calls().filter(|(_, call)| is_acknowledged(call)) {
+            let elapsed = call.status_time.unwrap().checked_sub(period.start);
+            if let Some(share) = elapsed.and_then(|time| shares.get_mut(time.as_secs() as usize)) {
+                *share += 1.0 / self.capacity;
+            }
+        }
+        shares
+    }
+
+    fn list_terms(&self) -> Vec<u64> {
+        let get_term = |lane| {
+            let member = self.cluster.find_member(self.cluster.get_leader(lane), lane);
+            member.unwrap().get_term().0
+        };
+        self.cluster.list_lanes().into_iter().map(get_term).collect()
+    }
+
+    /// Runs `extra` beside 40% of the capacity. The others' p99, which includes its start, may rise
+    /// by 20%. Returns the period of `extra`.
+    #[track_caller]
+    fn check_isolation(&mut self, extra: Extra, duration: Duration) -> Range<Duration> {
+        let baseline = self.run_load(0.4, Extra::None, 2 * SECOND);
+        self.run_load(0.4, Extra::None, SECOND / 5);
+        let flood = self.run_load(0.4, extra, duration);
+        self.cluster.wait_until_converged(TIMEOUT);
+        let last_bank = self.get_last_bank();
+        let compute_p99 = |period| self.compute_p99(period, |call| call.client != last_bank);
+        let (baseline_p99, p99) = (compute_p99(&baseline), compute_p99(&flood));
+        let seconds: Vec<_> = (0..duration.as_secs() as u32)
+            .map(|index| flood.start + index * SECOND..flood.start + (index + 1) * SECOND)
+            .collect();
+        let p99s_ms: Vec<_> =
+            seconds.iter().map(|period| compute_p99(period).as_millis()).collect();
+        let shares = self.compute_shares(&flood);
+        eprintln!("baseline_p99={baseline_p99:?} p99={p99:?} {p99s_ms:?} shares={shares:.2?}");
+        assert!(p99 <= baseline_p99.mul_f64(1.2), "baseline_p99={baseline_p99:?} p99={p99:?}");
+        flood
+    }
+}
+
+fn is_acknowledged(call: &Call) -> bool {
+    call.status.is_some_and(SubmitStatus::is_acknowledged)
+}
+
+fn build_options_without_retries() -> ClientOptions {
+    ClientOptions { retry_refusals: false, ..ClientOptions::default() }
+}
+
+fn check_tenfold_overload(gateway_count: usize, options: ClientOptions) {
+    let mut scenario = Scenario::start(20_000_000, gateway_count, options);
+    scenario.run_load(0.5, Extra::None, SECOND);
+    let terms = scenario.list_terms();
+    let overload = scenario.run_load(10.0, Extra::None, 6 * SECOND);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let shares = scenario.compute_shares(&overload);
+    let statuses: Vec<_> = scenario.iter_calls(&overload).map(|call| call.status).collect();
+    let unknown_count =
+        statuses.iter().filter(|&&status| status == Some(SubmitStatus::Unknown)).count();
+    eprintln!("shares={shares:.2?} call_count={} unknown_count={unknown_count}", statuses.len());
+    assert!(shares.iter().sum::<f64>() / 6.0 > 0.85, "shares={shares:.2?}");
+    assert!(unknown_count < statuses.len() / 1000, "unknown_count={unknown_count}");
+    assert_eq!(scenario.list_terms(), terms);
+}
+
+#[test]
+fn tenfold_overload_keeps_the_throughput_and_the_leaders() {
+    check_tenfold_overload(0, build_options_without_retries());
+}
+
+#[test]
+fn tenfold_overload_by_retrying_clients_keeps_the_throughput_and_the_leaders() {
+    check_tenfold_overload(6, ClientOptions { deadline: 4 * SECOND, ..ClientOptions::default() });
+}
+
+#[test]
+fn latency_is_normal_3_s_after_a_stall_of_2_s_at_half_of_the_capacity() {
+    let mut scenario = Scenario::start(100_000_000, 0, ClientOptions::default());
+    let baseline = scenario.run_load(0.5, Extra::None, SECOND);
+    scenario.run_load(0.5, Extra::None, SECOND / 5);
+    let lane_nodes = scenario.cluster.list_nodes_with_role(Role::Lane);
+    lane_nodes.iter().for_each(|&node| scenario.cluster.pause_node(node));
+    scenario.run_load(0.5, Extra::None, 2 * SECOND);
+    lane_nodes.iter().for_each(|&node| scenario.cluster.resume_node(node));
+    let drain = scenario.run_load(0.5, Extra::None, 3 * SECOND);
+    let after = scenario.run_load(0.5, Extra::None, SECOND / 2);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let [baseline_p99, p99] =
+        [baseline, after].map(|period| scenario.compute_p99(&period, |_| true));
+    let shares = scenario.compute_shares(&drain);
+    eprintln!("baseline_p99={baseline_p99:?} p99={p99:?} shares={shares:.2?}");
+    assert!(p99 <= baseline_p99.mul_f64(1.2), "baseline_p99={baseline_p99:?} p99={p99:?}");
+}
+
+#[test]
+#[ignore = "slow"]
+fn flood_beyond_the_capacity_leaves_the_other_banks_their_latency() {
+    let mut scenario = Scenario::start(40_000_000, 6, build_options_without_retries());
+    let flood = scenario.check_isolation(Extra::Postings(2.0), 20 * SECOND);
+    let shares = scenario.compute_shares(&flood);
+    assert!(shares.iter().sum::<f64>() / 20.0 >= 0.55, "the flood is starved: shares={shares:.2?}");
+}
+
+#[test]
+#[ignore = "slow"]
+fn flood_of_uncached_old_ids_leaves_the_other_banks_their_latency() {
+    let mut scenario = Scenario::start(20_000_000, 6, build_options_without_retries());
+    let last_bank = scenario.get_last_bank();
+    scenario.old_calls = (0..1000).map(|_| scenario.submit_posting(last_bank, 0)).collect();
+    scenario.run_load(0.1, Extra::None, 10 * SECOND);
+    for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
+        scenario.cluster.set_id_read_time(node, Duration::from_micros(50));
+    }
+    let flood = scenario.check_isolation(Extra::OldIds(40_000.0), 20 * SECOND);
+    let answers = scenario.iter_calls(&flood).filter_map(|call| call.status);
+    let count = answers.filter(|status| matches!(status, SubmitStatus::Duplicate(_))).count();
+    assert!(count >= 20 * 5000, "the flood is starved: duplicate_count={count}");
+}
+
+/// The step takes the cluster from 44% to 80% of its capacity.
+#[test]
+fn bank_that_steps_up_twentyfold_below_the_capacity_is_not_held_back() {
+    let mut scenario = Scenario::start(100_000_000, 6, build_options_without_retries());
+    scenario.run_load(0.42, Extra::Postings(0.019), 2 * SECOND);
+    let step = scenario.run_load(0.42, Extra::Postings(0.38), 3 * SECOND);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let last_bank = scenario.get_last_bank();
+    let p99 = scenario.compute_p99(&step, |call| call.client == last_bank);
+    let others_p99 = scenario.compute_p99(&step, |call| call.client != last_bank);
+    eprintln!("p99={p99:?} others_p99={others_p99:?}");
+    assert!(p99 <= others_p99.mul_f64(1.1), "p99={p99:?} others_p99={others_p99:?}");
+}
