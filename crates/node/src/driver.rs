@@ -1,10 +1,11 @@
 //! The loop of every role: wait for inputs, completions or a deadline, and run one step.
 
+use std::collections::BTreeSet;
 use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use lanecast_protocol::{Input, Outbox, RoleCore, Schedule, Timestamp};
+use lanecast_protocol::{Endpoint, Input, Outbox, RoleCore, Schedule, Timestamp};
 use lanecast_transport::{Bus, BusHandle, read_clock};
 
 use crate::NodeError;
@@ -43,6 +44,22 @@ impl<Core: RoleCore> Executor<Core> for Outbox {
     }
 }
 
+/// To the role, such a message is lost. Logs the first one of each source.
+pub fn discard_malformed_messages(
+    inputs: &mut Vec<Input>,
+    lane_count: usize,
+    logged_sources: &mut BTreeSet<Endpoint>,
+) {
+    inputs.retain(|input| {
+        let Input::Message { source, message } = input else { return true };
+        let Err(rule) = message.check_structure(source.role, lane_count) else { return true };
+        if logged_sources.insert(*source) {
+            tracing::error!(?source, rule, "discarding malformed messages");
+        }
+        false
+    });
+}
+
 /// Runs `core` on the calling thread. Blocks, and returns only on an error.
 ///
 /// Unless the role has work left, its steps start at least `step_interval_min` apart. The thread
@@ -56,6 +73,7 @@ pub fn drive_role<Core>(
     let (endpoint, config) = (handle.get_endpoint(), handle.get_view().config.clone());
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let (mut bus, mut timer, mut inputs) = (Bus::start(handle), Timer::new()?, Vec::new());
+        let mut logged_sources = BTreeSet::new();
         connect_standby_links(&mut bus, &config, endpoint);
         loop {
             let now = read_clock();
@@ -77,6 +95,7 @@ pub fn drive_role<Core>(
                 () = std::future::ready(()), if has_work => {}
                 result = timer.wait_until(deadline) => result?,
             }
+            discard_malformed_messages(&mut inputs, config.lanes.len(), &mut logged_sources);
             for input in &inputs {
                 if let Input::ConfigChanged(config) = input {
                     connect_standby_links(&mut bus, config, endpoint);

@@ -15,7 +15,7 @@ mod standby_links;
 mod stopped_node;
 mod timer;
 
-pub use driver::{Executor, drive_role};
+pub use driver::{Executor, discard_malformed_messages, drive_role};
 pub use error::NodeError;
 pub use generation::{NodeData, NodeGeneration};
 pub use lane_disk_work::{execute_maintenance, execute_read};

@@ -22,6 +22,7 @@ mod lane_checkpoint;
 pub mod limits;
 mod measurements;
 mod membership;
+mod message_check;
 mod node_message;
 mod order_chain;
 mod placement;

@@ -206,7 +206,8 @@ impl IdTransferStore for MemoryIdStore {
         }
         match (import.state, chunk) {
             (ImportState::Receiving { next_key }, Some(chunk)) if chunk.first_key == next_key => {
-                import.records.extend(chunk.decode_records().expect("the chunk is valid"));
+                let Some(chunk_records) = chunk.decode_records() else { return Ok(import.state) };
+                import.records.extend(chunk_records);
                 import.state = (chunk.next_key)
                     .map_or(ImportState::Indexing, |next_key| ImportState::Receiving { next_key });
             }

@@ -1,9 +1,12 @@
 //! The faults of links and messages.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::Cluster;
 use crate::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
+use lanecast_node::discard_malformed_messages;
+use lanecast_protocol::Input;
 
 impl Cluster {
     /// Returns all nodes, then all clients.
@@ -76,6 +79,14 @@ impl Cluster {
     /// filters, the first that does not return [`Delivery::Deliver`] decides.
     pub fn add_filter(&mut self, filter: impl FnMut(&Envelope) -> Delivery + 'static) -> FilterId {
         self.network.add_filter(Box::new(filter))
+    }
+
+    /// Delivers a message that no role has sent, at once and unseen by the oracle, unless a node's
+    /// driver would discard it.
+    pub fn inject_message(&mut self, Envelope { source, destination, message, .. }: Envelope) {
+        let mut inputs = vec![Input::Message { source, message }];
+        discard_malformed_messages(&mut inputs, self.config.lanes.len(), &mut BTreeSet::new());
+        inputs.into_iter().for_each(|input| self.deliver_input(destination, input));
     }
 
     pub fn remove_filter(&mut self, filter: FilterId) {

@@ -97,6 +97,11 @@ impl Cluster {
 
     pub(super) fn deliver_message(&mut self, envelope: Envelope, start_count: Option<u32>) {
         let Envelope { source, destination, message, generation_id } = envelope;
+        if let Err(rule) = message.check_structure(source.role, self.config.lanes.len()) {
+            panic!(
+                "{source:?} has sent a message that a node would discard, because {rule}: {message:?}"
+            );
+        }
         if start_count.is_none_or(|it| it == self.nodes[to_index(destination.node)].start_count)
             && self.is_peer_listed(destination.node, source.node)
             && self.find_generation_id(destination.node) == Some(generation_id)

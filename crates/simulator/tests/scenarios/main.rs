@@ -20,6 +20,7 @@ mod installation;
 mod latency;
 mod links;
 mod look_ups;
+mod malformed_messages;
 mod membership;
 mod moves;
 mod outages;

@@ -1,0 +1,138 @@
+//! Messages that decode, but do not fit the cluster or themselves. They are derived from real
+//! traffic without knowledge of its types, so a new message is covered too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use lanecast_protocol::{Endpoint, HistoryPolicy, Message, NodeMessage, Role};
+use lanecast_simulator::{Cluster, Envelope, Load};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const UNKNOWN_ID: u16 = 9999;
+const ROLES: [Role; 4] = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica];
+/// Of the messages with one set of mutations, one in this many is mutated.
+const SAMPLE_INTERVAL: usize = 40;
+/// Mutations that are well-formed, but false. Nodes are trusted not to send those.
+const FALSE_STATEMENTS: [&str; 5] = [
+    "/Marks/reports/0/headers empty",
+    "/Marks/reports/0/headers shorter",
+    "/Results/refusals",
+    "/Summary/slots empty",
+    "/Summary/slots shorter",
+];
+
+/// Appends the name of each mutation of `value`, the pointer to what it replaces, and the new value.
+fn list_mutations(
+    value: &Value,
+    name: &str,
+    pointer: &str,
+    mutations: &mut Vec<(String, String, Value)>,
+) {
+    let mut add_mutation =
+        |kind, value| mutations.push((format!("{name} {kind}"), pointer.to_owned(), value));
+    match value {
+        Value::Object(fields) => fields.iter().for_each(|(key, field)| {
+            list_mutations(field, &format!("{name}/{key}"), &format!("{pointer}/{key}"), mutations)
+        }),
+        Value::Array(elements) if !elements.is_empty() => {
+            add_mutation("empty", json!([]));
+            add_mutation("shorter", json!(elements[..elements.len() - 1]));
+            add_mutation(
+                "longer",
+                json!([&elements[..], &elements[elements.len() - 1..]].concat()),
+            );
+            list_mutations(&elements[0], &format!("{name}/0"), &format!("{pointer}/0"), mutations);
+        }
+        Value::Number(_)
+            if ["/lane", "/lanes/0", "nodes/0", "/0/0"].iter().any(|end| name.ends_with(end)) =>
+        {
+            add_mutation("unknown", json!(UNKNOWN_ID));
+        }
+        _ => {}
+    }
+}
+
+/// Returns the message of `value`, with the batches of `original`, which have no JSON form.
+fn rebuild_message(value: Value, mut original: NodeMessage) -> Option<NodeMessage> {
+    let mut message: NodeMessage = serde_json::from_value(value).ok()?;
+    let (mut batches, mut stored_batches) = (Vec::new(), Vec::new());
+    original.visit_batches(&mut |batch| batches.insert(0, batch.clone()));
+    original.visit_stored_batches(&mut |batch| stored_batches.insert(0, batch.clone()));
+    message.visit_batches(&mut |batch| *batch = batches.pop().unwrap_or_default());
+    message.visit_stored_batches(&mut |batch| *batch = stored_batches.pop().unwrap_or_default());
+    Some(message)
+}
+
+fn build_mutants(
+    cluster: &Cluster,
+    envelope: &Envelope,
+    counts: &mut BTreeMap<String, usize>,
+) -> Vec<(String, Envelope)> {
+    let Ok(value) = serde_json::to_value(&envelope.message) else { return Vec::new() };
+    let kind =
+        value.as_object().map_or(value.to_string(), |fields| fields.keys().next().unwrap().clone());
+    let mut is_sampled = |name: &str| {
+        let count = counts.entry(format!("{name} to {}", envelope.destination.role)).or_default();
+        *count += 1;
+        *count % SAMPLE_INTERVAL == 1
+    };
+    let (mut mutations, mut mutants) = (Vec::new(), Vec::new());
+    list_mutations(&value, "", "", &mut mutations);
+    for (name, pointer, replacement) in
+        mutations.into_iter().filter(|mutation| is_sampled(&mutation.0))
+    {
+        let mut value = value.clone();
+        *value.pointer_mut(&pointer).unwrap() = replacement;
+        let message = rebuild_message(value, envelope.message.clone());
+        mutants.extend(message.map(|message| (name, Envelope { message, ..envelope.clone() })));
+    }
+    for role in ROLES.into_iter().filter(|role| is_sampled(&format!("/{kind} {role}"))) {
+        let endpoint = Endpoint { node: cluster.list_nodes_with_role(role)[0], role };
+        if role != envelope.source.role {
+            mutants.push((
+                format!("/{kind} from {role}"),
+                Envelope { source: endpoint, ..envelope.clone() },
+            ));
+        }
+        if role != envelope.destination.role {
+            mutants.push((
+                format!("/{kind} to {role}"),
+                Envelope { destination: endpoint, ..envelope.clone() },
+            ));
+        }
+    }
+    mutants
+}
+
+/// Mutants arrive before their originals, under load and while a member and a replica are replaced.
+#[test]
+fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
+    let mut cluster = Cluster::start(build_trimming_topology(HistoryPolicy::Discard, 3), 1);
+    let envelopes = record_messages(&mut cluster, |envelope| Some(envelope.clone()));
+    cluster.start_load(Load { rate: 200.0, ..Load::default() });
+    cluster.enable_look_up_load();
+    let (mut injected_names, mut counts) = (BTreeSet::new(), BTreeMap::new());
+    for time_ms in 0..4000 {
+        if time_ms == 1500 {
+            for node in
+                [Role::Lane, Role::Replica].map(|role| cluster.list_nodes_with_role(role)[0])
+            {
+                cluster.wipe_disk(node);
+                cluster.start_node(node);
+            }
+        }
+        cluster.run_for(Duration::from_millis(1));
+        for envelope in envelopes.take() {
+            for (name, mutant) in build_mutants(&cluster, &envelope, &mut counts) {
+                if !FALSE_STATEMENTS.iter().any(|prefix| name.starts_with(prefix)) {
+                    cluster.inject_message(mutant);
+                    injected_names.insert(name);
+                }
+            }
+        }
+    }
+    assert_recovery(&mut cluster);
+    assert!(injected_names.len() > 200, "{injected_names:?}");
+}
