@@ -79,6 +79,8 @@ define_rare_states! {
     ArchiveRead,
     /// A tail failed with the earliest position available.
     HistoryUnavailable,
+    /// The whole cluster continued from a backup.
+    ClusterRestored,
     /// A member replaced its log with the leader's checkpoint.
     CheckpointInstalled,
     /// That checkpoint had batches whose positions only later entries state.

@@ -32,9 +32,9 @@ mod scheduler;
 mod topology;
 mod trace;
 
-pub use cluster::Cluster;
 pub use cluster::{ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState};
 pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
+pub use cluster::{Cluster, ClusterBackup};
 pub use coverage::{Coverage, RareState};
 pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};

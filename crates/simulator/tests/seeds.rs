@@ -18,6 +18,7 @@ fn sample_passes_and_reaches_common_states() {
         RareState::OldDiskDetected,
         RareState::InheritedPendingDuplicate,
         RareState::DiskRead,
+        RareState::ClusterRestored,
         RareState::ExpiredRetry,
         RareState::RestartFromSnapshot,
     ] {

@@ -1,12 +1,11 @@
 //! The procedures of `docs/backup.md`, with the commands that it prints.
 
 use std::path::Path;
-use std::time::Duration;
 
 use lanecast_protocol::{HistoryPolicy, Position, Role, SubmitStatus};
 use tokio::process::Command;
 
-use crate::archive::{build_retention, wait_until_archived};
+use crate::archive::{build_retention, trim_first_positions, wait_until_archived};
 use crate::monitoring::wait_until_all_ready;
 use crate::support::*;
 
@@ -37,6 +36,7 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     let mut paths = vec![directory.get_path().join("archive")];
     paths.extend(names.iter().map(|name| directory.get_node_data_path(name)));
     let mut calls = cluster.submit_postings(build_transfers(2, "before-backup", 100)).await;
+    calls.extend(trim_first_positions(&cluster).await);
     wait_until_all_ready(&cluster).await;
     let backed_up_order = cluster.verify_order(&calls).await.transactions;
     cluster.kill_nodes(&names).unwrap();
@@ -50,25 +50,51 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     wait_until_archived(&cluster, end).await;
     wait_until_all_ready(&cluster).await;
 
-    // The last replica is forgotten at first, and keeps the lanes from forking its order.
-    let other_names = &names[..names.len() - 1];
+    // The last replica is forgotten, and still runs. Without the command, the copies elect nobody.
+    let (forgotten_name, other_names) = names.split_last().unwrap();
     cluster.kill_nodes(other_names).unwrap();
     for path in &paths[..paths.len() - 1] {
         run_manual_block(RESTORE, path).await;
     }
     start_nodes(&mut cluster, other_names);
-    assert_no_election(&cluster).await;
-    cluster.kill_nodes(&names).unwrap();
+    wait_for_log_line(&cluster, "lane-east-1", "run `lanecast restore`").await;
+    let status = cluster.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
+    assert!(status.errors.is_empty() && status.find_leaders().is_empty());
+    cluster.assert_refused_operation("restore --new-epoch", "must be stopped").await;
+
+    // The first machine starts the epoch, and the others join it.
+    cluster.kill_nodes(other_names).unwrap();
+    cluster.assert_refused_operation("restore lane-east-1", "lists no restore").await;
+    let (output, _) =
+        run_command(&mut cluster.build_command("restore lane-east-1 --new-epoch"), 0).await;
+    assert!(output.contains(&format!("below position {}.", backed_up_order.len())), "{output}");
+    let command = format!("restore {}", other_names.join(" "));
+    let (output, _) = run_command(&mut cluster.build_command(&command), 0).await;
+    assert!(output.contains("lane-east-1 was already restored"), "{output}");
+    start_nodes(&mut cluster, other_names);
+    wait_for_log_line(&cluster, forgotten_name, "belongs to another generation").await;
+    cluster.kill_node(forgotten_name).unwrap();
+    let command = format!("node --name {forgotten_name}");
+    let (_, message) = run_command(&mut cluster.build_command(&command), 2).await;
+    assert!(message.contains("from before the last restore"), "{message}");
     run_manual_block(RESTORE, paths.last().unwrap()).await;
-    start_nodes(&mut cluster, &names);
+    run_command(&mut cluster.build_command(&format!("restore {forgotten_name}")), 0).await;
+    cluster.restart_node(forgotten_name).unwrap();
     wait_until_all_ready(&cluster).await;
     assert_eq!(cluster.verify_order(&calls).await.transactions, backed_up_order);
+
+    let copied_names = ["lane-east-1", "replica-east-1"];
+    for name in copied_names {
+        cluster.kill_node(name).unwrap();
+        run_manual_block(BACK_UP, &directory.get_node_data_path(name)).await;
+        cluster.restart_node(name).unwrap();
+    }
     let retries = cluster.submit_postings(lost_postings).await;
     assert!(retries.iter().all(|call| matches!(call.status, SubmitStatus::Ordered(_))));
     calls.extend(retries);
 
     // Single nodes lose nothing, whether they get their old copy or no data.
-    for name in ["lane-east-1", "replica-east-1"] {
+    for name in copied_names {
         cluster.wipe_node(name).unwrap();
         std::fs::remove_dir(directory.get_node_data_path(name)).unwrap();
         run_manual_block(RESTORE, &directory.get_node_data_path(name)).await;
@@ -84,15 +110,7 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     run_command(&mut cluster.build_command(&format!("verify --to {}", end.0 - 1)), 0).await;
 }
 
-/// Waits until all members vote, and then for longer than their first elections would take.
-async fn assert_no_election(cluster: &TestCluster) {
-    let fetch_status =
-        async || cluster.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
-    wait_until("all disk checks have ended", async || {
-        let status = fetch_status().await;
-        status.errors.is_empty() && status.iter_members().all(|(_, member)| member.is_voter)
-    })
-    .await;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(fetch_status().await.find_leaders().len(), 0);
+async fn wait_for_log_line(cluster: &TestCluster, name: &str, text: &str) {
+    wait_until(&format!("{name} logs {text:?}"), async || cluster.read_log(name).contains(text))
+        .await;
 }

@@ -1,6 +1,7 @@
 //! A simulated cluster and its event loop.
 
 mod archive;
+mod backups;
 mod capacity;
 mod clients;
 mod connections;
@@ -31,6 +32,7 @@ use crate::oracle::Oracle;
 use crate::scheduler::{Event, Scheduler};
 use crate::{Random, Topology, trace};
 pub use archive::ArchiveLink;
+pub use backups::ClusterBackup;
 pub(crate) use capacity::compute_service_time;
 pub use capacity::{NodeLimits, Stutter};
 pub use clients::{Call, CallId, ClientHandle, ClientSetup};
@@ -76,6 +78,15 @@ impl Cluster {
     /// Starts all processes at time 0, and adds one bank per region and the operator. The operator
     /// submits the opening of the banks' accounts.
     pub fn new(topology: Topology, seed: u64) -> Cluster {
+        Cluster::with_copy_id(topology, seed, None)
+    }
+
+    /// Does what [`Cluster::new`] does, on copies of the initial directories.
+    pub fn from_initial_copies(topology: Topology, seed: u64) -> Cluster {
+        Cluster::with_copy_id(topology, seed, Some(!seed))
+    }
+
+    fn with_copy_id(topology: Topology, seed: u64, copy_id: Option<u64>) -> Cluster {
         if let Ok(filter) = std::env::var("LANECAST_TRACE") {
             trace::enable_trace(&filter);
         }
@@ -100,6 +111,9 @@ impl Cluster {
             topology,
             config,
         };
+        for (index, machine) in (0..).zip(&mut cluster.nodes) {
+            machine.disk.files = machine.disk.files.copy_disk(copy_id.map(|id| id ^ index << 32));
+        }
         cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
         // The nodes that started before the last founder do not wait for their retry.
         cluster.list_nodes().into_iter().for_each(|node| cluster.discover_generation(node, 1));

@@ -279,17 +279,10 @@ impl Cluster {
         Ok(process)
     }
 
-    fn recover_lane_role(
-        &mut self,
-        node: &NodeConfig,
-        seed: u64,
-        now: Timestamp,
-    ) -> Result<(LaneRole, NodeGeneration), NodeError> {
-        let config = self.nodes[to_index(node.id)].config.clone();
-        let (disk, hasher) = (&mut self.nodes[to_index(node.id)].disk, IdHasher::new(&ID_HASH_KEY));
+    pub(super) fn build_storage_options(&mut self, node: NodeId) -> StorageOptions<'static> {
         let segment_bytes = self.topology.wal_segment_bytes;
-        let options = StorageOptions {
-            disk: Arc::new(disk.files.clone()),
+        StorageOptions {
+            disk: Arc::new(self.nodes[to_index(node)].disk.files.clone()),
             path: Path::new(DATA_PATH),
             wal: WalOptions {
                 segment_bytes,
@@ -298,9 +291,20 @@ impl Cluster {
                 use_background_thread: false,
                 ..Default::default()
             },
-            hasher,
+            hasher: IdHasher::new(&ID_HASH_KEY),
             new_directory_id: self.random.random(),
-        };
+        }
+    }
+
+    fn recover_lane_role(
+        &mut self,
+        node: &NodeConfig,
+        seed: u64,
+        now: Timestamp,
+    ) -> Result<(LaneRole, NodeGeneration), NodeError> {
+        let config = self.nodes[to_index(node.id)].config.clone();
+        let options = self.build_storage_options(node.id);
+        let (disk, hasher) = (&mut self.nodes[to_index(node.id)].disk, options.hasher);
         let old_files = disk.list_wal_files();
         let (storage, recovery) = recover_lanes(&config, node.id, &options, |is_replacement| {
             if is_replacement {

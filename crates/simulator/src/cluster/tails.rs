@@ -26,13 +26,23 @@ pub struct TailState {
 
 impl Cluster {
     pub fn open_tail(&mut self, replica: NodeId, client_id: ClientId, from: Position) -> TailId {
+        self.open_tail_in_epoch(replica, client_id, from, Epoch(self.config.get_epoch()))
+    }
+
+    pub fn open_tail_in_epoch(
+        &mut self,
+        replica: NodeId,
+        client_id: ClientId,
+        from: Position,
+        epoch: Epoch,
+    ) -> TailId {
         let tail = TailId(self.tails.len());
         self.tails.push(TailState { client_id, replica, position: from, error: None });
         let endpoint = Endpoint { node: replica, role: Role::Replica };
         let session = SessionId(FIRST_SESSION + tail.0 as u64);
         let identity = ClientIdentity { client_id, home_region: self.config.regions[0].clone() };
         self.post_input(endpoint, Input::SessionOpened { session, identity });
-        let request = Request::Tail { from, epoch: Epoch(self.config.get_epoch()) };
+        let request = Request::Tail { from, epoch };
         self.post_input(endpoint, Input::Request { session, request });
         tail
     }

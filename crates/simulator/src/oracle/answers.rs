@@ -13,6 +13,7 @@ use crate::RareState;
 #[derive(Clone, Copy, Debug)]
 pub struct PostingKey(usize, usize);
 
+#[derive(Clone)]
 struct Posting {
     payload: Vec<u8>,
     /// The calls of the client library, and their attempts, that have not been refused.
@@ -21,6 +22,7 @@ struct Posting {
     is_committed: bool,
 }
 
+#[derive(Clone)]
 struct IdHistory {
     name: String,
     postings: Vec<Posting>,
@@ -30,7 +32,7 @@ struct IdHistory {
     has_ordered_status: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Submissions {
     id_indexes: HashMap<(ClientId, Vec<u8>), usize>,
     ids: Vec<IdHistory>,

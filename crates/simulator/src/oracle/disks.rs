@@ -38,6 +38,7 @@ impl DiskLogs {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct DiskHistory {
     current: DiskLogs,
     /// What the node's disks held when a fault destroyed them or rolled them back.

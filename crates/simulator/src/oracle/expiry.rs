@@ -8,6 +8,7 @@ use lanecast_protocol::{
 use super::Oracle;
 use crate::RareState;
 
+#[derive(Clone)]
 pub(super) struct Horizons {
     /// Indexed by lane.
     committed: Vec<IdTime>,

@@ -10,6 +10,7 @@ use lanecast_protocol::{
 use super::Oracle;
 use crate::RareState;
 
+#[derive(Clone)]
 pub(super) struct LaneHistory {
     pub member_count: usize,
     /// The members in any revision of the cluster file.

@@ -9,7 +9,7 @@ use lanecast_protocol::{
 use super::Oracle;
 use crate::{Envelope, RareState};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Elections {
     requested_terms: HashSet<(LaneId, Term)>,
     /// The last term in which each node sent a heartbeat.

@@ -38,6 +38,7 @@ pub(crate) use answers::PostingKey;
 pub(crate) use disks::DiskLogs;
 pub use order::OrderedTransaction;
 
+#[derive(Clone)]
 pub(crate) struct Oracle {
     pub coverage: Coverage,
     lanes: Vec<logs::LaneHistory>,
@@ -72,6 +73,11 @@ impl Oracle {
             donors: id_transfers::Donors::default(),
             digest: 0,
         }
+    }
+
+    /// Forgets the history since `earlier`, as the restore of a backup of that time does.
+    pub fn roll_back(&mut self, earlier: Oracle) {
+        *self = Oracle { coverage: self.coverage.clone(), digest: self.digest, ..earlier };
     }
 
     /// Takes a later revision of the cluster file.

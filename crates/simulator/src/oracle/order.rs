@@ -21,7 +21,7 @@ pub struct OrderedTransaction {
     pub entry: EntryId,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct GlobalOrder {
     pub transactions: Vec<OrderedTransaction>,
     /// The last round that every lane has closed.

@@ -7,6 +7,7 @@ use lanecast_protocol::{ClusterConfig, HistoryPolicy, LaneId, LogIndex, NodeId, 
 use super::Oracle;
 use crate::RareState;
 
+#[derive(Clone)]
 pub(super) struct SnapshotReports {
     history: HistoryPolicy,
     /// The region of each replica.

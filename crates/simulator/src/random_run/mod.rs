@@ -6,6 +6,7 @@ mod history;
 mod injector;
 mod liveness;
 mod moves;
+mod restores;
 mod setup;
 
 use std::time::Duration;
@@ -35,7 +36,7 @@ pub fn run_seed(seed: u64) -> RunReport {
     let (mut topology, load) = (setup::draw_topology(&mut random), setup::draw_load(&mut random));
     setup::add_trees(&mut topology, &mut Random::seed_from_u64(seed ^ (1 << 63)));
     tracing::info!(seed, ?topology, ?load, "run");
-    let mut cluster = Cluster::new(topology, random.random());
+    let mut cluster = Cluster::new(topology.clone(), random.random());
     setup::add_clients(&mut cluster, &mut random);
     setup::add_expiry(&mut cluster, &mut Random::seed_from_u64(!seed));
     if seed % 3 == 2 {
@@ -48,6 +49,11 @@ pub fn run_seed(seed: u64) -> RunReport {
     FaultInjector::new(&mut cluster, &mut random).inject_faults();
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);
     history::check_history(&mut cluster, &mut random);
+    match random.random_range(0..8) {
+        0 | 1 => restores::check_restore(&mut cluster, load, &mut random),
+        2 => restores::check_second_start(&mut cluster, topology, load, &mut random),
+        _ => {}
+    }
     RunReport {
         digest: cluster.get_digest(),
         coverage: cluster.get_coverage().clone(),
