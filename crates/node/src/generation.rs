@@ -2,7 +2,7 @@
 
 use lanecast_lane::{FounderFlag, LaneRecovery};
 use lanecast_protocol::{ClusterConfig, Generation, GenerationState};
-use lanecast_storage::{GenerationFile, StoredGeneration};
+use lanecast_storage::{GenerationFile, GenerationRecord, StoredGeneration};
 
 use crate::NodeError;
 
@@ -11,12 +11,15 @@ pub struct NodeData<'a> {
     pub generation_file: GenerationFile,
     pub lane_recovery: Option<&'a LaneRecovery>,
     pub has_replica_files: bool,
+    /// A random number, used if the directory has no nonce yet.
+    pub new_nonce: u64,
 }
 
 pub struct NodeGeneration {
     state: GenerationState,
-    file: Option<GenerationFile>,
-    /// Of a lane node, with the fingerprint of its directory.
+    /// With the nonce that it holds.
+    file: Option<(GenerationFile, u64)>,
+    /// Of a lane node, with the token of its directory.
     founder_flag: Option<(FounderFlag, u64)>,
 }
 
@@ -27,45 +30,40 @@ impl NodeGeneration {
         data: Option<NodeData<'_>>,
     ) -> Result<NodeGeneration, NodeError> {
         let restored = config.get_restored_generation_id().map(|id| Generation::Restored { id });
-        let Some(NodeData { generation_file, lane_recovery, has_replica_files }) = data else {
+        let Some(NodeData { generation_file, lane_recovery, has_replica_files, new_nonce }) = data
+        else {
             let state = restored.map_or(GenerationState::Unknown, GenerationState::Known);
             return Ok(NodeGeneration { state, file: None, founder_flag: None });
         };
         let stored = generation_file.load_generation()?;
-        let founder_flag = lane_recovery
-            .map(|recovery| (recovery.get_founder_flag(), recovery.get_directory().fingerprint));
-        let (state, file) = (GenerationState::Unknown, Some(generation_file));
-        let mut node = NodeGeneration { state, file, founder_flag };
+        let record = match &stored {
+            StoredGeneration::Intact(record) => record.clone(),
+            _ => GenerationRecord { nonce: new_nonce, generation: None },
+        };
+        let directory = lane_recovery.map(LaneRecovery::get_directory);
+        let token = directory.map_or(0, |directory| directory.fingerprint ^ record.nonce);
+        let mut node = NodeGeneration {
+            state: GenerationState::Unknown,
+            file: Some((generation_file.clone(), record.nonce)),
+            founder_flag: lane_recovery.map(|recovery| (recovery.get_founder_flag(), token)),
+        };
         let has_run = lane_recovery.and_then(LaneRecovery::get_recorded_fingerprint).is_some();
-        match (stored, restored) {
-            (StoredGeneration::Intact(generation @ Generation::Initial { .. }), None) => {
-                node.set_generation(generation);
-            }
-            (StoredGeneration::Intact(generation), Some(expected)) if generation == expected => {
-                node.set_generation(generation);
-            }
-            (StoredGeneration::Intact(Generation::Restored { id }), _)
-                if config.restores.iter().all(|restore| restore.generation_id != Some(id)) =>
-            {
-                return Err(NodeError::UnlistedRestore { generation_id: id });
-            }
-            (StoredGeneration::Intact(_), _) => return Err(NodeError::UnrestoredData),
-            (StoredGeneration::Missing, Some(_)) if has_run || has_replica_files => {
+        if let Some(generation) = record.generation {
+            check_stored_generation(config, &generation, restored)?;
+            node.set_generation(generation);
+        } else if let Some(generation) = restored {
+            if stored != StoredGeneration::Damaged && (has_run || has_replica_files) {
                 return Err(NodeError::UnrestoredData);
             }
-            (_, Some(generation)) => node.adopt_generation(&generation)?,
-            (StoredGeneration::Missing, None) if has_run => {
-                node.state = GenerationState::Unrecorded
-            }
-            (StoredGeneration::Missing, None) => {
-                let directory = lane_recovery.map(LaneRecovery::get_directory);
-                if let Some(directory) = directory.filter(|directory| !directory.is_replacement) {
-                    node.state = GenerationState::Unused { fingerprint: directory.fingerprint };
-                }
-            }
-            (StoredGeneration::Damaged, None) => {
-                tracing::warn!("the generation file is damaged; asking the other nodes");
-            }
+            node.adopt_generation(&generation)?;
+        } else if stored == StoredGeneration::Damaged {
+            tracing::warn!("the generation file is damaged; asking the other nodes");
+        } else if has_run {
+            node.state = GenerationState::Unrecorded;
+        } else if directory.is_some_and(|directory| !directory.is_replacement) {
+            // Another founder may include the token, and this node restart before it learns of that.
+            generation_file.store_generation(&record)?;
+            node.state = GenerationState::Unused { token };
         }
         Ok(node)
     }
@@ -76,16 +74,38 @@ impl NodeGeneration {
 
     /// Makes `generation` durable. Requires that none is known.
     pub fn adopt_generation(&mut self, generation: &Generation) -> Result<(), NodeError> {
-        self.file.iter().try_for_each(|file| file.store_generation(generation))?;
+        if let Some((file, nonce)) = &self.file {
+            file.store_generation(&GenerationRecord {
+                nonce: *nonce,
+                generation: Some(generation.clone()),
+            })?;
+        }
         tracing::info!(generation_id = generation.compute_id(), "generation adopted");
         self.set_generation(generation.clone());
         Ok(())
     }
 
     fn set_generation(&mut self, generation: Generation) {
-        if let Some((flag, fingerprint)) = &self.founder_flag {
-            flag.get_or_init(|| generation.has_founder(*fingerprint));
+        if let Some((flag, token)) = &self.founder_flag {
+            flag.get_or_init(|| generation.has_founder(*token));
         }
         self.state = GenerationState::Known(generation);
+    }
+}
+
+/// `expected` is the generation of the last restore in `config`.
+fn check_stored_generation(
+    config: &ClusterConfig,
+    generation: &Generation,
+    expected: Option<Generation>,
+) -> Result<(), NodeError> {
+    if let &Generation::Restored { id } = generation
+        && config.restores.iter().all(|restore| restore.generation_id != Some(id))
+    {
+        return Err(NodeError::UnlistedRestore { generation_id: id });
+    }
+    match expected.is_none_or(|expected| expected == *generation) {
+        true => Ok(()),
+        false => Err(NodeError::UnrestoredData),
     }
 }

@@ -124,6 +124,7 @@ pub fn run_roles(
         generation_file: GenerationFile::new(Arc::new(SystemDisk), &options.data_directory),
         lane_recovery: lane_state.as_ref().map(|((_, recovery), _)| recovery),
         has_replica_files: options.data_directory.join("replica").exists(),
+        new_nonce: rand::random(),
     });
     let mut generation = NodeGeneration::open(&config, data)?;
     let state = generation.get_state().clone();

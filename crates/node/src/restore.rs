@@ -6,7 +6,9 @@ use std::sync::Arc;
 use lanecast_lane::{IdStore, LaneRecovery};
 use lanecast_protocol::{ClusterConfig, Generation, NodeConfig, Position, Role};
 use lanecast_storage::disk::{SystemDisk, sync_tree};
-use lanecast_storage::{DataDirectory, GenerationFile, NodeIdentity, StoredGeneration};
+use lanecast_storage::{
+    DataDirectory, GenerationFile, GenerationRecord, NodeIdentity, StoredGeneration,
+};
 use lanecast_transport::NodeCredentials;
 
 use crate::lane_recovery::replay_directory;
@@ -51,7 +53,10 @@ impl<S: IdStore> BackupDirectory<S> {
         lanes: Option<(LaneStorage<S>, LaneRecovery)>,
     ) -> Result<Self, NodeError> {
         let restored_generation_id = match generation_file.load_generation()? {
-            StoredGeneration::Intact(Generation::Restored { id }) => Some(id),
+            StoredGeneration::Intact(GenerationRecord {
+                generation: Some(Generation::Restored { id }),
+                ..
+            }) => Some(id),
             _ => None,
         };
         Ok(Self { generation_file, restored_generation_id, lanes, _replica_directory: None })
@@ -81,7 +86,8 @@ impl<S: IdStore> BackupDirectory<S> {
             storage.wal.append(recovery.build_identity_record());
             storage.wal.sync()?;
         }
-        self.generation_file.store_generation(&Generation::Restored { id: generation_id })?;
+        let generation = Some(Generation::Restored { id: generation_id });
+        self.generation_file.store_generation(&GenerationRecord { nonce: 0, generation })?;
         Ok(true)
     }
 }

@@ -14,31 +14,30 @@ use crate::{ClusterConfig, NodeId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Generation {
-    /// Two copies of the initial directories have different fingerprints, and so start different
-    /// generations. The set is empty for a cluster whose directories predate generations.
-    Initial { founder_fingerprints: BTreeSet<u64> },
+    /// Each founder's token is random and depends on the fingerprint of its directory, so two starts
+    /// from the initial directories differ. The set is empty if the directories predate generations.
+    Initial { founder_tokens: BTreeSet<u64> },
     /// `id` is that of a restore in the cluster file.
     Restored { id: u64 },
 }
 
 impl Generation {
     /// The generation of the data directories that were in use before generations were recorded.
-    pub const UNRECORDED: Generation =
-        Generation::Initial { founder_fingerprints: BTreeSet::new() };
+    pub const UNRECORDED: Generation = Generation::Initial { founder_tokens: BTreeSet::new() };
 
     pub fn compute_id(&self) -> u64 {
         match self {
-            Generation::Initial { founder_fingerprints } => {
-                xxh3_64(&postcard::to_vec(founder_fingerprints).expect("a set is serializable"))
+            Generation::Initial { founder_tokens } => {
+                xxh3_64(&postcard::to_vec(founder_tokens).expect("a set is serializable"))
             }
             Generation::Restored { id } => *id,
         }
     }
 
-    /// Returns whether the directory with `fingerprint` is one of those that started this generation.
-    pub fn has_founder(&self, fingerprint: u64) -> bool {
-        matches!(self, Generation::Initial { founder_fingerprints }
-            if founder_fingerprints.contains(&fingerprint))
+    /// Returns whether the directory with `token` is one of those that started this generation.
+    pub fn has_founder(&self, token: u64) -> bool {
+        matches!(self, Generation::Initial { founder_tokens }
+            if founder_tokens.contains(&token))
     }
 }
 
@@ -48,7 +47,7 @@ pub enum GenerationState {
     Known(Generation),
     /// A lane node whose directory is as `init` wrote it.
     Unused {
-        fingerprint: u64,
+        token: u64,
     },
     /// A lane node that has run in its directory, which records no generation.
     Unrecorded,
@@ -92,11 +91,57 @@ impl ClusterConfig {
         if member_lists.any(|nodes| nodes.iter().filter(is_unrecorded).count() > nodes.len() / 2) {
             return Some(Generation::UNRECORDED);
         }
-        let fingerprints =
-            self.list_founder_nodes().into_iter().map(|node| match states.get(&node)? {
-                GenerationState::Unused { fingerprint } => Some(*fingerprint),
-                _ => None,
-            });
-        Some(Generation::Initial { founder_fingerprints: fingerprints.collect::<Option<_>>()? })
+        let tokens = self.list_founder_nodes().into_iter().map(|node| match states.get(&node)? {
+            GenerationState::Unused { token } => Some(*token),
+            _ => None,
+        });
+        Some(Generation::Initial { founder_tokens: tokens.collect::<Option<_>>()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use GenerationState::*;
+
+    use super::*;
+    use crate::LaneConfig;
+
+    /// `states` are those of the first members of one lane of three.
+    fn select_generation(states: &[GenerationState], has_asked_all: bool) -> Option<Generation> {
+        let members = Vec::from_iter((0..3).map(NodeId));
+        let states = members.iter().copied().zip(states.iter().cloned()).collect();
+        let lanes = vec![LaneConfig { home_region: String::new(), members, moves: Vec::new() }];
+        ClusterConfig { lanes, ..Default::default() }.select_generation(&states, has_asked_all)
+    }
+
+    #[test]
+    fn new_generation_needs_every_founder_unused_and_every_request_ended() {
+        let mut states = [1, 2, 3].map(|token| Unused { token });
+        let expected = Generation::Initial { founder_tokens: [1, 2, 3].into() };
+        assert_eq!(select_generation(&states, true), Some(expected));
+        assert_eq!(select_generation(&states, false), None);
+        assert_eq!(select_generation(&states[..2], true), None);
+        for state in [Unknown, Unrecorded] {
+            states[2] = state;
+            assert_eq!(select_generation(&states, true), None);
+        }
+    }
+
+    #[test]
+    fn directories_without_a_generation_need_a_majority_of_a_lane() {
+        assert_eq!(select_generation(&[Unrecorded, Unknown], true), None);
+        assert_eq!(
+            select_generation(&[Unrecorded, Unrecorded], true),
+            Some(Generation::UNRECORDED)
+        );
+    }
+
+    #[test]
+    fn known_generation_takes_precedence_and_is_adopted_unless_it_is_restored() {
+        let initial = Generation::Initial { founder_tokens: [1].into() };
+        let states = [Unrecorded, Unrecorded, Known(initial.clone())];
+        assert_eq!(select_generation(&states, false), Some(initial));
+        let states = [Unrecorded, Unrecorded, Known(Generation::Restored { id: 7 })];
+        assert_eq!(select_generation(&states, true), None);
     }
 }

@@ -1,4 +1,4 @@
-//! The file that records the generation of a data directory: the format version and the generation
+//! The file that records the generation of a data directory: the format version and the record
 //! in the postcard format, and then their CRC-32C.
 
 use std::io::ErrorKind;
@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crc_fast::crc32_iscsi;
 use lanecast_protocol::Generation;
+use serde::{Deserialize, Serialize};
 
 use crate::DataDirectoryError;
 use crate::disk::{Disk, is_media_error, read_file, write_file_atomically};
@@ -15,9 +16,17 @@ pub(crate) const FILE_NAME: &str = "generation";
 const FORMAT_VERSION: u32 = 1;
 const FILE_BYTES_MAX: usize = 1 << 20;
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenerationRecord {
+    /// Random, drawn at the node's first start. Block-level copies of an unused directory differ by it.
+    pub nonce: u64,
+    /// `None` until the node knows it.
+    pub generation: Option<Generation>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StoredGeneration {
-    Intact(Generation),
+    Intact(GenerationRecord),
     Damaged,
     Missing,
 }
@@ -53,9 +62,9 @@ impl GenerationFile {
         }
     }
 
-    pub fn store_generation(&self, generation: &Generation) -> Result<(), DataDirectoryError> {
+    pub fn store_generation(&self, record: &GenerationRecord) -> Result<(), DataDirectoryError> {
         let mut bytes =
-            postcard::to_vec(&(FORMAT_VERSION, generation)).expect("a generation is serializable");
+            postcard::to_vec(&(FORMAT_VERSION, record)).expect("a record is serializable");
         bytes.extend(crc32_iscsi(&bytes).to_le_bytes());
         write_file_atomically(&*self.disk, &self.path, &bytes)
             .map_err(|error| DataDirectoryError::Io { path: self.path.clone(), error })

@@ -9,6 +9,6 @@ mod wal;
 pub use data_directory::{
     DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
 };
-pub use generation_file::{GenerationFile, StoredGeneration};
+pub use generation_file::{GenerationFile, GenerationRecord, StoredGeneration};
 pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer};
 pub use wal::{Wal, WalError, WalMaintainer, WalOptions, WalReader};

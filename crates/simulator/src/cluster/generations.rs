@@ -26,6 +26,7 @@ impl Node {
     pub(super) fn open_generation(
         &self,
         lane_recovery: Option<&LaneRecovery>,
+        new_nonce: u64,
     ) -> Result<NodeGeneration, NodeError> {
         if !self.roles.iter().any(|role| matches!(role, Role::Lane | Role::Replica)) {
             return NodeGeneration::open(&self.config, None);
@@ -34,7 +35,7 @@ impl Node {
             .map_err(|error| DataDirectoryError::Io { path: DATA_PATH.into(), error })?;
         let (generation_file, has_replica_files) =
             (self.open_generation_file(), self.disk.frontiers.is_some());
-        let data = NodeData { generation_file, lane_recovery, has_replica_files };
+        let data = NodeData { generation_file, lane_recovery, has_replica_files, new_nonce };
         NodeGeneration::open(&self.config, Some(data))
     }
 }

@@ -78,15 +78,6 @@ impl Cluster {
     /// Starts all processes at time 0, and adds one bank per region and the operator. The operator
     /// submits the opening of the banks' accounts.
     pub fn new(topology: Topology, seed: u64) -> Cluster {
-        Cluster::with_copy_id(topology, seed, None)
-    }
-
-    /// Does what [`Cluster::new`] does, on copies of the initial directories.
-    pub fn from_initial_copies(topology: Topology, seed: u64) -> Cluster {
-        Cluster::with_copy_id(topology, seed, Some(!seed))
-    }
-
-    fn with_copy_id(topology: Topology, seed: u64, copy_id: Option<u64>) -> Cluster {
         if let Ok(filter) = std::env::var("LANECAST_TRACE") {
             trace::enable_trace(&filter);
         }
@@ -111,9 +102,6 @@ impl Cluster {
             topology,
             config,
         };
-        for (index, machine) in (0..).zip(&mut cluster.nodes) {
-            machine.disk.files = machine.disk.files.copy_disk(copy_id.map(|id| id ^ index << 32));
-        }
         cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
         // The nodes that started before the last founder do not wait for their retry.
         cluster.list_nodes().into_iter().for_each(|node| cluster.discover_generation(node, 1));

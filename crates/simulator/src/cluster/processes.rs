@@ -240,7 +240,7 @@ impl Cluster {
         let now = self.nodes[to_index(node)].clock.read_time(self.scheduler.get_time());
         let mut process = Process::default();
         if !node_config.roles.contains(&Role::Lane) {
-            process.generation = Some(self.nodes[to_index(node)].open_generation(None)?);
+            process.generation = Some(self.nodes[to_index(node)].open_generation(None, 0)?);
         }
         for role in &node_config.roles {
             let seed: u64 = self.random.random();
@@ -317,7 +317,7 @@ impl Cluster {
             Ok(disk.id_store.clone())
         })?;
         let machine = &self.nodes[to_index(node.id)];
-        let (disk, generation) = (&machine.disk, machine.open_generation(Some(&recovery))?);
+        let (disk, generation) = (&machine.disk, machine.open_generation(Some(&recovery), seed)?);
         let host = LaneHost::new(config, node, recovery, hasher, seed, now);
         let log_ends = host.iter_members().map(|it| (it.get_lane(), it.get_log().get_last().id));
         let log_ends: Vec<_> = log_ends.collect();

@@ -52,7 +52,7 @@ pub fn check_second_start(
     random: &mut Random,
 ) {
     let stale_messages = record_messages(cluster, load, random);
-    let mut new_cluster = Cluster::from_initial_copies(topology, random.random());
+    let mut new_cluster = Cluster::new(topology, random.random());
     run_with_stale_messages(&mut new_cluster, stale_messages, load);
 }
 

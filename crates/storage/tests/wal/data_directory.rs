@@ -2,8 +2,11 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanecast_protocol::{ClusterId, NodeId};
 use lanecast_storage::disk::MemoryDisk;
@@ -106,4 +109,44 @@ fn locks_are_exclusive_until_dropped() {
     assert!(matches!(OpenLog::open(&directory, SMALL_SEGMENTS), Err(WalError::Locked { .. })));
     drop(log);
     OpenLog::open(&directory, SMALL_SEGMENTS).unwrap();
+}
+
+/// Runs the shell `script` in the parent of a new directory `data`. Returns whether `data` then has
+/// its fingerprint, and whether it has the one that commit bdfa868 took.
+fn check_fingerprints(script: &str) -> (bool, bool) {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("data");
+    let fingerprint = create_real_directory(&path).get_fingerprint().unwrap();
+    let metadata = fs::metadata(path.join("identity.toml")).unwrap();
+    let change_time_ns = metadata.ctime() as u64 * 1_000_000_000 + metadata.ctime_nsec() as u64;
+    let legacy_fingerprint = change_time_ns ^ metadata.ino().rotate_left(32);
+    // File times advance with the kernel's tick.
+    std::thread::sleep(Duration::from_millis(20));
+    let status = Command::new("sh").args(["-ec", script]).current_dir(&root).status();
+    assert!(status.unwrap().success(), "script={script:?}");
+    let directory = DataDirectory::open(&path, IDENTITY).unwrap();
+    let has_legacy_fingerprint = directory.has_legacy_fingerprint(legacy_fingerprint).unwrap();
+    (directory.get_fingerprint().unwrap() == fingerprint, has_legacy_fingerprint)
+}
+
+#[test]
+fn fingerprint_outlives_changes_of_metadata_and_differs_for_copies() {
+    let has_birth_time = tempfile::tempfile().unwrap().metadata().unwrap().created().is_ok();
+    for script in [
+        "chown -R $(id -u):$(id -g) data",
+        "chmod -R go-rwx data",
+        "cp -al data backup",
+        "mv data moved; mv moved data",
+    ] {
+        let (is_same, is_legacy_same) = check_fingerprints(script);
+        assert!(is_same && (is_legacy_same || !has_birth_time), "script={script:?}");
+    }
+    for script in [
+        "cp -a data backup; rm -r data; mv backup data",
+        "tar -cf backup.tar data; rm -r data; tar -xf backup.tar",
+        "cp -r data backup; cp -r backup/. data",
+    ] {
+        assert_eq!(check_fingerprints(script), (false, false), "script={script:?}");
+    }
+    assert!(!check_fingerprints("cp -al data backup; rm -r data; mv backup data").0);
 }

@@ -5,22 +5,24 @@ use std::sync::Arc;
 
 use lanecast_protocol::Generation;
 use lanecast_storage::disk::SystemDisk;
-use lanecast_storage::{GenerationFile, StoredGeneration};
+use lanecast_storage::{GenerationFile, GenerationRecord, StoredGeneration};
 
 #[test]
 fn version_1_is_read_and_written_and_any_damage_is_detected() {
-    let initial = Generation::Initial { founder_fingerprints: [5, 300].into() };
-    for (generation, expected_hex) in
-        [(initial, "01000205ac021ec90f8a"), (Generation::Restored { id: 7 }, "01010798cd4d02")]
-    {
+    for (generation, expected_hex) in [
+        (None, "010900cb6a934b"),
+        (Some(Generation::Initial { founder_tokens: [5, 300].into() }), "010901000205ac02a2ab1f3e"),
+        (Some(Generation::Restored { id: 7 }), "010901010725be4b34"),
+    ] {
+        let record = GenerationRecord { nonce: 9, generation };
         let root = tempfile::tempdir().unwrap();
         let file = GenerationFile::new(Arc::new(SystemDisk), root.path());
         assert_eq!(file.load_generation().unwrap(), StoredGeneration::Missing);
-        file.store_generation(&generation).unwrap();
+        file.store_generation(&record).unwrap();
         let path = root.path().join("generation");
         let bytes = fs::read(&path).unwrap();
         assert_eq!(hex::encode(&bytes), expected_hex);
-        assert_eq!(file.load_generation().unwrap(), StoredGeneration::Intact(generation));
+        assert_eq!(file.load_generation().unwrap(), StoredGeneration::Intact(record));
         for index in 0..bytes.len() {
             let mut flipped_bytes = bytes.clone();
             flipped_bytes[index] ^= 1;
