@@ -349,8 +349,8 @@ const RANDOM_WIPE: Configuration = Configuration {
 };
 const RANDOM_OLD_DISK: Configuration = Configuration {
     name: "random_old_disk",
-    budget: Budget { old_copies: 1, ..RANDOM_BUDGET },
-    expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk],
+    budget: Budget { old_copies: 1, promotion_steps: 4, ..RANDOM_BUDGET },
+    expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk, PromotionCompleted],
     ..RANDOM_WIPE
 };
 const FIVE_MEMBER_SEARCH: Search = Search::Simulation { step_count: 500_000 };
@@ -376,7 +376,7 @@ const SIMULATION: &[Configuration] = &[
         // The faults leave few executions in which a skip beats a batch.
         search: Search::Simulation { step_count: 2_000_000 },
         member_count: 5,
-        budget: Budget { wipes: 1, promotion_steps: 2, ..RANDOM_OLD_DISK.budget },
+        budget: Budget { wipes: 1, ..RANDOM_OLD_DISK.budget },
         second_faulty_disk: Some(NodeId(0)),
         expected_events: &[SkipBeatsBatch, TailAdopted, CommitAfterOldDisk],
         ..RANDOM_OLD_DISK

@@ -133,7 +133,8 @@ fn check_subscriber(
 ) {
     let kept_count = first_position.0 as usize;
     assert!(
-        cluster.get_order().get(..kept_count) == Some(&lost_order[..kept_count]),
+        kept_count <= lost_order.len()
+            && cluster.get_order().get(..kept_count) == lost_order.get(..kept_count),
         "violation of P1: the order below first_position={first_position} has changed"
     );
     let replica = choose_item(random, &cluster.list_nodes_with_role(Role::Replica));
