@@ -29,6 +29,8 @@ the log cannot see by itself, such as a zeroed tail that looks like a torn write
 
 ## Copies
 
+The rule of this section lost entries, and [restores.md](restores.md) replaces it.
+
 The first idea was to give every copied directory a new incarnation. Then moving a stopped cluster to
 another file system would have destroyed all its voters at once. The second was to count a copy's votes
 only in unanimous elections, but a copy that forgot a promise must not confirm entries either.

@@ -61,7 +61,7 @@ About one seed in 3,000 then failed a liveness check. None broke a safety promis
 
 The fix of 7287 passed 100,000 seeds and was still unsafe. A review found a run with five members in which a removed voter, unaware
 of its removal, completed the checked majority. The checked voters must now be a majority in each of their own logs. The same
-review found that two copies from before a move, with no witness reachable, pass the check as a restored backup does. That is open.
+review found that two copies from before a move, with no witness reachable, pass the check as a restored backup does. [restores.md](restores.md) replaces the check.
 It accepted both changes to the simulator.
 
 Raft lets a removed voter campaign until its removal commits. That was rejected by reasoning: the copy check assumes that it has asked

@@ -47,4 +47,4 @@ lane's log states positions that count batches which another lane's copies lack,
 skip. This was reasoned, not run. A backup therefore needs all nodes stopped at one time. Starting a cluster from the archive would
 lose about a second instead, but needs lane checkpoints and ID indexes to be rebuilt from it; that is not built.
 
-The end-to-end test of the restore passed once with trimmed logs too. It no longer waits for trimming, which took most of its 70 s.
+The end-to-end test of the restore takes its backup after the logs are trimmed.

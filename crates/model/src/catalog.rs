@@ -22,7 +22,6 @@ const DEFAULT: Configuration = Configuration {
     },
     faulty_disk: None,
     second_faulty_disk: None,
-    restarting_node: None,
     has_term_replies: false,
     has_pre_vote_messages: false,
     keeps_all_marks: true,
@@ -159,25 +158,6 @@ const RESTART: &[Configuration] = &[
         name: "old_leader_disk",
         budget: Budget { batches: 1, suspicions: 2, campaigns: 1, old_copies: 1, ..ZERO },
         faulty_disk: Some(NodeId(0)),
-        expected_events: &[CommitAfterOldDisk],
-        ..SLOW
-    },
-    Configuration {
-        name: "old_disk_and_leader_restart",
-        budget: Budget { batches: 1, campaigns: 1, restarts: 1, old_copies: 1, ..ZERO },
-        options: ASYNCHRONOUS,
-        faulty_disk: Some(NodeId(2)),
-        restarting_node: Some(NodeId(0)),
-        expected_events: &[CommitAfterOldDisk, UnsyncedRecordLost],
-        ..SLOW
-    },
-    Configuration {
-        name: "old_disk_in_first_election",
-        start: Start::Empty,
-        budget: Budget { campaigns: 2, restarts: 1, old_copies: 1, ..ZERO },
-        options: ASYNCHRONOUS,
-        faulty_disk: Some(NodeId(2)),
-        restarting_node: Some(NodeId(1)),
         expected_events: &[CommitAfterOldDisk],
         ..SLOW
     },
