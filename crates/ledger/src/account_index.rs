@@ -9,6 +9,7 @@ use hashbrown::HashMap;
 use lanecast_protocol::ClientId;
 
 use crate::AccountId;
+use crate::sorted_ids::SortedIds;
 
 /// Bounds the sorted array at `ACCOUNT_COUNT_MAX / 256` entries, and so the cost of an insertion.
 const LONG_RANGE_LENGTH_MIN: u32 = 256;
@@ -56,7 +57,7 @@ struct LongRange {
 #[derive(Clone, Default)]
 pub(crate) struct AccountIndex {
     /// The first ID of each of `long_ranges`, ascending. A separate array keeps the search dense.
-    long_range_firsts: Vec<AccountId>,
+    long_range_firsts: SortedIds,
     long_ranges: Vec<LongRange>,
     /// The owner and row index of every account outside `long_ranges`.
     single_accounts: HashMap<AccountId, (ClientId, u32)>,
@@ -64,10 +65,10 @@ pub(crate) struct AccountIndex {
 
 impl AccountIndex {
     /// Returns the last long range that starts at or below `id`, with its first ID.
-    #[inline]
+    #[inline(always)]
     fn find_preceding_range(&self, id: AccountId) -> Option<(AccountId, LongRange)> {
-        let index = self.long_range_firsts.partition_point(|&first| first <= id).checked_sub(1)?;
-        Some((self.long_range_firsts[index], self.long_ranges[index]))
+        let index = self.long_range_firsts.count_through(id).checked_sub(1)?;
+        Some((self.long_range_firsts.get_id(index), self.long_ranges[index]))
     }
 
     #[inline(always)] // Lets the CPU overlap the searches of consecutive calls.
@@ -92,8 +93,7 @@ impl AccountIndex {
     pub fn insert_range(&mut self, range: AccountRange, first_row_index: u32) {
         let AccountRange { first, count, owner } = range;
         if count >= LONG_RANGE_LENGTH_MIN {
-            let index = self.long_range_firsts.partition_point(|&other| other < first);
-            self.long_range_firsts.insert(index, first);
+            let index = self.long_range_firsts.insert_id(first);
             self.long_ranges.insert(index, LongRange { count, owner, first_row_index });
         } else {
             let entries = (first_row_index..).map(|row_index| (owner, row_index));

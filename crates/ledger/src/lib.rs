@@ -36,6 +36,7 @@ mod operation;
 mod query;
 mod rejection;
 mod snapshot;
+mod sorted_ids;
 mod visibility;
 
 pub use business_date::{BusinessDate, ParseDateError};
