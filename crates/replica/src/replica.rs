@@ -7,21 +7,22 @@
 //! A replica that finds that it has diverged *halts* until its next start: its state stays as it is,
 //! and it answers only status and evidence requests. It still forwards the lanes to other replicas.
 
+mod apply;
 mod fan_out;
 mod history_service;
+mod messages;
+mod sessions;
 mod snapshot_service;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_merge::{Subscribers, Subscription, rank_summary_sources};
 use lanecast_protocol::{
-    Checkpoint, ClientId, ClusterConfig, Endpoint, EntryId, Epoch, ErrorKind, Evidence, Input,
-    LaneId, LogEnd, NodeConfig, NodeMessage, Outbox, Position, ReplicaStatus, Request, Response,
-    ResultCode, Role, RoleStatus, Round, SessionId, StateMachine, StateSample, Summary, Timestamp,
+    Checkpoint, ClusterConfig, Input, LogEnd, NodeConfig, NodeMessage, Outbox, Position,
+    ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
@@ -29,21 +30,16 @@ use crate::archiver::Archiver;
 use crate::comparator::Comparator;
 use crate::forwarder::Forwarder;
 use crate::query_limiter::QueryLimiter;
-use crate::query_queue::{QueryContext, QueryQueue};
+use crate::query_queue::QueryQueue;
+use crate::snapshot::SnapshotStore;
 use crate::snapshot::catalog::Catalog;
-use crate::snapshot::{DiskTask, SnapshotStore};
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
+use sessions::Session;
 use snapshot_service::Snapshots;
 
-/// A pass applies whole rounds until their batches reach this size.
-const APPLY_BYTES_MAX: usize = 1 << 20;
 /// Separates the forwarder's stream ID from the replica's others.
 const FORWARDER_STREAM_ID_OFFSET: u64 = 1 << 61;
-/// A `Results` message ends with the batch that brings its refusals to this count.
-const PUBLISHED_REFUSAL_COUNT_MAX: usize = 1 << 16;
-/// The most positions of one `ResultLookup` that are answered.
-const LOOKUP_POSITION_COUNT_MAX: usize = 1 << 14;
 
 /// What [`Replica::run_pass`] needs from its caller besides the time.
 pub trait ReplicaHost {
@@ -59,25 +55,6 @@ pub trait ReplicaHost {
 
     /// May send `outbox` in the middle of a pass, so that forwarded entries do not wait for apply.
     fn flush_outbox(&mut self, _outbox: &mut Outbox) {}
-}
-
-struct Session {
-    client_id: ClientId,
-    /// Whether the state machine that the client reads is the one that this replica runs.
-    has_selected_state_machine: bool,
-}
-
-impl Session {
-    /// Returns why this session's queries and tails are refused, if they are.
-    fn describe_refusal(&self, state_machine: &str, halt_reason: Option<&str>) -> Option<String> {
-        match halt_reason {
-            Some(reason) => Some(format!("the replica has halted: {reason}")),
-            None if self.has_selected_state_machine => None,
-            None => Some(format!(
-                "the replica runs state_machine={state_machine:?}, which the client has not selected"
-            )),
-        }
-    }
 }
 
 /// The protocol logic of one replica. After any `Err`, which comes from the result log, the
@@ -284,271 +261,6 @@ impl<S: StateMachine> Replica<S> {
         self.answer_queries(now, .., outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
         Ok(has_new_entries || has_history_work || (is_applying && self.stream.has_ready_batches()))
-    }
-
-    /// Returns the reason to halt if the state is damaged or the peers have outvoted this replica.
-    fn check_divergence(&mut self, now: Timestamp, outbox: &mut Outbox) -> Result<(), String> {
-        if now >= self.next_verification {
-            self.next_verification = now.max(self.next_verification + self.round_duration);
-            let position = self.state.get_position();
-            (self.state.state_machine.verify_next_part())
-                .map_err(|cause| format!("its state at position={position} is damaged: {cause}"))?;
-        }
-        let name = self.state.state_machine.get_name();
-        // A restart must not bring the diverged state back.
-        (self.comparator.poll_comparison(now, name, outbox))
-            .inspect_err(|_| self.snapshots.tasks.push(DiskTask::RejectAll))
-    }
-
-    fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {
-        tracing::error!(reason, "this replica has diverged, and serves nothing until it restarts");
-        self.tails.end_all_tails(&format!("the replica has halted: {reason}"), outbox);
-        self.archiver.iter_mut().for_each(|archiver| archiver.stop_writer(outbox));
-        self.withdraw_snapshots(&format!("the replica has halted: {reason}"), outbox);
-        self.halt_reason = Some(reason);
-        self.answer_queries(now, .., outbox);
-    }
-
-    fn handle_message(
-        &mut self,
-        now: Timestamp,
-        source: Endpoint,
-        message: NodeMessage,
-        outbox: &mut Outbox,
-    ) -> io::Result<()> {
-        let Some(message) = self.forwarder.handle_message(now, source, message, outbox) else {
-            return Ok(());
-        };
-        let is_serving = self.halt_reason.is_none();
-        match (source.role, message) {
-            (_, NodeMessage::Feed(feed)) => {
-                if let Some(stream) = self.find_stream(feed.stream_id) {
-                    stream.handle_feed(source, feed);
-                }
-            }
-            (_, NodeMessage::FeedHeartbeat { stream_id }) => {
-                if let Some(stream) = self.find_stream(stream_id) {
-                    stream.feeds.handle_heartbeat(source);
-                }
-            }
-            (_, NodeMessage::FeedTrimmed { stream_id, lane, first_index }) => {
-                if let Some(stream) = self.find_stream(stream_id) {
-                    stream.handle_trim(now, source, lane, first_index);
-                }
-            }
-            (Role::Lane, NodeMessage::EvidenceRequest { nonce, .. }) => {
-                let frontiers = (0..).map(LaneId).zip(self.build_frontiers()).collect();
-                let evidence = Evidence { frontiers, ..Evidence::default() };
-                outbox.send_message(source, NodeMessage::Evidence { nonce, evidence });
-            }
-            (Role::Aggregator, NodeMessage::Summary(summary)) => {
-                self.handle_summary(now, source, &summary);
-            }
-            (Role::Gateway, NodeMessage::ResultsRequest) if is_serving && self.is_primary => {
-                self.gateways.renew_lease(now, source);
-                let end = self.state.get_position();
-                let refusals = Vec::new();
-                outbox.send_message(source, NodeMessage::Results { start: end, end, refusals });
-            }
-            (Role::Gateway, NodeMessage::ResultLookup(positions))
-                if is_serving && self.is_primary =>
-            {
-                let results = self.look_up_results(&positions)?;
-                outbox.send_message(source, NodeMessage::ResultLookupReply(results));
-            }
-            (Role::Replica, NodeMessage::SampleRequest { state_machine, position }) => {
-                let has_vote = is_serving
-                    && !self.snapshots.fetcher.is_replay_suspended(now)
-                    && state_machine == self.state.state_machine.get_name();
-                let history = has_vote.then_some(&self.comparator.history);
-                let sample = history.and_then(|history| history.find_sample(position));
-                let latest = history.and_then(|history| history.get_latest_sample());
-                let latest_position = latest.map(|latest| latest.position);
-                outbox.send_message(source, NodeMessage::SampleReply { sample, latest_position });
-            }
-            (Role::Replica, NodeMessage::SampleReply { sample, latest_position }) if is_serving => {
-                self.comparator.handle_reply(source.node, sample, latest_position);
-            }
-            (Role::Replica, NodeMessage::Snapshot(message)) if is_serving => {
-                self.handle_snapshot_message(now, source.node, message, outbox);
-            }
-            _ => tracing::debug!(?source, "ignored a message that this replica does not serve"),
-        }
-        Ok(())
-    }
-
-    fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
-        self.aggregators.record_message(now, source, summary.end.round.0);
-        self.head = self.head.max(Some(summary.end));
-        // An aggregator that has not heard from every lane since its start reports an old end.
-        if !summary.frontiers.contains(&EntryId::default()) {
-            self.catch_up_position.get_or_insert(summary.end.position);
-        }
-        self.stream.handle_summary(summary);
-        self.forwarder.handle_summary(summary);
-        self.iter_history_readers().for_each(|reader| reader.stream.handle_summary(summary));
-    }
-
-    fn look_up_results(
-        &mut self,
-        positions: &[Position],
-    ) -> io::Result<Vec<(Position, ResultCode)>> {
-        let end = self.state.get_position();
-        let (mut answers, mut results) = (Vec::new(), Vec::new());
-        for &position in positions.iter().filter(|&&it| it < end).take(LOOKUP_POSITION_COUNT_MAX) {
-            if self.state.result_log.read_results(position, 1, &mut results)? {
-                answers.push((position, results[0]));
-            }
-        }
-        Ok(answers)
-    }
-
-    fn handle_request(
-        &mut self,
-        now: Timestamp,
-        session: SessionId,
-        request: Request,
-        outbox: &mut Outbox,
-    ) {
-        let client = self.sessions.get_mut(&session).expect("a request follows SessionOpened");
-        let client_id = client.client_id;
-        match request {
-            Request::Submit { .. } | Request::CutoffProbe { .. } => {
-                let message = "the role replica does not accept Submit; use a gateway".to_owned();
-                outbox
-                    .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });
-            }
-            Request::SelectStateMachine { name } => {
-                client.has_selected_state_machine = name == self.state.state_machine.get_name();
-            }
-            Request::TailPong => {
-                self.tails.handle_pong(now, session, self.state.get_recent_start())
-            }
-            Request::Snapshot { round } => {
-                self.handle_snapshot_request(now, session, round, outbox)
-            }
-            Request::Status
-            | Request::ExpireIds { .. }
-            | Request::LookUp { .. }
-            | Request::ProcessStatus
-            | Request::Head => {
-                let get_status = || RoleStatus::Replica(self.build_status());
-                outbox.answer_status_request(session, &request, get_status);
-            }
-            Request::Query { min_position, request } => {
-                if let Some(pause) = self.query_limiter.record_query(now, client_id, request.len())
-                {
-                    outbox.read_pauses.pop_if(|last| last.0 == session);
-                    outbox.read_pauses.push((session, pause));
-                }
-                let queue = self.query_queues.entry(session).or_insert(QueryQueue::new(client_id));
-                queue.push_query(now, min_position, request);
-                self.answer_queries(now, session..=session, outbox);
-            }
-            Request::Tail { from, epoch } => {
-                let refusal = self.check_tail_epoch(epoch).err().or_else(|| {
-                    Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?))
-                });
-                match refusal {
-                    None => self.tails.open_tail(now, session, client_id, from, outbox),
-                    Some((kind, message)) => {
-                        outbox.send_response(session, Response::Error { kind, message });
-                    }
-                }
-            }
-        }
-    }
-
-    /// A tail runs only in the current epoch, so its client knows the epoch of every frame.
-    fn check_tail_epoch(&self, Epoch(requested): Epoch) -> Result<(), (ErrorKind, String)> {
-        let epoch = self.config.get_epoch();
-        let is_known =
-            requested == 0 || self.config.restores.iter().any(|restore| restore.epoch == requested);
-        let kind = match self.config.find_first_reassigned_position(requested) {
-            None if is_known => return Ok(()),
-            // This replica may be the one that is outdated.
-            None => ErrorKind::Unavailable,
-            Some(resume_position) if is_known => {
-                ErrorKind::Restored { resume_position, epoch: Epoch(epoch) }
-            }
-            Some(_) => {
-                let message = format!("epoch={requested} is not an epoch of this cluster");
-                return Err((ErrorKind::Invalid, message));
-            }
-        };
-        Err((kind, format!("epoch={requested} differs from the replica's epoch={epoch}")))
-    }
-
-    fn describe_tail_refusal(&self, session: SessionId, from: Position) -> Option<String> {
-        let (name, position) = (self.state.state_machine.get_name(), self.state.get_position());
-        let is_replaying = self.catch_up_position.is_some_and(|end| position < end);
-        self.sessions[&session].describe_refusal(name, self.halt_reason.as_deref()).or_else(|| {
-            (is_replaying && from > position).then(|| {
-                format!(
-                    "the replica is catching up after its start, at position={position}, below \
-                     from={from}"
-                )
-            })
-        })
-    }
-
-    fn answer_queries(
-        &mut self,
-        now: Timestamp,
-        sessions: impl RangeBounds<SessionId>,
-        outbox: &mut Outbox,
-    ) {
-        let position = self.state.get_position();
-        let is_caught_up = self.catch_up_position.is_some_and(|end| position >= end);
-        let state_machine = &self.state.state_machine;
-        let (name, halt_reason) = (state_machine.get_name(), self.halt_reason.as_deref());
-        let emptied_queues = self.query_queues.extract_if(sessions, |&session, queue| {
-            let refusal = self.sessions[&session].describe_refusal(name, halt_reason);
-            let context = QueryContext { state_machine, position, is_caught_up, refusal };
-            while let Some(response) = queue.pop_response(now, &context) {
-                outbox.send_response(session, response);
-            }
-            queue.is_empty()
-        });
-        emptied_queues.for_each(drop);
-    }
-
-    fn apply_rounds(
-        &mut self,
-        now: Timestamp,
-        host: &mut impl ReplicaHost,
-        outbox: &mut Outbox,
-    ) -> io::Result<()> {
-        let snapshot_round = self.get_snapshot_round();
-        let entry_bytes =
-            self.stream.take_rounds(APPLY_BYTES_MAX, snapshot_round, &mut self.batches);
-        let round = self.stream.get_checkpoint().round;
-        self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
-        let mut start = self.state.get_position();
-        let mut refusals = Vec::new();
-        while let Some(ordered) = self.batches.pop_front() {
-            self.advance_samples(ordered.round);
-            host.record_batch(self.state.apply_batch(ordered, &mut refusals)?);
-            if self.batches.is_empty() || refusals.len() >= PUBLISHED_REFUSAL_COUNT_MAX {
-                let end = self.state.get_position();
-                let results = NodeMessage::Results { start, end, refusals };
-                for gateway in self.gateways.iter_live(now) {
-                    outbox.send_message(gateway, results.clone());
-                }
-                (start, refusals) = (end, Vec::new());
-            }
-        }
-        self.advance_samples(Round(round.0 + 1));
-        self.snapshots.fetcher.handle_applied_round(round);
-        if snapshot_round == Some(round) {
-            self.begin_snapshot(now, outbox);
-        }
-        Ok(())
-    }
-
-    fn advance_samples(&mut self, next_round: Round) {
-        let head_round = self.head.unwrap_or_default().round;
-        self.comparator.history.advance_to(next_round, head_round, || self.state.build_sample());
     }
 }
 

@@ -1,0 +1,80 @@
+//! Applies complete rounds, publishes their results, and halts the replica if it has diverged.
+
+use std::io;
+
+use lanecast_protocol::{NodeMessage, Outbox, Round, StateMachine, Timestamp};
+
+use super::{Replica, ReplicaHost};
+use crate::snapshot::DiskTask;
+
+/// A pass applies whole rounds until their batches reach this size.
+const APPLY_BYTES_MAX: usize = 1 << 20;
+/// A `Results` message ends with the batch that brings its refusals to this count.
+const PUBLISHED_REFUSAL_COUNT_MAX: usize = 1 << 16;
+
+impl<S: StateMachine> Replica<S> {
+    pub(super) fn apply_rounds(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let snapshot_round = self.get_snapshot_round();
+        let entry_bytes =
+            self.stream.take_rounds(APPLY_BYTES_MAX, snapshot_round, &mut self.batches);
+        let round = self.stream.get_checkpoint().round;
+        self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
+        let mut start = self.state.get_position();
+        let mut refusals = Vec::new();
+        while let Some(ordered) = self.batches.pop_front() {
+            self.advance_samples(ordered.round);
+            host.record_batch(self.state.apply_batch(ordered, &mut refusals)?);
+            if self.batches.is_empty() || refusals.len() >= PUBLISHED_REFUSAL_COUNT_MAX {
+                let end = self.state.get_position();
+                let results = NodeMessage::Results { start, end, refusals };
+                for gateway in self.gateways.iter_live(now) {
+                    outbox.send_message(gateway, results.clone());
+                }
+                (start, refusals) = (end, Vec::new());
+            }
+        }
+        self.advance_samples(Round(round.0 + 1));
+        self.snapshots.fetcher.handle_applied_round(round);
+        if snapshot_round == Some(round) {
+            self.begin_snapshot(now, outbox);
+        }
+        Ok(())
+    }
+
+    fn advance_samples(&mut self, next_round: Round) {
+        let head_round = self.head.unwrap_or_default().round;
+        self.comparator.history.advance_to(next_round, head_round, || self.state.build_sample());
+    }
+
+    /// Returns the reason to halt if the state is damaged or the peers have outvoted this replica.
+    pub(super) fn check_divergence(
+        &mut self,
+        now: Timestamp,
+        outbox: &mut Outbox,
+    ) -> Result<(), String> {
+        if now >= self.next_verification {
+            self.next_verification = now.max(self.next_verification + self.round_duration);
+            let position = self.state.get_position();
+            (self.state.state_machine.verify_next_part())
+                .map_err(|cause| format!("its state at position={position} is damaged: {cause}"))?;
+        }
+        let name = self.state.state_machine.get_name();
+        // A restart must not bring the diverged state back.
+        (self.comparator.poll_comparison(now, name, outbox))
+            .inspect_err(|_| self.snapshots.tasks.push(DiskTask::RejectAll))
+    }
+
+    pub(super) fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {
+        tracing::error!(reason, "this replica has diverged, and serves nothing until it restarts");
+        self.tails.end_all_tails(&format!("the replica has halted: {reason}"), outbox);
+        self.archiver.iter_mut().for_each(|archiver| archiver.stop_writer(outbox));
+        self.withdraw_snapshots(&format!("the replica has halted: {reason}"), outbox);
+        self.halt_reason = Some(reason);
+        self.answer_queries(now, .., outbox);
+    }
+}

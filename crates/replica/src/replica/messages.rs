@@ -1,0 +1,109 @@
+//! What a replica does with the messages of other nodes.
+
+use std::io;
+
+use lanecast_protocol::{
+    Endpoint, EntryId, Evidence, LaneId, NodeMessage, Outbox, Position, ResultCode, Role,
+    StateMachine, Summary, Timestamp,
+};
+
+use super::Replica;
+
+/// The most positions of one `ResultLookup` that are answered.
+const LOOKUP_POSITION_COUNT_MAX: usize = 1 << 14;
+
+impl<S: StateMachine> Replica<S> {
+    pub(super) fn handle_message(
+        &mut self,
+        now: Timestamp,
+        source: Endpoint,
+        message: NodeMessage,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let Some(message) = self.forwarder.handle_message(now, source, message, outbox) else {
+            return Ok(());
+        };
+        let is_serving = self.halt_reason.is_none();
+        match (source.role, message) {
+            (_, NodeMessage::Feed(feed)) => {
+                if let Some(stream) = self.find_stream(feed.stream_id) {
+                    stream.handle_feed(source, feed);
+                }
+            }
+            (_, NodeMessage::FeedHeartbeat { stream_id }) => {
+                if let Some(stream) = self.find_stream(stream_id) {
+                    stream.feeds.handle_heartbeat(source);
+                }
+            }
+            (_, NodeMessage::FeedTrimmed { stream_id, lane, first_index }) => {
+                if let Some(stream) = self.find_stream(stream_id) {
+                    stream.handle_trim(now, source, lane, first_index);
+                }
+            }
+            (Role::Lane, NodeMessage::EvidenceRequest { nonce, .. }) => {
+                let frontiers = (0..).map(LaneId).zip(self.build_frontiers()).collect();
+                let evidence = Evidence { frontiers, ..Evidence::default() };
+                outbox.send_message(source, NodeMessage::Evidence { nonce, evidence });
+            }
+            (Role::Aggregator, NodeMessage::Summary(summary)) => {
+                self.handle_summary(now, source, &summary);
+            }
+            (Role::Gateway, NodeMessage::ResultsRequest) if is_serving && self.is_primary => {
+                self.gateways.renew_lease(now, source);
+                let end = self.state.get_position();
+                let refusals = Vec::new();
+                outbox.send_message(source, NodeMessage::Results { start: end, end, refusals });
+            }
+            (Role::Gateway, NodeMessage::ResultLookup(positions))
+                if is_serving && self.is_primary =>
+            {
+                let results = self.look_up_results(&positions)?;
+                outbox.send_message(source, NodeMessage::ResultLookupReply(results));
+            }
+            (Role::Replica, NodeMessage::SampleRequest { state_machine, position }) => {
+                let has_vote = is_serving
+                    && !self.snapshots.fetcher.is_replay_suspended(now)
+                    && state_machine == self.state.state_machine.get_name();
+                let history = has_vote.then_some(&self.comparator.history);
+                let sample = history.and_then(|history| history.find_sample(position));
+                let latest = history.and_then(|history| history.get_latest_sample());
+                let latest_position = latest.map(|latest| latest.position);
+                outbox.send_message(source, NodeMessage::SampleReply { sample, latest_position });
+            }
+            (Role::Replica, NodeMessage::SampleReply { sample, latest_position }) if is_serving => {
+                self.comparator.handle_reply(source.node, sample, latest_position);
+            }
+            (Role::Replica, NodeMessage::Snapshot(message)) if is_serving => {
+                self.handle_snapshot_message(now, source.node, message, outbox);
+            }
+            _ => tracing::debug!(?source, "ignored a message that this replica does not serve"),
+        }
+        Ok(())
+    }
+
+    fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
+        self.aggregators.record_message(now, source, summary.end.round.0);
+        self.head = self.head.max(Some(summary.end));
+        // An aggregator that has not heard from every lane since its start reports an old end.
+        if !summary.frontiers.contains(&EntryId::default()) {
+            self.catch_up_position.get_or_insert(summary.end.position);
+        }
+        self.stream.handle_summary(summary);
+        self.forwarder.handle_summary(summary);
+        self.iter_history_readers().for_each(|reader| reader.stream.handle_summary(summary));
+    }
+
+    fn look_up_results(
+        &mut self,
+        positions: &[Position],
+    ) -> io::Result<Vec<(Position, ResultCode)>> {
+        let end = self.state.get_position();
+        let (mut answers, mut results) = (Vec::new(), Vec::new());
+        for &position in positions.iter().filter(|&&it| it < end).take(LOOKUP_POSITION_COUNT_MAX) {
+            if self.state.result_log.read_results(position, 1, &mut results)? {
+                answers.push((position, results[0]));
+            }
+        }
+        Ok(answers)
+    }
+}
