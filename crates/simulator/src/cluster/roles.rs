@@ -117,6 +117,13 @@ impl Cluster {
         }
     }
 
+    /// Leaves `input` for the role's next step, without starting one.
+    pub(super) fn queue_input(&mut self, endpoint: Endpoint, input: Input) {
+        if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process {
+            process.mailboxes[endpoint.role as usize].inputs.push(input);
+        }
+    }
+
     pub(super) fn handle_role_timer(&mut self, endpoint: Endpoint) {
         let now = self.scheduler.get_time();
         if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process

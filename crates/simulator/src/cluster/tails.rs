@@ -62,8 +62,9 @@ impl Cluster {
             }
             Response::TailWaiting { .. } => {}
             Response::TailPing => {
+                // It waits for the next step: a step now would overtake this one's other responses.
                 let endpoint = Endpoint { node: tail.replica, role: Role::Replica };
-                self.post_input(endpoint, Input::Request { session, request: Request::TailPong });
+                self.queue_input(endpoint, Input::Request { session, request: Request::TailPong });
             }
             Response::Error { kind, .. } => {
                 let is_discarded = matches!(kind, ErrorKind::HistoryUnavailable { .. });
