@@ -5,8 +5,8 @@ use std::time::Duration;
 use heck::ToSnakeCase;
 use lanecast_protocol::{
     AggregatorStatus, Checkpoint, FeedCounters, GatewayStatus, HttpStatus, MemberStatus,
-    NodeConfig, ProcessStatus, Refusal, ReplicaStatus, RoleLoad, RoleStatus, check_readiness,
-    compute_round_lag,
+    NodeConfig, ProcessStatus, Refusal, ReplicaStatus, RoleLoad, RoleStatus, TailStatus,
+    check_readiness, compute_round_lag,
 };
 
 use crate::exposition::{MetricSet, Value};
@@ -189,6 +189,7 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
     let count = status.differing_peers.len() as u64;
     set.add_gauge("replica_differing_peers", "Peers with other hashes.", count);
     add_feed_metrics(set, &status.feeds);
+    add_tail_metrics(set, &status.tails);
     let snapshot = status.snapshots.latest.unwrap_or_default();
     let help = "From the newest snapshot to the head.";
     set.add_duration("snapshot_lag_seconds", help, compute_lag(snapshot.round));
@@ -197,6 +198,24 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
         set.add_duration("archive_lag_seconds", "From the archive's end to the head.", lag);
         set.add_gauge("archive_failing", "Whether the archive fails.", archive.failure.is_some());
     }
+}
+
+fn add_tail_metrics(set: &mut MetricSet, status: &TailStatus) {
+    for (state, count) in [
+        ("live", status.live_count),
+        ("history", status.history_count),
+        ("blocked", status.blocked_count),
+    ] {
+        set.add_labeled("state", state, |set| {
+            set.add_gauge("replica_tails", "Subscriptions and exports.", count);
+        });
+    }
+    set.add_counter(
+        "replica_history_scans",
+        "Scans of history started.",
+        status.started_scan_count,
+    );
+    set.add_gauge("replica_recent_bytes", "Applied batches in memory.", status.recent_bytes);
 }
 
 fn add_feed_metrics(set: &mut MetricSet, counters: &FeedCounters) {

@@ -103,6 +103,19 @@ pub struct ReplicaStatus {
     pub halt_reason: Option<String>,
     pub snapshots: Box<SnapshotStatus>,
     pub feeds: Box<crate::FeedCounters>,
+    pub tails: Box<TailStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TailStatus {
+    /// The tails that read from memory, that read history, and whose clients do not read.
+    pub live_count: u64,
+    pub history_count: u64,
+    pub blocked_count: u64,
+    /// The scans of history that were started since the process's start.
+    pub started_scan_count: u64,
+    /// The size of the applied batches in memory.
+    pub recent_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

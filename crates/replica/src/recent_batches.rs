@@ -52,6 +52,10 @@ impl RecentBatches {
         self.batches.front().map(|first| first.first_position)
     }
 
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
     pub fn find_batch(&self, position: Position) -> Option<&OrderedBatch> {
         let index = self.batches.partition_point(|batch| batch.get_end_position() <= position);
         self.batches.get(index).filter(|batch| batch.first_position <= position)

@@ -192,6 +192,7 @@ impl<S: StateMachine> Replica<S> {
             archive: self.build_archive_status().map(Box::new),
             differing_peers: self.comparator.list_differing_peers(),
             halt_reason: self.halt_reason.clone(),
+            tails: Box::new(self.tails.build_status(&self.state)),
             snapshots: Box::new(self.build_snapshot_status()),
             feeds: Box::new(
                 self.stream.feeds.get_counters().add_counters(self.forwarder.get_counters()),

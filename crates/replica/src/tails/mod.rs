@@ -22,7 +22,7 @@ use std::time::Duration;
 use lanecast_archive::{ArchiveError, BlockContents};
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, NodeConfig, Outbox, Position, Response, Round, SessionId,
-    StateMachine, Timestamp,
+    StateMachine, TailStatus, Timestamp,
 };
 
 use crate::applied_state::AppliedState;
@@ -157,6 +157,22 @@ impl TailSet {
             let (kind, message) = (ErrorKind::Unavailable, message.to_owned());
             outbox.send_response(session, Response::Error { kind, message });
         }
+    }
+
+    pub fn build_status(&self, state: &AppliedState<impl StateMachine>) -> TailStatus {
+        let mut status = TailStatus {
+            started_scan_count: self.scans.get_started_count(),
+            recent_bytes: state.recent.get_byte_count() as u64,
+            ..TailStatus::default()
+        };
+        for tail in self.tails.values() {
+            *match (tail.is_blocked(), tail.get_position() < state.get_recent_start()) {
+                (true, _) => &mut status.blocked_count,
+                (false, true) => &mut status.history_count,
+                (false, false) => &mut status.live_count,
+            } += 1;
+        }
+        status
     }
 
     pub fn iter_history_readers(&mut self) -> impl Iterator<Item = &mut HistoryReader> {
@@ -308,6 +324,7 @@ impl TailSet {
                 tail.failure.get_or_insert((ErrorKind::Unavailable, message));
             }
             let Some((kind, message)) = tail.failure.take() else { return true };
+            tracing::debug!(client_id = %tail.client_id, message, "ending a tail");
             if tail.has_unsent_positions() {
                 outbox.send_response(session, tail.take_frame(now, head));
             }

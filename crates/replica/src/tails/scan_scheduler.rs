@@ -58,6 +58,7 @@ pub(super) struct ScanScheduler {
     scans: Vec<ScheduledScan>,
     /// [`JOIN_DISTANCE_BYTES`] in positions.
     join_distance: u64,
+    started_count: u64,
 }
 
 impl ScheduledScan {
@@ -92,6 +93,10 @@ impl ScheduledScan {
 impl ScanScheduler {
     pub fn iter_scans(&mut self) -> impl Iterator<Item = &mut Scan> {
         self.scans.iter_mut().map(|scheduled| &mut scheduled.scan)
+    }
+
+    pub fn get_started_count(&self) -> u64 {
+        self.started_count
     }
 
     pub fn find_chunk(&mut self, position: Position) -> Option<&mut Chunk> {
@@ -187,7 +192,10 @@ impl ScanScheduler {
         if let Some(index) = preempted_index.filter(|_| is_full) {
             self.scans.swap_remove(index).scan.source.close_source(outbox);
         }
-        let mut scan = Scan::new(now, tail.get_position(), tail.get_cursor());
+        self.started_count += 1;
+        let (position, recent_start) = (tail.get_position(), context.recent_start);
+        tracing::debug!(client_id = %tail.client_id, %position, %recent_start, "starting a scan");
+        let mut scan = Scan::new(now, position, tail.get_cursor());
         scan.poll_source(now, context, outbox);
         self.scans.push(ScheduledScan {
             scan,

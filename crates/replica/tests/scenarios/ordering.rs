@@ -84,6 +84,7 @@ fn unreliable_networks_and_a_replay_give_the_same_chain() {
     };
     let build_status = |cluster: &Cluster| ReplicaStatus {
         feeds: Box::default(),
+        tails: Box::default(),
         ..cluster.replica.build_status()
     };
     let mut reference = run_cluster(0);

@@ -188,6 +188,7 @@ fn power_loss_at_any_write_changes_no_state_position_or_result() {
         let status = ReplicaStatus {
             snapshots: Box::default(),
             feeds: Box::default(),
+            tails: Box::default(),
             ..cluster.replica.build_status()
         };
         (status, cluster.crash_count)

@@ -149,6 +149,8 @@ fn unread_tails_do_not_delay_an_export_and_are_then_released() {
 
     (0..2000 / ROUND_MS).for_each(|_| run_round_without_reading(&mut cluster, &unread));
     assert_eq!(cluster.count_streams(), 1, "only the applied stream may be open");
+    let TailStatus { live_count, blocked_count, .. } = *cluster.replica.build_status().tails;
+    assert_eq!((live_count, blocked_count), (2, 24));
     let queued_bytes_max = unread.iter().map(|session| cluster.host.queued_bytes[session]).max();
     assert!(queued_bytes_max < Some(600 << 10), "{queued_bytes_max:?}");
     assert_eq!(cluster.closed_sessions, []);
