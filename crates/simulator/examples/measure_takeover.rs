@@ -1,205 +1,156 @@
-//! Measures what a lane node's failure and return cost, in virtual time, with the topology of
+//! Measures what a lane node's fault and its end cost, in virtual time, with the topology of
 //! `workloads/peak.toml`. Prints a Markdown table; each figure is the worst over the seeds.
 //!
-//! The simulator has no CPU time and no bandwidth limit, so this is the protocol's share alone.
+//! Nodes without a fault have no CPU time and no bandwidth limit, so this is the protocol's share.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
-use lanecast_protocol::{ClientId, LaneId, NodeId, Role, Round, Settings};
-use lanecast_simulator::{ClientSetup, Cluster, Load, Topology};
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use lanecast_protocol::{LaneId, NodeId, Role, Settings};
+use lanecast_simulator::{MeasuredRun, NodeLimits, Stutter, Topology};
 
 /// The window of `ack_p99_ms` and `recovery_ack_p99_ms` in the reports of `lanecast bench`.
 const EVENT_WINDOW: Duration = Duration::from_secs(5);
-/// Enough for every gateway to have clients.
-const BANK_COUNT: u32 = 24;
-/// Enough for a batch in nearly every round, which is the resolution of a delivery gap.
-const RATE: f64 = 2000.0;
+/// The start of the window of the `settled_` figures.
+const ADAPTATION_TIME: Duration = Duration::from_secs(2);
+/// The stream has 4 MB/s, of which a lane node receives 2.2, writes 1.4 and sends 4.3.
+const MEMO_BYTES_MAX: usize = 4000;
 
 #[derive(Clone, Copy, Debug, ValueEnum)]
 enum Fault {
     /// The node pauses for `--pause-ms`.
     Pause,
-    /// The node is killed, and starts again after 6 s.
+    /// The node is killed, and starts again.
     Kill,
-    /// For 10 s, every 100 ms, a random lane node pauses for up to `--pause-ms`.
+    /// The node stops for 20 to 120 ms and runs for 40 ms, repeatedly.
+    Stutter,
+    /// The node processes 40% of its input.
+    Cpu,
+    /// The node writes 33% of its entries.
+    Disk,
+    /// The node sends 23% of its output.
+    Link,
+    /// Every lane node stops for up to `--pause-ms`, about once per second.
     Jitter,
+    /// Every fourth lane node stutters, and the others stop for up to `--pause-ms` about every 5 s.
+    Steal,
 }
 
 #[derive(Parser)]
 struct Arguments {
-    #[arg(long, value_delimiter = ',', default_value = "pause,kill")]
+    #[arg(long, value_delimiter = ',', default_value = "pause,kill,stutter,cpu,disk,link")]
     faults: Vec<Fault>,
     /// The regions of the faulty node: 0 is east, 1 central and 2 west.
     #[arg(long, value_delimiter = ',', default_value = "0,1,2")]
     regions: Vec<u16>,
     #[arg(long, default_value_t = 3)]
     member_count: usize,
+    /// The default is 9, or 12 for five members.
+    #[arg(long)]
+    lane_node_count: Option<usize>,
     #[arg(long, default_value_t = 300)]
     pause_ms: u64,
+    /// The duration of every fault but a pause.
+    #[arg(long, default_value_t = 8)]
+    duration_s: u64,
     #[arg(long, default_value_t = Settings::default().failure_timeout_ms)]
     failure_timeout_ms: u64,
     /// Each seed selects the next node of the region.
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 3)]
     seed_count: u64,
 }
 
-/// A cluster under load, and the times at which each replica applied something.
-struct Run {
-    cluster: Cluster,
-    apply_times: Vec<(NodeId, Vec<Duration>)>,
-    /// The longest time in which no process knew of a new complete round.
-    longest_stall: Duration,
-    completion: (Round, Duration),
-}
-
-impl Run {
-    fn start(arguments: &Arguments, seed: u64) -> Run {
-        let topology = Topology {
-            lane_count: 64,
-            member_count: arguments.member_count,
-            lane_node_count: if arguments.member_count == 5 { 12 } else { 9 },
-            replica_count: 6,
-            settings: Settings {
-                failure_timeout_ms: arguments.failure_timeout_ms,
-                ..Settings::default()
-            },
-            ..Topology::default()
-        };
-        let mut cluster = Cluster::start(topology, seed);
-        for client_id in (4..=BANK_COUNT).map(ClientId) {
-            cluster.add_client(ClientSetup { client_id, ..ClientSetup::default() });
+fn inject_fault(run: &mut MeasuredRun, arguments: &Arguments, fault: Fault, node: NodeId) {
+    let (cluster, none) = (&mut run.cluster, NodeLimits::default());
+    let stutter =
+        |stop_ms, run_ms| NodeLimits { stutter: Some(Stutter { stop_ms, run_ms }), ..none };
+    let limits = match fault {
+        Fault::Pause => return cluster.pause_node(node),
+        Fault::Kill => return cluster.crash_node(node),
+        Fault::Stutter => stutter([20, 120], [40, 40]),
+        Fault::Cpu => NodeLimits { cpu_bytes_per_s: Some(900_000), ..none },
+        Fault::Disk => NodeLimits { disk_bytes_per_s: Some(450_000), ..none },
+        Fault::Link => NodeLimits { egress_bytes_per_s: Some(1_000_000), ..none },
+        Fault::Jitter | Fault::Steal => {
+            for other in cluster.list_nodes_with_role(Role::Lane) {
+                let limits = match fault {
+                    Fault::Steal if other.0 % 4 == node.0 % 4 => stutter([5, 120], [10, 400]),
+                    Fault::Steal => stutter([0, arguments.pause_ms], [0, 10_000]),
+                    _ => stutter([0, arguments.pause_ms], [0, 2000]),
+                };
+                cluster.set_node_limits(other, limits);
+            }
+            return;
         }
-        cluster.start_load(Load {
-            rate: RATE,
-            retry_ratio: 0.0,
-            conflict_ratio: 0.0,
-            memo_bytes_max: 0,
-        });
-        // The seed also moves the fault within its round.
-        cluster.run_for(Duration::from_micros(2_000_000 + 1700 * seed));
-        let replicas = cluster.list_nodes_with_role(Role::Replica).into_iter();
-        let apply_times = replicas.map(|replica| (replica, vec![cluster.get_time()])).collect();
-        let completion = (cluster.get_complete_round(), cluster.get_time());
-        Run { cluster, apply_times, longest_stall: Duration::ZERO, completion }
-    }
-
-    fn run_for(&mut self, duration: Duration) {
-        let replicas = self.apply_times.iter().map(|(replica, _)| *replica);
-        let mut positions: Vec<_> =
-            replicas.map(|replica| self.cluster.get_applied_position(replica)).collect();
-        self.cluster.run_until(duration, |cluster| {
-            for ((replica, times), position) in self.apply_times.iter_mut().zip(&mut positions) {
-                if std::mem::replace(position, cluster.get_applied_position(*replica)) != *position
-                {
-                    times.push(cluster.get_time());
-                }
-            }
-            self.longest_stall = self.longest_stall.max(cluster.get_time() - self.completion.1);
-            if cluster.get_complete_round() > self.completion.0 {
-                self.completion = (cluster.get_complete_round(), cluster.get_time());
-            }
-            false
-        });
-    }
-
-    /// Injects `fault`, and returns when it ended.
-    fn inject_fault(&mut self, fault: Fault, node: NodeId, pause: Duration, seed: u64) -> Duration {
-        match fault {
-            Fault::Pause => self.pause_node(node, pause),
-            Fault::Kill => {
-                self.cluster.crash_node(node);
-                self.run_for(Duration::from_secs(6));
-                self.cluster.start_node(node);
-            }
-            Fault::Jitter => {
-                let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
-                let nodes = self.cluster.list_nodes_with_role(Role::Lane);
-                for _ in 0..100 {
-                    let pause = pause.mul_f64(random.random());
-                    self.pause_node(*nodes.choose(&mut random).expect("there are nodes"), pause);
-                    self.run_for(Duration::from_millis(100).saturating_sub(pause));
-                }
-            }
-        }
-        self.cluster.get_time()
-    }
-
-    fn pause_node(&mut self, node: NodeId, duration: Duration) {
-        self.cluster.pause_node(node);
-        self.run_for(duration);
-        self.cluster.resume_node(node);
-    }
-
-    /// Returns the longest time that starts in `window` in which some replica applied nothing.
-    fn measure_gap(&self, window: Range<Duration>) -> Duration {
-        let pairs = self.apply_times.iter().flat_map(|(_, times)| times.windows(2));
-        let gaps = pairs.filter(|pair| window.contains(&pair[0])).map(|pair| pair[1] - pair[0]);
-        gaps.max().expect("the replicas apply something")
-    }
-
-    /// Returns the worst region's quantile of acknowledgement latency, for calls in `window`.
-    fn measure_latency(&self, window: Range<Duration>, quantile: f64) -> Duration {
-        let mut regions = [const { Vec::new() }; 3];
-        for (_, call) in self.cluster.iter_calls().filter(|it| window.contains(&it.1.start_time)) {
-            assert!(call.status.is_some_and(|status| status.is_acknowledged()), "{call:?}");
-            let latency = call.status_time.expect("the call has a status") - call.start_time;
-            regions[self.cluster.get_client_id(call.client).0 as usize % 3].push(latency);
-        }
-        let quantiles = regions.into_iter().map(|mut latencies| {
-            latencies.sort_unstable();
-            latencies[((latencies.len() - 1) as f64 * quantile) as usize]
-        });
-        quantiles.max().expect("there are regions")
-    }
-
-    fn count_elections(&self) -> usize {
-        let logs = self.cluster.list_lanes().into_iter();
-        let logs = logs.map(|lane| self.cluster.get_committed_entries(lane));
-        logs.map(|entries| entries.chunk_by(|first, second| first.term == second.term).count())
-            .sum()
-    }
+    };
+    cluster.set_node_limits(node, limits);
 }
 
 /// Returns the columns of one row.
-fn measure_fault(arguments: &Arguments, fault: Fault, region: u16, seed: u64) -> [u128; 7] {
-    let mut run = Run::start(arguments, seed);
-    let (start, initial_election_count) = (run.cluster.get_time(), run.count_elections());
-    let pause = Duration::from_millis(arguments.pause_ms);
-    let lane = LaneId(region % 3 + 3 * (seed % 21) as u16);
-    let end = run.inject_fault(fault, run.cluster.get_leader(lane), pause, seed);
-    run.run_for(EVENT_WINDOW + Duration::from_secs(1));
+fn measure_fault(arguments: &Arguments, fault: Fault, region: u16, seed: u64) -> [u128; 8] {
+    let &Arguments { member_count, failure_timeout_ms, .. } = arguments;
+    let topology = Topology {
+        lane_count: 64,
+        member_count,
+        lane_node_count: arguments.lane_node_count.unwrap_or(if member_count == 5 {
+            12
+        } else {
+            9
+        }),
+        replica_count: 6,
+        settings: Settings { failure_timeout_ms, ..Settings::default() },
+        ..Topology::default()
+    };
+    let mut run = MeasuredRun::start(topology, MEMO_BYTES_MAX, seed);
+    let initial_election_count = run.cluster.count_elections();
+    let node = run.cluster.get_leader(LaneId(region % 3 + 3 * (seed % 21) as u16));
+    inject_fault(&mut run, arguments, fault, node);
+    let period = run.run_for(match fault {
+        Fault::Pause => Duration::from_millis(arguments.pause_ms),
+        _ => Duration::from_secs(arguments.duration_s),
+    });
+    run.cluster.heal_all();
+    let recovery = run.run_for(EVENT_WINDOW);
+    run.run_for(Duration::from_secs(1));
+    let settled = period.start + ADAPTATION_TIME..period.end;
+    let measure_settled = |measure: fn(&MeasuredRun, _, _) -> Duration| {
+        if settled.is_empty() {
+            0
+        } else {
+            measure(&run, settled.clone(), 0.99).as_millis().min(99_999)
+        }
+    };
+    let recovery_start = period.end + Duration::from_millis(100);
     [
-        run.longest_stall.as_millis(),
-        run.measure_gap(start..end + Duration::from_millis(100)).as_millis(),
-        run.measure_latency(start..start + EVENT_WINDOW, 0.99).as_millis(),
-        run.measure_latency(start..start + EVENT_WINDOW, 1.0).as_millis(),
-        run.measure_gap(end + Duration::from_millis(100)..end + EVENT_WINDOW).as_millis(),
-        run.measure_latency(end..end + EVENT_WINDOW, 0.99).as_millis(),
-        (run.count_elections() - initial_election_count) as u128,
+        run.measure_gap(period.start..recovery_start).as_millis(),
+        run.measure_latency(period.start..period.start + EVENT_WINDOW, 0.99).as_millis(),
+        run.measure_latency(period.clone(), 1.0).as_millis().min(99_999),
+        measure_settled(MeasuredRun::measure_latency),
+        measure_settled(MeasuredRun::measure_replica_lag),
+        run.measure_gap(recovery_start..recovery.end).as_millis(),
+        run.measure_latency(recovery, 0.99).as_millis(),
+        (run.cluster.count_elections() - initial_election_count) as u128,
     ]
 }
 
 fn main() {
     let arguments = &Arguments::parse();
-    println!("| Fault | Stall | Gap | Event p99 | Maximum | Return gap | Return p99 | Elections |");
-    println!("|---|---|---|---|---|---|---|---|");
+    println!(
+        "| Fault | Gap | Event p99 | Maximum | Settled p99 | Settled lag p99 | Return gap | Return p99 | Elections |"
+    );
+    println!("|---|---|---|---|---|---|---|---|---|");
     for &fault in &arguments.faults {
         let measure_worst = move |region| {
             let rows =
-                (0..arguments.seed_count).map(|it| measure_fault(arguments, fault, region, it));
-            rows.fold([0; 7], |worst, row| {
+                (0..arguments.seed_count).map(|seed| measure_fault(arguments, fault, region, seed));
+            rows.fold([0; 8], |worst, row| {
                 std::array::from_fn(|index| row[index].max(worst[index]))
             })
         };
         std::thread::scope(|scope| {
             let spawn = |&region| (region, scope.spawn(move || measure_worst(region)));
             for (region, thread) in arguments.regions.iter().map(spawn).collect::<Vec<_>>() {
-                let columns = thread.join().expect("the run passes").map(|it| it.to_string());
+                let columns = thread.join().expect("the run passes").map(|value| value.to_string());
                 let name = ["east", "central", "west"][usize::from(region) % 3];
                 println!("| {fault:?}, {name} | {} |", columns.join(" | "));
             }

@@ -25,6 +25,7 @@ mod coverage;
 mod disk;
 mod fair_queue;
 mod id_store;
+mod measured_run;
 mod network;
 mod oracle;
 mod random_run;
@@ -37,6 +38,7 @@ pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, Nod
 pub use cluster::{Cluster, ClusterBackup};
 pub use coverage::{Coverage, RareState};
 pub use disk::{DATA_PATH, DiskSnapshot, RestoreMode};
+pub use measured_run::MeasuredRun;
 pub use network::{Delivery, Envelope, FilterId, Host, LinkState, NetworkFaults};
 pub use oracle::OrderedTransaction;
 pub use random_run::{RunReport, run_seed};

@@ -87,10 +87,13 @@ impl Cluster {
     /// Replaces all limits of `node`.
     pub fn set_node_limits(&mut self, node: NodeId, limits: NodeLimits) {
         tracing::info!(%node, ?limits, "limits");
-        let (now, machine) = (self.scheduler.get_time(), &mut self.nodes[to_index(node)]);
+        let machine = &mut self.nodes[to_index(node)];
         (machine.capacity.limits, machine.disk.bytes_per_s) = (limits, limits.disk_bytes_per_s);
-        machine.capacity.stutter_timer = Some(now);
-        self.handle_stutter_timer(node);
+        machine.capacity.stutter_timer = None;
+        if std::mem::take(&mut machine.capacity.is_stopped_by_stutter) {
+            self.resume_node(node);
+        }
+        self.schedule_stutter(node);
     }
 
     pub(super) fn handle_stutter_timer(&mut self, node: NodeId) {
@@ -98,17 +101,22 @@ impl Cluster {
         if capacity.stutter_timer.take_if(|time| *time == now).is_none() {
             return;
         }
-        let was_stopped = capacity.is_stopped_by_stutter;
-        capacity.is_stopped_by_stutter = !was_stopped && capacity.limits.stutter.is_some();
-        if let Some(Stutter { stop_ms, run_ms }) = capacity.limits.stutter {
-            let [min, max] = if was_stopped { run_ms } else { stop_ms }.map(Duration::from_millis);
-            let time = Timestamp((now + min).0 + draw_us(&mut self.random, max - min));
-            self.scheduler.arm_timer(&mut capacity.stutter_timer, time, Event::Stutter(node));
-        }
+        capacity.is_stopped_by_stutter ^= true;
         if capacity.is_stopped_by_stutter {
             self.pause_node(node);
-        } else if was_stopped {
+        } else {
             self.resume_node(node);
+        }
+        self.schedule_stutter(node);
+    }
+
+    fn schedule_stutter(&mut self, node: NodeId) {
+        let (now, capacity) = (self.scheduler.get_time(), &mut self.nodes[to_index(node)].capacity);
+        if let Some(Stutter { stop_ms, run_ms }) = capacity.limits.stutter {
+            let bounds_ms = if capacity.is_stopped_by_stutter { stop_ms } else { run_ms };
+            let [min, max] = bounds_ms.map(Duration::from_millis);
+            let time = Timestamp((now + min).0 + draw_us(&mut self.random, max - min));
+            self.scheduler.arm_timer(&mut capacity.stutter_timer, time, Event::Stutter(node));
         }
     }
 

@@ -120,6 +120,13 @@ impl Cluster {
         self.oracle.get_committed_entries(lane)
     }
 
+    /// Returns the terms in the committed logs of all lanes. Each is one successful election.
+    pub fn count_elections(&self) -> usize {
+        let logs = self.list_lanes().into_iter().map(|lane| self.get_committed_entries(lane));
+        logs.map(|entries| entries.chunk_by(|first, second| first.term == second.term).count())
+            .sum()
+    }
+
     /// Returns the transactions of the complete rounds, indexed by position.
     pub fn get_order(&self) -> &[OrderedTransaction] {
         self.oracle.get_order()
