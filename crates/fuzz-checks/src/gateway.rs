@@ -47,6 +47,7 @@ pub fn check_requests(input: &[u8]) -> bool {
         match tag / CLIENT_COUNT % 5 {
             0 => harness.send_request(client_id, body),
             1 => harness.send_message(NodeMessage::Leaderships {
+                is_degraded: false,
                 leaderships: vec![(LaneId(0), TERM)],
                 is_disk_full: !body.is_empty(),
             }),

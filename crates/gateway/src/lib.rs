@@ -215,7 +215,15 @@ impl Gateway {
                 self.handle_verdicts(now, source.node, request_id, verdicts, slack_us);
             }
             NodeMessage::Summary(summary) => self.handle_summary(now, source, &summary),
-            NodeMessage::Leaderships { leaderships, is_disk_full } => {
+            NodeMessage::Leaderships { leaderships, is_disk_full, is_degraded } => {
+                if source.node == self.node {
+                    if is_degraded {
+                        self.slowness.record_slowness(now);
+                    }
+                    let node = self.config.find_node(self.node);
+                    self.sessions.is_draining =
+                        is_degraded || node.is_none_or(|node| node.draining);
+                }
                 if is_disk_full {
                     let lanes = self
                         .config

@@ -22,8 +22,10 @@ fn submit_after_summary(summary_round: Option<Round>) -> Vec<SubmitStatus> {
     let receive = |role, message| Input::Message { source: Endpoint { node, role }, message };
 
     let leaderships = vec![(LaneId(0), Term(0).advance_to_owner(node))];
-    let mut inputs =
-        vec![receive(Role::Lane, NodeMessage::Leaderships { leaderships, is_disk_full: false })];
+    let mut inputs = vec![receive(
+        Role::Lane,
+        NodeMessage::Leaderships { leaderships, is_disk_full: false, is_degraded: false },
+    )];
     inputs.extend(summary_round.map(|round| {
         let summary = Summary {
             after_round: Round(0),

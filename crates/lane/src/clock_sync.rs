@@ -8,9 +8,10 @@ use lanecast_protocol::{
     ClockReply, ClusterConfig, Endpoint, NodeConfig, NodeId, NodeMessage, Outbox, Round, Timestamp,
 };
 
-use crate::lookahead::LOOKAHEAD_MAX;
 use crate::region_delays::RegionDelays;
 
+/// No leader closes a round further ahead of its clock than this, unless regions are very far apart.
+const LOOKAHEAD_MAX: Duration = Duration::from_millis(500);
 /// One aggregator is asked per interval, in turn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 /// An aggregator that has not replied for this long says nothing about this node's links.

@@ -7,9 +7,9 @@ mod forwards;
 mod inputs;
 mod poll;
 mod reconfiguration;
+mod timeliness;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use lanecast_merge::{FeedServer, OrderView, Witness};
 use lanecast_protocol::{
@@ -19,6 +19,7 @@ use lanecast_protocol::{
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use self::timeliness::WorkerTimers;
 use crate::catch_up::CatchUpScheduler;
 use crate::clock_sync::ClockSync;
 use crate::consensus::Member;
@@ -27,6 +28,7 @@ use crate::effects::WalWrite;
 use crate::expiry::OperatorSessions;
 use crate::feed::OrderLagMonitor;
 use crate::forward_filter::ForwardFilter;
+use crate::health::Health;
 use crate::id_backfill::IdBackfill;
 use crate::id_query::IdQueries;
 use crate::id_tracker::IdTracker;
@@ -62,8 +64,7 @@ pub struct LaneHost {
     gateways: Vec<Endpoint>,
     /// The other lane nodes of this region.
     local_peers: Vec<Endpoint>,
-    /// A tick that is later than this shows that the process was paused.
-    pause_threshold: Duration,
+    worker_timers: WorkerTimers,
     next_announcement: Timestamp,
     id_queue_bytes: usize,
 }
@@ -105,6 +106,7 @@ impl LaneHost {
                 clock_sync,
                 ticks: TickSchedule::new(&config, now),
                 peers: PeerMonitor::new(&config, now),
+                health: Health::new(now),
                 limits: recovery.limits,
                 hasher,
                 order: OrderView::new(&config, node, now),
@@ -121,7 +123,7 @@ impl LaneHost {
             node: node.id,
             local_peers: Vec::new(),
             gateways: Vec::new(),
-            pause_threshold: config.get_failure_timeout() / 2,
+            worker_timers: WorkerTimers::default(),
             next_announcement: now,
             id_queue_bytes: 0,
         };
@@ -142,9 +144,9 @@ impl LaneHost {
     /// Leaves out the retired members.
     pub fn iter_statuses(&self) -> impl Iterator<Item = MemberStatus> {
         let lanes = self.lanes.iter().filter(|lane| !lane.get_member().is_retired());
-        lanes.map(|lane| {
-            lane.get_status(self.shared.order.get_end().round, self.get_disk_standing())
-        })
+        let Shared { order, health, peers, .. } = &self.shared;
+        let (head_round, health) = (order.get_end().round, health.build_status(peers));
+        lanes.map(move |lane| lane.get_status(head_round, health, self.get_disk_standing()))
     }
 
     /// Calls `update` if this node hosts `lane`.

@@ -185,14 +185,6 @@ impl IdBackfill {
             .send_message(to_endpoint(peer), NodeMessage::IdChunkReply { lane: self.lane, chunk });
     }
 
-    /// Asks the other members for one that can admit transactions in place of this leader.
-    pub fn request_successor(&self, outbox: &mut Outbox) {
-        for &peer in &self.donors {
-            outbox
-                .send_message(to_endpoint(peer), NodeMessage::SuccessorRequest { lane: self.lane });
-        }
-    }
-
     fn start_import(&mut self, gap: IdGap, chunk: Option<Box<IdChunk>>, effects: &mut Effects) {
         self.step = Step::WaitForStore;
         effects.transfer_commands.push(TransferCommand::Import { gap, chunk });

@@ -3,23 +3,24 @@
 mod leadership;
 mod membership;
 mod output;
+mod succession;
 
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, ConsensusMessage, Entry, IdTime, Incarnation, LaneCheckpoint, LogEnd, LogIndex,
-    MarkReport, MemberId, MemberMeasurements, MemberStatus, NodeId, Readiness, Round, Standing,
-    Term, Timestamp,
+    ClusterConfig, ConsensusMessage, ElectionCause, Entry, IdTime, Incarnation, LaneCheckpoint,
+    LogEnd, LogIndex, MarkReport, MemberId, MemberMeasurements, MemberStatus, NodeHealth, NodeId,
+    Readiness, Round, Standing, Term, Timestamp, compute_round_lag,
 };
 
 use self::leadership::Leadership;
 pub use self::membership::configure_member;
+use self::succession::classify_transfer;
 use crate::consensus::{Member, MemberOutput};
 use crate::effects::{Consumer, Effects, WriteToken};
 use crate::id_backfill::IdBackfill;
 use crate::id_tracker::IdTracker;
 use crate::liveness::Liveness;
-use crate::peer_monitor::PeerMonitor;
 use crate::shared::Shared;
 
 pub struct Lane {
@@ -31,6 +32,8 @@ pub struct Lane {
     issued_horizon: IdTime,
     pub backfill: IdBackfill,
     leadership: Option<Leadership>,
+    /// Whether followers have left this member as their leader since the last tick.
+    was_deposed: bool,
     /// The term and round of the last mark sent to the aggregators.
     reported_mark: (Term, Round),
     unsynced_bytes: usize,
@@ -49,12 +52,13 @@ impl Lane {
         let mut lane = Lane {
             backfill: IdBackfill::new(member.get_lane()),
             next_voters_request: now,
-            liveness: Liveness::new(config, &member, now),
+            liveness: Liveness::new(&member, now),
             member,
             output: MemberOutput::default(),
             id_tracker,
             issued_horizon: IdTime(0),
             leadership: None,
+            was_deposed: false,
             reported_mark: Default::default(),
             unsynced_bytes: 0,
             measurements: MemberMeasurements::default(),
@@ -72,25 +76,12 @@ impl Lane {
         self.backfill.is_complete() && !self.id_tracker.is_skip_pending()
     }
 
-    /// Asks the leader for the lane, if this member follows one and could admit transactions.
-    pub fn request_transfer(&mut self) {
-        let leader = self.member.get_leader().filter(|_| !self.member.is_leader());
-        if let Some(leader) = leader.filter(|_| !self.member.is_leaderless() && self.has_all_ids())
-        {
-            let request = ConsensusMessage::TransferRequest { term: self.member.get_term() };
-            self.output.messages.push((leader, request));
-        }
-    }
-
-    /// Copies the IDs that this member lacks and, if it leads meanwhile, looks for a successor.
+    /// Copies the IDs that this member lacks.
     pub fn poll_backfill(&mut self, now: Timestamp, shared: &mut Shared, effects: &mut Effects) {
         if self.member.is_retired() {
             return;
         }
         self.backfill.poll(now, &mut shared.next_chunk_request, effects);
-        if self.member.is_leader() && !self.has_all_ids() {
-            self.backfill.request_successor(&mut effects.outbox);
-        }
     }
 
     /// Handles `message`. Appends are dropped while the disk or the ID index is behind; the leader
@@ -103,11 +94,6 @@ impl Lane {
         shared: &Shared,
         is_id_queue_full: bool,
     ) {
-        if matches!(message, ConsensusMessage::Append { .. })
-            && (is_id_queue_full || self.unsynced_bytes > shared.limits.unsynced_bytes)
-        {
-            return;
-        }
         match message {
             ConsensusMessage::Heartbeat { term, .. }
             | ConsensusMessage::Append { term, .. }
@@ -115,44 +101,43 @@ impl Lane {
                 self.liveness.record_leader_contact(term, &shared.peers);
             }
             ConsensusMessage::Synced { term, index } if term == self.member.get_term() => {
-                self.liveness.record_readiness(source, index, readiness, &self.member);
+                if let Some(Leadership { replication, .. }) = &mut self.leadership {
+                    replication.record_readiness(source, index, readiness, &self.member);
+                }
             }
             ConsensusMessage::NewerTerm { term, has_leader: false }
                 if self.member.is_leader() && term > self.member.get_term() =>
             {
-                let round_trips = self.member.iter_peers().map(|it| shared.get_round_trip_to(it));
-                let start_time = now + round_trips.max().unwrap_or_default();
-                return self.liveness.plan_reelection(source, term, start_time);
+                return self.plan_reelection(now, source, term, shared);
             }
-            ConsensusMessage::TransferRequest { term }
-                if term == self.member.get_term() && !self.has_all_ids() =>
-            {
-                let other = self.find_successor(shared).filter(|_| readiness != Readiness::Ready);
-                self.liveness.plan_handover(now, other.unwrap_or(source.node), &self.member);
+            ConsensusMessage::PreVote { .. } => {
+                self.liveness.election_cause = ElectionCause::NoLeader
             }
-            ConsensusMessage::TransferRequest { term }
-                if term == self.member.get_term()
-                    && self.member.get_preferred_leader() == Some(source.node)
-                    && self.is_follower_fast(source.node, shared) =>
+            ConsensusMessage::Vote { term, .. }
+                if term > self.member.get_term()
+                    && self.member.get_leader() == Some(source.node) =>
             {
-                self.liveness.record_transfer_request(now);
+                // The vote may overtake the report, but no lane returns to another region.
+                let [home, own] = [self.member.get_members()[0], self.member.get_id().node]
+                    .map(|node| shared.get_region_index(node));
+                let is_degraded = shared.peers.is_degraded(source.node) || own != home;
+                self.liveness.election_cause = classify_transfer(readiness, is_degraded);
             }
             _ => {}
+        }
+        if matches!(message, ConsensusMessage::Append { .. })
+            && (is_id_queue_full || self.unsynced_bytes > shared.limits.unsynced_bytes)
+        {
+            return;
         }
         self.member.handle_message(source, message, &mut self.output);
     }
 
     /// Applies what the disk check found, and starts the timers.
-    pub fn start_voting(
-        &mut self,
-        config: &ClusterConfig,
-        now: Timestamp,
-        incarnation: Incarnation,
-        frontier: LogEnd,
-    ) {
+    pub fn start_voting(&mut self, now: Timestamp, incarnation: Incarnation, frontier: LogEnd) {
         self.member.set_incarnation(incarnation);
         self.member.raise_vote_floor(frontier);
-        self.liveness = Liveness::new(config, &self.member, now);
+        self.liveness = Liveness::new(&self.member, now);
     }
 
     pub fn handle_synced(&mut self, token: WriteToken) {
@@ -185,30 +170,41 @@ impl Lane {
     }
 
     /// Runs at the end of each round. Requires that `update_leadership` has just run.
-    pub fn handle_tick(
-        &mut self,
-        now: Timestamp,
-        ended_round: Round,
-        was_paused: bool,
-        shared: &mut Shared,
-    ) {
-        if was_paused {
-            self.liveness.restart_timeouts(now);
-        }
+    pub fn handle_tick(&mut self, now: Timestamp, ended_round: Round, shared: &mut Shared) {
         self.close_due_rounds(now, ended_round, shared);
-        if self.member.get_preferred_leader() == Some(self.member.get_id().node) {
-            self.request_transfer();
-        }
-        let Shared { peers, random, .. } = shared;
-        self.liveness.handle_tick(now, peers, random, &mut self.member, &mut self.output);
+        self.poll_succession(shared);
+        self.liveness.poll_election(now, shared, &mut self.member, &mut self.output);
     }
 
-    /// Starts a takeover if the leader has timed out. Otherwise returns the time until it would.
-    pub fn poll_leader(&mut self, peers: &PeerMonitor) -> Option<Duration> {
-        self.liveness.poll_leader(peers, &mut self.member, &mut self.output)
+    /// Starts a failover if the leader is suspected.
+    pub fn poll_leader(&mut self, shared: &Shared) {
+        self.liveness.poll_leader(shared, &mut self.member, &mut self.output);
     }
 
-    pub fn get_status(&self, head_round: Round, disk_standing: Standing) -> MemberStatus {
+    /// Returns whether followers have left this member as their leader since the last call.
+    pub fn take_deposition(&mut self) -> bool {
+        std::mem::take(&mut self.was_deposed)
+    }
+
+    /// Returns how far this member's disk is behind the complete rounds, if it votes and does not lead.
+    pub fn measure_receiving_lateness(&self, shared: &Shared) -> Option<Duration> {
+        let (head_round, round_duration) =
+            (shared.order.get_end().round, shared.config.get_round_duration());
+        (self.member.is_voter() && !self.member.is_leader())
+            .then(|| compute_round_lag(self.get_synced_round(), head_round, round_duration))
+    }
+
+    fn get_synced_round(&self) -> Round {
+        let log = self.member.get_log();
+        log.get_point(log.get_synced_index()).map_or(Round(0), |point| point.round)
+    }
+
+    pub fn get_status(
+        &self,
+        head_round: Round,
+        node_health: NodeHealth,
+        disk_standing: Standing,
+    ) -> MemberStatus {
         let log = self.member.get_log();
         MemberStatus {
             lane: self.member.get_lane(),
@@ -225,8 +221,8 @@ impl Lane {
             transaction_count: log.get_totals().transaction_count,
             term_count: log.get_totals().term_count,
             expiry_horizon: log.get_totals().expiry_horizon,
-            false_suspicion_count: self.liveness.get_false_suspicion_count(),
-            measurements: self.build_measurements(head_round),
+            false_suspicion_count: self.liveness.false_suspicion_count,
+            measurements: self.build_measurements(head_round, node_health),
         }
     }
 }

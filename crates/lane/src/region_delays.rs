@@ -101,17 +101,14 @@ impl RegionDelays {
     }
 
     /// Returns by how much a lane led from here commits later than healthy lanes complete the round,
-    /// in the worst region. `members` yields each voter's region and the time that it takes to sync an
-    /// entry, beyond its round trip.
-    pub fn compute_lag(
-        &self,
-        members: impl Iterator<Item = (usize, Duration)> + Clone,
-    ) -> Duration {
+    /// in the worst region, if of `voter_count` voters only those in `regions` take part. Returns
+    /// `None` if they are no majority.
+    pub fn compute_lag(&self, regions: &[usize], voter_count: usize) -> Option<Duration> {
         let lags = self.completion_times.iter().enumerate().map(|(observer, &healthy_time)| {
-            let time = self.compute_commit_time(self.own_region, members.clone(), observer);
-            time.saturating_sub(healthy_time)
+            let time = self.compute_commit_time(self.own_region, regions, voter_count, observer)?;
+            Some(time.saturating_sub(healthy_time))
         });
-        lags.max().unwrap_or_default()
+        lags.max().flatten()
     }
 
     fn update_results(&mut self) {
@@ -142,23 +139,24 @@ impl RegionDelays {
     }
 
     fn compute_healthy_time(&self, home: usize, observer: usize) -> Duration {
-        let members = self.lane_layouts[&home].iter().map(|&region| (region, Duration::ZERO));
-        self.compute_commit_time(home, members, observer)
+        let regions = &self.lane_layouts[&home];
+        self.compute_commit_time(home, regions, regions.len(), observer)
+            .expect("all voters take part")
     }
 
     /// Returns the time from an append in `leader` until a majority's marks have reached `observer`.
     fn compute_commit_time(
         &self,
         leader: usize,
-        members: impl Iterator<Item = (usize, Duration)>,
+        regions: &[usize],
+        voter_count: usize,
         observer: usize,
-    ) -> Duration {
-        let times = members.map(|(region, sync_time)| {
-            let path = self.round_trips[leader][region] + self.round_trips[region][observer];
-            sync_time.saturating_add(path / 2)
+    ) -> Option<Duration> {
+        let times = (regions.iter()).map(|&region| {
+            (self.round_trips[leader][region] + self.round_trips[region][observer]) / 2
         });
         let mut times: Vec<_> = times.collect();
         times.sort();
-        times[times.len() / 2]
+        times.get(voter_count / 2).copied()
     }
 }

@@ -12,9 +12,10 @@ use rand::rngs::Xoshiro256PlusPlus;
 
 use crate::clock_sync::ClockSync;
 use crate::compression::CompressionBudget;
+use crate::consensus::Member;
 use crate::effects::WalWrite;
+use crate::health::Health;
 use crate::limits::LaneLimits;
-use crate::liveness::TermChange;
 use crate::peer_monitor::PeerMonitor;
 use crate::tick_schedule::TickSchedule;
 
@@ -23,6 +24,7 @@ pub struct Shared {
     pub clock_sync: ClockSync,
     pub ticks: TickSchedule,
     pub peers: PeerMonitor,
+    pub health: Health,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
     pub compression_budget: CompressionBudget,
@@ -52,20 +54,17 @@ impl Shared {
         self.random.random_range(1..=u64::MAX)
     }
 
-    /// Returns zero for a voter that the cluster file lacks.
-    pub fn get_round_trip_to(&self, node: NodeId) -> Duration {
-        let region = self.config.find_node(node).map(|_| self.config.get_region_index(node));
-        region.map_or(Duration::ZERO, |it| self.clock_sync.get_delays().get_round_trip_to(it))
+    /// A voter that the cluster file lacks never replies, so any region will do for it.
+    pub fn get_region_index(&self, node: NodeId) -> usize {
+        self.config.find_node(node).map_or(0, |node| self.config.get_region_index(node.id))
     }
 
-    /// Returns the time from the start of `change` until the lane commits at its usual latency.
-    pub fn estimate_change_time(&self, change: TermChange) -> Duration {
-        let network_time = match change {
-            TermChange::Transfer(successor) => self.get_round_trip_to(successor) / 2,
-            // The election, and the rejected append that finds the end of the follower's log.
-            TermChange::Reelection { follower, .. } => 2 * self.get_round_trip_to(follower.node),
-        };
-        // Two ticks until the leader has synced its last entry; a round for the syncs of the term.
-        network_time + 2 * self.ticks.get_interval() + self.config.get_round_duration()
+    pub fn get_round_trip_to(&self, node: NodeId) -> Duration {
+        self.clock_sync.get_delays().get_round_trip_to(self.get_region_index(node))
+    }
+
+    /// Returns the round trip to the farthest peer of `member`.
+    pub fn get_longest_round_trip(&self, member: &Member) -> Duration {
+        member.iter_peers().map(|peer| self.get_round_trip_to(peer)).max().unwrap_or_default()
     }
 }

@@ -67,11 +67,6 @@ impl TickSchedule {
         self.round_count > 1
     }
 
-    /// Returns whether the next tick may be an idle one, also if `finish_tick` is called at `now`.
-    pub fn may_be_idle(&self, now: Timestamp) -> bool {
-        self.is_idle() || now >= self.loaded_until.max(self.stalled_until)
-    }
-
     /// Returns the longest time between two ticks at present.
     pub fn get_interval(&self) -> Duration {
         self.round_duration * self.round_count as u32

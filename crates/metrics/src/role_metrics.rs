@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use heck::ToSnakeCase;
 use lanecast_protocol::{
-    AggregatorStatus, Checkpoint, FeedCounters, GatewayStatus, HttpStatus, MemberStatus,
-    NodeConfig, ProcessStatus, Refusal, ReplicaStatus, RoleLoad, RoleStatus, TailStatus,
-    check_readiness, compute_round_lag,
+    AggregatorStatus, Checkpoint, DegradationCause, ElectionCause, FeedCounters, GatewayStatus,
+    HttpStatus, MemberStatus, NodeConfig, ProcessStatus, Refusal, ReplicaStatus, RoleLoad,
+    RoleStatus, TailStatus, check_readiness, compute_round_lag, count_elections,
 };
 
 use crate::exposition::{MetricSet, Value};
@@ -81,6 +81,7 @@ fn add_status_metrics(
         RoleStatus::Lane(members) => {
             let durations = Value::Histogram(Box::new(sample.sync_durations.clone()));
             set.add_value("wal_sync_seconds", "Write and fsync of one group commit.", durations);
+            add_health_metrics(set, members);
             for member in members {
                 set.add_labeled("lane", member.lane, |set| {
                     let is_leader = member.leader == Some(node.id);
@@ -101,6 +102,39 @@ fn add_status_metrics(
     }
 }
 
+fn add_health_metrics(set: &mut MetricSet, members: &[MemberStatus]) {
+    let Some(health) = members.first().map(|member| member.measurements.node_health) else {
+        return;
+    };
+    for cause in DegradationCause::ALL {
+        let degradation = health.degradation.filter(|degradation| degradation.cause == cause);
+        set.add_labeled("cause", cause, |set| {
+            set.add_gauge("degraded", "Whether the node is degraded.", degradation.is_some());
+        });
+    }
+    let duration_ms = health.degradation.map_or(0, |degradation| degradation.duration_ms);
+    let help = "Time since the node became degraded, or 0.";
+    set.add_duration("degraded_seconds", help, Duration::from_millis(duration_ms));
+    set.add_counter("degradations", "Changes from healthy to degraded.", health.degradation_count);
+    let help = "Longest wait of the node's work in about the last second.";
+    set.add_duration("lateness_seconds", help, Duration::from_micros(health.lateness_us));
+    let timeout = Duration::from_micros(health.failure_timeout_us);
+    set.add_duration(
+        "failure_timeout_seconds",
+        "Silence after which a peer is suspected.",
+        timeout,
+    );
+    for cause in ElectionCause::ALL {
+        set.add_labeled("cause", cause, |set| {
+            set.add_counter(
+                "elections",
+                "Elections won, in all lanes.",
+                count_elections(members, cause),
+            );
+        });
+    }
+}
+
 fn add_member_metrics(set: &mut MetricSet, member: &MemberStatus, round_duration: Duration) {
     let values = member.measurements;
     let lag = compute_round_lag(values.synced_round, values.head_round, round_duration);
@@ -116,7 +150,11 @@ fn add_member_metrics(set: &mut MetricSet, member: &MemberStatus, round_duration
     );
     set.add_counter("lane_stored_bytes", "The same bytes after compression.", values.stored_bytes);
     set.add_counter("lane_skips", "Skips appended as the leader.", values.skip_count);
-    set.add_counter("lane_leader_changes", "Elections won.", values.election_count);
+    set.add_counter(
+        "lane_leader_changes",
+        "Elections won.",
+        values.election_counts.iter().sum::<u64>(),
+    );
     let help = "Suspected leaders that were heard within 100 ms.";
     set.add_counter("lane_false_suspicions", help, member.false_suspicion_count);
     let help = "Transactions in the committed log, trimmed ones included.";

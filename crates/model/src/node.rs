@@ -214,7 +214,9 @@ impl Node {
             Input::Promote(node) => self.append_entry(Batch::default(), Some(node), output),
             Input::SetMembers(members) => self.member.set_members(members.into(), Vec::new()),
             Input::Probe(node) => self.member.probe_follower(node, output),
-            Input::Suspect => self.member.suspect_leader(output),
+            Input::Suspect => {
+                self.member.suspect_leader(self.member.select_failover_successor(|_| false), output)
+            }
             Input::StartPreVote => self.member.start_pre_vote(output),
             Input::Campaign(term) => {
                 self.member.start_pre_vote(output);
@@ -324,7 +326,7 @@ impl Node {
         self.send_appends(&mut output, effects);
         if self.options.has_commit_notices {
             if self.member.is_leader() && self.member.get_log().get_commit_index() > old_commit {
-                self.member.send_heartbeats(false, &mut output);
+                self.member.send_heartbeats(&mut output);
             }
             while self.member.take_next_committed().is_some() {}
             self.member.evict_entries(0);

@@ -169,7 +169,6 @@ impl State {
             ConsensusMessage::PreVote { request_term, .. } => request_term >= term_min,
             ConsensusMessage::PreVoteRequest { .. } => true,
             ConsensusMessage::CorruptEntry { .. } => false,
-            ConsensusMessage::TransferRequest { .. } => false,
         }
     }
 }

@@ -13,6 +13,7 @@ mod failure_detector;
 mod fan_out;
 mod feed;
 mod generation;
+mod health;
 mod id_key;
 mod id_query;
 mod id_time;
@@ -53,6 +54,9 @@ pub use fan_out::{
 };
 pub use feed::{FeedCounters, FeedCursor, FeedEntries, FeedPriority, SourceChange};
 pub use generation::{Generation, GenerationState};
+pub use health::{
+    Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth, count_elections,
+};
 pub use id_key::{IdHasher, IdKey, IdRecord, PayloadHash};
 pub use id_query::*;
 pub use id_time::{IdHour, IdTime};

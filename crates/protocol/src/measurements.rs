@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Refusal, Response, Round, SubmitStatus};
+use crate::{ElectionCause, NodeHealth, Refusal, Response, Round, SubmitStatus};
 
 /// The inclusive upper bounds of all buckets of a [`DurationHistogram`] but the last.
 pub const BUCKET_BOUNDS_US: [u64; 21] = [
@@ -37,9 +37,12 @@ pub struct MemberMeasurements {
     /// The round of the last entry on this member's disk.
     pub synced_round: Round,
     pub is_leader_suspected: bool,
+    /// The same for all members of a node.
+    pub node_health: NodeHealth,
     /// How far ahead of the clock this member closes rounds; 0 unless it leads.
     pub lookahead_us: u64,
-    pub election_count: u64,
+    /// The elections won, indexed by [`ElectionCause`].
+    pub election_counts: [u64; ElectionCause::ALL.len()],
     pub batch_count: u64,
     pub skip_count: u64,
     /// The size of the appended batches before and after compression.

@@ -53,7 +53,7 @@ impl NodeMessage {
             | TickRequest { .. }
             | IdChunkRequest { .. }
             | IdChunkReply { .. }
-            | SuccessorRequest { .. }
+            | Health(_)
             | IdIndexReport(_)
             | IdQueryReply(_)
             | VotersRequest { .. }

@@ -9,10 +9,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Checkpoint, Entry, EntryId, FeedCursor, FeedEntries, IdChunk, IdGap, IdKey, IdQuery,
-    IdQueryReply, Incarnation, LaneCheckpoint, LaneId, LogEnd, LogIndex, MemberEvidence, MemberId,
-    Message, NodeId, Position, Readiness, Refusal, ResultCode, Round, SnapshotMessage, StateDigest,
-    StoredBatch, Term, Timestamp,
+    Batch, Checkpoint, Entry, EntryId, FeedCursor, FeedEntries, HealthReport, IdChunk, IdGap,
+    IdKey, IdQuery, IdQueryReply, Incarnation, LaneCheckpoint, LaneId, LogEnd, LogIndex,
+    MemberEvidence, MemberId, Message, NodeId, Position, Readiness, Refusal, ResultCode, Round,
+    SnapshotMessage, StateDigest, StoredBatch, Term, Timestamp,
 };
 
 pub const SUBSCRIPTION_RENEWAL: Duration = Duration::from_millis(100);
@@ -53,8 +53,9 @@ pub enum NodeMessage {
     /// Aggregator to subscriber.
     Summary(Summary),
 
-    /// Lane to gateway, periodically and on change: all lanes that the sender leads.
-    Leaderships { leaderships: Vec<(LaneId, Term)>, is_disk_full: bool },
+    /// Lane to gateway, periodically and on change: all lanes that the sender leads. If it
+    /// `is_degraded`, a gateway on the same node sends its clients to another.
+    Leaderships { leaderships: Vec<(LaneId, Term)>, is_disk_full: bool, is_degraded: bool },
     /// Gateway to lane: `lanes` has one element per transaction of `batch`. `request_id` rises within
     /// a gateway process, and a lane process ignores a request that does not follow the last one.
     Forward {
@@ -109,8 +110,8 @@ pub enum NodeMessage {
     IdChunkRequest { gap: IdGap, first_key: IdKey },
     /// The reply, without a chunk if the sender's ID index lacks a part of the gap.
     IdChunkReply { lane: LaneId, chunk: Option<Box<IdChunk>> },
-    /// From a leader that lacks IDs to its followers. One that has them all sends a `TransferRequest`.
-    SuccessorRequest { lane: LaneId },
+    /// Lane to lane: at each tick if they share a lane, and otherwise rarely or on a change.
+    Health(HealthReport),
     /// Lane to lane, periodically unless history is kept: for each lane that both hold, the index
     /// through which the sender durably has all IDs, or 0.
     IdIndexReport(Vec<(LaneId, LogIndex)>),
@@ -215,8 +216,8 @@ impl From<&Entry> for LogPoint {
 /// A message between two members of one lane.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ConsensusMessage {
-    /// From the leader. The next one follows after a round or, if `is_idle`, after an idle tick.
-    Heartbeat { term: Term, commit_index: LogIndex, is_idle: bool },
+    /// From the leader, at each tick.
+    Heartbeat { term: Term, commit_index: LogIndex },
     /// From the leader: consecutive entries, or none to ask for a `Rejected` reply. `epoch` changes
     /// whenever the leader rewinds.
     Append { term: Term, epoch: u32, entries: Vec<Entry> },
@@ -235,8 +236,6 @@ pub enum ConsensusMessage {
     /// To the owner of `term`: the sender has synced `term` and its log, of which `tail` is a
     /// suffix. The vote counts only for a log that reaches `required`.
     Vote { term: Term, required: LogEnd, tail: Vec<Entry> },
-    /// From the preferred leader, once it has been a healthy follower for a while.
-    TransferRequest { term: Term },
     /// From the leader, in place of appends that it has trimmed: its log continues after `checkpoint`.
     Install { term: Term, checkpoint: Box<LaneCheckpoint> },
     /// The reply to an append or vote whose entry at `index` did not match its content checksum.
@@ -334,6 +333,7 @@ impl NodeMessage {
                 message: ConsensusMessage::Append { .. } | ConsensusMessage::Install { .. },
                 ..
             }
+            | NodeMessage::Health(_)
             | NodeMessage::IdChunkReply { .. }
             | NodeMessage::Forward { .. }
             | NodeMessage::IdQuery(_)

@@ -126,6 +126,8 @@ pub(crate) struct DiskWorkers {
     transfers: Worker<TransferCommand>,
     reads: Worker<DiskRead>,
     maintenance: Worker<Maintenance>,
+    /// When the running writes end if the disk's rate is still limited.
+    limited_write_end: Timestamp,
     is_waiting_for_space: bool,
     pub has_synced: bool,
     pub completions: Vec<Completion>,
@@ -142,6 +144,7 @@ impl DiskWorkers {
             transfers: Worker::new(),
             reads: Worker::new(),
             maintenance: Worker::new(),
+            limited_write_end: Timestamp(0),
             is_waiting_for_space: false,
             has_synced: false,
             completions: Vec::new(),
@@ -176,9 +179,12 @@ impl DiskWorkers {
                 let end_time = self.writes.start_work(now, disk.latency, random);
                 let records = self.writes.running.iter().flat_map(|write| &write.records);
                 let byte_count = records.map(count_entry_bytes).sum();
-                self.writes.end_time =
+                self.limited_write_end =
                     end_time + compute_service_time(byte_count, disk.bytes_per_s);
-                schedule_end(self.writes.end_time);
+                schedule_end(end_time);
+                if self.limited_write_end > end_time {
+                    schedule_end(self.limited_write_end);
+                }
             }
         }
         if self.maintenance.can_start() {
@@ -212,7 +218,8 @@ impl DiskWorkers {
                 self.completions.push(command.execute(&self.hasher, &mut self.storage.id_store)?);
             }
         }
-        if self.writes.is_finished(now) && !disk.is_stalled {
+        let is_throttled = disk.bytes_per_s.is_some() && now < self.limited_write_end;
+        if self.writes.is_finished(now) && !disk.is_stalled && !is_throttled {
             self.sync_writes(oracle)?;
         }
         if self.transfers.is_finished(now) && !disk.is_stalled {

@@ -37,22 +37,30 @@ pub(super) enum TailStart {
 }
 
 impl Member {
-    /// Starts a takeover, because the leader's silence has outlasted the failure timeout.
-    pub fn suspect_leader(&mut self, output: &mut MemberOutput) {
-        if self.is_leader_suspected || !matches!(self.state, State::Follower { .. }) {
+    /// Returns the voter that replaces the leader in a failover: the first in the order of the
+    /// members, unless it is draining or `is_unhealthy` and another one is not.
+    pub fn select_failover_successor(
+        &self,
+        is_unhealthy: impl Fn(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let nodes = self.log.get_voters().iter().map(|voter| voter.node);
+        nodes.filter(|&node| node != self.term.get_owner()).min_by_key(|&node| {
+            let rank = self.members.iter().position(|&member| member == node);
+            (self.is_draining(node), is_unhealthy(node), rank.unwrap_or(usize::MAX))
+        })
+    }
+
+    /// Notes that the leader has timed out, and votes for `successor` if that is another member.
+    /// Otherwise this member stays in its term, unless votes have been pushed to it.
+    pub fn suspect_leader(&mut self, successor: Option<NodeId>, output: &mut MemberOutput) {
+        if !matches!(self.state, State::Follower { .. }) {
             return;
         }
         self.is_leader_suspected = true;
-        let leader = self.term.get_owner();
-        let nodes = self.log.get_voters().iter().map(|voter| voter.node);
-        let successor = nodes.filter(|&node| node != leader).min_by_key(|node| {
-            let rank = self.members.iter().position(|member| member == node);
-            (self.draining_nodes.contains(node), rank.unwrap_or(usize::MAX))
-        });
-        match successor.filter(|_| self.is_voter()) {
-            Some(successor) if successor == self.id.node => self.use_held_votes(output),
+        match successor.filter(|&successor| successor != self.id.node) {
+            _ if !self.is_voter() => {}
             Some(successor) => self.push_vote(successor, output),
-            None => {}
+            None => self.use_held_votes(output),
         }
     }
 

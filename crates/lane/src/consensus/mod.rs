@@ -208,7 +208,7 @@ impl Member {
             return;
         }
         match message {
-            ConsensusMessage::Heartbeat { term, commit_index, .. } => {
+            ConsensusMessage::Heartbeat { term, commit_index } => {
                 self.handle_heartbeat(source, term, commit_index, output);
             }
             ConsensusMessage::Append { term, epoch, entries } => {
@@ -239,8 +239,6 @@ impl Member {
                 self.handle_install(source, term, checkpoint, output);
             }
             ConsensusMessage::CorruptEntry { index } => self.assert_entry_intact(index),
-            // Whether to grant it is a matter of timing, which the caller decides.
-            ConsensusMessage::TransferRequest { .. } => {}
         }
     }
 

@@ -126,12 +126,9 @@ impl Member {
         self.get_followers().iter().find(|follower| follower.node == node)
     }
 
-    pub fn send_heartbeats(&self, is_idle: bool, output: &mut MemberOutput) {
+    pub fn send_heartbeats(&self, output: &mut MemberOutput) {
         let commit_index = self.log.get_commit_index();
-        self.broadcast(
-            &ConsensusMessage::Heartbeat { term: self.term, commit_index, is_idle },
-            output,
-        );
+        self.broadcast(&ConsensusMessage::Heartbeat { term: self.term, commit_index }, output);
     }
 
     /// Sends each follower its next entries, with about `window_bytes` in flight at most. Evicted

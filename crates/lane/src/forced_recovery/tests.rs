@@ -37,7 +37,7 @@ fn build_peer_evidence(entry_counts: &[u64]) -> ClusterEvidence {
     for (node, &entry_count) in (1..).zip(entry_counts) {
         let (member, id_tracker) = replay_node(node, entry_count).lanes.remove(0);
         let lane = Lane::new(&build_config(), member, id_tracker, Timestamp(0));
-        let status = lane.get_status(Default::default(), Standing::CheckedVoter);
+        let status = lane.get_status(Round(0), Default::default(), Standing::CheckedVoter);
         evidence.add_status(NodeId(node), RoleStatus::Lane(vec![status]));
     }
     evidence

@@ -26,7 +26,7 @@ impl LaneHost {
         tracing::info!(?origin, %incarnation, "disk check finished");
         for lane in &mut self.lanes {
             let frontier = disk_check.get_frontier(lane.get_member().get_lane());
-            lane.start_voting(&self.shared.config, now, incarnation, frontier);
+            lane.start_voting(now, incarnation, frontier);
         }
         self.disk_check = None;
         self.join_lanes(now);

@@ -41,6 +41,7 @@ impl LaneHost {
         self.id_queue_bytes += batch.as_bytes().len();
         let (sequence, gateway) = (self.shared.look_up_count, gateway.node);
         self.shared.look_up_count += 1;
+        self.worker_timers.issued_look_up_count += 1;
         let request = LookUpRequest { sequence, gateway, request_id, lanes, batch };
         effects.id_commands.push(IdCommand::LookUp(request));
     }
@@ -64,6 +65,7 @@ impl LaneHost {
         now: Timestamp,
         LookUpReply { request, hashes, records }: LookUpReply,
     ) {
+        self.worker_timers.completed_look_up_count += 1;
         self.id_queue_bytes -= request.batch.as_bytes().len();
         let mut verdicts = Vec::with_capacity(records.len());
         for (index, transaction) in request.batch.iter().enumerate() {

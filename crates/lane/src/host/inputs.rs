@@ -1,8 +1,6 @@
 //! Routes network inputs to the lanes and services of a node.
 
-use lanecast_protocol::{
-    ConsensusMessage, Endpoint, Input, MemberId, NodeMessage, Request, RoleStatus, Timestamp,
-};
+use lanecast_protocol::{Endpoint, Input, MemberId, NodeMessage, Request, RoleStatus, Timestamp};
 
 use super::LaneHost;
 use crate::effects::Effects;
@@ -16,6 +14,9 @@ impl LaneHost {
         if has_rate_changed {
             tracing::warn!("monotonic clock changed its rate relative to its peers");
             self.shared.clock_sync.discard_round_trips(now);
+            // What the wrong clock has measured was no lateness.
+            self.shared.health.restart_record(now);
+            self.shared.peers.discard_delays();
         }
         if let Some(horizon) = self.operator_sessions.handle_input(&input, &mut effects.outbox) {
             self.lanes.iter_mut().for_each(|lane| lane.request_expiry(horizon));
@@ -47,9 +48,7 @@ impl LaneHost {
             {
                 self.witness.record_stamp(source.node, stamp);
                 self.shared.peers.advance_clock(now, self.shared.ticks.get_interval());
-                if let ConsensusMessage::Heartbeat { is_idle, .. } = message {
-                    self.shared.peers.record_heartbeat(source.node, is_idle);
-                }
+                self.shared.peers.record_contact(source.node);
                 let sender = (MemberId { node: source.node, incarnation }, readiness);
                 let is_full = self.id_queue_bytes > ID_QUEUE_BYTES_MAX;
                 if let Some(&Some(index)) = self.lane_indexes.get(lane.to_index()) {
@@ -113,8 +112,9 @@ impl LaneHost {
                     self.lanes[index].handle_voters(commit_index, &voters, &mut self.shared);
                 }
             }
-            NodeMessage::SuccessorRequest { lane } => {
-                self.find_lane(lane).into_iter().for_each(|lane| lane.request_transfer());
+            NodeMessage::Health(report) => {
+                self.shared.peers.advance_clock(now, self.shared.ticks.get_interval());
+                self.shared.peers.record_report(source.node, report);
             }
             NodeMessage::RetentionHold { last_indexes } => {
                 self.maintenance.retention.handle_hold(now, source.node, last_indexes);

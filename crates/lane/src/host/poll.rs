@@ -1,7 +1,6 @@
 //! The phases of one poll of a node's lanes.
 
 use std::io;
-use std::time::Duration;
 
 use lanecast_protocol::{
     Input, NodeMessage, RoleCore, Round, SUBSCRIPTION_RENEWAL, Schedule, Timestamp, WalRecord,
@@ -40,15 +39,16 @@ impl RoleCore<Effects> for LaneHost {
     fn poll(&mut self, now: Timestamp, effects: &mut Effects) -> io::Result<Schedule> {
         let now = self.clock.poll(now, &mut effects.outbox);
         let new_identity = self.poll_disk_check(now, effects);
-        let leader_timeout = self.poll_leader_timeouts(now);
-        if now >= self.shared.ticks.get_next_tick() {
+        let is_tick = now >= self.shared.ticks.get_next_tick();
+        self.poll_peers(now, is_tick, &mut effects.outbox);
+        if is_tick {
             self.run_tick(now, new_identity, effects);
         } else {
             self.poll_between_ticks(now, new_identity, effects);
         }
         self.poll_feeds(now, effects);
         let next_tick = self.shared.ticks.get_next_tick();
-        let deadline = leader_timeout.map_or(next_tick, |timeout| next_tick.min(now + timeout));
+        let deadline = next_tick.min(now + self.shared.peers.get_time_to_next_check());
         Ok(Schedule::with_deadline(self.clock.convert_deadline(deadline)))
     }
 }
@@ -56,18 +56,17 @@ impl RoleCore<Effects> for LaneHost {
 impl LaneHost {
     /// Ends a round: leaders close it, and all that waited for it is written and sent.
     fn run_tick(&mut self, now: Timestamp, new_identity: Option<WalRecord>, effects: &mut Effects) {
-        let lateness = now.duration_since(self.shared.ticks.get_next_tick());
-        let was_paused = lateness > self.pause_threshold;
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         self.shared.is_write_urgent = !self.shared.wal_write.records.is_empty();
         self.shared.compression_budget.start_round(&self.shared.config.settings);
         self.adapt_feed_rate(now, ended_round);
         // The round's appends leave first. Their sync causes the poll that starts the reads.
         self.refill_catch_up_budget();
-        let has_leadership_changed = self.update_leaderships(now, ended_round, was_paused);
+        let has_leadership_changed = self.update_leaderships(now, ended_round);
+        let has_health_changed = self.disk_check.is_none() && self.update_health(now);
         if self.disk_check.is_none() {
             for lane in &mut self.lanes {
-                lane.handle_tick(now, ended_round, was_paused, &mut self.shared);
+                lane.handle_tick(now, ended_round, &mut self.shared);
                 lane.poll_backfill(now, &mut self.shared, effects);
                 lane.poll_retirement(now, &mut effects.outbox);
             }
@@ -81,8 +80,10 @@ impl LaneHost {
         self.poll_maintenance(now, effects);
         self.id_queries.start_search(now, &mut self.shared, effects);
         effects.outbox.messages.append(&mut self.shared.deferred_messages);
-        if has_leadership_changed || now >= self.next_announcement {
-            self.announce_leaderships(now, has_leadership_changed, effects);
+        self.send_health_reports(now, true, &mut effects.outbox);
+        let has_changed = has_leadership_changed || has_health_changed;
+        if has_changed || now >= self.next_announcement {
+            self.announce_leaderships(now, has_changed, effects);
         }
     }
 
@@ -96,7 +97,7 @@ impl LaneHost {
         let ended_round = self.shared.clock_sync.get_ended_round(now);
         self.shared.is_write_urgent = false;
         self.start_catch_up_reads(now, effects);
-        let has_leadership_changed = self.update_leaderships(now, ended_round, false);
+        let has_leadership_changed = self.update_leaderships(now, ended_round);
         self.drain_lanes(now, effects);
         self.submit_urgent_write(new_identity, effects);
         if self.id_queue_bytes == 0 {
@@ -110,16 +111,8 @@ impl LaneHost {
         }
     }
 
-    /// Starts a failover in each lane whose leader has timed out. Returns the time until the next
-    /// leader would.
-    fn poll_leader_timeouts(&mut self, now: Timestamp) -> Option<Duration> {
-        let Shared { peers, ticks, .. } = &mut self.shared;
-        peers.advance_clock(now, ticks.get_interval());
-        self.lanes.iter_mut().filter_map(|lane| lane.poll_leader(peers)).min()
-    }
-
     /// Returns whether this node has gained or lost the leadership of a lane.
-    fn update_leaderships(&mut self, now: Timestamp, ended_round: Round, was_paused: bool) -> bool {
+    fn update_leaderships(&mut self, now: Timestamp, ended_round: Round) -> bool {
         let mut has_any_changed = false;
         for lane in &mut self.lanes {
             let has_changed = lane.update_leadership(now, ended_round, &self.shared);
@@ -128,7 +121,6 @@ impl LaneHost {
                 self.shared.clock_sync.advance_to_round(now, inherited_round);
             }
             has_any_changed |= has_changed;
-            lane.update_lookahead(now, was_paused, &self.shared);
         }
         has_any_changed
     }
@@ -180,14 +172,17 @@ impl LaneHost {
         let leaderships: Vec<_> = (self.iter_members().filter(|member| member.is_leader()))
             .map(|member| (member.get_lane(), member.get_term()))
             .collect();
-        if leaderships.is_empty() && !has_changed && !self.is_disk_full {
-            return;
-        }
-        for &gateway in &self.gateways {
-            let (leaderships, is_disk_full) = (leaderships.clone(), self.is_disk_full);
-            effects
-                .outbox
-                .send_message(gateway, NodeMessage::Leaderships { leaderships, is_disk_full });
+        // Clients gain nothing by leaving while most gateways would send them on.
+        let is_degraded =
+            self.shared.health.is_degraded() && !self.shared.peers.are_most_degraded();
+        let is_disk_full = self.is_disk_full;
+        let is_for_all = !leaderships.is_empty() || has_changed || is_disk_full;
+        for &gateway in
+            self.gateways.iter().filter(|gateway| is_for_all || gateway.node == self.node)
+        {
+            let leaderships = leaderships.clone();
+            let message = NodeMessage::Leaderships { leaderships, is_disk_full, is_degraded };
+            effects.outbox.send_message(gateway, message);
         }
     }
 }

@@ -28,6 +28,7 @@ impl LaneHost {
 
     pub(super) fn update_peers(&mut self, node: &NodeConfig) {
         let config = &self.shared.config;
+        self.shared.peers.update_config(config, node);
         self.gateways = config.rank_endpoints_for_node(Role::Gateway, node);
         self.local_peers = config.rank_endpoints_for_node(Role::Lane, node);
         let region = config.get_region_index(node.id);

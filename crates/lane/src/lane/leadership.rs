@@ -1,31 +1,24 @@
-//! What a member does while it leads: it admits transactions, closes rounds and measures its lag.
+//! What a member does while it leads: it admits transactions and closes rounds.
 
 use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    Checkpoint, IdTime, MemberMeasurements, NodeId, Progress, Refusal, Round, Timestamp,
+    Checkpoint, IdTime, MemberMeasurements, NodeHealth, Progress, Refusal, Round, Timestamp,
 };
 
 use super::Lane;
+use super::succession::Succession;
 use crate::admission::Admission;
-use crate::clock_sync::ClockSync;
 use crate::compression::BatchCompressor;
 use crate::consensus::{Member, NewEntry};
 use crate::expiry::{LeaderExpiry, find_expiry_refusal};
-use crate::lookahead::Lookahead;
+use crate::replication_monitor::ReplicationMonitor;
 use crate::shared::Shared;
-use crate::sync_times::SyncTimes;
 
 /// A leader with no positions to state still records a checkpoint after this many rounds. That
 /// bounds what aggregators and members retain, and what a cold start recomputes.
 const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
-/// The lag beyond this leader's own that the preferred leader may have when it gets the lane back.
-const RETURN_LAG_TOLERANCE: Duration = Duration::from_millis(30);
-/// A leader hands its lane to a member that has been faster by this much for `HANDOVER_DELAY`. It
-/// exceeds the usual lookahead plus `RETURN_LAG_TOLERANCE`, so the lane does not return at once.
-const HANDOVER_GAIN_MIN: Duration = Duration::from_millis(100);
-const HANDOVER_DELAY: Duration = Duration::from_secs(5);
 
 /// What a member holds while it leads one term.
 pub(super) struct Leadership {
@@ -34,10 +27,13 @@ pub(super) struct Leadership {
     /// The last checkpoint in the log.
     checkpoint: Checkpoint,
     expiry: LeaderExpiry,
-    sync_times: SyncTimes,
-    lookahead: Lookahead,
-    /// The last tick at which no member was faster than this leader.
-    fastest_at: Timestamp,
+    pub replication: ReplicationMonitor,
+    /// How far ahead of the clock rounds are closed. Any value gives a correct order.
+    lookahead: Duration,
+    pub elected_at: Timestamp,
+    pub succession: Succession,
+    /// Whether this member has ended the term itself.
+    pub has_stepped_down: bool,
 }
 
 impl Lane {
@@ -70,65 +66,10 @@ impl Lane {
             .then_some(admission)
     }
 
-    /// Returns whether this member leads, and `follower` lags no more than the lane does.
-    pub(super) fn is_follower_fast(&self, follower: NodeId, shared: &Shared) -> bool {
-        self.leadership.as_ref().is_some_and(|Leadership { sync_times, lookahead, .. }| {
-            let excess = sync_times.find_excess(follower, shared.clock_sync.get_delays());
-            excess.is_some_and(|excess| excess <= lookahead.get_duration() + RETURN_LAG_TOLERANCE)
-        })
-    }
-
-    /// Returns the preferred leader if it is ready to take over, or else the nearest member that is.
-    pub(super) fn find_successor(&self, shared: &Shared) -> Option<NodeId> {
-        let member = &self.member;
-        let nodes = member.iter_peers().filter(|&it| self.liveness.is_ready_successor(member, it));
-        nodes.min_by_key(|&it| {
-            (Some(it) != member.get_preferred_leader(), shared.get_round_trip_to(it))
-        })
-    }
-
-    /// Plans a transfer if this leader is draining, or if the voter that replaces it is committed.
-    fn plan_handover_if_leaving(&mut self, now: Timestamp, shared: &Shared) {
-        let (member, log) = (&self.member, self.member.get_log());
-        let is_replaced = !member.is_listed()
-            && member.has_surplus_voter()
-            && log.get_change_index() <= log.get_commit_index();
-        if (is_replaced || member.is_draining(member.get_id().node))
-            && let Some(successor) = self.find_successor(shared)
-        {
-            self.liveness.plan_handover(now, successor, member);
-        }
-    }
-
-    /// Plans a transfer if this member leads, and its own disk or link has been slow for long.
-    fn plan_handover_if_slow(&mut self, now: Timestamp, clock: &ClockSync) {
-        let Some(Leadership { sync_times, fastest_at, .. }) = &mut self.leadership else { return };
-        let (node, link_excess) = (self.member.get_id().node, clock.get_link_excess(now));
-        match sync_times.find_faster_member(
-            node,
-            link_excess,
-            HANDOVER_GAIN_MIN,
-            clock.get_delays(),
-            |follower| self.liveness.is_ready_successor(&self.member, follower),
-        ) {
-            None => *fastest_at = now,
-            Some(successor) if now >= *fastest_at + HANDOVER_DELAY => {
-                self.liveness.plan_handover(now, successor, &self.member);
-            }
-            Some(_) => {}
-        }
-    }
-
-    /// Measures the commits since the last call. Requires that `update_leadership` has just run.
-    pub fn update_lookahead(&mut self, now: Timestamp, was_paused: bool, shared: &Shared) {
-        let Some(Leadership { sync_times, lookahead, .. }) = &mut self.leadership else { return };
-        if was_paused {
-            sync_times.restart_measurements(now);
-        }
-        let (delays, reply_delay) = (shared.clock_sync.get_delays(), shared.ticks.get_interval());
-        if let Some(lag) = sync_times.measure_lag(now, &self.member, delays, reply_delay) {
-            lookahead.record_lag(now, lag);
-        }
+    /// Returns how late this member's entries reach its followers, if it leads.
+    pub fn measure_sending_lateness(&self, shared: &Shared) -> Option<Duration> {
+        let replication = &self.leadership.as_ref()?.replication;
+        Some(replication.measure_sending_lateness(&self.member, shared))
     }
 
     /// Starts or ends the leadership to match the member's state. Returns whether it changed.
@@ -142,11 +83,18 @@ impl Lane {
             return false;
         }
         if !self.member.is_leader() {
-            return self.leadership.take().is_some();
+            let Some(leadership) = self.leadership.take() else { return false };
+            if !leadership.has_stepped_down {
+                let (lane, term) = (self.member.get_lane(), self.member.get_term());
+                tracing::info!(%lane, %term, "leader deposed");
+                self.was_deposed = true;
+            }
+            return true;
         }
         let (log, term) = (self.member.get_log(), self.member.get_term());
-        tracing::info!(lane = %self.member.get_lane(), %term, "leader elected");
-        self.measurements.election_count += 1;
+        let cause = self.liveness.election_cause;
+        tracing::info!(lane = %self.member.get_lane(), %term, %cause, "leader elected");
+        self.measurements.election_counts[cause as usize] += 1;
         let last = log.get_last();
         let sequence = if self.has_all_ids() { shared.look_up_count } else { u64::MAX };
         let bytes_max = shared.limits.pending_bytes;
@@ -161,51 +109,52 @@ impl Lane {
             compressor: BatchCompressor::default(),
             checkpoint: log.find_last_checkpoint(),
             expiry: LeaderExpiry::new(log),
-            sync_times: SyncTimes::new(&shared.config, &self.member),
-            lookahead: Lookahead::default(),
-            fastest_at: now,
+            replication: ReplicationMonitor::new(shared.config.get_round_duration()),
+            lookahead: Duration::ZERO,
+            elected_at: now,
+            succession: Succession::None,
+            has_stepped_down: false,
         });
-        self.liveness.handle_elected(now, &self.member);
         // The first entry of the term commits the inherited ones and skips the missed rounds.
-        self.close_round(now, ended_round.max(last.round), shared);
-        self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
+        self.close_round(ended_round.max(last.round), shared);
+        self.member.send_heartbeats(&mut self.output);
         true
     }
 
     /// Closes the rounds through `ended_round` and its lookahead, if this member leads.
     pub(super) fn close_due_rounds(&mut self, now: Timestamp, ended_round: Round, shared: &Shared) {
-        let Some(leadership) = &mut self.leadership else { return };
-        leadership.sync_times.update_members(&shared.config, &self.member);
-        self.plan_handover_if_leaving(now, shared);
-        self.plan_handover_if_slow(now, &shared.clock_sync);
-        if let Some(Leadership { lookahead, .. }) = &self.leadership {
-            let round_duration = shared.config.get_round_duration();
-            let change = self.liveness.start_term_change(now, &self.member);
-            let change_time = change.map(|change| shared.estimate_change_time(change));
-            let ahead = lookahead.get_duration().max(change_time.unwrap_or_default());
-            let round_count = ahead.as_micros().div_ceil(round_duration.as_micros()) as u64;
-            let round = Round(ended_round.0 + round_count);
-            if round > self.member.get_log().get_last().round {
-                self.close_round(now, round, shared);
-            }
-            self.member.send_heartbeats(shared.ticks.may_be_idle(now), &mut self.output);
+        let Some(Leadership { replication, lookahead, .. }) = &mut self.leadership else { return };
+        *lookahead = replication.compute_lookahead(&self.member, shared).unwrap_or(*lookahead);
+        let ahead = *lookahead + self.start_term_change(now, shared).unwrap_or_default();
+        let round_us = shared.config.get_round_duration().as_micros();
+        let round = Round(ended_round.0 + ahead.as_micros().div_ceil(round_us) as u64);
+        if round > self.member.get_log().get_last().round {
+            self.close_round(round, shared);
         }
+        self.member.send_heartbeats(&mut self.output);
+        let leadership = self.leadership.as_mut().expect("this member leads");
+        let time = shared.peers.get_time();
+        leadership.replication.update_records(time, &mut self.member, &mut self.output);
     }
 
-    pub(super) fn build_measurements(&self, head_round: Round) -> MemberMeasurements {
-        let log = self.member.get_log();
-        let lookahead = self.leadership.as_ref().map(|it| it.lookahead.get_duration());
+    pub(super) fn build_measurements(
+        &self,
+        head_round: Round,
+        node_health: NodeHealth,
+    ) -> MemberMeasurements {
+        let lookahead = self.leadership.as_ref().map(|leadership| leadership.lookahead);
         MemberMeasurements {
             head_round,
-            synced_round: log.get_point(log.get_synced_index()).map_or(Round(0), |it| it.round),
+            synced_round: self.get_synced_round(),
             is_leader_suspected: self.member.is_leaderless(),
+            node_health,
             lookahead_us: lookahead.unwrap_or_default().as_micros() as u64,
             ..self.measurements
         }
     }
 
     /// Appends the open batch, or a skip if it is empty, as the entry that closes `round`.
-    fn close_round(&mut self, now: Timestamp, round: Round, shared: &Shared) {
+    fn close_round(&mut self, round: Round, shared: &Shared) {
         let leadership = self.leadership.as_mut().expect("only a leader closes rounds");
         let progress = build_progress(&self.member, leadership, &shared.order);
         if let Some(progress) = &progress {
@@ -219,9 +168,9 @@ impl Lane {
         self.measurements.stored_bytes += batch.as_bytes().len() as u64;
         self.measurements.skip_count += u64::from(batch.is_empty());
         self.measurements.batch_count += u64::from(!batch.is_empty());
-        leadership.sync_times.record_append(now);
-        let promotable = self.liveness.find_promotable(&self.member);
-        let removable = self.liveness.find_removable(&self.member).filter(|_| self.has_all_ids());
+        let promotable = leadership.replication.find_promotable(&self.member);
+        let removable =
+            leadership.replication.find_removable(&self.member).filter(|_| self.has_all_ids());
         let entry = NewEntry { round, progress, batch, promotable, removable };
         self.member.append_entry(entry, &mut self.output);
     }

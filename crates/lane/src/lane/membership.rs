@@ -14,6 +14,7 @@ use lanecast_protocol::{
 
 use super::Lane;
 use crate::consensus::Member;
+use crate::replication_monitor::{CAUGHT_UP_LAG, estimate_lag};
 use crate::shared::Shared;
 
 const VOTERS_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -82,10 +83,12 @@ impl Lane {
         shared: &mut Shared,
     ) {
         let member = &self.member;
-        if member.is_listed()
-            || !member.is_replaced_by(commit_index, voters)
-            || self.liveness.may_be_promoted_after(member, commit_index)
-        {
+        let last_index = member.get_log().get_last().id.index;
+        // A leader whose log reaches `commit_index` may find that this member has caught up.
+        let may_be_promoted =
+            estimate_lag(last_index, commit_index, shared.config.get_round_duration())
+                <= CAUGHT_UP_LAG;
+        if member.is_listed() || !member.is_replaced_by(commit_index, voters) || may_be_promoted {
             return;
         }
         if !member.is_retired() {

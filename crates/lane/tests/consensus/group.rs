@@ -120,7 +120,11 @@ impl Group {
     }
 
     pub fn suspect_leader(&mut self, nodes: &[usize]) {
-        nodes.iter().for_each(|&node| self.call_member(node, Member::suspect_leader));
+        for &node in nodes {
+            self.call_member(node, |member, output| {
+                member.suspect_leader(member.select_failover_successor(|_| false), output)
+            });
+        }
     }
 
     /// Lets `nodes` time out with their pushed votes lost, then lets `candidate` campaign among them.
@@ -178,7 +182,7 @@ impl Group {
     pub fn commit_skip(&mut self, leader: usize, round: u64, nodes: &[usize]) {
         self.append_skip(leader, round);
         self.run_among(nodes);
-        self.call_member(leader, |member, output| member.send_heartbeats(false, output));
+        self.call_member(leader, |member, output| member.send_heartbeats(output));
         self.run_among(nodes);
         let last_index = self.members[leader].get_log().get_last().id.index;
         for &node in nodes {

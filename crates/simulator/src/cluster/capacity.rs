@@ -94,6 +94,7 @@ impl Cluster {
             self.resume_node(node);
         }
         self.schedule_stutter(node);
+        self.scheduler.schedule_event(self.scheduler.get_time(), Event::DiskWork(node));
     }
 
     pub(super) fn handle_stutter_timer(&mut self, node: NodeId) {

@@ -235,11 +235,14 @@ impl fmt::Display for Cluster {
                 writeln!(
                     formatter,
                     "  lane={lane} term={}.{} leader={:?} is_voter={is_voter} \
-                     last_index={last_index} commit_index={commit_index} closed_round={}",
+                     last_index={last_index} commit_index={commit_index} closed_round={} \
+                     id_copy_percent={:?} degradation={:?}",
                     term.0 >> 16,
                     term.get_owner(),
                     leader.map(|node| node.0),
-                    status.closed_round
+                    status.closed_round,
+                    status.id_copy_percent,
+                    status.measurements.node_health.degradation,
                 )?;
             }
         }

@@ -1,7 +1,7 @@
 //! The rare states of installing a checkpoint and copying its IDs.
 
 use hashbrown::HashMap;
-use lanecast_protocol::{IdKey, LaneId, NodeId, NodeMessage};
+use lanecast_protocol::{ConsensusMessage, IdKey, LaneId, NodeId, NodeMessage, Readiness};
 
 use super::Oracle;
 use crate::{Envelope, RareState};
@@ -21,9 +21,12 @@ impl Oracle {
             NodeMessage::IdChunkReply { ref chunk, .. } => {
                 (RareState::DonorRefused, chunk.is_none())
             }
-            NodeMessage::SuccessorRequest { lane } => {
-                (RareState::LeaderLackedIds, self.donors.contains_key(&(lane, source)))
-            }
+            NodeMessage::Consensus {
+                lane,
+                readiness: Readiness::CopyingIds,
+                message: ConsensusMessage::Heartbeat { .. },
+                ..
+            } => (RareState::LeaderLackedIds, self.donors.contains_key(&(lane, source))),
             _ => return,
         };
         self.coverage.record_if(state, is_reached);

@@ -9,6 +9,7 @@ use lanecast_simulator::{Cluster, DATA_PATH, Load};
 use crate::support::*;
 
 const SECOND: Duration = Duration::from_secs(1);
+const HASH_BYTES: usize = 16;
 const SEGMENT_HEADER_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Debug)]
@@ -88,7 +89,11 @@ fn damage_successor(history: HistoryPolicy, kind: FileKind, damage: Damage, is_r
         Damage::FlippedBit => cluster.damage_file(successor, &path, |bytes| {
             let body_offset =
                 if matches!(kind, FileKind::Identity) { 0 } else { SEGMENT_HEADER_BYTES };
-            let offset = body_offset.midpoint(bytes.len());
+            // Padding and the headers of old groups are never read. A hash is in neither.
+            let midpoint = body_offset.midpoint(bytes.len());
+            let mut windows = bytes[..midpoint].windows(HASH_BYTES);
+            let hash_offset = windows.rposition(|window| !window.contains(&0));
+            let offset = hash_offset.map_or(midpoint, |offset| offset + HASH_BYTES / 2);
             bytes[offset] ^= 1;
         }),
     }

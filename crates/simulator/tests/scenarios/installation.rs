@@ -98,6 +98,12 @@ fn successor_without_ids_commits_at_once_and_hands_the_lane_to_a_member_with_the
     block_chunks(&mut cluster);
     cluster.start_node(successor);
     cluster.run_for(2 * SECOND);
+    // A failover passes over a member that is degraded, as this one is after its catch-up.
+    cluster.wait_until(TIMEOUT, "the successor is healthy", |cluster| {
+        let status = cluster.find_member_status(successor, LANE).unwrap();
+        status.measurements.node_health.degradation.is_none()
+    });
+    cluster.run_for(SECOND / 10);
 
     cluster.crash_node(leader);
     measure_delivery(&mut cluster);
@@ -110,9 +116,14 @@ fn successor_without_ids_commits_at_once_and_hands_the_lane_to_a_member_with_the
 #[test]
 fn leader_without_ids_closes_rounds_and_admits_nothing_until_it_has_them() {
     let mut cluster = start_cluster(HistoryPolicy::Discard);
-    let [leader, successor, _] = get_members(&cluster);
-    cluster.add_filter(|envelope| match envelope.message {
-        NodeMessage::SuccessorRequest { .. } => Delivery::Drop,
+    let [leader, successor, follower] = get_members(&cluster);
+    // A leader transfers its lane to no follower that has never reported its health.
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Health(_)
+            if (envelope.source.node, envelope.destination.node) == (follower, successor) =>
+        {
+            Delivery::Drop
+        }
         _ => Delivery::Deliver,
     });
     replace_member(&mut cluster, successor, 0);

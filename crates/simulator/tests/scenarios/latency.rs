@@ -189,8 +189,13 @@ fn leader_that_slows_gradually_delays_only_its_lanes_and_recovers() {
                 bench.run_load(Duration::from_millis(10), &lanes, |_| {});
             }
         });
-        assert_eq!(bench.cluster.get_leader(lane), leader);
+        assert_ne!(bench.cluster.get_leader(lane), leader);
         bench.delay_sends(leader, Duration::ZERO);
+        bench.cluster.wait_until(TIMEOUT, "the lanes return", |cluster| {
+            lanes
+                .iter()
+                .all(|&lane| cluster.find_leader(lane) == Some(cluster.list_members(lane)[0]))
+        });
         bench.run_load(SETTLING_TIME, &lanes, |_| {});
         let recovered = bench.measure_latencies(MEASURED_TIME, &lanes);
         assert_at_most(recovered.ack_p99, healthy.ack_p99.map(|p99| p99 + 1.0));

@@ -30,6 +30,7 @@ mod replicas;
 mod retention;
 mod retries;
 mod slow_leader;
+mod slow_node;
 mod snapshots;
 mod sources;
 mod support;

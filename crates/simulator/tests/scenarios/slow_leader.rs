@@ -8,12 +8,15 @@ use lanecast_simulator::{Cluster, Host, Load, Topology};
 use crate::support::*;
 
 /// Pauses the leader of [`LANE`] for each of `pauses`, while only that lane of 64 has load. No
-/// posting may wait much longer than a pause. Returns whether the leader kept its term throughout.
-fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) -> bool {
+/// delivery may wait much longer than a pause, and no acknowledgement longer than a failover. Returns
+/// the number of that lane's elections.
+fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) -> u64 {
     let topology = Topology { lane_count: 64, replica_count: 1, ..Topology::default() };
     let mut cluster = Cluster::start(separate_roles(topology), 1);
     let leader = cluster.get_leader(LANE);
-    let term = get_term(&cluster, leader);
+    let count_terms =
+        |cluster: &Cluster| cluster.find_member_status(leader, LANE).unwrap().term_count;
+    let term_count = count_terms(&cluster);
     let heartbeats = record_messages(&mut cluster, |envelope| match envelope.message {
         NodeMessage::Consensus {
             lane: LANE, message: ConsensusMessage::Heartbeat { .. }, ..
@@ -31,10 +34,15 @@ fn pause_leader_repeatedly(pauses: impl Iterator<Item = Duration>) -> bool {
         cluster.wait_until(Duration::from_millis(200), "the postings are delivered", |cluster| {
             calls.iter().rev().all(|&call| cluster.is_delivered(call))
         });
+        for call in calls.into_iter().map(|call| cluster.get_call(call)) {
+            let latency = call.status_time.expect("the call is answered") - call.start_time;
+            assert!(latency <= Duration::from_millis(250), "pause={pause:?} latency={latency:?}");
+        }
     }
-    let has_kept_term = get_term(&cluster, leader) == term;
+    cluster.run_for(Duration::from_secs(1));
+    let election_count = count_terms(&cluster) - term_count;
     assert_recovery(&mut cluster);
-    has_kept_term
+    election_count
 }
 
 fn get_longest_tolerated_pause() -> Duration {
@@ -43,19 +51,18 @@ fn get_longest_tolerated_pause() -> Duration {
 
 #[test]
 fn repeated_pauses_just_under_the_timeout_delay_delivery_by_one_pause() {
-    assert!(pause_leader_repeatedly(std::iter::repeat_n(get_longest_tolerated_pause(), 15)));
+    assert_eq!(pause_leader_repeatedly(std::iter::repeat_n(get_longest_tolerated_pause(), 15)), 0);
 }
 
-/// Each pair of pauses raises the adaptive timeout, and the next one stays under it, up to its limit.
 #[test]
-fn growing_pauses_just_under_the_adaptive_timeout_keep_the_bound() {
+fn growing_pauses_cost_the_lane_once_and_then_delay_nothing() {
     let pauses = (0..).map(|step| get_longest_tolerated_pause().mul_f64(1.2_f64.powi(step)));
     let pauses = pauses.take_while(|&pause| pause < Duration::from_millis(800));
-    assert!(pause_leader_repeatedly(pauses.flat_map(|pause| [pause; 2])));
+    assert_eq!(pause_leader_repeatedly(pauses.flat_map(|pause| [pause; 2])), 1);
 }
 
 #[test]
-fn pauses_just_over_the_adaptive_timeout_keep_the_bound() {
+fn pauses_just_over_the_timeout_keep_the_bound() {
     for pauses_ms in [vec![33; 15], vec![33, 50, 75, 110, 160, 230, 330, 470, 660, 750]] {
         pause_leader_repeatedly(pauses_ms.into_iter().map(Duration::from_millis));
     }
@@ -142,16 +149,17 @@ fn leader_that_stays_slow_hands_over_once_and_returns_after_the_repair() {
         let [leader, ..] = get_members(&cluster);
         let healthy_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(2));
         slow_nodes(&mut cluster, &[leader], LASTING_DELAY);
-        let slow_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
-        assert_eq!(cluster.get_leader(LANE), leader);
-        let handover_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(5));
+        let handover_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(1));
         let successor = cluster.get_leader(LANE);
         let term = get_term(&cluster, successor);
         let settled_time = assert_continuous_delivery(&mut cluster, Duration::from_secs(15));
-        println!("times={:?}", [healthy_time, slow_time, handover_time, settled_time]);
+        println!("times={:?}", [healthy_time, handover_time, settled_time]);
         assert_ne!(successor, leader);
         assert_eq!(get_term(&cluster, successor), term);
-        assert!(settled_time < slow_time, "settled_time={settled_time:?}");
+        assert!(
+            settled_time < healthy_time + Duration::from_millis(60),
+            "settled_time={settled_time:?}"
+        );
         assert_recovery(&mut cluster);
         cluster.wait_until(TIMEOUT, "the lane returns", |it| it.find_leader(LANE) == Some(leader));
     }

@@ -1,8 +1,11 @@
 //! What is shown of each role, as JSON and as one line of text.
 
+use std::collections::BTreeMap;
+
 use lanecast_client::ClientError;
 use lanecast_protocol::{
-    ArchiveStatus, ClusterConfig, ForwarderStatus, HttpStatus, Position, RoleStatus, Round,
+    ArchiveStatus, ClusterConfig, Degradation, ElectionCause, ForwarderStatus, HttpStatus,
+    NodeHealth, Position, RoleStatus, Round, count_elections,
 };
 use serde::Serialize;
 
@@ -25,6 +28,10 @@ pub enum RoleReport {
         /// The lanes whose IDs this node still copies from a peer, and their mean progress.
         copying_lane_count: usize,
         id_copy_percent: Option<usize>,
+        #[serde(flatten)]
+        health: NodeHealth,
+        /// The elections that this process has won, by cause.
+        election_counts: BTreeMap<ElectionCause, u64>,
     },
     Gateway {
         head_position: Position,
@@ -61,6 +68,10 @@ impl RoleReport {
             if halt_reason.is_some() || !differing_peers.is_empty())
     }
 
+    pub fn is_degraded(&self) -> bool {
+        matches!(self, RoleReport::Lane { health, .. } if health.degradation.is_some())
+    }
+
     pub fn has_archive_failure(&self) -> bool {
         matches!(self, RoleReport::Replica { archive: Some(archive), .. } if archive.failure.is_some())
     }
@@ -84,6 +95,13 @@ pub fn build_role_report(
                 voter_lane_count,
                 copying_lane_count,
                 id_copy_percent,
+                health: members
+                    .first()
+                    .map(|member| member.measurements.node_health)
+                    .unwrap_or_default(),
+                election_counts: ElectionCause::ALL
+                    .map(|cause| (cause, count_elections(members, cause)))
+                    .into(),
             }
         }
         Ok(RoleStatus::Gateway(status)) => RoleReport::Gateway {
@@ -132,12 +150,20 @@ pub fn describe_role(report: &RoleReport) -> String {
             voter_lane_count,
             copying_lane_count,
             id_copy_percent,
+            health,
+            ..
         } => {
+            let health_text = health.degradation.map_or(String::new(), |degradation| {
+                let Degradation { cause, duration_ms, remaining_hold_off_ms } = degradation;
+                let (duration_s, hold_off_s) =
+                    (duration_ms / 1000, remaining_hold_off_ms.div_ceil(1000));
+                format!("; DEGRADED for {duration_s} s, cause={cause}, hold-off {hold_off_s} s")
+            });
             let copy_text = id_copy_percent.map_or(String::new(), |percent| {
                 format!(", copies the IDs of {copying_lane_count} ({percent}%)")
             });
             format!(
-                "leads {led_lane_count} of its {lane_count} lanes, votes in {voter_lane_count}{copy_text}"
+                "leads {led_lane_count} of its {lane_count} lanes, votes in {voter_lane_count}{copy_text}{health_text}"
             )
         }
         RoleReport::Gateway { head_position, session_count, leaderless_lane_count, .. } => format!(

@@ -113,6 +113,25 @@ fn large_cluster_lists_only_the_exceptions() {
 }
 
 #[test]
+fn degraded_node_is_listed_with_its_cause_and_duration() {
+    let (config, mut answers) = build_cluster();
+    let measurements = &mut find_member(&mut answers, 4).measurements;
+    let (cause, duration_ms) = (DegradationCause::Disk, 12_300);
+    measurements.node_health.degradation =
+        Some(Degradation { cause, duration_ms, remaining_hold_off_ms: 8500 });
+    measurements.election_counts[ElectionCause::Failover as usize] = 2;
+    let text = format_text(&config, &answers, TableFlags::default());
+    let line = text.lines().find(|line| line.starts_with("node-4 ")).expect(&text);
+    assert!(line.ends_with("DEGRADED for 12 s, cause=disk, hold-off 9 s"), "{line}");
+    let json = serde_json::to_value(build_report(&config, &answers, false)).unwrap();
+    let role = &json["nodes"][4]["roles"]["lane"];
+    assert_eq!(
+        (&role["degradation"]["cause"], &role["election_counts"]["failover"]),
+        (&"disk".into(), &2.into())
+    );
+}
+
+#[test]
 fn output_stays_short_when_every_lane_node_has_failed() {
     let (config, mut answers) = build_cluster();
     for node in 0..3 * LANE_COUNT {

@@ -56,6 +56,7 @@ fn rank_problem(node: &NodeReport, revision: u64) -> Option<usize> {
         !node.is_reachable,
         compute_free_percent(node).is_some_and(|percent| percent < FREE_PERCENT_MIN),
         !node.is_ready,
+        node.roles.values().any(|role| role.report.is_degraded()),
         node.roles.values().any(|role| role.report.has_archive_failure()),
         node.is_draining || node.revision.is_some_and(|it| it != revision),
     ];

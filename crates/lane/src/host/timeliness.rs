@@ -1,0 +1,93 @@
+//! Measures how late this node is, and exchanges that with the other lane nodes.
+
+use std::time::Duration;
+
+use lanecast_protocol::{DegradationCause, NodeId, Outbox, Timestamp};
+
+use super::LaneHost;
+use crate::estimators::{QueueTimer, compute_majority_value};
+use crate::shared::Shared;
+
+/// Times the queues of this node's worker threads.
+#[derive(Default)]
+pub(super) struct WorkerTimers {
+    writes: QueueTimer,
+    look_ups: QueueTimer,
+    /// The look-ups of forwarded transactions.
+    pub issued_look_up_count: u64,
+    pub completed_look_up_count: u64,
+}
+
+impl LaneHost {
+    /// Updates the suspicions of peers if that is due, and starts the failovers that they call for.
+    pub(super) fn poll_peers(&mut self, now: Timestamp, is_tick: bool, outbox: &mut Outbox) {
+        let Shared { peers, ticks, health, .. } = &mut self.shared;
+        peers.advance_clock(now, ticks.get_interval());
+        if is_tick {
+            peers.update_limits();
+        }
+        if peers.update_suspicions(health.get_lateness()) {
+            self.lanes.iter_mut().for_each(|lane| lane.poll_leader(&self.shared));
+            if !is_tick {
+                self.send_health_reports(now, false, outbox);
+            }
+        }
+    }
+
+    /// Records the lateness of the tick at `now`. Returns whether the node's health has changed.
+    pub(super) fn update_health(&mut self, now: Timestamp) -> bool {
+        let (shared, timers) = (&self.shared, &mut self.worker_timers);
+        let submitted_count = shared.record_count - shared.wal_write.records.len() as u64;
+        timers.writes.record_progress(now, submitted_count, shared.stamp.record_count);
+        timers.look_ups.record_progress(
+            now,
+            timers.issued_look_up_count,
+            timers.completed_look_up_count,
+        );
+        let lanes = self.lanes.iter();
+        // One lane's lateness may be due to its other members, but that of most lanes is not.
+        let sending = lanes.clone().filter_map(|lane| lane.measure_sending_lateness(shared));
+        let receiving = lanes.filter_map(|lane| lane.measure_receiving_lateness(shared));
+        let network =
+            shared.clock_sync.get_link_excess(now).max(shared.peers.get_common_lateness());
+        let samples: [(Duration, _); 6] = [
+            (now.duration_since(shared.ticks.get_next_tick()), DegradationCause::Cpu),
+            (timers.writes.get_wait(), DegradationCause::Disk),
+            (timers.look_ups.get_wait(), DegradationCause::IdIndex),
+            (compute_majority_value(receiving), DegradationCause::Receiving),
+            (compute_majority_value(sending), DegradationCause::Sending),
+            (network, DegradationCause::Network),
+        ];
+        // A wait counts for the first cause that explains most of it: a pause also delays each sync.
+        let lateness = samples.iter().map(|sample| sample.0).max().unwrap_or_default();
+        let (_, cause) = samples
+            .into_iter()
+            .find(|sample| 2 * sample.0 >= lateness)
+            .expect("one is the highest");
+        if lateness > shared.peers.get_lateness_threshold() {
+            tracing::debug!(?samples, "tick late");
+        }
+        let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
+        let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
+        self.shared.health.record_tick(now, (lateness, cause), was_deposed, &self.shared.peers)
+    }
+
+    /// A node that may not vote yet reports nothing, so that its peers treat it as absent.
+    pub(super) fn send_health_reports(
+        &mut self,
+        now: Timestamp,
+        is_tick: bool,
+        outbox: &mut Outbox,
+    ) {
+        if self.disk_check.is_some() {
+            return;
+        }
+        let members = self.lanes.iter().map(|lane| lane.get_member());
+        let members = members.filter(|member| !member.is_retired());
+        let shares_lane = |node: NodeId| {
+            members.clone().any(|member| member.iter_peers().any(|peer| peer == node))
+        };
+        let Shared { peers, health, ticks, .. } = &mut self.shared;
+        peers.send_reports(now, health, (ticks.get_interval(), is_tick), shares_lane, outbox);
+    }
+}

@@ -1,0 +1,205 @@
+//! How a leader ends its term: whom it chooses, and how it covers the change with closed rounds.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    ConsensusMessage, ElectionCause, LogIndex, MemberId, NodeId, Readiness, Term, Timestamp,
+};
+
+use super::Lane;
+use super::leadership::Leadership;
+use crate::shared::Shared;
+
+/// A leader returns no lane earlier than this after its election.
+const TERM_DURATION_MIN: Duration = Duration::from_secs(2);
+/// A node gets its lanes back in this many steps, so that a relapse finds few of them there.
+const RETURN_STEP_COUNT: u32 = 8;
+const RETURN_STEP_MS: u32 = 250;
+
+#[derive(Clone, Copy)]
+pub(super) enum TermChange {
+    /// The leader votes for a successor.
+    Transfer(NodeId, ElectionCause),
+    /// The leader campaigns, to win back `follower`, which has entered the leaderless `term`.
+    Reelection { follower: MemberId, term: Term },
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) enum Succession {
+    #[default]
+    None,
+    /// The change starts at this time, unless a transfer starts earlier.
+    Planned(TermChange, Timestamp),
+    /// The change takes effect once the leader's log is synced through this index.
+    Started(TermChange, LogIndex),
+}
+
+/// Returns why a leader in this state would transfer its lane.
+pub(super) fn classify_transfer(readiness: Readiness, is_degraded: bool) -> ElectionCause {
+    match readiness {
+        Readiness::CopyingIds => ElectionCause::MissingIds,
+        Readiness::Unlisted | Readiness::Draining => ElectionCause::Drain,
+        Readiness::Ready if is_degraded => ElectionCause::Degraded,
+        Readiness::Ready => ElectionCause::Return,
+    }
+}
+
+impl Lane {
+    /// Returns the member that is to lead in place of this leader, if there is one, and why.
+    fn select_successor(
+        &self,
+        now: Timestamp,
+        leadership: &Leadership,
+        shared: &Shared,
+    ) -> Option<TermChange> {
+        let (member, replication, peers) = (&self.member, &leadership.replication, &shared.peers);
+        let (log, members) = (member.get_log(), member.get_members());
+        // A leader that a move replaces stays until the addition of the new voter is committed.
+        let is_replaced =
+            member.has_surplus_voter() && log.get_change_index() <= log.get_commit_index();
+        let readiness = match self.get_readiness() {
+            Readiness::Unlisted if !is_replaced && !member.is_draining(member.get_id().node) => {
+                Readiness::Ready
+            }
+            readiness => readiness,
+        };
+        let cause = classify_transfer(readiness, shared.health.is_shedding_lanes(peers));
+        let is_ready = |node| {
+            members.contains(&node)
+                && !member.is_draining(node)
+                && replication.get_readiness(node) == Readiness::Ready
+        };
+        let home_region = shared.get_region_index(members[0]);
+        let rank_by_location =
+            |node| (node != members[0], shared.get_region_index(node) != home_region);
+        let is_eligible = |node| match cause {
+            ElectionCause::MissingIds => replication.get_readiness(node) > Readiness::CopyingIds,
+            ElectionCause::Drain => is_ready(node),
+            ElectionCause::Degraded => {
+                is_ready(node)
+                    && !peers.is_degraded(node)
+                    && peers.get_lateness(node)
+                        <= peers.get_timeout().max(shared.health.get_lateness() / 4)
+            }
+            _ => {
+                let return_ms =
+                    member.get_lane().to_index() as u32 % RETURN_STEP_COUNT * RETURN_STEP_MS;
+                rank_by_location(node) < rank_by_location(member.get_id().node)
+                    && is_ready(node)
+                    && now >= leadership.elected_at + TERM_DURATION_MIN
+                    && peers
+                        .find_report(node)
+                        .is_some_and(|report| report.healthy_ms >= Some(return_ms))
+                    && replication.get_excess(node, shared) <= peers.get_timeout()
+            }
+        };
+        let candidates = member.iter_peers().filter(|&node| {
+            is_eligible(node)
+                && replication.can_lead(member, node)
+                && peers.find_suspicion(node).is_none()
+        });
+        // A degraded leader names the successor of a failover, which may already be under way.
+        let successor = candidates.min_by_key(|&node| {
+            let distance = (node != members[0], shared.get_round_trip_to(node));
+            (
+                !is_ready(node),
+                peers.is_degraded(node),
+                (cause != ElectionCause::Degraded).then_some(distance),
+            )
+        })?;
+        Some(TermChange::Transfer(successor, cause))
+    }
+
+    /// Plans a re-election, because `follower` has entered the leaderless `term`. A failover that
+    /// has a majority deposes this leader within a round trip. An earlier campaign would abort that
+    /// failover, and its winner would campaign in turn.
+    pub(super) fn plan_reelection(
+        &mut self,
+        now: Timestamp,
+        follower: MemberId,
+        term: Term,
+        shared: &Shared,
+    ) {
+        let Some(Leadership { succession, .. }) = &mut self.leadership else { return };
+        self.was_deposed |= shared.health.get_lateness() > shared.peers.get_lateness_threshold();
+        let start_time = match *succession {
+            Succession::None => now + shared.get_longest_round_trip(&self.member),
+            Succession::Planned(_, start_time) => start_time,
+            Succession::Started(..) => return,
+        };
+        *succession = Succession::Planned(TermChange::Reelection { follower, term }, start_time);
+    }
+
+    /// Starts the change that is due, and returns the time that it takes. The caller must close the
+    /// rounds of that time with its next entry.
+    pub(super) fn start_term_change(
+        &mut self,
+        now: Timestamp,
+        shared: &Shared,
+    ) -> Option<Duration> {
+        let leadership = self.leadership.as_ref()?;
+        let change = match leadership.succession {
+            Succession::Started(..) => return None,
+            Succession::Planned(change, start_time) if now >= start_time => change,
+            Succession::None | Succession::Planned(..) => {
+                self.select_successor(now, leadership, shared)?
+            }
+        };
+        let network_time = match change {
+            TermChange::Transfer(successor, _) => shared.get_round_trip_to(successor) / 2,
+            // The election, and the rejected append that finds the end of the follower's log.
+            TermChange::Reelection { follower, .. } => 2 * shared.get_round_trip_to(follower.node),
+        };
+        // The vote needs a sync. If that is slow, the followers carry out a failover instead.
+        let failover_time =
+            shared.peers.get_timeout() + shared.get_longest_round_trip(&self.member);
+        let disk_time = (2 * self.get_own_excess(shared)).min(failover_time);
+        let index = self.member.get_log().get_last().id.index.next();
+        self.leadership.as_mut()?.succession = Succession::Started(change, index);
+        // Two ticks until the leader has synced its last entry; a round for the syncs of the term.
+        Some(
+            network_time
+                + disk_time
+                + 2 * shared.ticks.get_interval()
+                + shared.config.get_round_duration(),
+        )
+    }
+
+    /// Resigns, or completes the started change once this leader's mark for its last entry is out, so
+    /// that the entry commits without the next leader.
+    pub(super) fn poll_succession(&mut self, shared: &Shared) {
+        let is_disk_slow = self.get_own_excess(shared) > shared.peers.get_timeout() / 2;
+        let Some(Leadership { succession, replication, .. }) = &self.leadership else { return };
+        let (member, output) = (&mut self.member, &mut self.output);
+        let (lane, term) = (member.get_lane(), member.get_term());
+        match (replication.find_resignation_reason(shared.peers.get_time(), member), *succession) {
+            (Some(reason), _) => {
+                tracing::warn!(%lane, %term, reason, "leader resigned");
+                member.resign_leadership();
+            }
+            (None, Succession::Started(change, index))
+                if is_disk_slow || member.get_log().get_synced_index() >= index =>
+            {
+                match change {
+                    TermChange::Transfer(successor, cause) => {
+                        tracing::info!(%lane, %term, %successor, %cause, "leadership transferred");
+                        member.transfer_leadership(successor, output);
+                    }
+                    TermChange::Reelection { follower, term } => {
+                        self.liveness.election_cause = ElectionCause::Reelection;
+                        let message = ConsensusMessage::NewerTerm { term, has_leader: false };
+                        member.handle_message(follower, message, output);
+                    }
+                }
+            }
+            (None, _) => return,
+        }
+        self.leadership.as_mut().expect("this member led").has_stepped_down = true;
+    }
+
+    fn get_own_excess(&self, shared: &Shared) -> Duration {
+        let (leadership, node) = (self.leadership.as_ref(), self.member.get_id().node);
+        leadership
+            .map_or(Duration::ZERO, |leadership| leadership.replication.get_excess(node, shared))
+    }
+}

@@ -1,0 +1,251 @@
+//! A leader's record of each member's progress, and the decisions on members that follow from it.
+//!
+//! Times are on the clock of the peer monitor, so a pause of the leader counts against no member.
+
+use std::time::Duration;
+
+use lanecast_merge::is_majority;
+use lanecast_protocol::{LogIndex, MemberId, NodeId, Readiness, Timestamp};
+
+use crate::consensus::{FollowerProgress, Member, MemberOutput};
+use crate::estimators::QueueTimer;
+use crate::peer_monitor::Suspicion;
+use crate::shared::Shared;
+
+/// A follower that syncs nothing for this long is probed.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader resigns when its own disk, or a majority, has synced nothing for this long. Twice
+/// a member's last wait is added, up to the maximum, so that overload is not taken for a failure.
+const RESIGNATION_TIMEOUT: Duration = Duration::from_millis(800);
+const RESIGNATION_TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// A leader resigns when its own disk is this far behind the commits, which bounds its memory.
+const DISK_LAG_MAX: Duration = Duration::from_secs(1);
+/// A member has caught up while it is no further behind than this.
+pub const CAUGHT_UP_LAG: Duration = Duration::from_millis(300);
+
+struct MemberRecord {
+    node: NodeId,
+    /// The incarnation that replies, and the leader's last index when it began to.
+    replier: Option<(MemberId, LogIndex)>,
+    synced_index: LogIndex,
+    /// What the follower stated with its highest synced index.
+    readiness: Readiness,
+    /// Times the leader's entries until the member has synced them and replied.
+    timer: QueueTimer,
+    advanced_at: Timestamp,
+    probed_at: Timestamp,
+}
+
+/// The state of one leadership. Every `member` argument is its leader.
+pub struct ReplicationMonitor {
+    records: Vec<MemberRecord>,
+    round_duration: Duration,
+}
+
+/// Returns about how long the entries after `start_index` and through `end_index` took to append.
+pub fn estimate_lag(
+    start_index: LogIndex,
+    end_index: LogIndex,
+    round_duration: Duration,
+) -> Duration {
+    round_duration * u32::try_from(end_index.0.saturating_sub(start_index.0)).unwrap_or(u32::MAX)
+}
+
+impl ReplicationMonitor {
+    pub fn new(round_duration: Duration) -> ReplicationMonitor {
+        ReplicationMonitor { records: Vec::new(), round_duration }
+    }
+
+    /// Keeps one record per member, notes their progress, and probes the followers that make none.
+    pub fn update_records(
+        &mut self,
+        time: Timestamp,
+        member: &mut Member,
+        output: &mut MemberOutput,
+    ) {
+        let (own_node, last_index) = (member.get_id().node, member.get_log().get_last().id.index);
+        self.records.retain(|record| {
+            record.node == own_node || member.find_follower(record.node).is_some()
+        });
+        for node in member.get_followers().iter().map(|follower| follower.node).chain([own_node]) {
+            if self.find_record(node).is_none() {
+                self.records.push(MemberRecord {
+                    node,
+                    replier: None,
+                    synced_index: LogIndex(0),
+                    readiness: Readiness::CopyingIds,
+                    timer: QueueTimer::default(),
+                    advanced_at: time,
+                    probed_at: time,
+                });
+            }
+        }
+        for record in &mut self.records {
+            let follower = member.find_follower(record.node);
+            let own_index = member.get_log().get_synced_index();
+            let synced_index = follower.map_or(own_index, |follower| follower.synced_index);
+            let member_id = follower.and_then(FollowerProgress::get_member_id);
+            if member_id != record.replier.map(|(id, _)| id) {
+                record.replier = member_id.map(|id| (id, last_index));
+            }
+            if synced_index > record.synced_index || synced_index == last_index {
+                record.advanced_at = time;
+            }
+            record.synced_index = synced_index;
+            record.timer.record_progress(time, last_index.0, synced_index.0);
+            if time.duration_since(record.advanced_at.max(record.probed_at)) >= PROBE_INTERVAL {
+                record.probed_at = time;
+                member.probe_follower(record.node, output);
+            }
+        }
+    }
+
+    /// Records what `follower` stated with its reply for `index`, before `member` handles it.
+    pub fn record_readiness(
+        &mut self,
+        follower: MemberId,
+        index: LogIndex,
+        readiness: Readiness,
+        member: &Member,
+    ) {
+        if let Some(record) = self.records.iter_mut().find(|record| record.node == follower.node)
+            && index >= member.get_synced_index_of(follower)
+        {
+            record.readiness = readiness;
+        }
+    }
+
+    fn find_record(&self, node: NodeId) -> Option<&MemberRecord> {
+        self.records.iter().find(|record| record.node == node)
+    }
+
+    pub fn get_readiness(&self, node: NodeId) -> Readiness {
+        self.find_record(node).map_or(Readiness::CopyingIds, |record| record.readiness)
+    }
+
+    /// Returns how much longer than a healthy member `node` takes to sync an entry. A healthy one
+    /// takes its round trip, and holds its reply until its next tick.
+    pub fn get_excess(&self, node: NodeId, shared: &Shared) -> Duration {
+        let wait = self.find_record(node).map_or(Duration::ZERO, |record| record.timer.get_wait());
+        wait.saturating_sub(shared.get_round_trip_to(node) + shared.ticks.get_interval())
+    }
+
+    /// Returns the excess that all healthy followers have. It is due to the leader.
+    pub fn measure_sending_lateness(&self, member: &Member, shared: &Shared) -> Duration {
+        let peers = &shared.peers;
+        let followers =
+            member.get_log().get_voters().iter().map(|voter| voter.node).filter(|&node| {
+                node != member.get_id().node
+                    && !peers.is_degraded(node)
+                    && peers.find_suspicion(node) != Some(Suspicion::Silent)
+            });
+        followers.map(|node| self.get_excess(node, shared)).min().unwrap_or_default()
+    }
+
+    /// Returns how far ahead of the clock the lane must close its rounds to commit without its late
+    /// or silent voters, and delay no other lane. Returns `None` if those are a majority.
+    pub fn compute_lookahead(&self, member: &Member, shared: &Shared) -> Option<Duration> {
+        let Shared { peers, health, .. } = shared;
+        let is_late = |node| {
+            let threshold = peers.get_lateness_threshold();
+            if node == member.get_id().node {
+                return health.is_degraded() && health.get_lateness() > threshold;
+            }
+            peers.find_suspicion(node).is_some()
+                || peers.is_degraded(node) && peers.get_lateness(node) > threshold
+                || self.get_excess(node, shared) > threshold
+        };
+        let voters = member.get_log().get_voters();
+        let punctual_voters = voters.iter().filter(|voter| !is_late(voter.node));
+        let regions =
+            Vec::from_iter(punctual_voters.map(|voter| shared.get_region_index(voter.node)));
+        shared.clock_sync.get_delays().compute_lag(&regions, voters.len())
+    }
+
+    pub fn find_resignation_reason(
+        &self,
+        time: Timestamp,
+        member: &Member,
+    ) -> Option<&'static str> {
+        let log = member.get_log();
+        let is_syncing = |voter: MemberId| {
+            self.find_record(voter.node).is_some_and(|record| {
+                let timeout = RESIGNATION_TIMEOUT + 2 * record.timer.get_completed_wait();
+                record.replier.is_none_or(|(id, _)| id == voter)
+                    && time.duration_since(record.advanced_at)
+                        < timeout.min(RESIGNATION_TIMEOUT_MAX)
+            })
+        };
+        let disk_lag =
+            estimate_lag(log.get_synced_index(), log.get_commit_index(), self.round_duration);
+        if !is_syncing(member.get_id()) || disk_lag > DISK_LAG_MAX {
+            Some("disk_stalled")
+        } else {
+            (!is_majority(log.get_voters(), is_syncing)).then_some("no_majority")
+        }
+    }
+
+    /// Returns whether `node` is a voter whose log holds the change that made it one, and nearly all
+    /// that is committed.
+    pub fn can_lead(&self, member: &Member, node: NodeId) -> bool {
+        let log = member.get_log();
+        let (change_index, voters) = log.get_membership_at(log.get_last().id.index);
+        member.find_follower(node).is_some_and(|follower| {
+            follower.get_member_id().is_some_and(|id| voters.contains(&id))
+                && follower.synced_index >= change_index
+                && self.has_caught_up(follower.synced_index, log.get_commit_index())
+        })
+    }
+
+    /// Returns a member that is a learner and has caught up. One that is to replace the voter of
+    /// another node also needs all IDs, and a cluster file that lists it.
+    pub fn find_promotable(&self, member: &Member) -> Option<NodeId> {
+        let (voters, members) = (member.get_log().get_voters(), member.get_members());
+        let is_promotable = |follower: &&FollowerProgress| {
+            let node = follower.node;
+            follower.get_member_id().is_some_and(|id| !voters.contains(&id))
+                && members.contains(&node)
+                && self.is_incarnation_current(follower)
+                && self.has_caught_up(follower.synced_index, member.get_log().get_last().id.index)
+                && (voters.len() < members.len()
+                    || voters.iter().any(|voter| voter.node == node)
+                    || (self.get_readiness(node) >= Readiness::Draining
+                        && !member.has_surplus_voter()))
+        };
+        member.get_followers().iter().find(is_promotable).map(|learner| learner.node)
+    }
+
+    /// Returns the voter that a move replaces, once a majority of the others has caught up, and each
+    /// of those has all IDs.
+    pub fn find_removable(&self, member: &Member) -> Option<NodeId> {
+        let voters = Some(member.get_log().get_voters()).filter(|_| member.has_surplus_voter())?;
+        let followers = voters.iter().copied().filter(|&voter| voter != member.get_id());
+        let unlisted = followers.filter(|voter| !member.get_members().contains(&voter.node));
+        let removable = unlisted.min_by_key(|&voter| member.get_synced_index_of(voter))?;
+        let others: Vec<_> = voters.iter().copied().filter(|&voter| voter != removable).collect();
+        let last_index = member.get_log().get_last().id.index;
+        let has_caught_up =
+            |voter| self.has_caught_up(member.get_synced_index_of(voter), last_index);
+        let is_copying = |&voter: &MemberId| {
+            voter != member.get_id()
+                && has_caught_up(voter)
+                && self.get_readiness(voter.node) == Readiness::CopyingIds
+        };
+        (is_majority(&others, has_caught_up) && !others.iter().any(is_copying))
+            .then_some(removable.node)
+    }
+
+    fn has_caught_up(&self, synced_index: LogIndex, end_index: LogIndex) -> bool {
+        synced_index > LogIndex(0)
+            && estimate_lag(synced_index, end_index, self.round_duration) <= CAUGHT_UP_LAG
+    }
+
+    /// Returns whether `follower` has synced an entry that is newer than its incarnation's first
+    /// reply. Delayed replies of an earlier incarnation cannot, so they remove no live voter.
+    fn is_incarnation_current(&self, follower: &FollowerProgress) -> bool {
+        let replier = self.find_record(follower.node).and_then(|record| record.replier);
+        replier.is_some_and(|(id, index)| {
+            follower.get_member_id() == Some(id) && follower.synced_index > index
+        })
+    }
+}

@@ -1,0 +1,124 @@
+//! What a lane node states about its own timeliness, and why leaders change. None of it affects safety.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MemberStatus, NodeId, Timestamp};
+
+/// Lane to lane. It follows the sender's appends on their connection, so it is as late as they are.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HealthReport {
+    /// On the sender's monotonic clock.
+    pub sent_at: Timestamp,
+    /// The next report to this receiver follows within this time.
+    pub interval_us: u32,
+    /// The sender's highest lateness in about the last second.
+    pub lateness_us: u32,
+    pub is_degraded: bool,
+    /// The time since the sender's hold-off ended, if it has. A new process starts with one.
+    pub healthy_ms: Option<u32>,
+    /// The lane nodes that the sender finds silent or late.
+    pub suspects: Vec<NodeId>,
+}
+
+/// The part of a lane node's work that is late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DegradationCause {
+    /// Its messages, in either direction.
+    #[default]
+    Network,
+    /// Its entries reach the followers late.
+    Sending,
+    /// Its logs are behind the complete rounds.
+    Receiving,
+    /// Its ID look-ups.
+    IdIndex,
+    /// The syncs of its write-ahead log.
+    Disk,
+    /// Its ticks: it is paused or lacks CPU time.
+    Cpu,
+}
+
+impl DegradationCause {
+    pub const ALL: [DegradationCause; 6] = [
+        DegradationCause::Network,
+        DegradationCause::Sending,
+        DegradationCause::Receiving,
+        DegradationCause::IdIndex,
+        DegradationCause::Disk,
+        DegradationCause::Cpu,
+    ];
+}
+
+impl fmt::Display for DegradationCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Degradation {
+    pub cause: DegradationCause,
+    /// The time since the node became degraded.
+    pub duration_ms: u64,
+    /// The time after which it is healthy again, unless it is late before then.
+    pub remaining_hold_off_ms: u64,
+}
+
+/// The health of a lane node, for monitoring.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeHealth {
+    pub degradation: Option<Degradation>,
+    /// How often this process has become degraded.
+    pub degradation_count: u64,
+    pub lateness_us: u64,
+    /// The silence after which this node suspects a peer.
+    pub failure_timeout_us: u64,
+}
+
+/// Why a member became the leader of its lane.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ElectionCause {
+    /// The lane had no leader, as after a start or a failover that did not complete.
+    #[default]
+    NoLeader,
+    /// The followers found the leader silent or late.
+    Failover,
+    /// The leader renewed its term, because a follower had left it.
+    Reelection,
+    /// The leader was degraded.
+    Degraded,
+    /// The leader was draining, or a move had replaced it.
+    Drain,
+    /// The leader lacked IDs.
+    MissingIds,
+    /// The lane returned to its preferred leader or its home region.
+    Return,
+}
+
+impl ElectionCause {
+    /// In the order of their discriminants.
+    pub const ALL: [ElectionCause; 7] = [
+        ElectionCause::NoLeader,
+        ElectionCause::Failover,
+        ElectionCause::Reelection,
+        ElectionCause::Degraded,
+        ElectionCause::Drain,
+        ElectionCause::MissingIds,
+        ElectionCause::Return,
+    ];
+}
+
+/// Returns the elections that `members` have won for `cause`.
+pub fn count_elections(members: &[MemberStatus], cause: ElectionCause) -> u64 {
+    members.iter().map(|member| member.measurements.election_counts[cause as usize]).sum()
+}
+
+impl fmt::Display for ElectionCause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}

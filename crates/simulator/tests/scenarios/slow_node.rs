@@ -1,0 +1,205 @@
+//! A lane node that lacks capacity, a follower with a wrong suspicion, and a fleet that is slow everywhere.
+
+use std::time::Duration;
+
+use lanecast_protocol::{Degradation, DegradationCause, LaneId, NodeId, Role};
+use lanecast_simulator::{Cluster, LinkState, Load, MeasuredRun, NodeLimits, Stutter, Topology};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn build_fleet_topology() -> Topology {
+    Topology { lane_count: 9, lane_node_count: 9, ..Topology::default() }
+}
+
+fn build_stutter(stop_ms: [u64; 2], run_ms: [u64; 2]) -> NodeLimits {
+    NodeLimits { stutter: Some(Stutter { stop_ms, run_ms }), ..NodeLimits::default() }
+}
+
+fn find_degradation(cluster: &Cluster, node: NodeId) -> Option<Degradation> {
+    let mut statuses = cluster.list_lanes().into_iter();
+    let status = statuses.find_map(|lane| cluster.find_member_status(node, lane));
+    status.expect("the node hosts a lane").measurements.node_health.degradation
+}
+
+fn list_degraded_nodes(cluster: &Cluster) -> Vec<NodeId> {
+    let mut nodes = cluster.list_nodes_with_role(Role::Lane);
+    nodes.retain(|&node| find_degradation(cluster, node).is_some());
+    nodes
+}
+
+/// Applies `limits` to the leader of `lane`. It alone must become degraded, for one of `causes`, and
+/// the acknowledgements must meet the bounds of the `slow-node-` workloads.
+fn assert_isolation(lane: LaneId, limits: NodeLimits, causes: &[DegradationCause]) {
+    let mut run = MeasuredRun::start(build_fleet_topology(), 2000, 1);
+    let node = run.cluster.get_leader(lane);
+    run.cluster.set_node_limits(node, limits);
+    let window = run.run_for(3 * SECOND);
+    let degradation = find_degradation(&run.cluster, node).expect("the node is degraded");
+    assert!(causes.contains(&degradation.cause), "{degradation:?}");
+    assert_eq!(list_degraded_nodes(&run.cluster), [node]);
+    assert_ne!(run.cluster.get_leader(lane), node);
+    let event_end = run.run_for(2 * SECOND).end;
+    run.run_for(SECOND);
+    let event_p99 = run.measure_latency(window.start..event_end, 0.99);
+    let settled_p99 = run.measure_latency(window.start + 2 * SECOND..window.end, 0.99);
+    println!("event_p99={event_p99:?} settled_p99={settled_p99:?}");
+    assert!(event_p99 <= Duration::from_millis(350) && settled_p99 <= Duration::from_millis(125));
+    assert_recovery(&mut run.cluster);
+    run.cluster.wait_until(2 * TIMEOUT, "the lane returns", |cluster| {
+        cluster.find_leader(lane) == Some(node)
+    });
+}
+
+#[test]
+fn stuttering_node_gives_up_its_lanes() {
+    assert_isolation(LaneId(0), build_stutter([20, 120], [40, 40]), &[DegradationCause::Cpu]);
+}
+
+/// A node receives about 1 MB/s.
+#[test]
+fn node_with_too_little_cpu_gives_up_its_lanes() {
+    let limits = NodeLimits { cpu_bytes_per_s: Some(400_000), ..NodeLimits::default() };
+    assert_isolation(LaneId(1), limits, &[DegradationCause::Receiving, DegradationCause::Network]);
+}
+
+/// A node writes about 0.7 MB/s.
+#[test]
+fn node_with_a_slow_disk_gives_up_its_lanes() {
+    let limits = NodeLimits { disk_bytes_per_s: Some(230_000), ..NodeLimits::default() };
+    assert_isolation(LaneId(1), limits, &[DegradationCause::Disk]);
+}
+
+/// A node sends about 1.4 MB/s.
+#[test]
+fn node_with_a_slow_link_gives_up_its_lanes() {
+    let limits = NodeLimits { egress_bytes_per_s: Some(300_000), ..NodeLimits::default() };
+    assert_isolation(LaneId(2), limits, &[DegradationCause::Sending, DegradationCause::Network]);
+}
+
+/// Runs for `duration`, and returns how often `node` loses the leadership of [`LANE`]. `step` runs
+/// every 100 ms.
+fn count_interruptions(
+    cluster: &mut Cluster,
+    node: NodeId,
+    duration: Duration,
+    mut step: impl FnMut(&mut Cluster, bool),
+) -> usize {
+    let (end_time, mut was_leader, mut count) = (cluster.get_time() + duration, true, 0);
+    while cluster.get_time() < end_time {
+        step(cluster, was_leader);
+        cluster.run_for(SECOND / 10);
+        let is_leader = cluster.find_leader(LANE).map_or(was_leader, |leader| leader == node);
+        count += usize::from(std::mem::replace(&mut was_leader, is_leader) && !is_leader);
+    }
+    count
+}
+
+/// The worst case is a node that is slow only while it leads, so that each hold-off runs out.
+#[test]
+fn node_that_stays_slow_for_ten_minutes_costs_few_interruptions_and_returns() {
+    for is_slow_as_follower in [true, false] {
+        let topology = Topology { replica_count: 1, ..build_single_lane_topology() };
+        let mut cluster = Cluster::start(topology, 1);
+        let (node, mut was_slow) = (cluster.get_leader(LANE), false);
+        let count = count_interruptions(&mut cluster, node, 10 * MINUTE, |cluster, is_leader| {
+            let is_slow = is_leader || is_slow_as_follower;
+            if std::mem::replace(&mut was_slow, is_slow) != is_slow {
+                let limits = is_slow.then(|| build_stutter([20, 120], [40, 40]));
+                cluster.set_node_limits(node, limits.unwrap_or_default());
+            }
+        });
+        cluster.heal_all();
+        let return_time = cluster.wait_until(6 * MINUTE, "the lane returns", |cluster| {
+            cluster.find_leader(LANE) == Some(node)
+        });
+        println!("interruption_count={count} return_time={return_time:?}");
+        assert!((1..=8).contains(&count), "interruption_count={count}");
+    }
+}
+
+#[test]
+fn suspicion_of_one_follower_changes_no_term() {
+    for (member_index, state) in
+        [1, 2].into_iter().flat_map(|index| [(index, LinkState::Stalled), (index, LinkState::Down)])
+    {
+        let mut cluster = Cluster::start(build_fleet_topology(), 1);
+        let members = get_members(&cluster);
+        cluster.start_load(Load::default());
+        let election_count = cluster.count_elections();
+        for duration_ms in [40, 100, 700] {
+            cluster.set_link(members[0], members[member_index], state);
+            cluster.run_for(Duration::from_millis(duration_ms));
+            cluster.set_link(members[0], members[member_index], LinkState::Up);
+            assert_continuous_delivery(&mut cluster, SECOND);
+        }
+        let status = cluster.find_member_status(members[member_index], LANE).unwrap();
+        assert!(status.false_suspicion_count > 0, "the follower has suspected nobody");
+        assert_eq!(cluster.count_elections(), election_count);
+    }
+}
+
+#[test]
+fn follower_that_hears_nobody_changes_no_term() {
+    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    let [leader, _, follower] = get_members(&cluster);
+    let term = get_term(&cluster, leader);
+    cluster.isolate_host(follower);
+    cluster.run_for(SECOND);
+    assert_recovery(&mut cluster);
+    assert_eq!(get_term(&cluster, leader), term);
+}
+
+/// Admission keeps most nodes on time. One that still falls behind the others gives up its lane.
+#[test]
+fn fleet_that_is_slow_everywhere_keeps_most_leaders() {
+    let none = NodeLimits::default();
+    for limits in [
+        NodeLimits { cpu_bytes_per_s: Some(500_000), ..none },
+        NodeLimits { disk_bytes_per_s: Some(400_000), ..none },
+        NodeLimits { egress_bytes_per_s: Some(800_000), ..none },
+    ] {
+        let mut run = MeasuredRun::start(separate_roles(build_fleet_topology()), 2000, 1);
+        let election_count = run.cluster.count_elections();
+        for node in run.cluster.list_nodes_with_role(Role::Lane) {
+            run.cluster.set_node_limits(node, limits);
+        }
+        let window = run.run_for(5 * SECOND);
+        assert!(run.measure_latency(window, 0.5) > Duration::from_millis(250), "{limits:?}");
+        let count = run.cluster.count_elections() - election_count;
+        println!("election_count={count} {limits:?}");
+        assert!(count <= run.cluster.list_lanes().len() / 3, "election_count={count} {limits:?}");
+    }
+}
+
+#[test]
+fn pause_of_all_nodes_at_once_degrades_none() {
+    let mut cluster = Cluster::start(build_fleet_topology(), 1);
+    cluster.start_load(Load { rate: 1000.0, ..Load::default() });
+    let election_count = cluster.count_elections();
+    for pause_ms in [50, 300, 1500] {
+        cluster.run_for(2 * SECOND);
+        cluster.list_nodes().into_iter().for_each(|node| cluster.pause_node(node));
+        cluster.run_for(Duration::from_millis(pause_ms));
+        cluster.heal_all();
+        cluster.run_for(SECOND);
+        assert_eq!(list_degraded_nodes(&cluster), []);
+    }
+    assert_eq!(cluster.count_elections(), election_count);
+}
+
+/// The first pauses cause failovers. They raise the timeout, and the lanes return.
+#[test]
+fn short_pauses_on_all_nodes_soon_cause_no_elections() {
+    let mut cluster = Cluster::start(build_fleet_topology(), 1);
+    cluster.start_load(Load { rate: 600.0, ..Load::default() });
+    for node in cluster.list_nodes_with_role(Role::Lane) {
+        cluster.set_node_limits(node, build_stutter([0, 60], [0, 1000]));
+    }
+    cluster.run_for(10 * SECOND);
+    let election_count = cluster.count_elections();
+    assert_continuous_delivery(&mut cluster, 10 * SECOND);
+    assert_eq!(cluster.count_elections(), election_count);
+}
