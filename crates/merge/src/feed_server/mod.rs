@@ -280,7 +280,7 @@ impl FeedServer {
             self.count_cursors(&get_log);
         }
         let is_all_due = self.release_entries(now, &get_log) || is_timer_due;
-        let heartbeat_interval = self.release.get_heartbeat_interval();
+        let heartbeat_interval = self.release.get_interval_max();
         for is_root in [true, false] {
             for (&key, stream) in &mut self.streams {
                 if (stream.priority == FeedPriority::Root) != is_root

@@ -8,9 +8,6 @@ use lanecast_protocol::{ClusterConfig, LaneId, LogIndex, Round, Timestamp};
 
 use super::FeedLog;
 
-/// The longest that an entry waits for those of the other lanes.
-const HOLD_ROUND_COUNT: u32 = 2;
-
 pub(super) struct ReleasedLane {
     /// The last entry that no longer waits for the other lanes.
     pub last_index: LogIndex,
@@ -43,8 +40,9 @@ impl ReleaseSchedule {
         }
     }
 
-    /// Returns one round more than the time between two releases, which is longer in an idle cluster.
-    pub fn get_heartbeat_interval(&self) -> Duration {
+    /// Returns the longest that an entry or a consumer waits for a release: one round more than the
+    /// usual time between two, which is longer in an idle cluster.
+    pub fn get_interval_max(&self) -> Duration {
         self.round_duration * (self.step_round_count.clamp(1, self.idle_round_count) + 1) as u32
     }
 
@@ -64,7 +62,7 @@ impl ReleaseSchedule {
         }
         self.held_since = has_new_entries.then(|| self.held_since.unwrap_or(now));
         let Some(held_since) = self.held_since else { return false };
-        if round == self.round && now < held_since + self.round_duration * HOLD_ROUND_COUNT {
+        if round == self.round && now < held_since + self.get_interval_max() {
             return false;
         }
         self.step_round_count = round.0.saturating_sub(self.round.0);

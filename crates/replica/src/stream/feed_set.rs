@@ -225,6 +225,7 @@ impl FeedSet {
             }
         }
         if time >= self.next_assignment {
+            self.sources.duplicate_budget.advance_time(time);
             self.next_assignment = time + self.sources.round_duration / 2;
             self.sources.by_endpoint.values_mut().for_each(|source| {
                 (source.has_backlog, source.backlog_wait) = (false, Duration::ZERO)

@@ -7,6 +7,7 @@
 
 mod credit;
 mod decompression;
+mod duplicate_budget;
 mod feed_set;
 mod lane_buffer;
 mod lane_feed;

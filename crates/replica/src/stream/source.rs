@@ -11,6 +11,8 @@ use lanecast_protocol::{
     Timestamp,
 };
 
+use super::duplicate_budget::DuplicateBudget;
+
 /// The limit to which recurring gaps between messages raise the silence timeout.
 const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
 /// Added to the silence timeout during a backlog, whose large messages may share a slow link.
@@ -19,9 +21,6 @@ const BACKLOG_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 const FORWARDER_TIMEOUT_FACTOR: u32 = 2;
 /// The first answer of a source may wait for two handshakes, and gets this many timeouts.
 pub(super) const FIRST_ANSWER_TIMEOUT_FACTOR: u32 = 2;
-/// A stream may fetch one byte twice for this many useful ones, and save up this many duplicate bytes.
-const USEFUL_BYTES_PER_DUPLICATE: i64 = 16;
-const DUPLICATE_BURST_BYTES: i64 = 32 << 20;
 
 /// A time on the stream's failure detection clock, which omits this process's own stalls.
 pub(super) type DetectorTime = Timestamp;
@@ -39,8 +38,7 @@ pub(super) struct Sources {
     failure_timeout: Duration,
     pub round_duration: Duration,
     last_epoch: u32,
-    /// Negative while the stream has fetched too many bytes twice.
-    duplicate_balance_bytes: i64,
+    pub duplicate_budget: DuplicateBudget,
     pub counters: FeedCounters,
 }
 
@@ -53,7 +51,7 @@ impl Sources {
             failure_timeout,
             round_duration,
             last_epoch: 0,
-            duplicate_balance_bytes: DUPLICATE_BURST_BYTES,
+            duplicate_budget: DuplicateBudget::default(),
             counters: FeedCounters::default(),
         }
     }
@@ -87,14 +85,7 @@ impl Sources {
     pub fn record_entries(&mut self, useful_bytes: usize, duplicate_bytes: usize) {
         self.counters.received_bytes += (useful_bytes + duplicate_bytes) as u64;
         self.counters.duplicate_bytes += duplicate_bytes as u64;
-        let change = useful_bytes as i64 / USEFUL_BYTES_PER_DUPLICATE - duplicate_bytes as i64;
-        self.duplicate_balance_bytes =
-            DUPLICATE_BURST_BYTES.min(self.duplicate_balance_bytes + change);
-    }
-
-    /// Returns whether a lane at the head may ask a second source for the same entries.
-    pub fn allows_duplicates(&self) -> bool {
-        self.duplicate_balance_bytes >= 0
+        self.duplicate_budget.record_entries(useful_bytes, duplicate_bytes);
     }
 }
 

@@ -95,6 +95,93 @@ fn replicas_avoid_a_member_that_sends_half_of_its_lanes_bytes() {
     });
 }
 
+/// Returns the size of the transactions that `replica` has applied.
+fn count_applied_bytes(cluster: &Cluster, replica: NodeId) -> u64 {
+    let round = cluster.find_replica(replica).unwrap().build_status().applied.round;
+    let entries =
+        cluster.list_lanes().into_iter().flat_map(|lane| cluster.get_committed_entries(lane));
+    entries
+        .filter(|entry| entry.round <= round)
+        .map(|entry| entry.batch.as_bytes().len() as u64)
+        .sum()
+}
+
+#[test]
+fn replicas_apply_what_their_links_carry_if_that_is_half_of_the_stream() {
+    const DURATION_S: u32 = 40;
+    let topology =
+        Topology { lane_count: 12, lane_node_count: 6, replica_count: 12, ..Topology::default() };
+    let mut cluster = start_cluster(topology);
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    let link_bytes_per_s = STREAM_BYTES_PER_S / 2;
+    let (cpu_bytes_per_s, egress_bytes_per_s) = (Some(link_bytes_per_s), Some(link_bytes_per_s));
+    for &replica in &replicas {
+        cluster.set_node_limits(
+            replica,
+            NodeLimits { cpu_bytes_per_s, egress_bytes_per_s, ..NodeLimits::default() },
+        );
+    }
+    cluster.run_for(4 * SECOND);
+    let config = cluster.get_config().clone();
+    let member_feeds = record_messages(&mut cluster, move |envelope| match &envelope.message {
+        NodeMessage::Feed(feed) if envelope.source.role == Role::Lane => {
+            let [source, destination] = [envelope.source, envelope.destination]
+                .map(|end| config.get_region_index(end.node));
+            Some((source != destination, count_entry_bytes(&feed.entries)))
+        }
+        _ => None,
+    });
+    let initial_bytes =
+        Vec::from_iter(replicas.iter().map(|&node| count_applied_bytes(&cluster, node)));
+    cluster.run_for(DURATION_S * SECOND);
+    let link_bytes = (link_bytes_per_s * u64::from(DURATION_S)) as f64;
+    let mut sent_bytes = [0.0; 2];
+    member_feeds
+        .take()
+        .into_iter()
+        .for_each(|(is_remote, bytes)| sent_bytes[usize::from(is_remote)] += bytes as f64);
+    let [local_copy_count, remote_copy_count] = sent_bytes.map(|bytes| bytes / link_bytes / 3.0);
+    println!("local_copy_count={local_copy_count:.2} remote_copy_count={remote_copy_count:.2}");
+    for (&replica, initial_bytes) in replicas.iter().zip(initial_bytes) {
+        let ratio = (count_applied_bytes(&cluster, replica) - initial_bytes) as f64 / link_bytes;
+        assert!(
+            ratio >= 0.9,
+            "replica={replica} ratio={ratio:.2} {:?}",
+            get_counters(&cluster, replica)
+        );
+    }
+    assert!(local_copy_count + remote_copy_count < 2.0 && remote_copy_count < 0.5);
+}
+
+#[test]
+fn replica_keeps_up_through_two_relays_of_which_neither_carries_the_stream() {
+    let topology = Topology {
+        region_count: 1,
+        lane_count: 16,
+        replica_count: 1,
+        relay_count: 2,
+        ..Topology::default()
+    };
+    let mut cluster = start_cluster(topology);
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    for relay in cluster.list_nodes_with_role(Role::Relay) {
+        let egress_bytes_per_s = Some(STREAM_BYTES_PER_S * 9 / 10);
+        cluster.set_node_limits(relay, NodeLimits { egress_bytes_per_s, ..NodeLimits::default() });
+    }
+    let member_feeds = record_messages(&mut cluster, |envelope| match &envelope.message {
+        NodeMessage::Feed(feed)
+            if (envelope.source.role, envelope.destination.role) == (Role::Lane, Role::Replica) =>
+        {
+            Some(count_entry_bytes(&feed.entries) as u64)
+        }
+        _ => None,
+    });
+    let lag = measure_lag(&mut cluster, &replicas, 20 * SECOND);
+    let member_bytes: u64 = member_feeds.take().into_iter().sum();
+    println!("lag={lag:?} member_bytes={member_bytes} {:?}", get_counters(&cluster, replicas[0]));
+    assert!(lag < SECOND && member_bytes < STREAM_BYTES_PER_S);
+}
+
 /// Returns the most writes of feed messages in one second, from a source and from a consumer to one peer.
 fn count_peak_writes(cluster: &mut Cluster) -> [usize; 2] {
     cluster.run_for(2 * SECOND);
@@ -127,7 +214,7 @@ fn healthy_source_costs_one_write_per_round_and_one_request_per_renewal() {
     assert!(feed_count <= 126 && request_count <= 11);
     cluster.stop_load();
     let [feed_count, request_count] = count_peak_writes(&mut cluster);
-    assert!(feed_count <= 2 * 43 && request_count <= 11);
+    assert!(feed_count <= 43 && request_count <= 11);
     for replica in cluster.list_nodes_with_role(Role::Replica) {
         assert_eq!(get_counters(&cluster, replica).duplicate_bytes, 0);
     }

@@ -174,14 +174,17 @@ impl LaneFeed {
         demand: Demand,
     ) -> Option<(Endpoint, SourceChange)> {
         let source = self.ranges[0].source;
-        if !demand.sources.allows_duplicates() || self.route.is_own_forwarder(source) {
+        let cause = fault.unwrap_or(SourceChange::Preferred);
+        if !demand.sources.duplicate_budget.allows_race(cause)
+            || self.route.is_own_forwarder(source)
+        {
             None
-        } else if let Some(cause) = fault {
+        } else if fault.is_some() {
             Some((self.route.find_second_source(source, demand)?, cause))
         } else {
             let preferred = self.route.find_first_available(demand)?;
             let is_better = self.route.get_rank(preferred) < self.route.get_rank(source);
-            is_better.then_some((preferred, SourceChange::Preferred))
+            is_better.then_some((preferred, cause))
         }
     }
 
