@@ -17,7 +17,7 @@ const PENDING_FRONTIER_COUNT_MAX: usize = 64;
 /// The reason why a feed message cannot extend what a lane holds.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum FeedError {
-    #[error("sent_bytes={sent_bytes} differs from received_bytes={received_bytes}")]
+    #[error("sent_bytes={sent_bytes} exceeds received_bytes={received_bytes}")]
     LostMessage { sent_bytes: u64, received_bytes: u64 },
     #[error("the entry at index={0} does not chain to a held entry")]
     BrokenChain(LogIndex),

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     Endpoint, Entry, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex, NodeId,
-    Round, Timestamp,
+    Round,
 };
 
 use super::credit::Credit;
@@ -35,7 +35,7 @@ pub(super) struct LaneFeed {
     has_backlog: bool,
     /// How long a source that fails now is held off. It doubles while failures recur.
     hold_off: Duration,
-    failed_at: DetectorTime,
+    failed_at: Option<DetectorTime>,
 }
 
 impl LaneFeed {
@@ -57,7 +57,7 @@ impl LaneFeed {
             committed_at_error: None,
             has_backlog: false,
             hold_off: Duration::ZERO,
-            failed_at: Timestamp(0),
+            failed_at: None,
         }
     }
 
@@ -111,8 +111,10 @@ impl LaneFeed {
         sources: &mut Sources,
     ) -> bool {
         let range = self.ranges.iter_mut().find(|range| range.epoch == feed.epoch);
-        let Some(range) = range.filter(|range| feed.sent_bytes >= range.received_bytes) else {
-            sources.record_entries(0, feed.entries.iter().map(Entry::estimate_bytes).sum());
+        let byte_count: usize = feed.entries.iter().map(Entry::estimate_bytes).sum();
+        let end_bytes = feed.sent_bytes + byte_count as u64;
+        let Some(range) = range.filter(|range| end_bytes >= range.received_bytes) else {
+            sources.record_entries(0, byte_count);
             return false;
         };
         let FeedEntries { commit, is_final, .. } = feed;
@@ -177,10 +179,11 @@ fn insert_entries(
     sources: &mut Sources,
 ) -> Result<(), FeedError> {
     let (sent_bytes, received_bytes) = (feed.sent_bytes, range.received_bytes);
-    if sent_bytes != received_bytes {
+    if sent_bytes > received_bytes {
         return Err(FeedError::LostMessage { sent_bytes, received_bytes });
     }
-    range.has_reply = true;
+    // A source whose lease has expired repeats some entries.
+    (range.received_bytes, range.has_reply) = (sent_bytes, true);
     for entry in feed.entries {
         let (index, byte_count) = (entry.index, entry.estimate_bytes());
         let useful_bytes = if buffer.insert_entry(entry, sink)? { byte_count } else { 0 };

@@ -76,7 +76,7 @@ impl LaneFeed {
         if let Some(cause @ (SourceChange::Silent | SourceChange::Missing)) = fault {
             let demand = self.build_demand(time, sources);
             if let Some(replacement) = self.route.find_replacement(source, demand) {
-                self.add_range(replacement, cause, sources);
+                self.add_range(time, replacement, cause, sources);
             }
         } else if self.is_stalled(time, sources) {
             self.handle_stall(time, sources);
@@ -90,7 +90,7 @@ impl LaneFeed {
         } else if let Some((rival, cause)) =
             self.find_rival(fault, self.build_demand(time, sources))
         {
-            self.add_range(rival, cause, sources);
+            self.add_range(time, rival, cause, sources);
         }
     }
 
@@ -161,10 +161,13 @@ impl LaneFeed {
         }
     }
 
-    fn record_failure(&mut self, time: DetectorTime) {
-        let is_relapse = time < std::mem::replace(&mut self.failed_at, time) + FAILURE_MEMORY;
+    /// Returns whether another failure was recent.
+    fn record_failure(&mut self, time: DetectorTime) -> bool {
+        let is_relapse =
+            self.failed_at.replace(time).is_some_and(|previous| time < previous + FAILURE_MEMORY);
         let hold_off = if is_relapse { 2 * self.hold_off } else { Duration::ZERO };
         self.hold_off = hold_off.clamp(HOLD_OFF_MIN, HOLD_OFF_MAX);
+        is_relapse
     }
 
     /// Returns the source that is to race the only range at the head, which has `fault`.
@@ -216,7 +219,7 @@ impl LaneFeed {
             _ if self.has_backlog && has_reply && state == RangeState::Open => {
                 self.ranges[0].close(sources)
             }
-            Some(replacement) => self.add_range(replacement, SourceChange::Late, sources),
+            Some(replacement) => self.add_range(time, replacement, SourceChange::Late, sources),
             None => self.ranges[0].continue_at(source, &self.buffer, sources),
         }
     }
@@ -275,7 +278,13 @@ impl LaneFeed {
     }
 
     /// Adds a range beside the only one or, in a backlog, in its place.
-    fn add_range(&mut self, source: Endpoint, cause: SourceChange, sources: &mut Sources) {
+    fn add_range(
+        &mut self,
+        time: DetectorTime,
+        source: Endpoint,
+        cause: SourceChange,
+        sources: &mut Sources,
+    ) {
         let previous_source = self.ranges[0].source;
         tracing::debug!(lane = %self.lane, ?previous_source, ?source, ?cause, "source added");
         sources.counters.record_change(cause);
@@ -283,6 +292,9 @@ impl LaneFeed {
         sources.get_source(previous_source).schedule_request();
         if self.has_backlog || cause == SourceChange::Missing {
             self.ranges.clear();
+        } else if cause != SourceChange::Preferred && self.record_failure(time) {
+            // After a single failure, the race ends as soon as the source is back.
+            self.ranges[0].reset_timeliness();
         }
         self.ranges.push(Range::new(source, &self.buffer, sources));
         self.ranges.sort_by_key(|range| self.route.get_rank(range.source));
