@@ -220,7 +220,9 @@ impl FeedSet {
         let (stream_id, time) = (self.stream_id, self.detector_clock.get_time());
         for (endpoint, source) in &mut self.sources.by_endpoint {
             if source.poll_silence(time) {
-                tracing::info!(stream_id, source = %endpoint.node, "source timed out");
+                if source.has_ever_answered {
+                    tracing::info!(stream_id, source = %endpoint.node, "source timed out");
+                }
                 self.next_assignment = time;
             }
         }

@@ -94,7 +94,7 @@ pub(super) struct Source {
     pub tolerance: Duration,
     silence_timeout: AdaptiveTimeout,
     has_new_message: bool,
-    has_ever_answered: bool,
+    pub has_ever_answered: bool,
     /// The last message since the stream subscribed.
     last_message_at: Option<DetectorTime>,
     /// When the source counts as silent; present while the stream is subscribed.

@@ -19,7 +19,7 @@ const HOLD_OFF_MIN: Duration = Duration::from_millis(100);
 const HOLD_OFF_MAX: Duration = Duration::from_millis(800);
 const FAILURE_MEMORY: Duration = Duration::from_secs(8);
 /// The hold-off during a backlog, where each attempt takes a second or more.
-const BACKLOG_HOLD_OFF: Duration = Duration::from_secs(8);
+const BACKLOG_HOLD_OFF: Duration = Duration::from_secs(16);
 /// A preferred source wins a race once it has been on time for the hold-off, or for this long.
 const RACE_DURATION_MAX: Duration = Duration::from_millis(400);
 /// A lane that has waited this much longer than its source's tolerance may ask any source.
@@ -134,8 +134,10 @@ impl LaneFeed {
             ([Some(_), None], _, Timeliness::OnTime { .. }) => 0,
             ([None, _] | [_, None], ..) if !self.has_backlog => return,
             _ => {
-                let [has_first_failed, has_second_failed] =
-                    faults.map(|fault| fault.is_some_and(|cause| cause != SourceChange::Late));
+                let [has_first_failed, has_second_failed] = [0, 1].map(|index| {
+                    !self.ranges[index].has_reply
+                        || faults[index].is_some_and(|cause| cause != SourceChange::Late)
+                });
                 usize::from(has_second_failed || !(has_first_failed || is_second_ahead))
             }
         };
