@@ -153,7 +153,7 @@ impl Source {
             }
         }
         let extension =
-            BACKLOG_SILENCE_TIMEOUT * u32::from(self.has_backlog && self.last_message_at.is_some());
+            BACKLOG_SILENCE_TIMEOUT * u32::from(self.has_backlog && self.has_ever_answered);
         self.silence_deadline.is_some_and(|deadline| time >= deadline + extension)
             && !std::mem::replace(&mut self.is_silent, true)
     }
