@@ -2,7 +2,7 @@
 //!
 //! Tokens come from time and from new entries, never from the number of consumers. Over any
 //! interval, the bytes sent exceed the tokens added by at most `BURST_BYTES + ROOT_DEBT_BYTES_MAX`
-//! and one entry.
+//! and one message.
 
 use std::time::Duration;
 

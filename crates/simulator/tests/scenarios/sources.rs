@@ -144,6 +144,7 @@ fn replicas_apply_what_their_links_carry_if_that_is_half_of_the_stream() {
     println!("local_copy_count={local_copy_count:.2} remote_copy_count={remote_copy_count:.2}");
     for (&replica, initial_bytes) in replicas.iter().zip(initial_bytes) {
         let ratio = (count_applied_bytes(&cluster, replica) - initial_bytes) as f64 / link_bytes;
+        println!("replica={replica} ratio={ratio:.2}");
         assert!(
             ratio >= 0.9,
             "replica={replica} ratio={ratio:.2} {:?}",
