@@ -1,50 +1,69 @@
-# Batch compression: not adopted
+# Batch compression
 
 ## Problem
 
-A transaction of 257 bytes is written to three disks and, after its batch is formed, crosses eight TLS hops: to two
-followers and six replicas. At the peak the shared disk and the CPU are both scarce. A leader could compress each batch
-once, but three members (to index the IDs) and every replica would have to decompress it.
+A transaction of 257 bytes is written to three disks and crosses one hop per follower and replica. At 1.5 million tx/s a replica
+receives 390 MB/s, and small machines' links carried 306 MB/s. Lagging replicas need twice the stream.
 
-## Measurement
+Compression was first rejected (`526ba0f`), because no codec saves CPU on one machine. That was the wrong criterion: on separate machines,
+links and disks are the limit.
 
-`examples/measure_compression.rs` of `testbed` is in `526ba0f`, and was removed with its dependencies. It builds 2,000
-batches of 78 postings (20 kB: one lane and round at 1 million tx/s) from the load generator's skewed banks of one region,
-and checks each round trip. Times are CPU per transaction on a busy 32-core AMD EPYC virtual machine: the median of three
-runs, whose fastest was up to 39% lower. `lz4_flex` ran without its safe modes, and zstd with reused contexts.
+## The codec
 
-| Codec | `text`: bytes | Ratio | Compress, ns | Decompress, ns | `random`: bytes | Ratio | Compress, ns | Decompress, ns |
-|---|---|---|---|---|---|---|---|---|
-| lz4 | 140.0 | 1.84 | 505 | 97 | 249.6 | 1.03 | 260 | 41 |
-| zstd −5 | 141.2 | 1.82 | 624 | 206 | 248.2 | 1.04 | 282 | 82 |
-| zstd −1 | 126.7 | 2.03 | 786 | 249 | 240.0 | 1.07 | 584 | 94 |
-| zstd 1 | 98.1 | 2.62 | 930 | 371 | 240.3 | 1.07 | 900 | 92 |
-| zstd 3 | 97.6 | 2.63 | 1,386 | 390 | 239.7 | 1.07 | 1,502 | 101 |
+`examples/measure_compression.rs` of `testbed` is in `d351693`. It builds batches of 188 postings (48 kB: one lane and round at 1.5 million
+tx/s). Times are CPU per transaction on a busy 32-core AMD EPYC virtual machine, over two runs. `lz4_flex` was 1.0.1.
 
-One hop of an uncompressed batch (AES-128-GCM and loopback TCP, both ends) took 210 ns per transaction.
-
-## Overall, by calculation
-
-At 1 million tx/s with six replicas, 1,000 ns per transaction is one core. The cost is one compression and nine
-decompressions. The saving is the removed share of eight hops (1.68 cores) and of the log writers (0.9 cores, from
-`peak-load.md`). It is an upper bound, since it treats their cost per message and per sync as a cost per byte.
-
-| Memos, codec | Cost, cores | Saving, cores | Net, cores | Log writes, MB/s | Eight hops, MB/s |
+| Codec | `text`: bytes of 257 | MB/s at 1.5 million | Compress, ns | Decompress, ns | `random`: bytes |
 |---|---|---|---|---|---|
-| Uncompressed | | | | 771 | 2,056 |
-| `text`, lz4 | 1.38 | 1.17 | +0.2 | 420 | 1,120 |
-| `text`, zstd 1 | 4.27 | 1.60 | +2.7 | 294 | 785 |
-| `random`, lz4, sent uncompressed after the attempt | 0.26 | 0 | +0.26 | 771 | 2,056 |
+| lz4 | 137.3 | 206 | 647 to 680 | 275 to 277 | 249.4 |
+| zstd −5 | 136.1 | 204 | 608 to 651 | 225 to 236 | 247.7 |
+| zstd −1 | 124.3 | 186 | 769 to 835 | 237 to 259 | 239.6 |
+| **zstd 1** | **95.7** | **144** | 699 to 977 | 222 to 347 | 239.9 |
+| zstd 2 | 96.7 | 145 | 945 to 1,024 | 308 to 353 | 239.7 |
+| zstd 3 | 95.6 | 143 | 1,198 to 1,315 | 295 to 354 | 239.4 |
 
-lz4 would also add 39 µs to closing a batch, and 8 µs to applying it.
+Level 1 is the first that entropy-codes literals, and the only cheap one that leaves a 300 MB/s link room to replay a backlog as fast as it
+arose. Smaller hash tables and other match lengths cost 3 to 59 bytes and saved no time. In `526ba0f`, with 20 kB batches, lz4
+decompressed in 97 ns. The generator's text has 16 phrases between random digits, so real text may compress less. Dictionaries were not tried.
 
-## Decision
+## Where the work runs
 
-Batches stay uncompressed. No codec saves CPU, even on text, and none saves more than 7% of the bytes of random memos.
+| Work | Thread | Why |
+|---|---|---|
+| Compression and one test decompression | The leader's consensus thread | The append waits for it on any thread. A worker would need an entry that is sealed but not appended, across changes of term. |
+| Decompression for the ID index | Each member's ID thread, after the commit | Followers verify only checksums before they sync. |
+| Decompression to apply | Up to three threads per replica, for 640 KiB or more | At the peak it is 0.5 cores, beside 0.5 to 0.6 on the replica's thread (derived). |
 
-It is a trade rather than a loss: with `text` memos, lz4 removes 45% of the log and network bytes for at least 0.2 cores.
-That would pay where the disk or the replicas' network is the limit. The attempt on incompressible data could be made
-nearly free by trying only one batch in 64 after a poor ratio. Neither was built or measured end to end.
+A backlog's batches reach 4 MiB, or 20 ms each, which is near the failure timeout. A node therefore compresses at most 96 KiB per
+millisecond of a round. The price: under CPU starvation, ticks are late, batches are large and more stay plain. A run on an overloaded
+machine wrote 563 bytes per transaction instead of 370.
 
-The generator's text has only 16 phrases between random digits, so real remittance text may compress less. Dictionaries
-and the C implementation of lz4 were not tried.
+Caches, credit and feed budgets count stored bytes. Admission, the ID queue and each step of a replica count decompressed bytes, so a batch
+of zeros cannot multiply their work.
+
+## A flipped bit
+
+| Option | Result |
+|---|---|
+| The entry's checksum over the compressed bytes, alone | A flip in the compressor's output gets a valid checksum, is acknowledged, and no replica can read it. |
+| Followers decompress before they sync | Three decompressions on the commit path, and the leader's fault stops its followers |
+| Test the round trip, then compute the checksum | Leaves a window between the two |
+| **Compute a checksum, then test the round trip** | The test catches what precedes the checksum, and the checksum what follows it. |
+
+## Measurements
+
+Diagnostic: one machine with a load average of 60 to 95 from other work, 900 banks, 6 to 10 s per run, on and off alternating.
+
+| 9 lane nodes, 6 replicas, 600,000 tx/s | `text`, off | `text`, on | `random`, off | `random`, on |
+|---|---|---|---|---|
+| Runs | 3 | 4 | 2 | 2 |
+| Disk bytes per transaction | 848 to 850 | 365 to 372 | 847 to 849 | 849 to 850 |
+| Cross-region bytes per transaction | 531 to 546 | 207 to 237 | 565 to 580 | 543 to 612 |
+| Lane nodes, cores | 9.0 to 10.1 | 9.1 to 11.1 | 8.9 to 9.1 | 8.4 to 9.7 |
+| Replicas, cores | 1.9 to 2.0 | 2.9 to 3.5 | 1.9 to 2.0 | 1.8 to 2.1 |
+
+Totals vary by more than 2% between equal runs, so `random` was also profiled: Zstandard had 0.02% and 0.06% of the nodes' samples.
+
+With 3 lane nodes, 21 lanes and 3 replicas at 200,000 and 450,000 tx/s (two pairs each), `text` changed the median acknowledgement by −8 to +6 ms,
+and lowered the p99 in all four pairs. With 9 lane nodes, which saturated the machine, the median was about 20 ms higher in three pairs; `random`
+runs varied as much.
