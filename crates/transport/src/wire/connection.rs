@@ -16,6 +16,7 @@ use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::frame::{FrameDecoder, FrameQueue};
+use super::socket::delay_acknowledgement;
 use super::tls::{PENDING_INPUT_BYTES_MAX, Progress, TlsSession, compute_ciphertext_bytes_max};
 use crate::bus::{RECEIVED_BYTES, SENT_BYTES};
 use crate::{Certificate, ConnectError, ReadError};
@@ -137,6 +138,8 @@ impl Connection {
     ) -> Poll<Result<usize, ReadError>> {
         let pending_bytes = self.tls.get_pending_input().len();
         let mut unfilled = ReadBuf::new(&mut buffer[pending_bytes..]);
+        ready!(self.stream.poll_read_ready(context))?;
+        delay_acknowledgement(&self.stream)?;
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut unfilled))?;
         let read_bytes = unfilled.filled().len();
         RECEIVED_BYTES.set(RECEIVED_BYTES.get() + read_bytes as u64);

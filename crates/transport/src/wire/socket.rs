@@ -63,6 +63,12 @@ pub fn configure_stream(stream: &TcpStream) -> io::Result<()> {
     socket.set_tcp_keepalive(&KEEPALIVE)
 }
 
+/// Makes the next read leave its acknowledgement to a later segment or to TCP's timer. Otherwise Linux
+/// acknowledges each read of a connection that sends nothing. The kernel resets the option by itself.
+pub(super) fn delay_acknowledgement(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_quickack(false)
+}
+
 /// Opens the receive window at once. Autotuning needs several round trips of saturation for that,
 /// which a failover would wait for. A fixed size disables autotuning, so nothing changes if
 /// `net.core.rmem_max` would reduce it.
