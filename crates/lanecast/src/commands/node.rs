@@ -95,6 +95,10 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 
 fn compute_prefault_bytes(config: &ClusterConfig, name: &str) -> usize {
     let Some(node) = config.find_node_by_name(name) else { return 0 };
+    // Only these roles accumulate batches. The others reuse a few megabytes.
+    if !node.roles.iter().any(|role| matches!(role, Role::Lane | Role::Replica)) {
+        return 0;
+    }
     let share_bytes = MACHINE_PREFAULT_BYTES_MAX / config.count_nodes_on_machine(node);
     let cache_mib =
         if node.roles.contains(&Role::Lane) { config.settings.log_cache_mib } else { 0 };

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::shared_connection::SharedConnection;
+use crate::read_clock;
 
-/// Every read is followed by a receipt within this time, and receipts are no more frequent.
+/// Every read is followed by a receipt within this time, and each such interval has one at most.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +71,10 @@ impl SharedConnection {
             self.receipts.record_receipt();
             self.lock_state().queue_message(Receipt);
             self.flush_inline();
-            tokio::time::sleep(RECEIPT_INTERVAL).await;
+            // The timers of all connections expire together, which costs the role one wake-up.
+            let interval_us = RECEIPT_INTERVAL.as_micros() as u64;
+            tokio::time::sleep(Duration::from_micros(interval_us - read_clock().0 % interval_us))
+                .await;
         }
     }
 }
