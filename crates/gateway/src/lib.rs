@@ -79,6 +79,8 @@ pub struct Gateway {
     summarized_at: Timestamp,
     advanced_at: Timestamp,
     answers: AnswerCounters,
+    /// In raw time.
+    next_session_read: Timestamp,
 }
 
 impl Gateway {
@@ -114,6 +116,7 @@ impl Gateway {
             summarized_at: now,
             advanced_at: now,
             answers: AnswerCounters::default(),
+            next_session_read: now,
             config,
         }
     }

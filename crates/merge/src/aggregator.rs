@@ -6,11 +6,12 @@ use std::convert::Infallible;
 use std::io;
 
 use lanecast_protocol::{
-    AggregatorStatus, CalibratedClock, ClockReply, ClusterConfig, Endpoint, Evidence, Input,
-    MemberId, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleCore, RoleStatus, Schedule,
-    Timestamp,
+    AggregatorStatus, CalibratedClock, ClockReply, ClusterConfig, Deferral, Endpoint, Evidence,
+    Input, MemberId, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleCore, RoleStatus, Schedule,
+    Timestamp, TrafficClass,
 };
 
+use crate::completion_estimator::CompletionEstimator;
 use crate::levels::rank_root_aggregators;
 use crate::root::Root;
 use crate::round_trip_table::RoundTripTable;
@@ -43,6 +44,7 @@ pub struct Aggregator {
     clock: RoundClock,
     round_trips: RoundTripTable,
     witness: Witness,
+    completions: CompletionEstimator,
 }
 
 impl Aggregator {
@@ -56,6 +58,7 @@ impl Aggregator {
             clock: RoundClock::new(config.get_round_duration(), Default::default(), now),
             round_trips: RoundTripTable::new(config),
             witness: Witness::default(),
+            completions: CompletionEstimator::new(config.get_round_duration()),
         }
     }
 
@@ -83,6 +86,7 @@ impl Aggregator {
                     let summary = NodeMessage::Summary(self.log.build_summary(after_round));
                     self.subscribers.publish_message(now, &summary, outbox);
                     self.log.raise_floor(root.compute_floor());
+                    self.completions.record_completion(now, self.log.end.round.0 - after_round.0);
                 }
             }
             // A leaf has no timer: its consumers' renewals cause its own.
@@ -203,6 +207,11 @@ impl RoleCore for Aggregator {
 
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<Schedule> {
         Aggregator::poll(self, now, outbox);
-        Ok(Schedule::default())
+        let read_time = self.completions.get_read_time();
+        let deferral = (self.calibrated_clock.read_time(now) < read_time).then(|| Deferral {
+            class: TrafficClass::Bulk,
+            end_time: self.calibrated_clock.convert_deadline(read_time),
+        });
+        Ok(Schedule { deadline: None, deferral })
     }
 }

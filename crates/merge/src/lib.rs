@@ -2,6 +2,7 @@
 
 mod aggregator;
 mod commit_learner;
+mod completion_estimator;
 mod feed_server;
 mod levels;
 mod merger;

@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, Input, Outbox, RoleCore, Schedule, Timestamp};
+use lanecast_protocol::{Deferral, Endpoint, Input, Outbox, RoleCore, Schedule, Timestamp};
 use lanecast_transport::{Bus, BusHandle, read_clock};
 
 use crate::NodeError;
@@ -77,22 +77,19 @@ pub fn drive_role<Core>(
         connect_standby_links(&mut bus, &config, endpoint);
         loop {
             let now = read_clock();
-            let Schedule { deadline } =
-                executor.execute_step(&mut core, now, &mut inputs, &mut bus)?;
+            let schedule = executor.execute_step(&mut core, now, &mut inputs, &mut bus)?;
+            let deadline = schedule.deadline;
             let has_work = deadline.is_some_and(|deadline| deadline <= now);
-            let delay = (now + step_interval_min).duration_since(read_clock());
-            if !has_work {
-                std::thread::sleep(delay);
-            }
-            if has_work || !delay.is_zero() {
+            if has_work || accumulate_inputs(&bus, schedule, now + step_interval_min) {
                 // Lets the runtime find the sockets that have become readable or writable.
                 tokio::task::yield_now().await;
             }
+            let is_due = deadline.is_some_and(|deadline| deadline <= read_clock());
             tokio::select! {
                 biased;
                 () = bus.receive(&mut inputs) => {}
                 () = poll_fn(|context| executor.poll_completions(context)) => {}
-                () = std::future::ready(()), if has_work => {}
+                () = std::future::ready(()), if is_due => {}
                 result = timer.wait_until(deadline) => result?,
             }
             discard_malformed_messages(&mut inputs, config.lanes.len(), &mut logged_sources);
@@ -103,4 +100,14 @@ pub fn drive_role<Core>(
             }
         }
     })
+}
+
+/// Blocks until `earliest_step`, and then for the deferral of `schedule`. Returns whether it did either.
+fn accumulate_inputs(bus: &Bus, schedule: Schedule, earliest_step: Timestamp) -> bool {
+    let delay = earliest_step.duration_since(read_clock());
+    std::thread::sleep(delay);
+    let Some(Deferral { class, end_time }) = schedule.deferral else { return !delay.is_zero() };
+    let end_time = schedule.deadline.map_or(end_time, |deadline| deadline.min(end_time));
+    bus.defer_input(class, end_time.duration_since(read_clock()));
+    true
 }

@@ -27,10 +27,6 @@ use crate::{
     open_replica_directory, recover_lanes,
 };
 
-/// A frame from one of a gateway's hundreds of clients must not cost a wake-up; see
-/// `journal/peak-load.md`.
-const GATEWAY_STEP_INTERVAL: Duration = Duration::from_micros(400);
-
 pub struct NodeOptions {
     /// The node's name in the cluster file.
     pub name: String,
@@ -196,5 +192,5 @@ fn run_aggregator(bus: BusHandle) -> Result<(), NodeError> {
 fn run_gateway(bus: BusHandle) -> Result<(), NodeError> {
     let (view, first_request_id) = (bus.get_view(), rand::random::<u64>() >> 1);
     let gateway = Gateway::new(view.config.clone(), &view.node, first_request_id, read_clock());
-    drive_role(bus, gateway, Outbox::default(), GATEWAY_STEP_INTERVAL)
+    drive_role(bus, gateway, Outbox::default(), Duration::ZERO)
 }

@@ -337,6 +337,7 @@ impl NodeMessage {
             | NodeMessage::IdChunkReply { .. }
             | NodeMessage::Forward { .. }
             | NodeMessage::IdQuery(_)
+            | NodeMessage::Marks { .. }
             | NodeMessage::Snapshot(
                 SnapshotMessage::Chunk { .. } | SnapshotMessage::ResultBlocks { .. },
             )

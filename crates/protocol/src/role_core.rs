@@ -2,18 +2,28 @@
 
 use std::io;
 
-use crate::{Input, Outbox, Timestamp};
+use crate::{Input, Outbox, Timestamp, TrafficClass};
 
 /// When a role needs its next step.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Schedule {
     /// The time of the next step if no input or completion arrives. `None` waits without limit.
     pub deadline: Option<Timestamp>,
+    pub deferral: Option<Deferral>,
+}
+
+/// Before `end_time`, inputs of `class` need not cause a step, because a wake-up costs far more than
+/// an input. Any other step takes them too. The driver's background I/O and the role's completions
+/// may wait as well, so `end_time` must be at most about a round away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Deferral {
+    pub class: TrafficClass,
+    pub end_time: Timestamp,
 }
 
 impl Schedule {
     pub fn with_deadline(deadline: Timestamp) -> Schedule {
-        Schedule { deadline: Some(deadline) }
+        Schedule { deadline: Some(deadline), deferral: None }
     }
 }
 

@@ -60,6 +60,19 @@ pub enum Input {
     ConfigChanged(Arc<ClusterConfig>),
 }
 
+impl Input {
+    /// Returns `None` for an input that does not arrive on a connection.
+    pub fn get_traffic_class(&self) -> Option<TrafficClass> {
+        match self {
+            Input::Message { message, .. } => Some(message.get_channel().into()),
+            Input::SessionOpened { .. } | Input::Request { .. } | Input::SessionClosed { .. } => {
+                Some(TrafficClass::Session)
+            }
+            Input::ConfigChanged(_) => None,
+        }
+    }
+}
+
 /// What a role wants to send.
 #[derive(Debug, Default)]
 pub struct Outbox {

@@ -86,6 +86,9 @@ impl RoleCore for Relay {
     fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<Schedule> {
         self.forwarder.poll(now, outbox);
         let deadline = compute_idle_deadline(now, self.round_duration);
-        Ok(Schedule { deadline: self.forwarder.has_open_lanes().then_some(deadline) })
+        Ok(Schedule {
+            deadline: self.forwarder.has_open_lanes().then_some(deadline),
+            deferral: None,
+        })
     }
 }

@@ -9,7 +9,8 @@ use lanecast_lane::{Effects, LaneHost};
 use lanecast_merge::Aggregator;
 use lanecast_node::NodeGeneration;
 use lanecast_protocol::{
-    Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, RoleCore, Round, Timestamp,
+    Deferral, Endpoint, Input, LogIndex, NodeId, NodeMessage, Outbox, Role, RoleCore, Round,
+    Schedule, Timestamp,
 };
 use lanecast_replica::Relay;
 
@@ -30,6 +31,8 @@ struct Mailbox {
     inputs: Vec<Input>,
     timer: Option<Timestamp>,
     busy_until: Timestamp,
+    /// Its end is in the time of the simulation.
+    deferral: Option<Deferral>,
     step_count: u64,
 }
 
@@ -112,8 +115,18 @@ impl Cluster {
 
     pub(super) fn post_input(&mut self, endpoint: Endpoint, input: Input) {
         if let Some(process) = &mut self.nodes[to_index(endpoint.node)].process {
-            process.mailboxes[endpoint.role as usize].inputs.push(input);
-            self.wake_role(endpoint);
+            let (now, class) = (self.scheduler.get_time(), input.get_traffic_class());
+            let Mailbox { inputs, timer, deferral, .. } =
+                &mut process.mailboxes[endpoint.role as usize];
+            inputs.push(input);
+            match deferral
+                .filter(|deferral| class == Some(deferral.class) && now < deferral.end_time)
+            {
+                Some(deferral) => {
+                    self.scheduler.arm_timer(timer, deferral.end_time, Event::RoleTimer(endpoint))
+                }
+                None => self.wake_role(endpoint),
+            }
         }
     }
 
@@ -224,8 +237,8 @@ impl Cluster {
                 result
             }
         };
-        let deadline = match result {
-            Ok(schedule) => schedule.deadline,
+        let Schedule { deadline, deferral } = match result {
+            Ok(schedule) => schedule,
             Err(error) => {
                 effects.outbox = Outbox::default();
                 return self.fail_process(node, wrap_error(error));
@@ -236,6 +249,10 @@ impl Cluster {
             mailbox.inputs = inputs;
         }
         mailbox.step_count += 1;
+        mailbox.deferral = deferral.and_then(|deferral| {
+            let end_time = machine.clock.convert_deadline(time, deferral.end_time)?;
+            Some(Deferral { end_time, ..deferral })
+        });
         mailbox.busy_until.0 = time.0 + draw_us(&mut self.random, self.topology.step_duration_max);
         if let Some(time) = deadline.and_then(|it| machine.clock.convert_deadline(time, it)) {
             self.scheduler.arm_timer(&mut mailbox.timer, time, Event::RoleTimer(endpoint));

@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use super::AcceptedConnection;
+use super::class_poller::ClassPoller;
 use super::ready_list::ReadyList;
 use super::request_limiter::RequestLimiter;
 use super::shared_connection::SharedConnection;
@@ -54,18 +55,21 @@ impl InboundConnection {
     pub fn start(
         AcceptedConnection { connection, claim, local_serial, peer, permit }: AcceptedConnection,
         ready_list: &Arc<ReadyList>,
+        class_poller: &mut ClassPoller,
         inputs: &mut Vec<Input>,
     ) -> io::Result<InboundConnection> {
-        let shared = Arc::<SharedConnection>::default();
-        shared.lock_state().connection = Some(connection.attach_to_runtime()?);
-        let id = SessionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         let class = match &peer {
             Peer::Node { channel, .. } => TrafficClass::from(*channel),
-            Peer::Client(identity) => {
-                inputs.push(Input::SessionOpened { session: id, identity: identity.clone() });
-                TrafficClass::Session
-            }
+            Peer::Client(_) => TrafficClass::Session,
         };
+        let connection = connection.attach_to_runtime()?;
+        class_poller.add_socket(class, connection.get_stream())?;
+        let shared = Arc::<SharedConnection>::default();
+        shared.lock_state().connection = Some(connection);
+        let id = SessionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
+        if let Peer::Client(identity) = &peer {
+            inputs.push(Input::SessionOpened { session: id, identity: identity.clone() });
+        }
         let waker = ready_list.create_waker(class, id);
         waker.wake_by_ref();
         let (close_sender, close_receiver) = oneshot::channel();

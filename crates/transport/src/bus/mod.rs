@@ -4,6 +4,7 @@
 //! writes them. There is no input queue, so a slow role exerts backpressure through TCP. Background
 //! tasks on the same runtime only dial, write what a socket did not accept, and close.
 
+mod class_poller;
 mod inbound;
 mod link;
 mod monitor;
@@ -15,6 +16,7 @@ mod shared_connection;
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use hashbrown::HashMap;
 use lanecast_protocol::{
@@ -23,6 +25,7 @@ use lanecast_protocol::{
 };
 use tokio::sync::mpsc;
 
+use self::class_poller::ClassPoller;
 use self::inbound::{InboundConnection, Turn};
 use self::link::Link;
 pub use self::monitor::RoleProbe;
@@ -81,6 +84,7 @@ pub struct Bus {
     /// Connections from nodes have IDs too, which the role never sees.
     inbound: HashMap<SessionId, InboundConnection>,
     ready_list: Arc<ReadyList>,
+    class_poller: ClassPoller,
     request_limiter: RequestLimiter,
     /// Sessions whose `SessionClosed` has not been delivered yet.
     closed_sessions: Vec<SessionId>,
@@ -99,6 +103,7 @@ impl Bus {
             links: HashMap::new(),
             inbound: HashMap::new(),
             ready_list: Arc::default(),
+            class_poller: ClassPoller::default(),
             closed_sessions: Vec::new(),
             has_unread_input: false,
             unflushed: Default::default(),
@@ -118,6 +123,14 @@ impl Bus {
             tokio::task::coop::unconstrained(poll_fn(|context| self.poll_pass(context, inputs)))
                 .await;
             self.monitor_inputs(inputs, initial_count);
+        }
+    }
+
+    /// Blocks the thread, and with it the runtime, for up to `timeout` unless input is left or arrives
+    /// outside `class`. Yield to the runtime before the next [`Bus::receive`].
+    pub fn defer_input(&self, class: TrafficClass, timeout: Duration) {
+        if self.ready_list.is_empty() {
+            self.class_poller.wait_for_input(class, timeout);
         }
     }
 
@@ -213,7 +226,7 @@ impl Bus {
     }
 
     fn start_inbound(&mut self, accepted: AcceptedConnection, inputs: &mut Vec<Input>) {
-        match InboundConnection::start(accepted, &self.ready_list, inputs) {
+        match InboundConnection::start(accepted, &self.ready_list, &mut self.class_poller, inputs) {
             // The listener may have accepted it under an earlier view.
             Ok(mut connection) if connection.apply_view(&self.handle.view, inputs) => {
                 connection.charge_client(&mut self.request_limiter, None);
