@@ -151,6 +151,13 @@ fn leader_with_old_records_after_its_log_rejoins_unaided() {
     let mut cluster = start_cluster(HistoryPolicy::Keep);
     let leader = cluster.get_leader(LANE);
     let (old_id, mut old_groups) = (get_member_id(&cluster, leader), Vec::new());
+    // Recovery rightly ignores what follows a sealing group or a torn one.
+    cluster.wait_until(TIMEOUT, "the newest segment ends with a synced group", |cluster| {
+        let mut files = cluster.list_wal_files(leader).into_iter();
+        let newest = files.rfind(|(path, _)| path.extension() == Some("wal".as_ref()));
+        newest.is_some_and(|(_, length)| length > SEGMENT_HEADER_BYTES as u64)
+            && !cluster.is_syncing(leader)
+    });
     cluster.cut_power(leader);
     let [cold_path, open_path] =
         [FileKind::ColdSegment, FileKind::OpenSegment].map(|it| find_file(&cluster, leader, it));
