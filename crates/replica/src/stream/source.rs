@@ -7,11 +7,14 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdaptiveTimeout, ClusterConfig, Endpoint, FeedCounters, NodeId, Role, SUBSCRIPTION_RENEWAL,
-    Timestamp,
+    AdaptiveTimeout, ClusterConfig, Endpoint, FeedCounters, NodeId, Role, SUBSCRIPTION_LEASE,
+    SUBSCRIPTION_RENEWAL, Timestamp,
 };
 
 use super::duplicate_budget::DuplicateBudget;
+
+/// The time from the end of a long pause of this process to the next renewal.
+const PAUSE_RENEWAL_DELAY: Duration = Duration::from_millis(5);
 
 /// The limit to which recurring gaps between messages raise the silence timeout.
 const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
@@ -158,7 +161,12 @@ impl Source {
             && !std::mem::replace(&mut self.is_silent, true)
     }
 
-    pub fn needs_request(&self, now: Timestamp) -> bool {
+    pub fn needs_request(&mut self, now: Timestamp) -> bool {
+        // After a pause of this process the source has dropped the cursors, and restarts at the next
+        // request. The entries that wait in the socket are read first, or they would be sent twice.
+        if self.is_subscribed() && now > self.next_renewal + SUBSCRIPTION_LEASE {
+            self.next_renewal = now + PAUSE_RENEWAL_DELAY;
+        }
         self.is_request_due
             || (now >= self.next_renewal && (self.is_subscribed() || self.is_silent))
     }
