@@ -28,6 +28,7 @@ use crate::effects::WalWrite;
 use crate::expiry::OperatorSessions;
 use crate::feed::OrderLagMonitor;
 use crate::forward_filter::ForwardFilter;
+use crate::group_commit::GroupCommit;
 use crate::health::Health;
 use crate::id_backfill::IdBackfill;
 use crate::id_query::IdQueries;
@@ -115,6 +116,7 @@ impl LaneHost {
                 record_count: stamp.record_count,
                 wal_write: WalWrite::default(),
                 is_write_urgent: false,
+                group_commit: GroupCommit::new(&config),
                 deferred_messages: Vec::new(),
                 compression_budget: Default::default(),
                 look_up_count: 0,

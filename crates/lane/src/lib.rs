@@ -15,6 +15,7 @@ mod expiry;
 mod feed;
 mod forced_recovery;
 mod forward_filter;
+mod group_commit;
 mod health;
 mod host;
 mod id_backfill;

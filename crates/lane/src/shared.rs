@@ -14,6 +14,7 @@ use crate::clock_sync::ClockSync;
 use crate::compression::CompressionBudget;
 use crate::consensus::Member;
 use crate::effects::WalWrite;
+use crate::group_commit::GroupCommit;
 use crate::health::Health;
 use crate::limits::LaneLimits;
 use crate::peer_monitor::PeerMonitor;
@@ -40,9 +41,10 @@ pub struct Shared {
     pub record_count: u64,
     /// The records of the next write.
     pub wal_write: WalWrite,
-    /// Whether a commit or an election waits for `wal_write`. None waits for a leader's own entries
+    /// Whether `wal_write` must be written at once. Nothing waits for a leader's own entries
     /// until they have reached a follower, so those share the sync of later records.
     pub is_write_urgent: bool,
+    pub group_commit: GroupCommit,
     /// Messages that delay no acknowledgement. They wait for the end of the round, to share a
     /// system call with the others to the same peer.
     pub deferred_messages: Vec<(Endpoint, NodeMessage)>,

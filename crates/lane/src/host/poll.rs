@@ -49,6 +49,8 @@ impl RoleCore<Effects> for LaneHost {
         self.poll_feeds(now, effects);
         let next_tick = self.shared.ticks.get_next_tick();
         let deadline = next_tick.min(now + self.shared.peers.get_time_to_next_check());
+        let deadline =
+            self.shared.group_commit.get_deadline().map_or(deadline, |time| time.min(deadline));
         Ok(Schedule::with_deadline(self.clock.convert_deadline(deadline)))
     }
 }
@@ -57,7 +59,9 @@ impl LaneHost {
     /// Ends a round: leaders close it, and all that waited for it is written and sent.
     fn run_tick(&mut self, now: Timestamp, new_identity: Option<WalRecord>, effects: &mut Effects) {
         let ended_round = self.shared.clock_sync.get_ended_round(now);
-        self.shared.is_write_urgent = !self.shared.wal_write.records.is_empty();
+        // The last round's own entries, unless they are about to share a follower's write.
+        self.shared.is_write_urgent = !self.shared.wal_write.records.is_empty()
+            && self.shared.group_commit.get_deadline().is_none();
         self.shared.compression_budget.start_round(&self.shared.config.settings);
         self.adapt_feed_rate(now, ended_round);
         // The round's appends leave first. Their sync causes the poll that starts the reads.
@@ -72,7 +76,7 @@ impl LaneHost {
             }
         }
         self.drain_lanes(now, effects);
-        self.submit_urgent_write(new_identity, effects);
+        self.submit_urgent_write(now, new_identity, effects);
         let Shared { ticks, order, clock_sync, .. } = &mut self.shared;
         ticks.finish_tick(now, order.get_end(), clock_sync);
         clock_sync.poll(now, &mut effects.outbox);
@@ -99,7 +103,7 @@ impl LaneHost {
         self.start_catch_up_reads(now, effects);
         let has_leadership_changed = self.update_leaderships(now, ended_round);
         self.drain_lanes(now, effects);
-        self.submit_urgent_write(new_identity, effects);
+        self.submit_urgent_write(now, new_identity, effects);
         if self.id_queue_bytes == 0 {
             self.id_queries.start_search(now, &mut self.shared, effects);
         }
@@ -130,7 +134,7 @@ impl LaneHost {
         let id_command_count = effects.id_commands.len();
         for lane in &mut self.lanes {
             let read_count = effects.disk_reads.len();
-            if let Some(index) = lane.drain_output(&mut self.shared, effects) {
+            if let Some(index) = lane.drain_output(now, &mut self.shared, effects) {
                 self.feeds.handle_truncation(lane.get_member().get_lane(), index);
             }
             self.id_queries.send_replies(now, lane.get_member(), &mut effects.outbox);
@@ -147,12 +151,19 @@ impl LaneHost {
     }
 
     /// Hands the gathered records to the write-ahead log as one group commit, if any is urgent.
-    fn submit_urgent_write(&mut self, new_identity: Option<WalRecord>, effects: &mut Effects) {
+    fn submit_urgent_write(
+        &mut self,
+        now: Timestamp,
+        new_identity: Option<WalRecord>,
+        effects: &mut Effects,
+    ) {
         // The identity follows the records that make it safe to use this directory under it.
         self.shared.record_count += u64::from(new_identity.is_some());
         self.shared.is_write_urgent |= new_identity.is_some();
         self.shared.wal_write.records.extend(new_identity);
-        if self.shared.is_write_urgent {
+        let Shared { group_commit, ticks, is_write_urgent, .. } = &mut self.shared;
+        if *is_write_urgent || group_commit.is_write_due(now, ticks.get_interval()) {
+            group_commit.record_write();
             effects.wal_write.records.append(&mut self.shared.wal_write.records);
             effects.wal_write.tokens.append(&mut self.shared.wal_write.tokens);
         }

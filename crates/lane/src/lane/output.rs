@@ -1,6 +1,8 @@
 //! Turns the output of a lane's member into work for the network, the disk and the ID index.
 
-use lanecast_protocol::{ConsensusMessage, Endpoint, LogIndex, NodeMessage, Role, WalRecord};
+use lanecast_protocol::{
+    ConsensusMessage, Endpoint, LogIndex, NodeMessage, Role, Timestamp, WalRecord,
+};
 
 use super::Lane;
 use crate::IdCommand;
@@ -10,7 +12,12 @@ use crate::shared::Shared;
 
 impl Lane {
     /// Moves all pending work into `effects`. Returns the lowest index whose entry was replaced.
-    pub fn drain_output(&mut self, shared: &mut Shared, effects: &mut Effects) -> Option<LogIndex> {
+    pub fn drain_output(
+        &mut self,
+        now: Timestamp,
+        shared: &mut Shared,
+        effects: &mut Effects,
+    ) -> Option<LogIndex> {
         let (limits, stamp) = (shared.limits, shared.stamp);
         let lane = self.member.get_lane();
         self.member.send_appends(limits.window_bytes, &mut self.output, |node, first, last| {
@@ -48,7 +55,12 @@ impl Lane {
             self.unsynced_bytes += byte_count;
             shared.record_count += self.output.records.len() as u64;
             let record_count = shared.record_count;
-            shared.is_write_urgent |= self.member.get_followers().is_empty();
+            let is_entry = |record: &WalRecord| matches!(record, WalRecord::Entry(_));
+            if !self.member.is_leader() && self.output.records.iter().all(is_entry) {
+                shared.group_commit.record_append(now, lane);
+            } else {
+                shared.is_write_urgent |= self.member.get_followers().is_empty();
+            }
             shared.wal_write.records.append(&mut self.output.records);
             shared.wal_write.tokens.push(WriteToken { lane, token, byte_count, record_count });
         }
