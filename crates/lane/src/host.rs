@@ -67,6 +67,7 @@ pub struct LaneHost {
     local_peers: Vec<Endpoint>,
     worker_timers: WorkerTimers,
     next_announcement: Timestamp,
+    next_remote_announcement: Timestamp,
     id_queue_bytes: usize,
 }
 
@@ -127,6 +128,7 @@ impl LaneHost {
             gateways: Vec::new(),
             worker_timers: WorkerTimers::default(),
             next_announcement: now,
+            next_remote_announcement: now,
             id_queue_bytes: 0,
         };
         host.start_lanes(now, |member| recovery.hosted_lanes.contains(&member.get_lane()));

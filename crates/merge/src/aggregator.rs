@@ -121,7 +121,7 @@ impl Aggregator {
         match (&message, &mut self.level) {
             (&NodeMessage::Marks { node, stamp, ref reports }, Level::Root(root)) => {
                 self.witness.record_stamp(node, stamp);
-                for report in reports {
+                for report in reports.iter() {
                     let member = MemberId { node, incarnation: report.incarnation };
                     root.handle_report(now, member, report, &mut self.log, outbox);
                 }

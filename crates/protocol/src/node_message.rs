@@ -4,6 +4,7 @@
 //! repeats its request every [`SUBSCRIPTION_RENEWAL`], and the producer forgets it after
 //! [`SUBSCRIPTION_LEASE`].
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -44,7 +45,7 @@ pub enum NodeMessage {
     /// Aggregator to lane.
     ClockReply(ClockReply),
     /// Lane to aggregator, after each sync of `node`; and from a leaf aggregator to the roots.
-    Marks { node: NodeId, stamp: DiskStamp, reports: Vec<MarkReport> },
+    Marks { node: NodeId, stamp: DiskStamp, reports: Arc<[MarkReport]> },
     /// Aggregator to lane: repeat the mark with all batch headers after `after_round`.
     MarkRequest { lane: LaneId, after_round: Round },
     /// Any role to aggregator: subscribes to summaries. Each request is answered at once with the

@@ -1,5 +1,7 @@
 //! Routes completed disk work to the lanes and services of a node.
 
+use std::sync::Arc;
+
 use lanecast_protocol::{Entry, LogIndex, NodeMessage, Timestamp};
 
 use super::LaneHost;
@@ -117,6 +119,7 @@ impl LaneHost {
             reports.extend(lane.take_mark_report());
         }
         if !reports.is_empty() {
+            let reports = Arc::<[_]>::from(reports);
             for aggregator in self.shared.order.list_mark_destinations(now) {
                 let (node, stamp, reports) = (self.node, self.shared.stamp, reports.clone());
                 effects

@@ -90,7 +90,7 @@ impl LaneHost {
                 {
                     effects.outbox.send_message(
                         source,
-                        NodeMessage::Marks { node, stamp, reports: vec![report] },
+                        NodeMessage::Marks { node, stamp, reports: [report].into() },
                     );
                 }
             }

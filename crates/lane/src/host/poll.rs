@@ -1,9 +1,11 @@
 //! The phases of one poll of a node's lanes.
 
 use std::io;
+use std::time::Duration;
 
 use lanecast_protocol::{
-    Input, NodeMessage, RoleCore, Round, SUBSCRIPTION_RENEWAL, Schedule, Timestamp, WalRecord,
+    Endpoint, Input, NodeMessage, RoleCore, Round, SUBSCRIPTION_RENEWAL, Schedule, Timestamp,
+    WalRecord,
 };
 
 use super::LaneHost;
@@ -12,6 +14,10 @@ use crate::id_command::IdCommand;
 use crate::limits::DEFERRED_MESSAGE_COUNT_MAX;
 use crate::maintenance::NodeState;
 use crate::shared::Shared;
+
+/// Unchanged leaderships are repeated this often to the gateways of other regions, which need them only
+/// for banks that have failed over. A gateway's lease outlasts two lost announcements.
+const REMOTE_ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(280);
 
 impl RoleCore<Effects> for LaneHost {
     type Completion = Completion;
@@ -188,9 +194,18 @@ impl LaneHost {
             self.shared.health.is_degraded() && !self.shared.peers.are_most_degraded();
         let is_disk_full = self.is_disk_full;
         let is_for_all = !leaderships.is_empty() || has_changed || is_disk_full;
-        for &gateway in
-            self.gateways.iter().filter(|gateway| is_for_all || gateway.node == self.node)
-        {
+        let includes_remote = has_changed || is_disk_full || now >= self.next_remote_announcement;
+        if includes_remote {
+            self.next_remote_announcement = now + REMOTE_ANNOUNCEMENT_INTERVAL;
+        }
+        let is_local = |gateway: &Endpoint| {
+            let config = &self.shared.config;
+            let get_region = |node| config.find_node(node).map(|node| &node.region);
+            get_region(gateway.node) == get_region(self.node)
+        };
+        for &gateway in self.gateways.iter().filter(|gateway| {
+            gateway.node == self.node || (is_for_all && (includes_remote || is_local(gateway)))
+        }) {
             let leaderships = leaderships.clone();
             let message = NodeMessage::Leaderships { leaderships, is_disk_full, is_degraded };
             effects.outbox.send_message(gateway, message);
