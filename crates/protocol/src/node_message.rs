@@ -330,8 +330,13 @@ impl NodeMessage {
             {
                 Channel::Bulk
             }
+            // Replies share the write of the round's appends and health report. Heartbeats do not: behind
+            // the appends of an overloaded leader they halve its throughput; see `journal/round-cost.md`.
             NodeMessage::Consensus {
-                message: ConsensusMessage::Append { .. } | ConsensusMessage::Install { .. },
+                message:
+                    ConsensusMessage::Append { .. }
+                    | ConsensusMessage::Synced { .. }
+                    | ConsensusMessage::Install { .. },
                 ..
             }
             | NodeMessage::Health(_)
