@@ -170,6 +170,26 @@ async fn node_restarts_until_space_is_freed_even_if_its_binary_is_replaced() {
 }
 
 #[tokio::test]
+#[ignore = "needs cc"]
+async fn command_ends_at_its_timeout_while_a_name_look_up_blocks() {
+    let node = SingleNode::initialize().await;
+    let [source, library, cluster] =
+        ["block.c", "block.so", "cluster.toml"].map(|name| node.build_path(name));
+    fs::write(&source, "int pause(void); int getaddrinfo() { for (;;) pause(); }").unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]);
+    assert!(compiler.status().await.unwrap().success());
+    fs::write(&cluster, fs::read_to_string(&cluster).unwrap().replace("127.0.0.1", "localhost"))
+        .unwrap();
+
+    let mut command = Command::new(BINARY);
+    command.args(["status", "--timeout=0.5", "--cluster"]).arg(cluster);
+    let output = command.env("LD_PRELOAD", library).kill_on_drop(true).output();
+    let output = timeout(WAIT_TIMEOUT, output).await.unwrap().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("no answer in 500"), "{output:?}");
+}
+
+#[tokio::test]
 #[ignore = "needs strace"]
 async fn init_syncs_the_parent_of_each_new_directory() {
     let directory = TempDir::new().unwrap();

@@ -113,6 +113,8 @@ pub enum Response {
     Revision(u64),
     /// From a gateway, to a session that has submitted. It replaces the previous credit.
     Credit(Credit),
+    /// Only to a node, on its link: the number of messages that the receiving role has read from it.
+    Receipt(u64),
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -233,6 +233,7 @@ impl PipelineCore {
             | Response::Head(_)
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
+            | Response::Receipt(_)
             | Response::Revision(_)
             | Response::Query { .. }
             | Response::TailPing

@@ -143,10 +143,12 @@ impl InboundConnection {
         }
         let shared = self.shared.clone();
         let mut state = shared.lock_state();
+        let initial_count = inputs.len();
         let result = match &mut state.connection {
             Some(connection) => self.read_frames(connection, limiter, inputs),
             None => Ok(Turn::Closed),
         };
+        state.received_message_count += (inputs.len() - initial_count) as u64;
         match result {
             Ok(turn @ Turn::Open { .. }) => return turn,
             Ok(Turn::Closed) | Err(ReadError::Io(_) | ReadError::Truncated) => {}

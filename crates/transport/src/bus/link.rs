@@ -172,12 +172,9 @@ impl LinkTask {
     async fn serve_connection(&self, connection: Connection, mut route: Route) -> String {
         self.shared.lock_state().connection = Some(connection);
         loop {
-            // The earlier connection's data is lost or on its way, and gets no receipt here.
+            // Each connection has its own counts and timeout.
+            self.shared.handle_receipt(0);
             let receipts = &self.shared.receipts;
-            receipts.record_receipt();
-            if !self.shared.lock_state().queue.is_empty() {
-                receipts.record_data();
-            }
             let replacement_request = Notify::new();
             let is_obsolete = |view: &NodeView| {
                 view.config.access.is_revoked(route.remote_serial)
@@ -239,12 +236,11 @@ impl LinkTask {
                 let mut state = self.shared.lock_state();
                 state.connection.as_mut().expect("only this task disconnects").poll_frame(context)
             });
-            let result = result.await;
-            if matches!(&result, Ok(Some(frame)) if frame.is_empty()) {
-                self.shared.receipts.record_receipt();
-                continue;
-            }
-            return match result.map(|frame| frame.as_ref().map(decode_message)) {
+            return match result.await.map(|frame| frame.as_ref().map(decode_message)) {
+                Ok(Some(Ok(Response::Receipt(received_count)))) => {
+                    self.shared.handle_receipt(received_count);
+                    continue;
+                }
                 Ok(Some(Ok(Response::Error { kind: ErrorKind::Unavailable, .. }))) => {
                     replacement_request.notify_one();
                     continue;

@@ -1,12 +1,11 @@
 //! Detects a link that stays open but delivers nothing.
 //!
 //! TCP confirms only the first hop, which may end at a proxy. So the receiving role answers what it
-//! reads with a receipt, an empty frame. An idle link has no traffic and no timer.
+//! reads with a receipt, which counts the messages. An idle link has no traffic and no timer.
 
 use std::time::Duration;
 
-use lanecast_protocol::Message;
-use serde::{Deserialize, Serialize};
+use lanecast_protocol::Response;
 use tokio::sync::watch;
 
 use super::shared_connection::SharedConnection;
@@ -15,12 +14,8 @@ use crate::read_clock;
 /// Every read is followed by a receipt within this time, and each such interval has one at most.
 const RECEIPT_INTERVAL: Duration = Duration::from_millis(500);
 
-#[derive(Serialize, Deserialize)]
-struct Receipt;
-
-impl Message for Receipt {}
-
-/// Whether data has been queued, or at the receiver read, since the last receipt.
+/// At the sender, whether a message has no receipt. At the receiver, whether it has read since the
+/// last one.
 #[derive(Default)]
 pub(super) struct ReceiptState(watch::Sender<bool>);
 
@@ -31,7 +26,7 @@ impl ReceiptState {
         }
     }
 
-    pub fn record_receipt(&self) {
+    fn record_receipt(&self) {
         self.0.send_replace(false);
     }
 
@@ -64,12 +59,21 @@ impl ReceiptState {
 }
 
 impl SharedConnection {
+    /// Restarts the sender's timeout, which keeps running while messages are outstanding.
+    pub fn handle_receipt(&self, received_count: u64) {
+        self.receipts.record_receipt();
+        if received_count < self.lock_state().sent_message_count {
+            self.receipts.record_data();
+        }
+    }
+
     /// Never returns.
     pub async fn send_receipts(&self) {
         loop {
             self.receipts.wait_for_data().await;
             self.receipts.record_receipt();
-            self.lock_state().queue_message(Receipt);
+            let received_count = self.lock_state().received_message_count;
+            self.lock_state().queue_message(Response::Receipt(received_count));
             self.flush_inline();
             // The timers of all connections expire together, which costs the role one wake-up.
             let interval_us = RECEIPT_INTERVAL.as_micros() as u64;

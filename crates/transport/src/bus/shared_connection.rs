@@ -26,6 +26,9 @@ pub(super) struct SharedConnection {
 pub(super) struct State {
     pub connection: Option<Connection>,
     pub queue: FrameQueue,
+    /// Both count from the last disconnect. A message counts as sent once it is queued.
+    pub sent_message_count: u64,
+    pub received_message_count: u64,
     /// Whether a write has failed inline. The stream then has a gap, so no write may follow.
     has_failed: bool,
 }
@@ -36,6 +39,7 @@ impl State {
     pub fn queue_message(&mut self, message: impl Message) -> bool {
         let was_empty = self.queue.is_empty();
         self.queue.push_message(message);
+        self.sent_message_count += 1;
         was_empty
     }
 

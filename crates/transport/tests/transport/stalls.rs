@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use lanecast_protocol::*;
+use tokio::io::{copy, sink};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
 
@@ -15,7 +16,7 @@ use crate::cluster::*;
 #[derive(Default)]
 struct Proxy {
     connection_count: AtomicUsize,
-    /// Makes the open connections accept all bytes and forward none.
+    /// Makes the open connections accept all bytes for the node and forward none.
     stall: Notify,
 }
 
@@ -37,11 +38,18 @@ impl Proxy {
             self.connection_count.fetch_add(1, Ordering::Relaxed);
             let proxy = self.clone();
             tokio::spawn(async move {
+                let ((mut from_dialer, mut to_dialer), (mut from_node, mut to_node)) =
+                    (dialer.split(), node.split());
+                let forward_until_stalled = async {
+                    tokio::select! {
+                        result = copy(&mut from_dialer, &mut to_node) => result,
+                        () = proxy.stall.notified() => copy(&mut from_dialer, &mut sink()).await,
+                    }
+                };
                 tokio::select! {
-                    _ = tokio::io::copy_bidirectional(&mut dialer, &mut node) => return,
-                    () = proxy.stall.notified() => {}
+                    _ = forward_until_stalled => {}
+                    _ = copy(&mut from_node, &mut to_dialer) => {}
                 }
-                tokio::io::copy(&mut dialer, &mut tokio::io::sink()).await.ok();
             });
         }
     }
@@ -57,6 +65,28 @@ async fn a_link_that_stalls_behind_a_proxy_is_replaced() {
     proxy.stall.notify_waiters();
     resend_until_received(&mut east, &mut west, build_control(2)).await;
     resend_until_received(&mut east, &mut west, build_bulk(3, Batch::default())).await;
+}
+
+#[tokio::test]
+async fn a_late_receipt_for_earlier_messages_does_not_hide_a_stall() {
+    let mut cluster = TestCluster::create();
+    let mut west = cluster.start_role(WEST_LANE);
+    let proxy = Proxy::start(&mut cluster).await;
+    let mut east = cluster.start_role(EAST_LANE);
+    // The receipt for the second message waits for the interval after that for the first.
+    for number in 0..2 {
+        east.send_messages(WEST_LANE, [build_control(number)]);
+        west.receive_messages(1).await;
+    }
+    proxy.stall.notify_waiters();
+    tokio::task::yield_now().await;
+    east.send_messages(WEST_LANE, [build_control(2)]);
+    let wait_for_redial = async {
+        while proxy.connection_count.load(Ordering::Relaxed) < 2 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT / 3, wait_for_redial).await.unwrap();
 }
 
 #[tokio::test]
