@@ -15,7 +15,7 @@ use crate::peer_monitor::PeerMonitor;
 /// A node is degraded once its late time, less one part in `LATE_TIME_DECAY` of all time, reaches this.
 const LATE_TIME_MAX: Duration = Duration::from_millis(200);
 const LATE_TIME_DECAY: u32 = 16;
-/// Late time is weighted with the ratio of the lateness to the threshold, up to this.
+/// The late time of ticks and logs is weighted with the ratio of the lateness to the threshold, up to this.
 const WEIGHT_MAX: f64 = 3.0;
 /// The weight of late messages. They look the same when all nodes are slow, until the late reports
 /// of the others arrive.
@@ -76,7 +76,11 @@ impl Health {
         if is_late {
             let weight = match sample.1 {
                 DegradationCause::Network | DegradationCause::Sending => AMBIGUOUS_WEIGHT,
-                _ => sample.0.div_duration_f64(peers.get_lateness_threshold()).min(WEIGHT_MAX),
+                // The other members commit without this node's disk, so a short stall costs little.
+                DegradationCause::Disk | DegradationCause::IdIndex => 1.0,
+                DegradationCause::Cpu | DegradationCause::Receiving => {
+                    sample.0.div_duration_f64(peers.get_lateness_threshold()).min(WEIGHT_MAX)
+                }
             };
             let elapsed = elapsed.mul_f64(weight);
             // One pause is not enough: all nodes may have had it, and their reports are under way.

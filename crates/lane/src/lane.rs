@@ -186,12 +186,14 @@ impl Lane {
         std::mem::take(&mut self.was_deposed)
     }
 
-    /// Returns how far this member's disk is behind the complete rounds, if it votes and does not lead.
-    pub fn measure_receiving_lateness(&self, shared: &Shared) -> Option<Duration> {
+    /// Returns the leader and how far this member's disk is behind the complete rounds, if it votes
+    /// and follows one.
+    pub fn measure_receiving_lateness(&self, shared: &Shared) -> Option<(NodeId, Duration)> {
+        let member = &self.member;
+        let leader = member.get_leader().filter(|_| member.is_voter() && !member.is_leader())?;
         let (head_round, round_duration) =
             (shared.order.get_end().round, shared.config.get_round_duration());
-        (self.member.is_voter() && !self.member.is_leader())
-            .then(|| compute_round_lag(self.get_synced_round(), head_round, round_duration))
+        Some((leader, compute_round_lag(self.get_synced_round(), head_round, round_duration)))
     }
 
     fn get_synced_round(&self) -> Round {

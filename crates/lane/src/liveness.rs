@@ -80,7 +80,12 @@ impl Liveness {
             true => health.is_degraded(),
             false => peers.is_degraded(node) || peers.find_suspicion(node).is_some(),
         });
-        member.suspect_leader(successor.filter(|_| is_confirmed), output);
+        let successor = successor.filter(|_| is_confirmed);
+        if let Some(successor) = successor.filter(|&node| node != own_node && member.is_voter()) {
+            let (lane, timeout) = (member.get_lane(), peers.get_timeout());
+            tracing::info!(%lane, %leader, %successor, ?suspicion, has_left, ?timeout, "vote pushed");
+        }
+        member.suspect_leader(successor, output);
     }
 
     /// Starts a pre-vote if the lane has had no leader for the election delay.

@@ -84,6 +84,8 @@ pub struct PeerMonitor {
     clock: DetectorClock,
     round_duration: Duration,
     timeout_min: Duration,
+    /// What this node's own observations call for, and what is in force.
+    observed_timeout: Duration,
     timeout: Duration,
     /// The lateness that as many peers report as may be degraded.
     fleet_lateness: Duration,
@@ -105,6 +107,7 @@ impl PeerMonitor {
             clock: DetectorClock::new(now),
             round_duration: config.get_round_duration(),
             timeout_min: timeout,
+            observed_timeout: timeout,
             timeout,
             fleet_lateness: Duration::ZERO,
             recent_fleet_lateness: Duration::ZERO,
@@ -220,12 +223,16 @@ impl PeerMonitor {
         let frequent_peers = (live_peers.clone()).filter(|peer| {
             peer.get_interval().is_some_and(|interval| interval < BACKGROUND_INTERVAL)
         });
-        self.timeout =
+        self.observed_timeout =
             compute_majority_value(frequent_peers.map(|peer| peer.gap_timeout.get_duration()))
                 .max((short_gaps[1] * 5 / 4).min(self.timeout_min * SHORT_GAP_FACTOR))
                 .max(self.timeout_min);
 
         let reports = live_peers.filter_map(|peer| peer.report.as_ref());
+        // Followers with different timeouts would start failovers that the others do not complete.
+        let timeouts =
+            reports.clone().map(|(report, _)| Duration::from_micros(report.timeout_us.into()));
+        self.timeout = compute_majority_value(timeouts).min(TIMEOUT_MAX).max(self.observed_timeout);
         let mut latenesses_us = Vec::from_iter(reports.map(|(report, _)| report.lateness_us));
         latenesses_us.sort_unstable();
         let lateness_us = latenesses_us.iter().nth_back(self.get_degraded_count_max() - 1);
@@ -297,6 +304,7 @@ impl PeerMonitor {
                 sent_at: now,
                 interval_us: convert_to_us(delay + tick_interval),
                 lateness_us: convert_to_us(health.get_lateness()),
+                timeout_us: convert_to_us(self.observed_timeout),
                 is_degraded: health.is_degraded(),
                 healthy_ms: health.get_healthy_time().map(|time| convert_to_us(time) / 1000),
                 suspects: self.reported_state.1.clone(),
@@ -322,6 +330,10 @@ impl PeerMonitor {
     /// Returns whether most peers are late here, so that this node's suspicions say nothing about them.
     fn is_isolated(&self) -> bool {
         2 * self.peers.values().filter(|peer| peer.suspicion.is_some()).count() > self.peers.len()
+    }
+
+    pub fn has_local_observers(&self) -> bool {
+        self.peers.values().any(|peer| peer.is_local_observer)
     }
 
     /// A peer that has never reported is silent.

@@ -15,6 +15,8 @@ pub struct HealthReport {
     pub interval_us: u32,
     /// The sender's highest lateness in about the last second.
     pub lateness_us: u32,
+    /// The failure timeout that the sender derives from the gaps that it has seen.
+    pub timeout_us: u32,
     pub is_degraded: bool,
     /// The time since the sender's hold-off ended, if it has. A new process starts with one.
     pub healthy_ms: Option<u32>,

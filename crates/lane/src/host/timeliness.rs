@@ -1,5 +1,6 @@
 //! Measures how late this node is, and exchanges that with the other lane nodes.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{DegradationCause, NodeId, Outbox, Timestamp};
@@ -45,16 +46,17 @@ impl LaneHost {
             timers.completed_look_up_count,
         );
         let lanes = self.lanes.iter();
-        // One lane's lateness may be due to its other members, but that of most lanes is not.
-        let sending = lanes.clone().filter_map(|lane| lane.measure_sending_lateness(shared));
-        let receiving = lanes.filter_map(|lane| lane.measure_receiving_lateness(shared));
+        // Lateness in a few lanes, or from one leader, may be due to the other members.
+        let sending = lanes.clone().filter_map(|lane| lane.measure_sending_lateness(now, shared));
+        let receiving =
+            BTreeMap::from_iter(lanes.filter_map(|lane| lane.measure_receiving_lateness(shared)));
         let network =
             shared.clock_sync.get_link_excess(now).max(shared.peers.get_common_lateness());
         let samples: [(Duration, _); 6] = [
             (now.duration_since(shared.ticks.get_next_tick()), DegradationCause::Cpu),
             (timers.writes.get_wait(), DegradationCause::Disk),
             (timers.look_ups.get_wait(), DegradationCause::IdIndex),
-            (compute_majority_value(receiving), DegradationCause::Receiving),
+            (compute_majority_value(receiving.into_values()), DegradationCause::Receiving),
             (compute_majority_value(sending), DegradationCause::Sending),
             (network, DegradationCause::Network),
         ];

@@ -19,6 +19,8 @@ use crate::shared::Shared;
 /// A leader with no positions to state still records a checkpoint after this many rounds. That
 /// bounds what aggregators and members retain, and what a cold start recomputes.
 const CHECKPOINT_INTERVAL_ROUNDS: u64 = 200;
+/// In this time after an election, the followers may still lack earlier entries.
+const FOLLOWER_CATCH_UP_TIME: Duration = Duration::from_millis(500);
 
 /// What a member holds while it leads one term.
 pub(super) struct Leadership {
@@ -66,10 +68,12 @@ impl Lane {
             .then_some(admission)
     }
 
-    /// Returns how late this member's entries reach its followers, if it leads.
-    pub fn measure_sending_lateness(&self, shared: &Shared) -> Option<Duration> {
-        let replication = &self.leadership.as_ref()?.replication;
-        Some(replication.measure_sending_lateness(&self.member, shared))
+    /// Returns how late this member's entries reach its followers, if it leads and they have had the
+    /// time to catch up.
+    pub fn measure_sending_lateness(&self, now: Timestamp, shared: &Shared) -> Option<Duration> {
+        let leadership = self.leadership.as_ref()?;
+        (now >= leadership.elected_at + FOLLOWER_CATCH_UP_TIME)
+            .then(|| leadership.replication.measure_sending_lateness(&self.member, shared))
     }
 
     /// Starts or ends the leadership to match the member's state. Returns whether it changed.
@@ -127,7 +131,7 @@ impl Lane {
         *lookahead = replication.compute_lookahead(&self.member, shared).unwrap_or(*lookahead);
         let ahead = *lookahead + self.start_term_change(now, shared).unwrap_or_default();
         let round_us = shared.config.get_round_duration().as_micros();
-        let round = Round(ended_round.0 + ahead.as_micros().div_ceil(round_us) as u64);
+        let round = Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64);
         if round > self.member.get_log().get_last().round {
             self.close_round(round, shared);
         }
