@@ -54,7 +54,7 @@ nine aborted the receiver: three of a `Forward`'s lanes, four of a summary's slo
 One stateless check in the driver now discards seven of them, and any message from a role that never sends it. The simulator applies
 the same check to every real message.
 
-The other two omit a summary's only slot. They are well-formed and false, and contradict a position that the receiver knows.
+The other two leave a summary without slots. They are well-formed and false, and contradict a position that the receiver knows.
 Continuing could fork the order, so the node still stops.
 
 ## Signing requests
