@@ -6,12 +6,11 @@ use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
 use crate::support::*;
 
-/// More than the first window and a pipe's buffer hold, so that a kill leaves rows unsubmitted.
 const ROW_COUNT: usize = 30_000;
 const HEADER: &str = "transaction_id,debit,credit,amount\n";
 
@@ -129,10 +128,19 @@ async fn check_killed_submission(fixture: &Fixture) {
     let lines: String = (0..ROW_COUNT).map(|index| format!("row-{index},12,22,1\n")).collect();
     fixture.write_file("large.csv", &format!("{HEADER}{lines}"));
 
-    let mut child =
-        fixture.build_command("submit large.csv").stdout(Stdio::piped()).spawn().unwrap();
+    // The killed process never gets the last row, whatever its credit.
+    let mut command = fixture.build_command("submit");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let mut answers = BufReader::new(child.stdout.take().unwrap()).lines();
-    assert!(answers.next_line().await.unwrap().unwrap().ends_with("posted"));
+    let input = format!("{HEADER}{}", &lines[..lines.rfind("row-").unwrap()]);
+    let write_input = async {
+        child.stdin.as_mut().unwrap().write_all(input.as_bytes()).await.unwrap();
+        std::future::pending().await
+    };
+    tokio::select! {
+        answer = answers.next_line() => assert!(answer.unwrap().unwrap().ends_with("posted")),
+        () = write_input => {}
+    }
     child.kill().await.unwrap();
 
     let before = fixture.read_rows("lookup --file large.csv", 1).await;

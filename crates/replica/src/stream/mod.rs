@@ -24,6 +24,7 @@ use lanecast_protocol::{
     LogEnd, NodeConfig, Outbox, Position, Round, SnapshotManifest, StoredBatch, Summary, Timestamp,
 };
 
+use decompression::{LazyBatch, ReadyBatch, decompress_batches, prefetch_batches};
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
 pub(crate) use lane_buffer::EntrySink;
 use lane_buffer::LaneBuffer;
@@ -86,7 +87,7 @@ pub(crate) struct OrderedStream {
     trims: BTreeMap<LaneId, TrimReports>,
     merger: BatchMerger,
     /// The batches after `consumed` and through the merger's checkpoint.
-    ready: VecDeque<OrderedBatch<StoredBatch>>,
+    ready: VecDeque<ReadyBatch>,
     consumed: Checkpoint,
     /// The end of the latest summary.
     head: Checkpoint,
@@ -167,7 +168,7 @@ impl OrderedStream {
                 round,
                 first_position: position,
                 entry_hash,
-                batch,
+                batch: LazyBatch::new(batch),
             });
         });
         self.assert_agreement(self.head);
@@ -177,11 +178,14 @@ impl OrderedStream {
         while let Some(ordered) = self.ready.pop_front_if(|next| {
             next.round <= last_round && (taken_bytes < bytes_max || next.round == round)
         }) {
-            taken_bytes += ordered.batch.get_record_bytes();
+            taken_bytes += ordered.batch.stored.get_record_bytes();
             round = ordered.round;
             taken.push(ordered);
         }
-        output.extend(decompression::decompress_batches(&taken));
+        if !taken.is_empty() {
+            prefetch_batches(taken.iter().chain(&self.ready));
+            output.extend(decompress_batches(taken));
+        }
         let end = self.ready.front().map_or(self.merger.get_checkpoint(), |next| Checkpoint {
             round: Round(next.round.0 - 1),
             position: next.first_position,
