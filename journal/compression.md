@@ -32,7 +32,17 @@ decompressed in 97 ns. The generator's text has 16 phrases between random digits
 |---|---|---|
 | Compression and one test decompression | The leader's consensus thread | The append waits for it on any thread. A worker would need an entry that is sealed but not appended, across changes of term. |
 | Decompression for the ID index | Each member's ID thread, after the commit | Followers verify only checksums before they sync. |
-| Decompression to apply | Up to three threads per replica, for 640 KiB or more | At the peak it is 0.5 cores, beside 0.5 to 0.6 on the replica's thread (derived). |
+| Decompression to apply | The replica's thread and two helpers, up to 6 MiB ahead | At the peak it is 0.5 cores, beside 0.5 to 0.6 on the replica's thread (derived). |
+
+The first version split each step between three helpers and waited for them, which gained little. On four busy cores, with a backlog and a
+loop of 375 ns per transaction in place of applying (three runs each):
+
+| Decompression | Million tx/s |
+|---|---|
+| None | 2.55 to 2.63 |
+| On the replica's thread | 1.47 to 1.67 |
+| Three helpers, while that thread waits (`2241148`) | 1.52 to 1.77 |
+| **Two helpers that work ahead; that thread takes what they have not claimed** | 2.43 to 2.45 |
 
 A backlog's batches reach 4 MiB, or 20 ms each, which is near the failure timeout. A node therefore compresses at most 96 KiB per
 millisecond of a round. The price: under CPU starvation, ticks are late, batches are large and more stay plain. A run on an overloaded
@@ -52,7 +62,7 @@ of zeros cannot multiply their work.
 
 ## Measurements
 
-Diagnostic: one machine with a load average of 60 to 95 from other work, 900 banks, 6 to 10 s per run, on and off alternating.
+Diagnostic, and with the first version of the helpers: one machine with a load average of 60 to 95 from other work, 900 banks, 6 to 10 s per run, on and off alternating.
 
 | 9 lane nodes, 6 replicas, 600,000 tx/s | `text`, off | `text`, on | `random`, off | `random`, on |
 |---|---|---|---|---|
@@ -67,3 +77,5 @@ Totals vary by more than 2% between equal runs, so `random` was also profiled: Z
 With 3 lane nodes, 21 lanes and 3 replicas at 200,000 and 450,000 tx/s (two pairs each), `text` changed the median acknowledgement by −8 to +6 ms,
 and lowered the p99 in all four pairs. With 9 lane nodes, which saturated the machine, the median was about 20 ms higher in three pairs; `random`
 runs varied as much.
+
+On 42 separate machines at 1.5 million `text` postings per second, the leaders stored 37.8% of their batches' bytes (one run).
