@@ -3,7 +3,7 @@
 ## Problem
 
 The goal was 1.5 million tx/s for 60 s with 120 replicas within 1 s of the head. **It was missed**: 400,000 was held.
-`docs/large-fleet.md` has the figures. The fleet existed for 28 minutes, 11 of them to start it and copy the binary, so every
+`journal/runs/large-fleet.md` has the figures. The fleet existed for 28 minutes, 11 of them to start it and copy the binary, so every
 figure is one run and no code changed between runs. A rehearsal on 39 machines tested the scripts.
 
 ## Choices

@@ -2,7 +2,7 @@
 
 ## Baseline
 
-`5af27d94807153afcbd646203a84144ac62dbccc`, tagged `baseline`, is the first commit on which `bench`
+`5af27d94807153afcbd646203a84144ac62dbccc`, the baseline, is the first commit on which `bench`
 completes `peak.toml`. Its first run, at `--rate-scale 0.667` on a 32-core virtual machine that was
 also compiling (load average 19 to 34):
 

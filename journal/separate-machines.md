@@ -3,7 +3,7 @@
 ## Problem
 
 The goals were 1.5 million tx/s with a p99 of 85 ms, a delivery gap of 150 ms for a paused leader, and 3 million tx/s
-held for 60 s. **All three were missed**; `docs/benchmarks.md` has the final runs. The rate of 1.5 million is
+held for 60 s. **All three were missed**; `journal/runs/one-and-57-machines.md` has the final runs. The rate of 1.5 million is
 acknowledged. An earlier fleet of nine 2-core lane nodes had saturated at 52,000 tx/s.
 
 Every comparison below is one run per side, of 6 to 20 s, on shared hosts. Different fleets differ by more than the

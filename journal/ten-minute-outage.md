@@ -3,7 +3,7 @@
 ## Problem
 
 A replica should rejoin within 30 s after 10 minutes at 1.5 million tx/s. **The rate, the 30 s and a level p99 were all
-missed**; `docs/catch-up-benchmarks.md` has the one full run. The short runs below lasted 40 to 60 s and were stopped before
+missed**; `journal/runs/catch-up.md` has the one full run. The short runs below lasted 40 to 60 s and were stopped before
 their checks. Each is one run, on 57 machines of 4 cores.
 
 | Fleet | Million tx/s | Change | Lag of the three running replicas at the end, s |

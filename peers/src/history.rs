@@ -1,4 +1,4 @@
-//! Computes the fields that the reports of Lanecast's baseline commit lack, from its history files.
+//! Computes the fields that the reports of Lanecast's commit `5af27d9` lack, from its history files.
 
 use std::collections::BTreeMap;
 use std::fs;

@@ -1,4 +1,4 @@
-//! Benchmarks other replicated systems through Lanecast's link emulator. See `docs/comparison.md`.
+//! Benchmarks other replicated systems through Lanecast's link emulator. See `docs/benchmarks.md`.
 
 mod cluster;
 mod etcd;
@@ -35,7 +35,7 @@ enum Command {
         #[arg(long, value_name = "FILE")]
         client_library: PathBuf,
     },
-    /// Add `timeline` and `ack_gap` to a report of Lanecast's baseline commit, from its history.
+    /// Add `timeline` and `ack_gap` to a report of Lanecast's commit `5af27d9`, from its history.
     CompleteReport { report: PathBuf, history_directory: PathBuf },
 }
 

@@ -12,7 +12,7 @@ which the replicas of these machines [cannot follow](#why-not-15-million). This 
 | A retry from the first minute gets its original answer | All 6,286 retries, 63 of them of refused postings | Yes |
 | Level memory and p99 | Lane nodes grow by 22 MiB per minute. The median p99 of a minute ranges from 156 ms to 14 s. | No |
 
-![Memory, disk, acknowledgement latency and replica lag over the run](images/catch-up.svg)
+![Memory, disk, acknowledgement latency and replica lag over the run](catch-up.svg)
 
 ## Method
 
@@ -40,7 +40,7 @@ phases = [{ duration_s = 10, rate = 0, end_rate = 1200000 }, { duration_s = 710,
 | 660 s | It is started on its data directory |
 | 712 s | The nine banks pass those postings to `lanecast submit` |
 
-Every transaction is [checked by sums](distributed-benchmarks.md#checking-by-sums). Resident memory and directory sizes
+Every transaction is [checked by sums](../../docs/distributed-benchmarks.md#checking-by-sums). Resident memory and directory sizes
 are sampled each second. A replica's lag is the time since as many postings were acknowledged as its trace holds.
 
 ## The return
@@ -53,7 +53,7 @@ are sampled each second. A replica's lag is the time since as many postings were
 | 60 s | The load ends. It has replayed 1.6 million tx/s, and is 25 s behind. |
 | 80 s | It is at the head |
 
-The current version also takes a fresh snapshot on a [peer that is up to 10 s behind](snapshots.md#catch-up). That has
+The current version also takes a fresh snapshot on a [peer that is up to 10 s behind](../../docs/snapshots.md#catch-up). That has
 not been measured on separate machines. In a short run on the same machines and at the same rate, a replica that had been
 down for 12 s was 3.9 s behind the load's schedule after 5 s, and less than 1 s after 14 s.
 
@@ -67,7 +67,7 @@ down for 12 s was 3.9 s behind the load's schedule after 5 s, and less than 1 s 
 | The other replicas | 32, 62 | 0, 0 |
 | Aggregators | 0, 0 | 0, 0 |
 
-Lane nodes grow alike whether or not they feed the stopped replica. The [ID index's](id-index.md) filters, at 3 bytes per
+Lane nodes grow alike whether or not they feed the stopped replica. The [ID index's](../../docs/id-index.md) filters, at 3 bytes per
 ID, explain 161 to 193 MiB of the outage's growth (derived). No run without the outage was made. The largest lane node
 reached 699 MiB, and the largest replica 647 MiB.
 

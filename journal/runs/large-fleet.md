@@ -21,7 +21,7 @@ or an unanswered posting, and with equal chain hashes and state digests on all r
 | Gateways | 24 | 4 |
 | Aggregators: 6 roots and 18 leaves | 24 | 4 |
 | Replicas | 120 | 3 |
-| [Relays](fan-out.md), in 16 stripes, with up to four consumers each | 772 | 1; twelve have 3 |
+| [Relays](../../docs/fan-out.md), in 16 stripes, with up to four consumers each | 772 | 1; twelve have 3 |
 | Load generators | 12 | 4 |
 
 The machines have 4 GiB per core, and are divided evenly over three regions with round trips of 30, 50 and 80 ms. The network
@@ -44,7 +44,7 @@ traffic = { account_count = 10000000, retry_ratio = 0.001, retry_delay_ms = [100
 phases = [{ duration_s = 2, rate = 200000 }, { duration_s = 60, rate = 400000 }, { duration_s = 24, rate = 400000 }]
 ```
 
-Each run has a new cluster, and was made once. Every transaction is [checked by sums](distributed-benchmarks.md#checking-by-sums);
+Each run has a new cluster, and was made once. Every transaction is [checked by sums](../../docs/distributed-benchmarks.md#checking-by-sums);
 a replica that restored a snapshot is checked from there on. B and E have `wait_for_results = false`.
 
 | Run | Phases, in thousands per second | Postings | Ack p99 of the whole run, ms: central, east, west | Leader changes | Replicas that restored a snapshot |
@@ -123,7 +123,7 @@ The cluster recovered by itself, and the last posting was acknowledged about 100
 
 ## Load per node
 
-Means over each role's nodes for 60 s, from their [metrics](monitoring.md#metrics) and `/proc`. Sockets and memory are the
+Means over each role's nodes for 60 s, from their [metrics](../../docs/monitoring.md#metrics) and `/proc`. Sockets and memory are the
 maximum of any node. A machine's busy cores include the network stack and the tunnels.
 
 | Run | Role | Messages per second: sent, received | MB/s: sent, received | Sockets | Resident MiB | Cores: process, machine |

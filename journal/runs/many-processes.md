@@ -10,7 +10,7 @@ A figure marked * is only diagnostic, because the load generator missed its sche
 lanecast bench workloads/fanout-120.toml --rate-scale 0.15 --report report.json
 ```
 
-The replicas [forward](fan-out.md) to each other, and one pauses for 3 s. **The workload's 400,000 tx/s are not reached.** Its goals
+The replicas [forward](../../docs/fan-out.md) to each other, and one pauses for 3 s. **The workload's 400,000 tx/s are not reached.** Its goals
 are a replica lag p99 of 120 ms and a delivery gap of 150 ms.
 
 | Offered per second | Acknowledged per second | Replica lag p99, ms | Delivery gap in the pause, ms | Cores | Bytes across regions per posting of 250 |
@@ -45,4 +45,4 @@ The first run of 1,000 had a gap of 5.2 s outside the pause. The plot shows the 
 and sockets from the report's `role_load`, and its largest resident memory. Most of that memory is written at start-up, and the
 nodes of one machine share 16 GiB for it.
 
-![Messages, sockets and memory per node](images/role-load.svg)
+![Messages, sockets and memory per node](role-load.svg)
