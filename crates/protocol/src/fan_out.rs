@@ -12,12 +12,18 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{ClusterConfig, Endpoint, EntryId, FeedCounters, LaneId, NodeConfig, NodeId, Role};
+use crate::{
+    ClusterConfig, Endpoint, EntryId, FEED_CONNECTION_COUNT_MAX, FeedCounters, LaneId, NodeConfig,
+    NodeId, Role,
+};
 
 /// In a region without relays, up to this many replicas read from the members.
 pub const DIRECT_REPLICA_COUNT_MAX: usize = 3;
 /// Each stripe costs a replica one message per round and two sockets.
 const STRIPE_COUNT_MAX: usize = 16;
+/// A replica receives the stream over at least this many connections from forwarders. On virtual machines
+/// one carries 70 to 90 MB/s.
+const CONNECTION_COUNT_MIN: usize = 8;
 /// The forwarders that a consumer tries after its parent, before the members.
 const FALLBACK_COUNT: usize = 2;
 
@@ -89,6 +95,11 @@ impl FanOutPlan {
             stripes[lane.to_index()] = rank * stripe_count / members.len();
         }
         FanOutPlan { members, stripes, groups, replicas }
+    }
+
+    /// Returns the number of connections over which a forwarder sends to each consumer.
+    pub fn count_feed_connections(&self) -> usize {
+        CONNECTION_COUNT_MIN.div_ceil(self.groups.len()).min(FEED_CONNECTION_COUNT_MAX)
     }
 
     /// Returns the routes of a reader of history, which no forwarder caches.

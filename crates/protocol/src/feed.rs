@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Entry, EntryId, LaneId, LogIndex};
 
+/// The most connections over which a forwarder sends to one consumer.
+pub const FEED_CONNECTION_COUNT_MAX: usize = 4;
+
 /// The order in which a source serves its consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedPriority {
@@ -43,6 +46,8 @@ pub struct FeedEntries {
     pub stream_id: u64,
     pub lane: LaneId,
     pub epoch: u32,
+    /// Selects the [`crate::Channel`]. It is below [`FEED_CONNECTION_COUNT_MAX`], and fixed in `epoch`.
+    pub connection_index: u8,
     /// The source's total for `epoch` before `entries`. If it exceeds the consumer's total, a message
     /// was lost, and the consumer starts a new epoch.
     pub sent_bytes: u64,

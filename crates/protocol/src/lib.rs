@@ -52,7 +52,9 @@ pub use failure_detector::{AdaptiveTimeout, DetectorClock};
 pub use fan_out::{
     DIRECT_REPLICA_COUNT_MAX, FanOutPlan, FeedRoutes, ForwarderStatus, list_standby_peers,
 };
-pub use feed::{FeedCounters, FeedCursor, FeedEntries, FeedPriority, SourceChange};
+pub use feed::{
+    FEED_CONNECTION_COUNT_MAX, FeedCounters, FeedCursor, FeedEntries, FeedPriority, SourceChange,
+};
 pub use generation::{Generation, GenerationState};
 pub use health::{
     Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth, count_elections,

@@ -27,6 +27,8 @@ pub const CONTROL_VOTE_BYTES_MAX: usize = 256 << 10;
 pub enum Channel {
     Control,
     Bulk,
+    /// One of a forwarder's further connections to a consumer, from 1.
+    Feed(u8),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -329,6 +331,9 @@ impl NodeMessage {
                     > CONTROL_VOTE_BYTES_MAX =>
             {
                 Channel::Bulk
+            }
+            NodeMessage::Feed(feed) if feed.connection_index > 0 => {
+                Channel::Feed(feed.connection_index)
             }
             // Replies share the write of the round's appends and health report. Heartbeats do not: behind
             // the appends of an overloaded leader they halve its throughput; see `journal/round-cost.md`.

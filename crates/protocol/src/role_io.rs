@@ -31,7 +31,7 @@ impl From<Channel> for TrafficClass {
     fn from(channel: Channel) -> TrafficClass {
         match channel {
             Channel::Control => TrafficClass::Control,
-            Channel::Bulk => TrafficClass::Bulk,
+            Channel::Bulk | Channel::Feed(_) => TrafficClass::Bulk,
         }
     }
 }

@@ -32,6 +32,7 @@ fn create_feed(batches: Vec<Batch>) -> NodeMessage {
         epoch: 0,
         sent_bytes: 0,
         commit,
+        connection_index: 0,
         is_final: false,
         entries,
     })

@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, Endpoint, NodeId, NodeMessage, Timestamp};
+use lanecast_protocol::{
+    Channel, ClusterConfig, Endpoint, FEED_CONNECTION_COUNT_MAX, NodeId, NodeMessage, Timestamp,
+};
 use rand::RngExt;
 
 use crate::scheduler::{Event, Scheduler};
@@ -13,7 +15,7 @@ use crate::{ClientHandle, Random};
 /// The one-way delay within a region, and between the roles of one node.
 const LOCAL_DELAY_US: u64 = 100;
 const ROLE_COUNT: usize = 5;
-const CHANNEL_COUNT: usize = 2;
+const CHANNEL_COUNT: usize = 1 + FEED_CONNECTION_COUNT_MAX;
 
 /// One end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -252,8 +254,12 @@ impl Network {
         // This pairing function does not depend on `node_count`, so an added node moves no element.
         let pair_index =
             source.max(destination).pow(2) + source.max(destination) + source - destination;
-        &mut self.last_arrivals
-            [pair_index * CHANNEL_COUNT + envelope.message.get_channel() as usize]
+        let channel_index = match envelope.message.get_channel() {
+            Channel::Control => 0,
+            Channel::Bulk => 1,
+            Channel::Feed(index) => 1 + usize::from(index),
+        };
+        &mut self.last_arrivals[pair_index * CHANNEL_COUNT + channel_index]
     }
 }
 

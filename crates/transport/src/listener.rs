@@ -198,7 +198,7 @@ impl Acceptor {
             .map_err(|_| ConnectError::Timeout(HANDSHAKE_TIMEOUT))?;
         let (reply, result) = match result {
             Ok(Admission::Connection { role, claim, peer, permit }) => {
-                if matches!(peer, Peer::Node { channel: Channel::Bulk, .. }) {
+                if matches!(peer, Peer::Node { channel: Channel::Bulk | Channel::Feed(_), .. }) {
                     enlarge_receive_buffer(connection.get_stream())?;
                 }
                 let connection = connection.detach_from_runtime()?;

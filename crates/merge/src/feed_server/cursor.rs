@@ -6,12 +6,10 @@ use lanecast_protocol::{
 
 use super::FeedLog;
 
-/// Entries are added to one message until they reach this size.
-const MESSAGE_ENTRY_BYTES: usize = 256 << 10;
-
 pub(super) struct Cursor {
     pub lane: LaneId,
     pub epoch: u32,
+    connection_index: u8,
     pub next_index: LogIndex,
     pub last_index: LogIndex,
     /// The consumer has committed the entries below this one, so no rewind goes further.
@@ -28,10 +26,11 @@ pub(super) struct Cursor {
 }
 
 impl Cursor {
-    pub fn new(now: Timestamp, request: &FeedCursor) -> Cursor {
+    pub fn new(now: Timestamp, request: &FeedCursor, connection_index: u8) -> Cursor {
         Cursor {
             lane: request.lane,
             epoch: request.epoch,
+            connection_index,
             next_index: request.committed.index.next(),
             last_index: request.last_index,
             rewind_index_min: request.committed.index.next(),
@@ -53,9 +52,9 @@ impl Cursor {
             && !self.is_waiting_for_disk
     }
 
-    /// Returns the size limit of the next message. Requires `is_ready`.
-    pub fn get_message_limit(&self) -> usize {
-        MESSAGE_ENTRY_BYTES.min((self.credit_end_bytes - self.sent_bytes) as usize)
+    /// Requires `is_ready`.
+    pub fn get_credit_bytes(&self) -> usize {
+        (self.credit_end_bytes - self.sent_bytes) as usize
     }
 
     /// Advances past `entries`, which start at `next_index`. Returns their message and their size.
@@ -76,9 +75,18 @@ impl Cursor {
         let commit = log.find_committed_id(LogIndex(self.next_index.0 - 1));
         self.sent_commit =
             commit.or_else(|| entries.last().map(Entry::compute_id)).unwrap_or(self.sent_commit);
-        let (lane, epoch, commit) = (self.lane, self.epoch, self.sent_commit);
+        let Cursor { lane, epoch, connection_index, sent_commit: commit, .. } = *self;
         let is_final = self.credit_end_bytes == 0;
-        let feed = FeedEntries { stream_id, lane, epoch, sent_bytes, commit, is_final, entries };
+        let feed = FeedEntries {
+            stream_id,
+            lane,
+            epoch,
+            connection_index,
+            sent_bytes,
+            commit,
+            is_final,
+            entries,
+        };
         (NodeMessage::Feed(feed), byte_count)
     }
 }

@@ -27,6 +27,9 @@ use release::{ReleaseSchedule, ReleasedLane};
 const FALLBACK_COPY_COUNT_MAX: usize = 2;
 /// While both wait, other consumers get one of this many backlog messages, and roots the rest.
 const BACKLOG_TURN_COUNT: usize = 4;
+/// Entries are added to one message until they reach this size: from the cache, and from disk.
+const CACHED_MESSAGE_BYTES_MAX: usize = 64 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
 /// No backlog is served while this many disk reads are outstanding.
 const READ_COUNT_MAX: usize = 16;
 
@@ -92,9 +95,9 @@ impl EntrySender {
         outbox: &mut Outbox,
     ) {
         let Cursor { lane, next_index: first_index, last_index, .. } = *cursor;
-        let bytes_max = cursor.get_message_limit();
+        let bytes_max = cursor.get_credit_bytes().min(READ_BYTES_MAX);
         if let Some(entries) = log.iter_cached_entries(first_index) {
-            let mut remaining_bytes = bytes_max;
+            let mut remaining_bytes = bytes_max.min(CACHED_MESSAGE_BYTES_MAX);
             let entries = entries.take_while(|entry| {
                 let is_included = remaining_bytes > 0 && entry.index <= last_index;
                 remaining_bytes = remaining_bytes.saturating_sub(entry.estimate_bytes());
@@ -124,6 +127,7 @@ pub struct FeedServer {
     /// The streams that may have a backlog to send: those of roots, and all others.
     backlog_queues: [VecDeque<StreamKey>; 2],
     backlog_turn: usize,
+    connection_count: usize,
     timer_interval: Duration,
     next_timer_poll: Timestamp,
 }
@@ -148,6 +152,7 @@ impl FeedServer {
             },
             backlog_queues: Default::default(),
             backlog_turn: 0,
+            connection_count: 1,
             timer_interval: config.get_round_duration() / 2,
             next_timer_poll: now,
         }
@@ -157,10 +162,9 @@ impl FeedServer {
         self.streams.keys().map(|&(consumer, _)| consumer)
     }
 
-    /// Returns whether a consumer has missed three renewals without ending its subscription.
-    pub fn has_silent_consumer(&self, now: Timestamp) -> bool {
-        let expected_end = now + (SUBSCRIPTION_LEASE - 3 * SUBSCRIPTION_RENEWAL);
-        self.streams.values().any(|stream| stream.lease_end < expected_end)
+    /// Sets the number of connections over which later cursors of a stream are spread.
+    pub fn set_connection_count(&mut self, connection_count: usize) {
+        self.connection_count = connection_count;
     }
 
     /// Returns the last entry of `lane` that does not wait for other lanes, if `lane` has cursors.
@@ -198,7 +202,8 @@ impl FeedServer {
         stream.cursors.retain(|cursor| requests.iter().any(|request| request.lane == cursor.lane));
         self.is_recount_due |= stream.cursors.len() != cursor_count
             || std::mem::replace(&mut stream.priority, priority) != priority;
-        for request in requests {
+        for (rank, request) in requests.iter().enumerate() {
+            let create_cursor = || Cursor::new(now, request, (rank % self.connection_count) as u8);
             match stream.cursors.iter_mut().find(|cursor| cursor.lane == request.lane) {
                 Some(cursor) if cursor.epoch > request.epoch => {}
                 Some(cursor) if cursor.epoch == request.epoch && request.credit_end_bytes == 0 => {
@@ -211,9 +216,9 @@ impl FeedServer {
                     // The reply reveals a lost message, which otherwise the next entry does.
                     cursor.is_reply_due |= now >= cursor.sent_at + SUBSCRIPTION_RENEWAL / 2;
                 }
-                Some(cursor) => *cursor = Cursor::new(now, request),
+                Some(cursor) => *cursor = create_cursor(),
                 None => {
-                    stream.cursors.push(Cursor::new(now, request));
+                    stream.cursors.push(create_cursor());
                     self.is_recount_due = true;
                 }
             }

@@ -14,8 +14,9 @@ use std::time::Duration;
 
 use lanecast_merge::{FeedLog, FeedServer, StreamKey};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus, Input, LaneId,
-    LogIndex, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleStatus, Round, Summary, Timestamp,
+    ClusterConfig, Endpoint, EntryId, FanOutPlan, FeedCounters, FeedCursor, ForwarderStatus, Input,
+    LaneId, LogIndex, NodeConfig, NodeId, NodeMessage, Outbox, Role, RoleStatus, Round, Summary,
+    Timestamp,
 };
 
 use crate::stream::{FeedSet, StreamKind, StreamOptions};
@@ -29,14 +30,23 @@ const FAR_ENTRY_COUNT: u64 = 64;
 /// long, or if there are more of them than `SKIP_ENTRY_COUNT`.
 const SKIP_TIMEOUT: Duration = Duration::from_millis(300);
 const SKIP_ENTRY_COUNT: u64 = BACKLOG_CACHE_ENTRY_COUNT as u64;
-/// The entries that a lane caches while all consumers are current, and while one is not.
+/// The entries that a lane caches in any case, and for a consumer that needs them.
 const LIVE_CACHE_ENTRY_COUNT: usize = 512;
 const BACKLOG_CACHE_ENTRY_COUNT: usize = 4096;
-/// The larger cache stays for this long after a consumer was last silent or far behind.
-const BACKLOG_RETENTION: Duration = Duration::from_secs(30);
+/// How long a lane keeps what a consumer lacks after its last request: if it may have stopped or
+/// missed the cache, and if it has chosen another source.
+const SILENT_RETENTION: Duration = Duration::from_secs(30);
+const DEPARTED_RETENTION: Duration = Duration::from_secs(1);
+
+/// The entries after `index` stay cached until `end_time`, as far as the limits allow.
+struct Retention {
+    index: LogIndex,
+    end_time: Timestamp,
+}
 
 struct ForwardedLane {
     cache: EntryCache,
+    retentions: BTreeMap<StreamKey, Retention>,
     /// The highest index that any consumer has committed, and knows to be committed.
     consumer_commit_index: LogIndex,
     consumer_frontier: EntryId,
@@ -78,8 +88,6 @@ pub struct Forwarder {
     lanes: BTreeMap<LaneId, ForwardedLane>,
     server: FeedServer,
     log_cache_bytes: usize,
-    /// The detector time until which the lanes keep a long backlog.
-    backlog_retained_until: Timestamp,
 }
 
 impl Forwarder {
@@ -93,15 +101,16 @@ impl Forwarder {
         stream_id: u64,
     ) -> Forwarder {
         let options = StreamOptions::new_live(config, stream_id, StreamKind::Forwarded(role));
-        Forwarder {
+        let mut forwarder = Forwarder {
             node: node.id,
             cluster_lane_count: config.lanes.len(),
             feeds: FeedSet::new(now, config, node, options),
             lanes: BTreeMap::new(),
             server: FeedServer::new(now, config, role),
             log_cache_bytes: (config.settings.log_cache_mib as usize) << 20,
-            backlog_retained_until: Timestamp(0),
-        }
+        };
+        forwarder.update_config(config);
+        forwarder
     }
 
     pub fn has_open_lanes(&self) -> bool {
@@ -142,9 +151,6 @@ impl Forwarder {
     /// Sends the entries and the requests that are due.
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let time = self.feeds.get_detector_time();
-        if self.server.has_silent_consumer(now) {
-            self.backlog_retained_until = time + BACKLOG_RETENTION;
-        }
         self.server.poll(now, |lane| &self.lanes[&lane].cache, outbox);
         for (lane, _) in self.lanes.extract_if(.., |&id, lane| {
             time >= lane.requested_at + IDLE_TIMEOUT
@@ -156,22 +162,15 @@ impl Forwarder {
             let lane = &self.lanes[&lane];
             lane.cache.find_entry(lane.get_consumed_index()).map_or(Round(0), |entry| entry.round)
         });
-        let (cache_bytes, entry_count_max) = match time < self.backlog_retained_until {
-            true => (self.log_cache_bytes * 2, BACKLOG_CACHE_ENTRY_COUNT),
-            false => (self.log_cache_bytes / 2, LIVE_CACHE_ENTRY_COUNT),
-        };
-        let limits =
-            CacheLimits { bytes_max: cache_bytes / self.lanes.len().max(1), entry_count_max };
-        for (&id, lane) in &mut self.lanes {
-            let released_index = self.server.find_released_index(id).unwrap_or(LogIndex(u64::MAX));
-            lane.cache.evict_entries(lane.get_consumed_index().min(released_index), limits);
-        }
+        self.evict_entries(time);
         self.feeds.poll_sources(now, outbox);
     }
 
     pub(crate) fn update_config(&mut self, config: &ClusterConfig) {
         let node = config.find_node(self.node).expect("a running node is in its cluster file");
         self.feeds.update_config(config, node);
+        self.server
+            .set_connection_count(FanOutPlan::new(config, &node.region).count_feed_connections());
     }
 
     pub(crate) fn handle_summary(&mut self, summary: &Summary) {
@@ -215,6 +214,23 @@ impl Forwarder {
         None
     }
 
+    fn evict_entries(&mut self, time: Timestamp) {
+        let lane_bytes = self.log_cache_bytes / self.lanes.len().max(1);
+        let live_limits =
+            CacheLimits { bytes_max: lane_bytes / 4, entry_count_max: LIVE_CACHE_ENTRY_COUNT };
+        let backlog_limits =
+            CacheLimits { bytes_max: lane_bytes * 2, entry_count_max: BACKLOG_CACHE_ENTRY_COUNT };
+        for (&id, lane) in &mut self.lanes {
+            let released_index = self.server.find_released_index(id).unwrap_or(LogIndex(u64::MAX));
+            let evictable_index = lane.get_consumed_index().min(released_index);
+            lane.retentions.retain(|_, retention| time < retention.end_time);
+            let retained_indexes = lane.retentions.values().map(|retention| retention.index);
+            lane.cache
+                .evict_entries(retained_indexes.fold(evictable_index, LogIndex::min), live_limits);
+            lane.cache.evict_entries(evictable_index, backlog_limits);
+        }
+    }
+
     fn handle_request(
         &mut self,
         now: Timestamp,
@@ -223,18 +239,27 @@ impl Forwarder {
         outbox: &mut Outbox,
     ) {
         cursors.retain(|cursor| cursor.lane.to_index() < self.cluster_lane_count);
-        cursors.iter().for_each(|cursor| self.follow_consumer(cursor));
+        let departure_end = self.feeds.get_detector_time() + DEPARTED_RETENTION;
+        for ForwardedLane { cache, retentions, .. } in self.lanes.values_mut() {
+            if let Some(retention) = retentions.get_mut(&stream)
+                && retention.index.next() >= cache.get_first_index()
+            {
+                retention.end_time = retention.end_time.min(departure_end);
+            }
+        }
+        cursors.iter().for_each(|cursor| self.follow_consumer(stream, cursor));
         self.server.handle_request(now, stream, &cursors, outbox);
     }
 
     /// Opens the lane of `cursor` or skips ahead to it, and takes what it knows to be committed.
-    fn follow_consumer(&mut self, cursor: &FeedCursor) {
+    fn follow_consumer(&mut self, stream: StreamKey, cursor: &FeedCursor) {
         let FeedCursor { lane: id, committed, frontier, .. } = *cursor;
         let time = self.feeds.get_detector_time();
         let lane = self.lanes.entry(id).or_insert_with(|| {
             self.feeds.open_lane(id, committed, Round(0));
             ForwardedLane {
                 cache: EntryCache::new(committed),
+                retentions: BTreeMap::new(),
                 consumer_commit_index: committed.index,
                 consumer_frontier: frontier,
                 requested_at: time,
@@ -253,9 +278,10 @@ impl Forwarder {
         if frontier.index > lane.consumer_frontier.index {
             lane.consumer_frontier = frontier;
         }
-        if is_far_behind(committed.index, lane.consumer_frontier.index) {
-            self.backlog_retained_until = time + BACKLOG_RETENTION;
-        }
+        lane.retentions.insert(
+            stream,
+            Retention { index: committed.index, end_time: time + SILENT_RETENTION },
+        );
         if is_skip_due {
             self.restart_lane(id, committed);
         }

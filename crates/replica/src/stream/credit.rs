@@ -9,8 +9,8 @@ use std::time::Duration;
 use lanecast_protocol::{LogIndex, Timestamp};
 
 use super::lane_buffer::LaneBuffer;
-use super::range::{Range, RangeState};
-use super::source::DetectorTime;
+use super::range::{LIVE_ENTRY_COUNT, Range, RangeState};
+use super::source::{DetectorTime, is_forwarder};
 
 /// The entry window is this count, plus what was consumed in the current and the previous period.
 const WINDOW_ENTRY_COUNT_MIN: u64 = 48;
@@ -57,7 +57,8 @@ impl Credit {
         let free_bytes = self.total_bytes.saturating_sub(buffer.count_held_bytes(range.last_index));
         let free_count = self.get_window_count().saturating_sub(buffer.get_unconsumed_count());
         RangeEnd {
-            byte_count: range.received_bytes + free_bytes.min(self.in_flight_bytes) as u64,
+            byte_count: range.received_bytes
+                + free_bytes.min(self.get_in_flight_bytes(range, buffer)) as u64,
             last_index: LogIndex(range.last_index.0 + free_count),
         }
     }
@@ -65,7 +66,7 @@ impl Credit {
     /// Returns whether either limit of `range` can advance by half of what may be in flight.
     pub fn is_worth_request(&self, range: &Range, buffer: &LaneBuffer) -> bool {
         let (end, granted) = (self.compute_end(range, buffer), range.granted);
-        end.byte_count >= granted.byte_count + self.in_flight_bytes as u64 / 2
+        end.byte_count >= granted.byte_count + self.get_in_flight_bytes(range, buffer) as u64 / 2
             || end.last_index.0 >= granted.last_index.0 + self.get_window_count() / 2
     }
 
@@ -73,6 +74,14 @@ impl Credit {
     pub fn is_half_used(&self, buffer: &LaneBuffer) -> bool {
         buffer.get_unconsumed_bytes() >= self.total_bytes / 2
             || buffer.get_unconsumed_count() >= self.get_window_count() / 2
+    }
+
+    /// A forwarder is near and gets credit in each round of a backlog. A short queue there lets a range
+    /// close quickly.
+    fn get_in_flight_bytes(&self, range: &Range, buffer: &LaneBuffer) -> usize {
+        let lag_count = buffer.get_frontier().index.0 - buffer.get_committed().index.0;
+        let is_short = is_forwarder(range.source) && lag_count > LIVE_ENTRY_COUNT;
+        if is_short { self.in_flight_bytes / 4 } else { self.in_flight_bytes }
     }
 
     fn get_window_count(&self) -> u64 {

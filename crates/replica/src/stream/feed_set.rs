@@ -237,7 +237,7 @@ impl FeedSet {
         }
         let is_history = matches!(self.kind, StreamKind::History);
         for (&endpoint, source) in &mut self.sources.by_endpoint {
-            if source.needs_request(now) {
+            if source.needs_request(now, self.sources.round_duration) {
                 let feeds = self.lanes.values_mut();
                 let cursors = Vec::from_iter(
                     feeds.filter_map(|feed| feed.build_cursor(endpoint, is_history)),

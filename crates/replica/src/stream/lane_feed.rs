@@ -15,7 +15,7 @@ use lanecast_protocol::{
     Round,
 };
 
-use super::credit::Credit;
+use super::credit::{Credit, RangeEnd};
 use super::lane_buffer::{EntrySink, FeedError, LaneBuffer};
 use super::range::{Range, RangeState};
 use super::route::Route;
@@ -161,11 +161,16 @@ impl LaneFeed {
         freed_bytes
     }
 
-    /// Sends new credit before the next renewal, if there is enough of it.
+    /// Sends new credit before the next renewal, if there is enough of it; at once if none is left.
     fn announce_credit(&self, sources: &mut Sources) {
         for range in self.ranges.iter().filter(|range| range.has_reply) {
             if self.credit.is_worth_request(range, &self.buffer) {
-                sources.get_source(range.source).schedule_request();
+                let source = sources.get_source(range.source);
+                let RangeEnd { byte_count, last_index } = range.granted;
+                match range.received_bytes >= byte_count || range.last_index >= last_index {
+                    true => source.schedule_request(),
+                    false => source.schedule_credit(),
+                }
             }
         }
     }

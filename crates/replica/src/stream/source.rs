@@ -103,9 +103,12 @@ pub(super) struct Source {
     /// When the source counts as silent; present while the stream is subscribed.
     silence_deadline: Option<DetectorTime>,
     is_silent: bool,
-    next_renewal: Timestamp,
     /// Whether a cursor has changed enough to be sent before the next renewal.
     is_request_due: bool,
+    /// Whether there is new credit, which is sent at most once per round.
+    is_credit_due: bool,
+    requested_at: Timestamp,
+    next_renewal: Timestamp,
     /// Whether a lane has a backlog here, and when one of those last advanced.
     pub has_backlog: bool,
     pub backlog_progress_at: DetectorTime,
@@ -123,6 +126,8 @@ impl Source {
             last_message_at: None,
             silence_deadline: None,
             is_silent: false,
+            is_credit_due: false,
+            requested_at: Timestamp(0),
             next_renewal: Timestamp(0),
             is_request_due: false,
             has_backlog: false,
@@ -138,6 +143,10 @@ impl Source {
     /// Makes the next poll send a request.
     pub fn schedule_request(&mut self) {
         self.is_request_due = true;
+    }
+
+    pub fn schedule_credit(&mut self) {
+        self.is_credit_due = true;
     }
 
     pub fn record_message(&mut self) {
@@ -161,18 +170,21 @@ impl Source {
             && !std::mem::replace(&mut self.is_silent, true)
     }
 
-    pub fn needs_request(&mut self, now: Timestamp) -> bool {
+    pub fn needs_request(&mut self, now: Timestamp, round_duration: Duration) -> bool {
         // After a pause of this process the source has dropped the cursors, and restarts at the next
         // request. The entries that wait in the socket are read first, or they would be sent twice.
         if self.is_subscribed() && now > self.next_renewal + SUBSCRIPTION_LEASE {
             self.next_renewal = now + PAUSE_RENEWAL_DELAY;
         }
+        let is_credit_due = self.is_credit_due && now >= self.requested_at + round_duration;
         self.is_request_due
+            || is_credit_due
             || (now >= self.next_renewal && (self.is_subscribed() || self.is_silent))
     }
 
     pub fn record_request(&mut self, now: Timestamp, time: DetectorTime, has_cursors: bool) {
-        (self.is_request_due, self.next_renewal) = (false, now + SUBSCRIPTION_RENEWAL);
+        (self.is_request_due, self.is_credit_due, self.requested_at) = (false, false, now);
+        self.next_renewal = now + SUBSCRIPTION_RENEWAL;
         if !has_cursors {
             (self.silence_deadline, self.last_message_at) = (None, None);
         } else if !self.is_subscribed() {

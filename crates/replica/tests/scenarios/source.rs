@@ -123,8 +123,16 @@ impl ScriptedSource {
                 let count = self.commit_counts[lane.to_index()].min(next_index.0 as usize - 1);
                 let commit = log[..count].last().map_or(EntryId::default(), Entry::compute_id);
                 let (epoch, is_final) = (state.epoch, state.credit_end_bytes == 0);
-                let feed =
-                    FeedEntries { stream_id, lane, epoch, sent_bytes, commit, is_final, entries };
+                let feed = FeedEntries {
+                    stream_id,
+                    lane,
+                    epoch,
+                    connection_index: 0,
+                    sent_bytes,
+                    commit,
+                    is_final,
+                    entries,
+                };
                 messages.push(NodeMessage::Feed(feed));
                 self.heartbeat_times_ms.insert(stream_id, now_ms + HEARTBEAT_INTERVAL_MS);
             }

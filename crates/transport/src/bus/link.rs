@@ -49,7 +49,7 @@ impl Link {
         };
         let queue_bytes_max = match channel {
             Channel::Control => CONTROL_QUEUE_BYTES_MAX,
-            Channel::Bulk => BULK_QUEUE_BYTES_MAX,
+            Channel::Bulk | Channel::Feed(_) => BULK_QUEUE_BYTES_MAX,
         };
         Link { shared, is_eager, queue_bytes_max, task: tokio::spawn(task.maintain_connection()) }
     }
