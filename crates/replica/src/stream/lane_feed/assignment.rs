@@ -231,9 +231,7 @@ impl LaneFeed {
         let (source, demand) = (self.ranges[0].source, self.build_demand(time, sources));
         let end = time + BACKLOG_HOLD_OFF;
         self.ranges[0].reset_timeliness();
-        if self.ranges[0].state != RangeState::Open
-            || (is_forwarder(source) && self.route.has_two_forwarders(demand))
-        {
+        if self.ranges[0].state != RangeState::Open {
             return;
         }
         if let Some(first) = self.route.find_first_usable(demand).filter(|&first| first != source) {
@@ -241,6 +239,7 @@ impl LaneFeed {
             let first_rank = self.route.get_rank(first);
             self.route.update_hold_offs(|rank, _| if rank > first_rank { end } else { time });
         } else if !self.is_credit_limited()
+            && !self.route.has_two_forwarders(demand)
             && !self.route.is_own_forwarder(source)
             && self.route.find_second_source(source, demand).is_some()
         {
