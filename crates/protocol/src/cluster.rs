@@ -72,7 +72,7 @@ pub struct Settings {
     /// The shortest silence after which a leader or gateway is suspected. The timeout in use rises
     /// with observed jitter.
     pub failure_timeout_ms: u64,
-    /// The memory in which a lane node caches committed entries. A forwarder uses half, and up
+    /// The memory in which a lane node caches committed entries. A forwarder uses a quarter, and up
     /// to twice as much while a consumer lags.
     pub log_cache_mib: u64,
     /// Whether leaders compress the batches for which that saves a fifth of the bytes.

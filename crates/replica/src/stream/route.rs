@@ -1,6 +1,5 @@
 //! The sources of one lane in order of preference, and which of them to ask next.
 
-use std::cmp::Ordering;
 use std::time::Duration;
 
 use lanecast_protocol::{Endpoint, LogIndex, NodeId, Timestamp};
@@ -9,11 +8,8 @@ use super::source::{DetectorTime, Sources, is_forwarder};
 
 /// A source that lacked a usable entry is asked for it again after this time.
 const MISS_TIMEOUT: Duration = Duration::from_secs(1);
-/// The wait at a forwarder other than the first counts with this margin, and times one of these factors.
-/// One with a lower ID may feed the first, which each lane that moves there would slow further.
-const BALANCE_MARGIN: Duration = Duration::from_millis(10);
-const DOWNSTREAM_WAIT_FACTOR: u32 = 2;
-const UPSTREAM_WAIT_FACTOR: u32 = 10;
+/// A backlog moves to a forwarder other than the first if that halves its wait and saves this time.
+const BALANCE_MARGIN: Duration = Duration::from_millis(20);
 
 struct Candidate {
     source: Endpoint,
@@ -150,14 +146,13 @@ impl Route {
         if !is_forwarder(first) || self.is_own_forwarder(first) {
             return Some(first);
         }
-        self.iter_available(demand).filter(|&source| is_forwarder(source)).min_by_key(|source| {
+        // A forwarder with a lower ID may feed the first, and would then feed it more slowly.
+        let forwarders =
+            self.iter_available(demand).filter(|&source| is_forwarder(source) && source >= first);
+        forwarders.min_by_key(|source| {
             let state = demand.sources.by_endpoint.get(source);
             let wait = state.map_or(Duration::ZERO, |state| state.backlog_wait);
-            match source.cmp(&first) {
-                Ordering::Equal => wait,
-                Ordering::Greater => (wait + BALANCE_MARGIN) * DOWNSTREAM_WAIT_FACTOR,
-                Ordering::Less => (wait + BALANCE_MARGIN) * UPSTREAM_WAIT_FACTOR,
-            }
+            if *source == first { wait } else { 2 * wait + BALANCE_MARGIN }
         })
     }
 
