@@ -68,6 +68,7 @@ impl<S: StateMachine> Replica<S> {
             state,
             applied_round: stream.get_checkpoint().round,
             head: head.unwrap_or_default().position,
+            has_apply_backlog: stream.has_ready_batches(),
             archive: archiver.as_mut().map(|archiver| &mut archiver.link),
             get_queued_bytes: &|session| host.get_queued_bytes(session),
         };

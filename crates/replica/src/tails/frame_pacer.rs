@@ -13,6 +13,8 @@ use super::tail::Tail;
 /// The inverse of the shared rate, and the unused time that it may catch up on.
 const SMALL_FRAME_INTERVAL: Duration = Duration::from_micros(125);
 const BURST_DURATION: Duration = Duration::from_millis(16);
+/// The same interval while the replica has complete rounds to apply, which then get the CPU.
+const BACKLOG_FRAME_INTERVAL: Duration = Duration::from_micros(500);
 /// A frame of this size leaves at once.
 pub(super) const LARGE_FRAME_BYTES: usize = 64 << 10;
 /// The longest interval between frames. A client replaces a replica after four silent intervals.
@@ -25,6 +27,7 @@ const PROGRESS_INTERVAL_MIN: Duration = Duration::from_millis(10);
 pub(super) struct FramePacer {
     /// The time up to which the rate is spent.
     spent_until: Timestamp,
+    pub has_apply_backlog: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -54,10 +57,11 @@ impl FramePacer {
         if !is_ready || self.spent_until > now {
             return FrameDecision::Wait;
         }
+        let interval =
+            if self.has_apply_backlog { BACKLOG_FRAME_INTERVAL } else { SMALL_FRAME_INTERVAL };
         let unused_duration = now.duration_since(self.spent_until);
-        self.spent_until = self.spent_until
-            + unused_duration.saturating_sub(BURST_DURATION)
-            + SMALL_FRAME_INTERVAL;
+        self.spent_until =
+            self.spent_until + unused_duration.saturating_sub(BURST_DURATION) + interval;
         FrameDecision::SendInTurn
     }
 }

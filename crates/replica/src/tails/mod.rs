@@ -62,6 +62,7 @@ pub(crate) struct TailContext<'a, S> {
     pub applied_round: Round,
     /// The end of the order, as far as the replica knows.
     pub head: Position,
+    pub has_apply_backlog: bool,
     pub archive: Option<&'a mut ArchiveLink>,
     pub get_queued_bytes: &'a dyn Fn(SessionId) -> usize,
 }
@@ -193,7 +194,8 @@ impl TailSet {
         context: TailContext<'_, impl StateMachine>,
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
-        let TailContext { state, applied_round, head, archive, get_queued_bytes } = context;
+        let TailContext { state, applied_round, head, archive, get_queued_bytes, .. } = context;
+        self.frame_pacer.has_apply_backlog = context.has_apply_backlog;
         state.recent.resize_window(now, applied_round, now < self.subscribed_until);
         let (recent_start, applied) = (state.get_recent_start(), state.get_position());
         self.live_chunks.evict_chunks(recent_start);
