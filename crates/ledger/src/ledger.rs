@@ -246,8 +246,9 @@ impl StateMachine for Ledger {
                 transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT).enumerate()
             {
                 let result = match self.prefetched_transfers[index] {
-                    Some(PrefetchedTransfer { leg, handles }) => {
-                        self.state.post_resolved_leg(transaction.client_id, leg, handles.map(Some))
+                    Some(PrefetchedTransfer { leg, handles: [debit, credit] }) => {
+                        let handles = [Some(debit), Some(credit)];
+                        self.state.post_resolved_leg(transaction.client_id, leg, handles)
                     }
                     None => self.apply_transaction(transaction),
                 };

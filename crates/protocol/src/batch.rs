@@ -40,6 +40,14 @@ fn split_record(bytes: &[u8]) -> Option<(Transaction<'_>, &[u8])> {
     Some((Transaction { client_id, id, payload }, rest))
 }
 
+/// Each record's address depends on the previous header, so cache misses would be serial.
+#[inline]
+fn prefetch_next_records(rest: &[u8]) {
+    for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
+        prefetch_index(rest, PREFETCH_DISTANCE_BYTES + offset);
+    }
+}
+
 /// An immutable sequence of transactions. Cloning shares the bytes.
 #[derive(Clone, Default, PartialEq, Eq, Hash)]
 pub struct Batch {
@@ -53,6 +61,7 @@ impl Batch {
         let mut rest = &bytes[..];
         let mut count = 0;
         while !rest.is_empty() {
+            prefetch_next_records(rest);
             (_, rest) = split_record(rest).ok_or(DecodeError::TruncatedRecord { index: count })?;
             count += 1;
         }
@@ -72,6 +81,13 @@ impl Batch {
         self.count == 0
     }
 
+    /// Loads the first records into the CPU cache, which iteration does not.
+    pub fn prefetch_start(&self) {
+        for offset in (0..PREFETCH_DISTANCE_BYTES.min(self.bytes.len())).step_by(CACHE_LINE_BYTES) {
+            prefetch_index(&self.bytes[..], offset);
+        }
+    }
+
     /// Requires that a record starts at `byte_offset`.
     pub fn get_transaction_at(&self, byte_offset: usize) -> Transaction<'_> {
         split_record(&self.bytes[byte_offset..]).expect("a record starts at byte_offset").0
@@ -82,10 +98,7 @@ impl Batch {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || {
             let transaction;
-            // Each record's address depends on the previous header, so cache misses would be serial.
-            for offset in (0..PREFETCH_BYTES).step_by(CACHE_LINE_BYTES) {
-                prefetch_index(rest, PREFETCH_DISTANCE_BYTES + offset);
-            }
+            prefetch_next_records(rest);
             (transaction, rest) = split_record(rest)?;
             Some(transaction)
         })

@@ -87,6 +87,8 @@ pub struct Replica<S> {
     /// Present if the cluster has an archive.
     archiver: Option<Archiver>,
     snapshots: Snapshots,
+    /// Whether the last entries that were applied together were small.
+    is_lightly_loaded: bool,
     /// A buffer that is reused for each pass.
     batches: VecDeque<OrderedBatch>,
 }
@@ -151,6 +153,7 @@ impl<S: StateMachine> Replica<S> {
                 .get_archive_url()
                 .map(|_| Archiver::new(now, config.clone(), node, first_stream_id, is_primary)),
             tails,
+            is_lightly_loaded: false,
             batches: VecDeque::new(),
             node: node.clone(),
             config,

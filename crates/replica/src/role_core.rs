@@ -5,7 +5,9 @@ use std::io;
 use std::time::Duration;
 
 use lanecast_archive::ArchiveReply;
-use lanecast_protocol::{Input, Outbox, RoleCore, Schedule, StateMachine, Timestamp};
+use lanecast_protocol::{
+    Deferral, Input, Outbox, RoleCore, Schedule, StateMachine, Timestamp, TrafficClass,
+};
 
 use crate::{DiskCompletion, Forwarder, Replica, ReplicaHost};
 
@@ -60,7 +62,11 @@ impl<S: StateMachine, Host: ReplicaHost> RoleCore<ReplicaEffects<'_, Host>> for 
     ) -> io::Result<Schedule> {
         let has_work = self.run_pass(now, effects.host, effects.outbox)?;
         let idle_deadline = compute_idle_deadline(now, self.round_duration);
-        Ok(Schedule::with_deadline(if has_work { now } else { idle_deadline }))
+        let deferral = Deferral { class: TrafficClass::Bulk, end_time: idle_deadline };
+        Ok(Schedule {
+            deadline: Some(if has_work { now } else { idle_deadline }),
+            deferral: (!has_work && self.can_defer_entries()).then_some(deferral),
+        })
     }
 }
 

@@ -9,6 +9,8 @@ use crate::snapshot::DiskTask;
 
 /// A pass applies whole rounds until their batches reach this size.
 const APPLY_BYTES_MAX: usize = 1 << 20;
+/// Reading this much after a summary delays the results by less than 0.1 ms.
+const LIGHT_LOAD_BYTES: usize = 128 << 10;
 /// A `Results` message ends with the batch that brings its refusals to this count.
 const PUBLISHED_REFUSAL_COUNT_MAX: usize = 1 << 16;
 
@@ -22,11 +24,15 @@ impl<S: StateMachine> Replica<S> {
         let snapshot_round = self.get_snapshot_round();
         let entry_bytes =
             self.stream.take_rounds(APPLY_BYTES_MAX, snapshot_round, &mut self.batches);
+        if entry_bytes > 0 {
+            self.is_lightly_loaded = entry_bytes < LIGHT_LOAD_BYTES;
+        }
         let round = self.stream.get_checkpoint().round;
         self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
         let mut start = self.state.get_position();
         let mut refusals = Vec::new();
         while let Some(ordered) = self.batches.pop_front() {
+            self.batches.front().into_iter().for_each(|next| next.batch.prefetch_start());
             self.advance_samples(ordered.round);
             host.record_batch(self.state.apply_batch(ordered, &mut refusals)?);
             if self.batches.is_empty() || refusals.len() >= PUBLISHED_REFUSAL_COUNT_MAX {
@@ -44,6 +50,16 @@ impl<S: StateMachine> Replica<S> {
             self.begin_snapshot(now, outbox);
         }
         Ok(())
+    }
+
+    /// Returns whether entries may wait in their sockets for the next summary: nothing can be applied
+    /// before it, they are few, and nobody else needs them. See `journal/replica-cost.md`.
+    pub(crate) fn can_defer_entries(&mut self) -> bool {
+        self.is_lightly_loaded
+            && self.head.is_some_and(|head| head.round <= self.stream.get_checkpoint().round)
+            && !self.forwarder.has_open_lanes()
+            && self.tails.is_empty()
+            && self.iter_history_readers().next().is_none()
     }
 
     fn advance_samples(&mut self, next_round: Round) {

@@ -147,6 +147,10 @@ impl TailSet {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.tails.is_empty()
+    }
+
     pub fn close_tail(&mut self, session: SessionId) {
         self.tails.remove(&session);
     }

@@ -274,6 +274,13 @@ impl Cluster {
         self.deliver_input(Input::ConfigChanged(self.config.clone()));
     }
 
+    pub fn remove_remote_members(&mut self) {
+        for lane in &mut Arc::make_mut(&mut self.config).lanes {
+            lane.members = vec![NodeId(NEAR as u16)];
+        }
+        self.restart_replica();
+    }
+
     pub fn set_snapshot_interval(&mut self, round_count: u64) {
         let config = Arc::make_mut(&mut self.config);
         config.retention.snapshot_interval_s =

@@ -4,7 +4,7 @@ use lanecast_protocol::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::cluster::{Cluster, ROUND_MS};
+use crate::cluster::{Cluster, NEAR, ROUND_MS};
 use crate::sessions::{HISTORY_ROUND_COUNT, assert_complete_tail, start_tail};
 
 const LANE_COUNT: usize = 3;
@@ -192,6 +192,26 @@ fn blocked_tail_leaves_its_scan_and_later_continues_where_it_was() {
     wait_until_current(&mut cluster, &[slow]);
     assert_complete_tail(&mut cluster, slow, ClientId(1), 0);
     assert_complete_tail(&mut cluster, fast, ClientId(3), 0);
+}
+
+/// History gets 2.7 times the live rate, so three scans with equal shares would all fall behind.
+#[test]
+fn distant_scans_merge_and_reach_the_head_on_limited_bandwidth() {
+    let mut cluster = build_history(30, 0);
+    cluster.remove_remote_members();
+    cluster.run_rounds(1900);
+    cluster.sources[NEAR].history_turn = Some((0, LaneId(0)));
+    let step = cluster.get_head().0 * 3 / 10;
+    let sessions =
+        [0, 1, 2].map(|index| start_tail(&mut cluster, index, ClientId(9), index * step));
+    let deadline_ms = cluster.now_ms + 30_000;
+    while sessions.iter().any(|&session| find_end(&cluster, session).0 + 100 < cluster.get_head().0)
+    {
+        assert!(cluster.now_ms < deadline_ms, "{:?}", cluster.replica.build_status().tails);
+        cluster.complete_round();
+        cluster.advance_time(8);
+    }
+    assert_eq!(cluster.replica.build_status().tails.started_scan_count, 3);
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanecast_protocol::{Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex, NodeMessage};
+use lanecast_protocol::{
+    Entry, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex, NodeMessage,
+};
 
 const HEARTBEAT_INTERVAL_MS: u64 = 16;
 
@@ -25,6 +27,8 @@ pub struct ScriptedSource {
     pub lag_entry_count: usize,
     /// The most entries sent per cursor and millisecond.
     pub entry_rate: usize,
+    /// If set, one history cursor sends per millisecond, in turn. It holds the last one.
+    pub history_turn: Option<(u64, LaneId)>,
     /// The number of cursors that were started or restarted.
     pub epoch_count: usize,
     pub sent_bytes: usize,
@@ -42,6 +46,7 @@ impl ScriptedSource {
             is_paused: false,
             lag_entry_count: 0,
             entry_rate: 16,
+            history_turn: None,
             epoch_count: 0,
             sent_bytes: 0,
             uncommitted_stream_ids: BTreeSet::new(),
@@ -103,10 +108,24 @@ impl ScriptedSource {
 
     pub fn poll_messages(&mut self, now_ms: u64) -> Vec<NodeMessage> {
         let mut messages = Vec::new();
+        if let Some(turn) = &mut self.history_turn {
+            let ready = self.cursors.iter().filter(|(_, Cursor { state, .. })| {
+                state.priority == FeedPriority::History
+                    && state.received_bytes < state.credit_end_bytes
+            });
+            *turn =
+                ready.map(|(&key, _)| key).min_by_key(|key| (key <= turn, *key)).unwrap_or(*turn);
+        }
         for (&(stream_id, lane), Cursor { state, next_index, is_reply_due }) in &mut self.cursors {
             let log = &self.logs[lane.to_index()];
             let (sent_bytes, mut entries) = (state.received_bytes, Vec::new());
-            while entries.len() < self.entry_rate
+            let entry_count_max = match self.history_turn {
+                Some(turn) if state.priority == FeedPriority::History => {
+                    usize::from(turn == (stream_id, lane))
+                }
+                _ => self.entry_rate,
+            };
+            while entries.len() < entry_count_max
                 && state.received_bytes < state.credit_end_bytes
                 && *next_index <= state.last_index
                 && let Some(entry) = log.get(next_index.0 as usize - 1)
