@@ -2,7 +2,7 @@
 
 Random runs reach a given failure only by chance, and do not assert its particular outcome. Each known
 way in which replicated logs fail is therefore also a script in `crates/simulator/tests/scenarios/`,
-which asserts that the situation arose. `docs/guarantees.md` maps scenarios to tests. The 36 default
+which asserts that the situation arose. `docs/verification.md` lists their files. The 36 default
 tests take 3 to 6 s on 6 threads of a busy machine. None found a violation of safety.
 
 ## Bug: a gateway that is cut off keeps its clients
@@ -100,7 +100,7 @@ The changes after `5471186` were reviewed by reading only.
 | `95ccefc`: the archive's reported failure must clear within 2 s instead of at once | Looser in time; stricter in covering every replica instead of one | |
 | `daa9223`, `937f5ec`: the checker and the disk oracle accept a log that continues a snapshot or a checkpoint | As strict: a gap after the start is still a violation, and the oracle compares each checkpoint with the committed log | |
 | `7d22387`, `c629b74`, `747492b`, `f6b234a`, `44320fa`, `7663200`, and the rest of `cbca727`, `334ba02`, `95ccefc` and `937f5ec` | As strict or stricter: changed interfaces and formats, added faults and checks | Each seed now draws a different run |
-| `88ffc44`: the model's `five_random_old_disk` runs 2,000,000 steps instead of 500,000 | Stricter for safety: the seed, faults and properties are the same, and each is checked for four times as long. What had failed was coverage (a skip never beat a batch), and that is still required. It shows that the search reaches this race only rarely. | `docs/model.md` has the new count |
+| `88ffc44`: the model's `five_random_old_disk` runs 2,000,000 steps instead of 500,000 | Stricter for safety: the seed, faults and properties are the same, and each is checked for four times as long. What had failed was coverage (a skip never beat a batch), and that is still required. It shows that the search reaches this race only rarely. | `docs/verification.md` has the new count |
 | `b8e8990`: a random run's last tail first waits for the replica's backfill of results | The old check was wrong: it failed about 1 seed in 3,000 on a documented `Unavailable`. After the wait, any refusal still fails. **Loosened** in time: the backfill had to be complete at convergence, and then got 30 s more. | Tightened: the wait is at most one reply timeout (500 ms) per replica plus 1 s, within the tail's 30 s |
 
 The changes from `389a562` to `d1f9f5b` were reviewed in the same way, by reading.

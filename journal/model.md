@@ -5,7 +5,7 @@
 The election, the marks and the handling of lost disks differ from Raft, so its proofs do not carry over.
 A separate specification would check rules that the code might not follow. `Member` and `CommitLearner`
 have no clock and no I/O, so the model runs them as they are. Current figures are in
-[docs/model.md](../docs/model.md); those here were taken on a busy machine.
+[the model runs](runs/model.md); those here were taken on a busy machine.
 
 ## Bugs found
 

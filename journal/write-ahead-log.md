@@ -36,7 +36,7 @@ The variants alternated, three runs of 200 writes each. Cells are the range over
 - Ending writes on 4 KiB boundaries gained about 0.15 ms in median p50, which is within the noise but
   had the same sign at both sizes. Groups of 128 KiB or more do it, for 0.4% more bytes at peak.
 
-The finished log has a p50 of 1.9 to 2.2 ms at 876 MB/s (`docs/storage.md`). Those runs include a
+The finished log has a p50 of 1.9 to 2.2 ms at 876 MB/s ([runs](runs/components.md)). Those runs include a
 roll-over on every node, and their slowest syncs took 3.9, 4.8 and 8.4 ms. Two other runs had stalls of
 66 and 85 ms, the second at only 12 MB/s and without a roll-over; their cause was not identified.
 

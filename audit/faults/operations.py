@@ -102,7 +102,7 @@ def rotate_node_certificates(context: Context) -> None:
 
 
 def recover_lost_majority(context: Context) -> None:
-    """Follow docs/lost-majority.md. Members fail in turn, so nothing acknowledged may be lost."""
+    """Follow docs/recovery.md. Members fail in turn, so nothing acknowledged may be lost."""
     local = context.local
     members = context.choose_lane_members()
     lost_nodes = members[len(members) // 2 :]

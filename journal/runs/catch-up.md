@@ -53,7 +53,7 @@ are sampled each second. A replica's lag is the time since as many postings were
 | 60 s | The load ends. It has replayed 1.6 million tx/s, and is 25 s behind. |
 | 80 s | It is at the head |
 
-The current version also takes a fresh snapshot on a [peer that is up to 10 s behind](../../docs/snapshots.md#catch-up). That has
+The current version also takes a fresh snapshot on a [peer that is up to 10 s behind](../../docs/recovery.md#replica-catch-up). That has
 not been measured on separate machines. In a short run on the same machines and at the same rate, a replica that had been
 down for 12 s was 3.9 s behind the load's schedule after 5 s, and less than 1 s after 14 s.
 
@@ -67,7 +67,7 @@ down for 12 s was 3.9 s behind the load's schedule after 5 s, and less than 1 s 
 | The other replicas | 32, 62 | 0, 0 |
 | Aggregators | 0, 0 | 0, 0 |
 
-Lane nodes grow alike whether or not they feed the stopped replica. The [ID index's](../../docs/id-index.md) filters, at 3 bytes per
+Lane nodes grow alike whether or not they feed the stopped replica. The [ID index's](../../docs/storage.md#id-index) filters, at 3 bytes per
 ID, explain 161 to 193 MiB of the outage's growth (derived). No run without the outage was made. The largest lane node
 reached 699 MiB, and the largest replica 647 MiB.
 

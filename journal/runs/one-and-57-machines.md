@@ -152,4 +152,4 @@ with the round trips set in the network. The load was 52,000 transactions per se
 | Ack p50 | 143 to 183 ms by region. The machines were near their CPU limit, which includes their network tunnels. |
 | Leader changes | 1,581, many of them after false suspicions |
 
-[Storage](../../docs/storage.md), the [ID index](../../docs/id-index.md) and the [ledger](../../docs/ledger.md) have their own figures.
+[Storage](../../docs/storage.md), the [ID index](../../docs/storage.md#id-index) and the [ledger](../../docs/ledger.md) have their own figures.

@@ -48,7 +48,7 @@ that they feed: one per region with trees, and otherwise one per replica.
 | A relay sends | `S / stripe_count` per consumer, with room for [one more](../../docs/fan-out.md#trees) | 1-core relays sent a mean of 33 MB/s for 60 s, with 0.35 cores busy |
 | Between regions, in all | `2 S`, and 16 MB/s of marks with `N` = 48 | 540 to 565 bytes per posting from 400,000 to 1 million per second |
 | Log, over all lane nodes | `3 S`: 4.2 TB per hour at the peak, until it is [trimmed](../../docs/retention.md) | 1.4 to 4.7 GiB per node [with history discarded](catch-up.md#disk), at 1.2 million with `N` = 36 |
-| [ID index](../../docs/id-index.md), over all lane nodes | 115 bytes of disk per posting: 620 GB per hour at the peak, until IDs [expire](../../docs/id-expiry.md) | 99 GB for 858 million postings |
+| [ID index](../../docs/storage.md#id-index), over all lane nodes | 115 bytes of disk per posting: 620 GB per hour at the peak, until IDs [expire](../../docs/retention.md#expiring-ids) | 99 GB for 858 million postings |
 
 | Process, at the peak | Cores | Resident memory after 60 s |
 |---|---|---|

@@ -3,7 +3,7 @@
 //! *Blocks* hold the transactions, and are named by their content, so any number of writers can
 //! upload them in parallel. *Segments* are small, numbered and hash-chained, and list the blocks.
 //! A segment is created only if its number is unused, so the chain never forks. See
-//! `docs/archive.md`.
+//! `docs/storage.md`.
 
 mod block;
 mod codec;

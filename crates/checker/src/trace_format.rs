@@ -1,4 +1,4 @@
-//! Reads binary traces. `docs/checker.md` specifies the format.
+//! Reads binary traces. `docs/verification.md` specifies the format.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read};

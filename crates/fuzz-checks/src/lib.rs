@@ -1,5 +1,5 @@
 //! One check per decoder and per entry point that clients reach, shared by the property tests in
-//! `tests/` and the fuzz targets in the repository's `fuzz/`. See `docs/fuzzing.md`.
+//! `tests/` and the fuzz targets in the repository's `fuzz/`. See `docs/verification.md`.
 
 mod allocator;
 mod archive;

@@ -1,5 +1,5 @@
 //! A `stateright` model of one lane. It runs the production `Member` and `CommitLearner`, and
-//! supplies their network, disks and timeouts. See `docs/model.md`.
+//! supplies their network, disks and timeouts. See `docs/verification.md`.
 
 mod catalog;
 mod chooser;

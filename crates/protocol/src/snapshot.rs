@@ -1,4 +1,4 @@
-//! What replicas exchange to catch up from each other's snapshots. See `docs/snapshots.md`.
+//! What replicas exchange to catch up from each other's snapshots. See `docs/recovery.md`.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

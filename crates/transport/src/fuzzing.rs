@@ -1,4 +1,4 @@
-//! Checks of this crate's private decoders, and their seed inputs. See `docs/fuzzing.md`.
+//! Checks of this crate's private decoders, and their seed inputs. See `docs/verification.md`.
 
 use bytes::Bytes;
 use lanecast_protocol::limits::WIRE_VERSION;

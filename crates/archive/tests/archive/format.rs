@@ -1,4 +1,4 @@
-//! The bytes of a block and of a segment, as `docs/archive.md` describes them.
+//! The bytes of a block and of a segment, as `docs/storage.md` describes them.
 
 use lanecast_archive::*;
 use lanecast_protocol::*;

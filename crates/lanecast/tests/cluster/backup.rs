@@ -1,4 +1,4 @@
-//! The procedures of `docs/backup.md`, with the commands that it prints.
+//! The procedures of `docs/recovery.md`, with the commands that it prints.
 
 use std::path::Path;
 
@@ -9,7 +9,7 @@ use crate::archive::{build_retention, trim_first_positions, wait_until_archived}
 use crate::monitoring::wait_until_all_ready;
 use crate::support::*;
 
-const MANUAL: &str = include_str!("../../../../docs/backup.md");
+const MANUAL: &str = include_str!("../../../../docs/recovery.md");
 const BACK_UP: &str = "tar --create";
 const RESTORE: &str = "tar --extract";
 

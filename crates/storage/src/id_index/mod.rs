@@ -3,7 +3,7 @@
 //! It is a log-structured merge tree for uniformly random keys that are never updated.
 //! The owner thread inserts into a memtable. A worker thread writes full memtables as immutable
 //! sorted runs and merges them by level. Each run has a filter in memory, so a look-up of an absent
-//! key rarely reads the disk. `docs/id-index.md` has the formats and the measurements.
+//! key rarely reads the disk. `docs/storage.md` has the formats.
 //!
 //! Invariants:
 //! - A batch is visible when `insert_batch` returns, and becomes durable as a whole.

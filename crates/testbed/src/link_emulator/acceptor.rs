@@ -193,7 +193,7 @@ fn parse_request(bytes: &[u8], topology: &Topology) -> Result<Option<Request>> {
 }
 
 /// Checks that a CONNECT request ends with its header, and reaches only a node of `config`. See
-/// `docs/fuzzing.md`.
+/// `docs/verification.md`.
 #[cfg(feature = "fuzzing")]
 pub fn check_connect_request(config: &lanecast_protocol::ClusterConfig, input: &[u8]) -> bool {
     let topology = Topology::new(config, Duration::ZERO).expect("config has numeric addresses");

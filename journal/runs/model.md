@@ -1,28 +1,4 @@
-# The consensus model
-
-`crates/model` checks one lane with [`stateright`](https://docs.rs/stateright). It runs the production
-`Member` and `CommitLearner`, and supplies only their network, disks and timeouts.
-
-```sh
-cargo test -p lanecast-model                    # the small configurations
-cargo test -p lanecast-model -- --ignored       # the slow ones and the random executions
-cargo run -p lanecast-model --example check     # all, with state counts; add `-- NAME` for one
-```
-
-A violation is printed with the actions that lead to it.
-
-## Properties
-
-| Violation | Meaning |
-|---|---|
-| `Divergence` | Two logs that any members or learners have considered committed conflict. |
-| `LostEntry` | A leader of the last committed entry's term, or a later one, lacks a committed entry. |
-| `WrongLearnerOutput` | A learner's headers or closed round differ from those of the log through its frontier. With `Divergence`, this excludes that a skip and a late batch both win a round. |
-| `RepeatedTerm` | A term is won twice. |
-| `Panic` | An assertion in `Member` fails, or its synced index is ahead of its disk. |
-
-Each configuration also names events that must occur, such as `SkipBeatsBatch`, `BatchBeatsSkip`,
-`TailAdopted` and `PromotionInterrupted`, and fails if one does not.
+# Model runs up to commit `bdfa868` and the restore work after it
 
 ## Environment
 
@@ -127,13 +103,3 @@ Each rule was broken in turn in a copy of the source.
 | A change waits for a commit in the leader's term | No configuration; a scenario test only | |
 | A log that holds the checkpoint's entry is kept | `install_in_takeover` | `Panic` |
 | An installed checkpoint is confirmed only after its sync | `install_and_restart` | `Panic` |
-
-## Limits
-
-- The model checks safety only, and only within the budgets. States are compared by 64-bit hashes.
-- Only one node per configuration is wiped and only one gets an old copy. The [simulator](simulation.md) explores
-  copies of a majority, and restores.
-- Witnesses, retirement, forced recovery, vote floors, header floors, deduplication, the copying of IDs and the merge across lanes are outside the model.
-
-The scenario tests in `crates/lane/tests/consensus/` cover racing promotions and vote floors, and show
-that lanes of 1, 3 and 5 members make progress after each fault.
