@@ -53,7 +53,7 @@ p99 is the worst region's.
 ## Interfaces
 
 One client against `lanecast local start` on the same kind of machine, with 250-byte transactions. Rates are the worst of
-three runs, and times the median. [Client](../../docs/client.md), [HTTP](../../docs/http.md) and [files](../../docs/files.md#performance) have the commands.
+three runs, and times the median. [Client](../../docs/client.md), [HTTP](../../docs/http.md) and [files](../../docs/benchmarks.md#method) have the commands.
 
 | Interface | One transaction, ms | Large input | Per second |
 |---|---|---|---|
