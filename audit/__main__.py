@@ -16,7 +16,7 @@ from random import Random
 
 from audit.checking.report import report_record
 from audit.faults.local_cluster import BANK_NAMES, LocalCluster
-from audit.faults.schedule import STEPS, record_local_run
+from audit.faults.schedule import RESTORE_STEP, STEPS, record_local_run
 from audit.record import Record, load_record, save_record
 from audit.recording.cluster import Cluster, record_procedure, wait_until_ready
 from audit.recording.load import Load
@@ -33,7 +33,13 @@ def parse_arguments() -> argparse.Namespace:
     add("binary", type=Path, nargs="?", help="the path of the lanecast binary")
     add("--seed", type=int, default=0, help="selects the topology and the faults")
     add("--rate", type=float, default=1500, help="attempts per second (default: 1500)")
-    add("--steps", nargs="+", choices=STEPS, metavar="STEP", help="run only these: %(choices)s")
+    add(
+        "--steps",
+        nargs="+",
+        choices=[*STEPS, RESTORE_STEP],
+        metavar="STEP",
+        help="run only these: %(choices)s",
+    )
     add("--no-mounts", action="store_true", help="use no loop devices, even as root")
     add("--output-directory", type=Path, help="a new directory that keeps the record and the logs")
     add("--cluster", type=Path, metavar="FILE", help="use this running cluster; inject no faults")

@@ -84,10 +84,16 @@ class BalanceRead(Call):
 
 @dataclass(kw_only=True)
 class Subscription(Call):
-    """One connection, which claims to hold all visible rows below `next_position`."""
+    """One connection, which claims to hold all visible rows below `next_position`.
+
+    `resume_position` is set if it ended with the error that reports a restore.
+    """
 
     from_position: int
     next_position: int
+    from_epoch: int = 0
+    next_epoch: int = 0
+    resume_position: int | None = None
     is_live: bool
     has_reached_head: bool = False
     rows: list[Row] = field(default_factory=list, repr=False)
@@ -142,10 +148,24 @@ class Procedure:
 
 
 @dataclass
+class Epoch:
+    """A restore or forced recovery, which may assign positions from `first_position` anew."""
+
+    epoch: int
+    first_position: int
+
+
+@dataclass
 class Record:
-    """`order` is read last, from `first_position`. Threads only append to the lists."""
+    """`order` is read last, from `first_position`. Threads only append to the lists.
+
+    `restored_record` continues the run after a restore of the whole cluster. It begins with the
+    attempts from before the backup, and has its own order.
+    """
 
     first_position: int = 0
+    epochs: list[Epoch] = field(default_factory=list)
+    restored_record: "Record | None" = None
     order: list[Row] = field(default_factory=list)
     submissions: list[Submission] = field(default_factory=list)
     look_ups: list[LookUp] = field(default_factory=list)
@@ -169,11 +189,17 @@ def save_record(record: Record, path: Path) -> None:
 
 
 def load_record(path: Path) -> Record:
-    fields = json.loads(path.read_text())
+    return _parse_record(json.loads(path.read_text()))
+
+
+def _parse_record(fields: JsonObject) -> Record:
+    if fields["restored_record"]:
+        fields["restored_record"] = _parse_record(fields["restored_record"])
     fields["order"] = [Row(*row) for row in fields["order"]]
     for subscription in fields["subscriptions"]:
         subscription["rows"] = [Row(*row) for row in subscription["rows"]]
     entry_types: dict[str, type] = {
+        "epochs": Epoch,
         "submissions": Submission,
         "look_ups": LookUp,
         "balance_reads": BalanceRead,

@@ -13,6 +13,7 @@ from audit.record import (
     FIRST_AUDITOR_ID,
     BalanceRead,
     Denial,
+    Epoch,
     Fault,
     IdExpiry,
     JsonObject,
@@ -90,6 +91,25 @@ ORDER = [
 
 
 def build_valid_record() -> Record:
+    """The restore keeps positions 0 to 5, and the later postings get the same positions again."""
+    restored_record = build_unrestored_record()
+    restored_record.epochs.append(Epoch(9, first_position=6))
+    restored_record.faults.append(Fault("copies", ["b", "c"], 7.8, 12, Rule.NO_COPY_VOTE.name))
+    restored_record.subscriptions += [
+        replace(build_subscription(0, ORDER[6:]), from_position=6),
+        replace(build_subscription(0, ORDER[7:]), from_position=7, from_epoch=9),
+        replace(
+            build_subscription(0, []),
+            from_position=7,
+            next_position=7,
+            resume_position=6,
+            next_epoch=9,
+        ),
+    ]
+    return replace(build_unrestored_record(), restored_record=restored_record)
+
+
+def build_unrestored_record() -> Record:
     redacted_row = ORDER[4]._replace(payload=build_payload("multi_transfer", legs=LEGS[:1]))
     # Interest of -3.5 and 2.5 is rounded to even.
     balances = [[0, 0, 102, 500], [1, 1, -354, 500], [2, 2, 252, 500]]
@@ -133,6 +153,14 @@ def change_entry(list_name: str, index: int, **changes: object) -> Falsification
         entries = getattr(record, list_name)
         replace_fields: Callable[..., object] = Row._replace if list_name == "order" else replace
         entries[index] = replace_fields(entries[index], **changes)
+
+    return apply_changes
+
+
+def change_restored_entry(list_name: str, index: int, **changes: object) -> Falsification:
+    def apply_changes(record: Record) -> None:
+        assert record.restored_record
+        change_entry(list_name, index, **changes)(record.restored_record)
 
     return apply_changes
 
@@ -189,6 +217,15 @@ FALSIFICATIONS: list[tuple[Rule, Falsification]] = [
     (Rule.SUBSCRIPTION, change_entry("subscriptions", 0, client_id=1)),
     (Rule.SUBSCRIPTION, change_entry("subscriptions", 0, next_position=9)),
     (Rule.SUBSCRIPTION, change_entry("subscriptions", 1, rows=[*ORDER[3:5], *ORDER[6:]])),
+    (Rule.DURABILITY, change_restored_entry("submissions", 8, position=4)),
+    (Rule.NO_COPY_VOTE, change_restored_entry("faults", 4, start_s=6.8)),
+    (Rule.RESTORED_PREFIX, change_restored_entry("order", 5, transaction_id="other")),
+    (Rule.RESUMPTION, change_restored_entry("subscriptions", 3, from_epoch=0)),
+    (Rule.RESUMPTION, change_restored_entry("subscriptions", 4, from_epoch=9)),
+    (Rule.RESUMPTION, change_restored_entry("subscriptions", 4, resume_position=5)),
+    (Rule.RESUMPTION, change_restored_entry("subscriptions", 4, next_epoch=0)),
+    (Rule.RESUMPTION, change_restored_entry("subscriptions", 4, from_position=6, next_position=6)),
+    (Rule.COVERAGE, change_restored_entry("subscriptions", 4, resume_position=None)),
     (Rule.PERMISSION, change_entry("balance_reads", 0, client_id=1)),
     (Rule.PERMISSION, change_entry("look_ups", 2, client_id=2)),
     (Rule.PERMISSION, change_entry("order", 7, client_id=FIRST_AUDITOR_ID)),

@@ -11,6 +11,8 @@ from audit.record import OPERATOR_ID, Fault, Record
 DELIVERY_GAP_MAX_S = 2.0
 RECOVERY_TIME_RULE_NAMES = (Rule.NODE_RECOVERY_TIME.name, Rule.REGION_RECOVERY_TIME.name)
 
+OUTAGE_RULES = (Rule.NO_MAJORITY, Rule.LOST_DISK, Rule.NO_COPY_VOTE)
+
 
 def collect_arrival_times(record: Record) -> dict[str, list[float]]:
     """Return, by endpoint, when the operator's live subscribers received rows."""
@@ -49,7 +51,7 @@ def check_delivery_gaps(history: History) -> Iterator[Violation]:
 
 def check_lost_majorities(history: History) -> Iterator[Violation]:
     for fault in history.record.faults:
-        if fault.rule is None or Rule[fault.rule] not in (Rule.NO_MAJORITY, Rule.LOST_DISK):
+        if fault.rule is None or Rule[fault.rule] not in OUTAGE_RULES:
             continue
         attempts = [
             attempt
@@ -60,7 +62,10 @@ def check_lost_majorities(history: History) -> Iterator[Violation]:
         for attempt in attempts:
             if attempt.position is not None and attempt.end_s < fault.end_s:
                 yield Violation(Rule[fault.rule], f"{attempt} during {fault}")
-        if not any(attempt.status in ("busy", "unavailable") for attempt in attempts):
+        if Rule[fault.rule] is Rule.NO_COPY_VOTE:
+            if not attempts:
+                yield Violation(Rule.COVERAGE, f"no attempt during {fault}")
+        elif not any(attempt.status in ("busy", "unavailable") for attempt in attempts):
             yield Violation(Rule.PROMPT_REFUSAL, f"0 of {len(attempts)} refused during {fault}")
 
 

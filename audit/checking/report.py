@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable
 
-from audit.checking import access, availability, order, reads
+from audit.checking import access, availability, order, reads, restores
 from audit.checking.history import History
 from audit.checking.rules import TIMING_RULES, Rule, Violation
 from audit.record import Record
@@ -26,8 +26,13 @@ def check_record(record: Record) -> list[Violation]:
     if record.order:
         checks += [order.check_order, order.check_origins, order.check_statuses]
         checks += [reads.check_replay, reads.check_look_ups]
+        checks += [restores.check_restore_errors, restores.check_restored_record]
     history = History(record)
-    return [violation for check in checks for violation in check(history)]
+    violations = [violation for check in checks for violation in check(history)]
+    if record.restored_record:
+        for rule, evidence in check_record(record.restored_record):
+            violations.append(Violation(rule, f"after the restore: {evidence}"))
+    return violations
 
 
 def _print_counts(label: str, values: Iterable[str]) -> None:
@@ -51,6 +56,8 @@ def report_record(record: Record) -> int:
         for endpoint, times_s in availability.collect_arrival_times(record).items():
             gap_s = availability.compute_longest_gap(times_s)
             print(f"Longest delivery gap: {gap_s:.2f} s at {endpoint}")
+    if restored_record := record.restored_record:
+        _print_counts("Positions after the restore", (row.result for row in restored_record.order))
     for note in record.notes:
         print(f"Note: {note}")
     violations = check_record(record)
@@ -79,4 +86,6 @@ def _find_untested_rules(record: Record) -> set[Rule]:
         rules.add(Rule.DENIAL)
     if not record.id_expiries:
         rules.add(Rule.ID_EXPIRY)
+    if not record.restored_record:
+        rules |= {Rule.NO_COPY_VOTE, Rule.RESTORED_PREFIX, Rule.RESUMPTION}
     return rules if record.order else set(Rule)

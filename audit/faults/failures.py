@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from audit.checking.rules import Rule
-from audit.faults.context import Context
+from audit.faults.context import FAULT_DURATION_S, Context
 from audit.faults.local_cluster import REGIONS
 from audit.recording.cluster import ProcedureError, retry_until_success, sample_status
 
@@ -28,6 +28,18 @@ def pause_lane_node(context: Context) -> None:
 
 def pause_replica_or_relay(context: Context) -> None:
     _pause_nodes(context, [context.choose_node("replica", "relay")], Rule.NODE_RECOVERY_TIME)
+
+
+def stutter_node(context: Context) -> None:
+    """Stop and continue one node in turn, with pauses on both sides of the failure timeout."""
+    local, names = context.local, [context.choose_node("lane", "lane", "replica", "relay")]
+    start_s = time.monotonic()
+    while time.monotonic() < start_s + 2 * FAULT_DURATION_S:
+        local.signal_nodes(names, signal.SIGSTOP)
+        time.sleep(context.rng.uniform(0.01, 0.2))
+        local.signal_nodes(names, signal.SIGCONT)
+        time.sleep(context.rng.uniform(0.002, 0.05))
+    context.hold_fault("stutter", names, Rule.NODE_RECOVERY_TIME, start_s)
 
 
 def pause_majority(context: Context) -> None:

@@ -40,6 +40,7 @@ class LocalCluster:
         self.cluster = Cluster(binary, directory / "cluster" / "cluster.toml")
         self.has_images = has_images
         self.disks: dict[str, Disk] = {}
+        self.archive_directory = directory / "archive"
         self._directory = directory
         self._disk_cleanup = cleanup.enter_context(ExitStack())
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -92,9 +93,8 @@ class LocalCluster:
             "checkpoint-interval-s": 2,
         }
         if topology.has_archive:
-            archive_directory = self._directory / "archive"
-            archive_directory.mkdir()
-            options |= {"history": "archive", "archive-url": archive_directory}
+            self.archive_directory.mkdir()
+            options |= {"history": "archive", "archive-url": self.archive_directory}
             options |= {"log-retention-s": 1}
         flags = [f"--{name}={value}" for name, value in options.items()]
         subprocess.run([self.cluster.binary, "init", *flags], check=True, stdout=subprocess.DEVNULL)

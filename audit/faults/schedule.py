@@ -8,12 +8,16 @@ from dataclasses import replace
 from itertools import cycle
 from random import Random
 
-from audit.faults import client_access, failures, operations
+from audit.faults import client_access, failures, operations, restore
 from audit.faults.context import Context
-from audit.faults.local_cluster import BANK_NAMES, LocalCluster, choose_topology
+from audit.faults.local_cluster import BANK_NAMES, LocalCluster, Topology, choose_topology
 from audit.record import Record
-from audit.recording.cluster import record_procedure
-from audit.recording.load import Load
+from audit.recording.cluster import (
+    record_procedure,
+    require_compressed_batches,
+    retry_until_success,
+)
+from audit.recording.load import Load, Recorder
 from audit.recording.phases import finish_recording, start_recording, verify_archive
 
 STEPS: dict[str, Callable[[Context], None]] = {
@@ -21,6 +25,7 @@ STEPS: dict[str, Callable[[Context], None]] = {
     for step in (
         failures.pause_lane_node,
         failures.pause_replica_or_relay,
+        failures.stutter_node,
         failures.pause_majority,
         failures.power_off_cluster,
         failures.lose_lane_data,
@@ -38,6 +43,8 @@ STEPS: dict[str, Callable[[Context], None]] = {
         operations.recover_lost_majority,
     )
 }
+# It needs a record of its own, so it always runs last.
+RESTORE_STEP = restore.restore_cluster.__name__
 BACKGROUND_PROCEDURES = (
     client_access.suspend_bank,
     client_access.rotate_bank_certificate,
@@ -51,7 +58,8 @@ def record_local_run(
 ) -> None:
     """Run `step_names` under load, by default all steps in an order that `seed` selects."""
     rng = Random(seed)
-    step_names = step_names or _choose_steps(seed)
+    step_names = step_names or [*_choose_steps(seed), RESTORE_STEP]
+    backup_s = None
     topology = choose_topology(seed)
     record.add_note(f"{seed=}, {topology}")
     local.start_cluster(topology)
@@ -67,14 +75,27 @@ def record_local_run(
         context.wait_for_new_commit()
         future = executor.submit(_run_background_procedures, context, stop_event)
         try:
-            _run_steps(context, seed, step_names)
+            is_healthy = _run_steps(context, seed, [n for n in step_names if n != RESTORE_STEP])
         finally:
             stop_event.set()
         future.result()
+        with record_procedure(record, "leaders compress batches"):
+            retry_until_success(lambda: require_compressed_batches(cluster))
+        if is_healthy and RESTORE_STEP in step_names:
+            with record_procedure(record, "the cluster continues after a cold backup"):
+                backup_s = restore.take_cold_backup(context)
+    _finish_local_recording(recorder, topology, rng)
+    if backup_s is not None and record.order:
+        with record_procedure(record, RESTORE_STEP):
+            restored_recorder = restore.restore_cluster(context, backup_s, rate)
+            _finish_local_recording(restored_recorder, topology, rng)
+
+
+def _finish_local_recording(recorder: Recorder, topology: Topology, rng: Random) -> None:
     finish_recording(recorder, rng)
-    if topology.has_archive and record.order:
-        with record_procedure(record, "the archive holds the whole order"):
-            verify_archive(recorder, cluster.file.with_name("archive-balances.csv"))
+    if topology.has_archive and recorder.record.order:
+        with record_procedure(recorder.record, "the archive holds the whole order"):
+            verify_archive(recorder, recorder.cluster.file.with_name("archive-balances.csv"))
 
 
 def _choose_steps(seed: int) -> list[str]:
@@ -87,7 +108,8 @@ def _choose_steps(seed: int) -> list[str]:
     return names
 
 
-def _run_steps(context: Context, seed: int, step_names: list[str]) -> None:
+def _run_steps(context: Context, seed: int, step_names: list[str]) -> bool:
+    """Return whether the cluster has recovered from every step."""
     record = context.recorder.record
     for index, name in enumerate(step_names):
         logging.info(name)
@@ -102,7 +124,8 @@ def _run_steps(context: Context, seed: int, step_names: list[str]) -> None:
         if not has_recovered:
             # A further fault could exceed what the promises tolerate.
             record.add_note(f"SKIPPED after the failure of {name}: {step_names[index + 1 :]}")
-            return
+            return False
+    return True
 
 
 def _run_background_procedures(context: Context, stop_event: threading.Event) -> None:

@@ -19,7 +19,7 @@ from audit.record import (
 from audit.recording.interfaces import Interface
 
 BALANCE_FIELDS = ("account", "owner", "balance", "overdraft_limit")
-ROW_FIELDS = ("type", "position", "next_position", "client_id", "transaction_id", "result")
+ROW_FIELDS = ("type", "position", "next_position", "epoch", "client_id", "transaction_id", "result")
 INTEGER_FIELDS = (*BALANCE_FIELDS, "debit", "credit", "amount", "first", "funding_account")
 
 
@@ -115,19 +115,28 @@ class RecordingClient:
             self._record.balance_reads.append(read)
         return bool(entries)
 
-    def read_stream(self, from_position: int, *, follow: bool, duration_s: float) -> Subscription:
+    def read_stream(
+        self, from_position: int, epoch: int, *, follow: bool, duration_s: float
+    ) -> Subscription:
         subscription = Subscription(
             **self._describe_call(time.monotonic()),
             from_position=from_position,
             next_position=from_position,
+            from_epoch=epoch,
+            next_epoch=epoch,
             is_live=follow,
         )
-        with closing(self._interface.stream_lines(from_position, follow, duration_s)) as lines:
+        lines = self._interface.stream_lines(from_position, epoch, follow, duration_s)
+        with closing(lines):
             for line in lines:
                 subscription.end_s = time.monotonic()
                 if "next_position" in line:
                     subscription.next_position = int(line["next_position"])
-                if line["type"] == "transaction":
+                    subscription.next_epoch = int(line.get("epoch", epoch))
+                if "resume_position" in line:
+                    subscription.resume_position = int(line["resume_position"])
+                    subscription.next_epoch = int(line["resume_epoch"])
+                elif line["type"] == "transaction":
                     subscription.rows.append(_parse_row(line))
                     subscription.arrival_times_s.append(subscription.end_s)
                 elif line["type"] == "end":

@@ -7,12 +7,13 @@ import subprocess
 import time
 import tomllib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import TypeVar
 
-from audit.record import JsonObject, Procedure, Record, StateSample
+from audit.record import Epoch, JsonObject, Procedure, Record, StateSample
 
 PROCEDURE_TIMEOUT_S = 45
 T = TypeVar("T")
@@ -66,6 +67,13 @@ class Cluster:
     def read_nodes(self, role: str | None = None) -> dict[str, JsonObject]:
         nodes = self.read_config()["nodes"]
         return {node["name"]: node for node in nodes if role is None or role in node["roles"]}
+
+    def read_epochs(self) -> list[Epoch]:
+        restores = self.read_config().get("restores", [])
+        return [Epoch(restore["epoch"], restore["first_position"]) for restore in restores]
+
+    def read_current_epoch(self) -> int:
+        return max((epoch.epoch for epoch in self.read_epochs()), default=0)
 
     def load_identity(self, name: str) -> Identity:
         directory = self.file.parent / "clients" / name
@@ -122,6 +130,31 @@ def sample_status(cluster: Cluster, record: Record) -> JsonObject:
     if any((lane["first_index"] or 0) > 1 for lane in status["lanes"]):
         record.add_note("lanes trimmed their logs")
     return status
+
+
+def require_compressed_batches(cluster: Cluster) -> None:
+    """Fail unless a running lane node has stored fewer bytes than its batches have."""
+    for node in cluster.read_nodes("lane").values():
+        if "metrics_address" not in node:
+            continue
+        with (
+            suppress(OSError),
+            closing(HTTPConnection(node["metrics_address"], timeout=5)) as connection,
+        ):
+            connection.request("GET", "/metrics")
+            metrics = connection.getresponse().read().decode()
+            record_bytes, stored_bytes = (
+                sum(
+                    map(
+                        float,
+                        re.findall(rf"(?m)^lanecast_lane_{kind}_bytes_total\S* (\S+)", metrics),
+                    )
+                )
+                for kind in ("record", "stored")
+            )
+            if 0 < stored_bytes < record_bytes:
+                return
+    raise ProcedureError("no lane node has stored_bytes below record_bytes")
 
 
 def wait_until_ready(cluster: Cluster, record: Record) -> None:

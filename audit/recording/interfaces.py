@@ -1,11 +1,13 @@
 """The HTTP API and the command line behind one interface. Neither retries a request."""
 
 import json
+import re
 import ssl
 import subprocess
 import threading
 from collections.abc import Generator
 from contextlib import closing, suppress
+from http import HTTPStatus
 from http.client import HTTPException, HTTPSConnection
 from typing import Protocol
 
@@ -13,6 +15,7 @@ from audit.record import JsonObject
 from audit.recording.cluster import Cluster, Identity, parse_json_lines
 
 HTTP_TIMEOUT_S = 15
+RESTORE_ERROR_PATTERN = re.compile(rb"from position (\d+) on, and resume there with epoch=(\d+)")
 
 
 class Interface(Protocol):
@@ -30,7 +33,7 @@ class Interface(Protocol):
         """Return one object per account, each with `position`."""
 
     def stream_lines(
-        self, from_position: int, follow: bool, timeout_s: float
+        self, from_position: int, epoch: int, follow: bool, timeout_s: float
     ) -> Generator[JsonObject, None, None]:
         """Yield lines in the HTTP API's form. A silent stream ends after at most `timeout_s`."""
 
@@ -92,17 +95,19 @@ class HttpInterface:
         return [entry | {"position": answer["position"]} for entry in answer.get("balances", [])]
 
     def stream_lines(
-        self, from_position: int, follow: bool, timeout_s: float
+        self, from_position: int, epoch: int, follow: bool, timeout_s: float
     ) -> Generator[JsonObject, None, None]:
-        path = f"/v1/stream?from={from_position}&follow={json.dumps(follow)}"
+        path = f"/v1/stream?from={from_position}&epoch={epoch}&follow={json.dumps(follow)}"
         with (
             suppress(OSError, HTTPException),
             closing(self._open_connection(timeout_s)) as connection,
         ):
             connection.request("GET", path)
             with connection.getresponse() as response:
-                if response.status == 200:
+                if response.status == HTTPStatus.OK:
                     yield from (json.loads(line) for line in response if line.endswith(b"\n"))
+                elif response.status == HTTPStatus.PRECONDITION_FAILED:
+                    yield json.loads(response.read()) | {"type": "error"}
 
 
 class CommandLineInterface:
@@ -135,11 +140,13 @@ class CommandLineInterface:
         return self._run_command("balance", *flags, *accounts)
 
     def stream_lines(
-        self, from_position: int, follow: bool, timeout_s: float
+        self, from_position: int, epoch: int, follow: bool, timeout_s: float
     ) -> Generator[JsonObject, None, None]:
         flags = self._flags if follow else (*self._flags, "--no-follow")
-        command = self._cluster.build_command("tail", "--from", from_position, *flags)
-        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as tail:
+        command = self._cluster.build_command(
+            "tail", "--from", from_position, "--epoch", epoch, *flags
+        )
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as tail:
             timer = threading.Timer(timeout_s, tail.kill)
             timer.start()
             try:
@@ -148,6 +155,13 @@ class CommandLineInterface:
                     if line.startswith(b"{") and line.endswith(b"}\n"):
                         row = json.loads(line)
                         yield row | {"type": "transaction", "next_position": row["position"] + 1}
+                    elif match := RESTORE_ERROR_PATTERN.search(line):
+                        position, resume_epoch = map(int, match.groups())
+                        yield {
+                            "type": "error",
+                            "resume_position": position,
+                            "resume_epoch": resume_epoch,
+                        }
                 if tail.wait() == 0:
                     yield {"type": "end"}
             finally:

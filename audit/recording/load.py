@@ -126,15 +126,21 @@ class Load:
             else:
                 position = self._recorder.get_recent_position() - rng.randrange(2000)
                 position = max(position, self._recorder.record.first_position)
-                client.read_stream(position, follow=False, duration_s=2)
+                epoch = self._recorder.cluster.read_current_epoch()
+                client.read_stream(position, epoch, follow=False, duration_s=2)
 
     def _run_subscriber(self, clients: list[RecordingClient], rng: Random) -> None:
+        epoch = self._recorder.cluster.read_current_epoch()
         position = self._recorder.get_recent_position()
         while not self._stop_event.is_set():
             client = rng.choice(clients)
-            subscription = client.read_stream(position, follow=True, duration_s=rng.uniform(2, 5))
-            position = subscription.next_position
-            if not subscription.rows:
+            subscription = client.read_stream(
+                position, epoch, follow=True, duration_s=rng.uniform(2, 5)
+            )
+            position, epoch = subscription.next_position, subscription.next_epoch
+            if subscription.resume_position is not None:
+                position = subscription.resume_position
+            elif not subscription.rows:
                 self._stop_event.wait(0.1)
 
     def _run_status_sampler(self, rng: Random) -> None:

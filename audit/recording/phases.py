@@ -30,8 +30,10 @@ def _submit_to_completion(client: RecordingClient, postings: list[Posting]) -> N
             raise ProcedureError(f"no final answer: {attempt}")
 
 
-def _read_history(client: RecordingClient, from_position: int) -> list[Row]:
-    subscription = client.read_stream(from_position, follow=False, duration_s=HISTORY_TIMEOUT_S)
+def _read_history(client: RecordingClient, from_position: int, epoch: int) -> list[Row]:
+    subscription = client.read_stream(
+        from_position, epoch, follow=False, duration_s=HISTORY_TIMEOUT_S
+    )
     if not subscription.has_reached_head:
         raise ProcedureError(f"the history is incomplete: {subscription}")
     return subscription.rows
@@ -59,6 +61,8 @@ def start_recording(
 def finish_recording(recorder: Recorder, rng: Random) -> None:
     """Retry old postings, and read the final state. Requires that all faults have ended."""
     record = recorder.record
+    record.epochs = recorder.cluster.read_epochs()
+    epoch = recorder.cluster.read_current_epoch()
     operator, bank = recorder.identities[:2]
     with record_procedure(record, "retries of old and unknown postings get final answers"):
         _retry_old_postings(recorder, rng)
@@ -66,11 +70,13 @@ def finish_recording(recorder: Recorder, rng: Random) -> None:
         for client in recorder.create_clients(operator):
             retry_until_success(partial(_read_all_balances, client, recorder.generator.accounts))
     rng.choice(recorder.create_clients(bank)).read_stream(
-        record.first_position, follow=False, duration_s=HISTORY_TIMEOUT_S
+        record.first_position, epoch, follow=False, duration_s=HISTORY_TIMEOUT_S
     )
     with record_procedure(record, "the whole order is readable, and every replica applies it"):
         client = rng.choice(recorder.create_command_clients(operator, timeout_s=10))
-        record.order = retry_until_success(lambda: _read_history(client, record.first_position))
+        record.order = retry_until_success(
+            lambda: _read_history(client, record.first_position, epoch)
+        )
         retry_until_success(lambda: _require_current_replicas(recorder))
 
 

@@ -10,6 +10,8 @@ from audit.recording.client import Posting
 
 ACCOUNTS_PER_OWNER = 16
 OVERDRAFT_LIMIT = 2000
+# Most long memos make their batch exceed 1 KiB, from which leaders compress it.
+LONG_MEMO_RATIO = 0.01
 # 2020-01-01T00:00:00Z. UUIDv7 IDs lie on both sides of it.
 EXPIRY_HORIZON_MS = 1_577_836_800_000
 
@@ -104,7 +106,10 @@ class PostingGenerator:
             legs = [self._generate_leg(rng, client_id) for _ in range(rng.randint(1, 4))]
             operation = {"operation": "multi_transfer", "legs": legs}
         # With small batches, log segments are sealed at 1 MiB, so that a short run trims them.
-        return encode_payload(operation | {"memo": f"m{rng.randrange(100)}"})
+        memo = f"m{rng.randrange(100)}"
+        if rng.random() < LONG_MEMO_RATIO:
+            memo += f" Payment of invoice {rng.randrange(10**6):06}." * rng.randrange(20, 60)
+        return encode_payload(operation | {"memo": memo})
 
     def _generate_leg(self, rng: Random, client_id: int) -> JsonObject:
         debit_accounts = self.accounts if rng.random() < 0.02 else self.get_accounts(client_id)

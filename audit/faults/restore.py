@@ -1,0 +1,122 @@
+"""A cold backup and a restore of the whole cluster, with the mistakes that docs/backup.md lists."""
+
+import shutil
+import time
+from dataclasses import replace
+from functools import partial
+from itertools import product
+
+from audit.checking.rules import Rule
+from audit.faults.context import FAULT_DURATION_S, Context
+from audit.faults.local_cluster import REGIONS, LocalCluster
+from audit.record import Record
+from audit.recording.client import RecordingClient
+from audit.recording.cluster import ProcedureError, retry_until_success
+from audit.recording.load import Load, Recorder
+
+
+def take_cold_backup(context: Context) -> float:
+    """Return a time at which all nodes were stopped. Some later commits are then to be lost."""
+    local = context.local
+    names = list(local.cluster.read_nodes())
+    local.kill_nodes(names)
+    backup_s = time.monotonic()
+    for name in names:
+        local.disks[name].save_files()
+    if local.archive_directory.exists():
+        shutil.copytree(local.archive_directory, local.archive_directory.with_suffix(".backup"))
+    local.start_nodes(names)
+    context.wait_until_ready()
+    context.wait_for_new_commit()
+    time.sleep(1)
+    return backup_s
+
+
+def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:
+    """Restore all nodes but a lane node and a replica, which keep running. The load has ended."""
+    local, old_record = context.local, context.recorder.record
+    record = old_record.restored_record = _build_restored_record(old_record, backup_s)
+    context = replace(context, recorder=replace(context.recorder, record=record))
+    region = context.rng.choice(REGIONS)
+    stale_names = [
+        next(name for name, node in nodes.items() if node["region"] == region)
+        for nodes in map(local.cluster.read_nodes, ("lane", "replica"))
+    ]
+    names = [name for name in local.cluster.read_nodes() if name not in stale_names]
+    old_epoch = local.cluster.read_current_epoch()
+    local.kill_nodes(names)
+    _extract_backup(local, names)
+    _submit_to_copies(context, names)
+    _start_epoch(context, names)
+    local.start_nodes(names)
+    with Load(context.recorder, context.rng) as load:
+        load.start_all_clients(rate)
+        context.wait_for_new_commit()
+        context.hold_fault("processes from before the restore", stale_names, None)
+        local.kill_nodes(stale_names)
+        local.start_empty_nodes(stale_names)
+        context.wait_until_ready()
+        _resume_old_subscriptions(context.recorder, old_epoch, old_record.order[-1].position + 1)
+    return context.recorder
+
+
+def _build_restored_record(record: Record, backup_s: float) -> Record:
+    """Keep the answers from before the backup. Later attempts must leave no trace."""
+    submissions = [
+        attempt
+        if attempt.end_s < backup_s
+        else replace(attempt, status="unknown", position=None, result=None)
+        for attempt in record.submissions
+        if attempt.start_s < backup_s
+    ]
+    return Record(
+        first_position=record.first_position,
+        submissions=submissions,
+        id_expiries=record.id_expiries,
+    )
+
+
+def _extract_backup(local: LocalCluster, names: list[str]) -> None:
+    for name in names:
+        local.disks[name].restore_files()
+    if local.archive_directory.exists():
+        local.archive_directory.rename(local.archive_directory.with_suffix(".before-restore"))
+        local.archive_directory.with_suffix(".backup").rename(local.archive_directory)
+
+
+def _submit_to_copies(context: Context, names: list[str]) -> None:
+    """Start the copies without `lanecast restore`, and stop them again."""
+    recorder, start_s = context.recorder, time.monotonic()
+    context.local.start_nodes(names)
+    while time.monotonic() < start_s + 2 * FAULT_DURATION_S:
+        identity = context.rng.choice(recorder.identities[:-1])
+        client = context.rng.choice(recorder.create_command_clients(identity, timeout_s=1))
+        generate_posting = partial(recorder.generator.generate_new_posting, context.rng)
+        client.submit_postings([generate_posting(client.client_id) for _ in range(20)])
+    context.hold_fault("copies", names, Rule.NO_COPY_VOTE, start_s)
+    context.local.kill_nodes(names)
+
+
+def _start_epoch(context: Context, names: list[str]) -> None:
+    local = context.local
+    nodes = local.cluster.read_nodes("lane") | local.cluster.read_nodes("replica")
+    for index, name in enumerate(name for name in nodes if name in names):
+        flags = ["--new-epoch"] if index == 0 else []
+        directory = local.disks[name].data_directory
+        context.run_operator_command("restore", name, *flags, "--data-directory", directory)
+
+
+def _resume_old_subscriptions(recorder: Recorder, old_epoch: int, old_end_position: int) -> None:
+    """Resume on each interface at, just above and far above the last unchanged position."""
+    resume_position = recorder.cluster.read_epochs()[-1].first_position
+    operator, bank = recorder.identities[:2]
+    clients = recorder.create_clients(operator) + recorder.create_command_clients(bank, 10)[:1]
+    positions = (resume_position, resume_position + 1, old_end_position)
+    for client, position, epoch in product(clients, positions, {0, old_epoch}):
+        retry_until_success(partial(_require_answer, client, position, epoch))
+
+
+def _require_answer(client: RecordingClient, position: int, epoch: int) -> None:
+    subscription = client.read_stream(position, epoch, follow=True, duration_s=1)
+    if not subscription.rows and subscription.resume_position is None:
+        raise ProcedureError(f"neither a row nor the restore is reported: {subscription}")
