@@ -59,11 +59,16 @@ impl NodeGeneration {
         } else if stored == StoredGeneration::Damaged {
             tracing::warn!("the generation file is damaged; asking the other nodes");
         } else if has_run {
-            node.state = GenerationState::Unrecorded;
-        } else if directory.is_some_and(|directory| !directory.is_replacement) {
+            if stored == StoredGeneration::Missing {
+                node.state = GenerationState::Unrecorded;
+            }
+        } else if let Some(directory) = directory {
             // Another founder may include the token, and this node restart before it learns of that.
+            // Without the file, a replacement would count as `Unrecorded` at its next start.
             generation_file.store_generation(&record)?;
-            node.state = GenerationState::Unused { token };
+            if !directory.is_replacement {
+                node.state = GenerationState::Unused { token };
+            }
         }
         Ok(node)
     }

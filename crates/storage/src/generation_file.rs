@@ -50,7 +50,6 @@ impl GenerationFile {
                 return Ok(StoredGeneration::Missing);
             }
             Err(error) if is_media_error(&error) => return Ok(StoredGeneration::Damaged),
-            Err(error) if is_media_error(&error) => return Ok(StoredGeneration::Damaged),
             Err(error) => return Err(DataDirectoryError::Io { path, error }),
         };
         let body = (bytes.split_last_chunk())

@@ -233,3 +233,23 @@ fn one_full_disk_is_tolerated_and_two_are_refused_until_space_is_freed() {
     assert_recovery(&mut cluster);
     assert_eq!(cluster.get_coverage().get_count(RareState::ProcessFailed), 0);
 }
+
+/// Each has then run in a directory without a generation, as has one from before generations existed.
+#[test]
+fn wiped_majority_that_restarts_during_an_outage_starts_no_generation() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [survivor, wiped_nodes @ ..] = get_members(&cluster);
+    let expected = cluster.find_generation_id(survivor);
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    wiped_nodes.into_iter().for_each(|node| cluster.wipe_disk(node));
+    for _ in 0..2 {
+        wiped_nodes.into_iter().for_each(|node| cluster.start_node(node));
+        cluster.run_for(Duration::from_secs(1));
+        wiped_nodes.into_iter().for_each(|node| cluster.crash_node(node));
+    }
+    cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(1));
+    for node in cluster.list_nodes() {
+        assert_eq!(cluster.find_generation_id(node), expected, "node={node}");
+    }
+}
