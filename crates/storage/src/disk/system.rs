@@ -98,18 +98,23 @@ impl Disk for SystemDisk {
         Ok(())
     }
 
-    /// A copy may reuse the inode number, but not the birth time. Not every file system has one.
+    /// A copy may reuse the inode number, but not the birth time. On a file system without birth
+    /// times, a file's change time takes that role, so `chown` makes the file count as a copy there.
     fn get_fingerprint(&self, path: &Path) -> io::Result<u64> {
         let metadata = fs::metadata(path)?;
         let modification_time = metadata.modified().ok().filter(|_| metadata.is_file());
-        let times_ns = [metadata.created().ok(), modification_time].map(convert_to_ns);
-        let fields = [metadata.ino(), times_ns[0], times_ns[1]].map(u64::to_le_bytes);
+        let creation_time_ns = match metadata.created() {
+            Err(_) if metadata.is_file() => get_change_time_ns(&metadata),
+            birth_time => convert_to_ns(birth_time.ok()),
+        };
+        let fields = [metadata.ino(), creation_time_ns, convert_to_ns(modification_time)]
+            .map(u64::to_le_bytes);
         Ok(checksum(CrcAlgorithm::Crc64Nvme, fields.as_flattened()))
     }
 
     fn has_legacy_fingerprint(&self, path: &Path, fingerprint: u64) -> io::Result<bool> {
         let metadata = fs::metadata(path)?;
-        let change_time_ns = metadata.ctime() as u64 * 1_000_000_000 + metadata.ctime_nsec() as u64;
+        let change_time_ns = get_change_time_ns(&metadata);
         let first_time_ns = match metadata.created() {
             Ok(birth_time) => convert_to_ns(Some(birth_time.max(metadata.modified()?))),
             Err(_) => change_time_ns,
@@ -122,6 +127,10 @@ impl Disk for SystemDisk {
         let status = statvfs(path)?;
         Ok(status.f_bavail * status.f_frsize)
     }
+}
+
+fn get_change_time_ns(metadata: &fs::Metadata) -> u64 {
+    metadata.ctime() as u64 * 1_000_000_000 + metadata.ctime_nsec() as u64
 }
 
 fn convert_to_ns(time: Option<SystemTime>) -> u64 {
