@@ -36,7 +36,7 @@ const BUFFER_BYTES_MAX: usize = 32 << 10;
 impl From<AccessError> for ApiError {
     fn from(error: AccessError) -> ApiError {
         match error {
-            AccessError::OwnCertificateRevoked => {
+            AccessError::OwnCertificateRevoked | AccessError::OwnGenerationSuperseded => {
                 ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error)
             }
             _ => ApiError::new(StatusCode::FORBIDDEN, error),

@@ -21,6 +21,9 @@ pub enum AccessError {
     /// Another node may serve the peer.
     #[error("this node's own certificate is revoked")]
     OwnCertificateRevoked,
+    /// Another node may serve the peer.
+    #[error("this node is a process from before the last restore in its cluster file")]
+    OwnGenerationSuperseded,
 }
 
 /// A client that has proved possession of the key of one certificate.

@@ -94,7 +94,9 @@ impl From<AccessError> for ConnectError {
             AccessError::Rejected(_) => ConnectError::Rejected(cause),
             AccessError::Revoked(_) => ConnectError::Revoked(cause),
             AccessError::Suspended(_) => ConnectError::Suspended(cause),
-            AccessError::OwnCertificateRevoked => ConnectError::Busy(cause),
+            AccessError::OwnCertificateRevoked | AccessError::OwnGenerationSuperseded => {
+                ConnectError::Busy(cause)
+            }
         }
     }
 }

@@ -228,7 +228,7 @@ impl Acceptor {
             result => result?.ok_or(ReadError::Truncated)?,
         };
         let view = self.publisher.get_view();
-        let NodeView { config, node, credentials, layout_hash, generation } = &*view;
+        let NodeView { config, node, credentials, layout_hash, generation, .. } = &*view;
         let hello = verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
             .map_err(ConnectError::Rejected)?;
         let claim = Box::new(Claim { certificate, source: hello.source });
@@ -241,6 +241,13 @@ impl Acceptor {
         let peer = view.authorize_peer(&claim)?;
         if let Source::Discovery(_) = claim.source {
             return Ok(Admission::Probe(HelloReply::Generation(generation.borrow().clone())));
+        }
+        // Such a node would combine this order's head with the state of its own, discarded order.
+        if matches!(claim.source, Source::Delegate { .. })
+            && hello.generation_id != config.get_restored_generation_id()
+        {
+            let cause = "the dialing http node is a process from before the last restore";
+            return Err(ConnectError::Busy(cause.to_owned()));
         }
         if let Peer::Node { .. } = peer {
             verify_generation(hello.generation_id, view.wait_for_generation_id().await, node)

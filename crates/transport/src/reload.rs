@@ -5,6 +5,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use lanecast_protocol::ClusterConfig;
@@ -79,6 +80,8 @@ pub struct Reloader {
     credential_files: PolledFiles,
     /// Whether, at the last poll, a peer had refused the certificate as revoked.
     was_refused: bool,
+    /// Whether the last valid cluster file lists a restore of a backup that the node has not adopted.
+    is_superseded: bool,
 }
 
 impl Reloader {
@@ -95,6 +98,7 @@ impl Reloader {
             cluster_path,
             credentials_directory,
             was_refused: false,
+            is_superseded: false,
         }
     }
 
@@ -128,8 +132,20 @@ impl Reloader {
             // The same view again makes every role check its open connections.
             publisher.publish_view(view);
         }
-        let adopt = || adopt_config(publisher, load_cluster_config(&self.cluster_path)?);
+        let adopt = || {
+            let config = load_cluster_config(&self.cluster_path)?;
+            let current = &publisher.get_view().config;
+            self.is_superseded = config.cluster_id == current.cluster_id
+                && config.get_epoch() > current.get_epoch()
+                && config.get_restored_generation_id() != current.get_restored_generation_id();
+            adopt_config(publisher, config)
+        };
         let has_node = self.cluster_file.adopt_changes(adopt).unwrap_or(true);
+        let view = publisher.get_view();
+        if !view.is_superseded.swap(self.is_superseded, Ordering::Relaxed) && self.is_superseded {
+            tracing::error!("the cluster was restored; refusing all clients until the next start");
+            publisher.publish_view(view);
+        }
         publisher.lock_file_state().rejection_cause.clone_from(&self.cluster_file.failure);
         has_node
     }

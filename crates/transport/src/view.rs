@@ -1,6 +1,7 @@
 //! The cluster file and credentials with which a node currently runs.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{ClusterConfig, GenerationState, NodeConfig, NodeId, Role};
@@ -24,6 +25,8 @@ pub struct NodeView {
     pub(crate) layout_hash: u64,
     /// All views of a process share it. It changes at most once, to a known generation.
     pub(crate) generation: watch::Sender<GenerationState>,
+    /// Whether the cluster file on the disk lists a restore that is later than this process.
+    pub(crate) is_superseded: AtomicBool,
 }
 
 impl NodeView {
@@ -42,7 +45,8 @@ impl NodeView {
             return Err(SetupError::WrongCredentials(cause));
         }
         let layout_hash = config.compute_layout_hash();
-        Ok(Arc::new(NodeView { config, node, credentials, layout_hash, generation }))
+        let is_superseded = AtomicBool::new(false);
+        Ok(Arc::new(NodeView { config, node, credentials, layout_hash, generation, is_superseded }))
     }
 
     /// Returns the client that holds `certificate`, if it may connect now. Requires the peer's
@@ -64,12 +68,24 @@ impl NodeView {
     /// Checks that an authenticated client may still be served.
     pub fn check_client(&self, client: &ClientCertificate) -> Result<(), AccessError> {
         client.check_access(&self.config.access)?;
+        self.check_own_generation()?;
         self.check_own_certificate()
     }
 
     pub(crate) fn authorize_peer(&self, claim: &Claim) -> Result<Peer, AccessError> {
         let peer = claim.authorize_peer(&self.config)?;
+        if let Peer::Client(_) = peer {
+            self.check_own_generation()?;
+        }
         self.check_own_certificate().map(|()| peer)
+    }
+
+    /// A superseded process holds the discarded order, which it must not serve to any client.
+    fn check_own_generation(&self) -> Result<(), AccessError> {
+        match self.is_superseded.load(Ordering::Relaxed) {
+            true => Err(AccessError::OwnGenerationSuperseded),
+            false => Ok(()),
+        }
     }
 
     /// A node with a revoked certificate is isolated, so it sends its clients to other nodes. A peer's

@@ -326,6 +326,42 @@ async fn only_an_http_node_acts_for_a_client_and_only_until_its_revocation() {
     assert!(delegate.connect(EAST_GATEWAY).await.err().unwrap().is_permanent());
 }
 
+#[tokio::test]
+async fn process_from_before_a_restore_neither_serves_nor_acts_for_a_client() {
+    let mut cluster = TestCluster::create();
+    cluster.commit_change(|config| {
+        config.nodes[2].roles.push(Role::Http);
+        config.nodes[2].http_address = Some("localhost:8443".into());
+    });
+    let (mut old_gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    let (http, mut http_reloader) = cluster.start_reloading_role(HTTP_NODE);
+    let view = http.network.watch_view().borrow().clone();
+    let certificate = load_certificate(cluster.directory.get_client_path("bank-2"));
+    let client = view.authenticate_client(&certificate).unwrap();
+    let credentials = ClientCredentials::delegate(http.network.watch_view(), client.clone());
+    let delegate = Connector::new(cluster.config.clone(), &credentials).unwrap();
+    let outdated_connector = cluster.create_connector("bank-1");
+    let (mut reader, _writer) = outdated_connector.connect(EAST_GATEWAY).await.unwrap();
+    old_gateway.accept_session().await;
+
+    let mut editor = ClusterEditor::open(cluster.directory.get_config_path()).unwrap();
+    let restore = Restore { epoch: 1, first_position: Position(0), generation_id: Some(7) };
+    editor.commit_restore(restore).unwrap();
+    *cluster.edit_config() = editor.config.clone();
+    let restored_gateway = Endpoint { role: Role::Gateway, ..WEST_LANE };
+    let _restored_role = cluster.start_role(restored_gateway);
+    let error = delegate.connect(restored_gateway).await.err().unwrap();
+    assert!(error.to_string().contains("before the last restore"), "{error}");
+    assert!(outdated_connector.connect(restored_gateway).await.is_ok());
+
+    assert!(reloader.poll_files() && http_reloader.poll_files());
+    assert!(matches!(view.check_client(&client), Err(AccessError::OwnGenerationSuperseded)));
+    old_gateway.receive_inputs(1).await;
+    assert_session_end(&mut reader, "before the last restore").await;
+    let error = outdated_connector.connect(EAST_GATEWAY).await.err().unwrap();
+    assert!(matches!(error, ConnectError::Busy(_)), "{error}");
+}
+
 #[test]
 fn concurrent_edits_lose_no_change_and_keep_a_relative_archive_path() {
     let mut cluster = TestCluster::create();
