@@ -53,10 +53,12 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Returns whether entries may wait in their sockets for the next summary: nothing can be applied
-    /// before it, they are few, and nobody else needs them. See `journal/replica-cost.md`.
+    /// before it, they are few, nobody else needs them, and no forwarder is judged by their timing.
+    /// See `journal/replica-cost.md`.
     pub(crate) fn can_defer_entries(&mut self) -> bool {
         self.is_lightly_loaded
             && self.head.is_some_and(|head| head.round <= self.stream.get_checkpoint().round)
+            && self.stream.feeds.has_only_member_routes()
             && !self.forwarder.has_open_lanes()
             && self.tails.is_empty()
             && self.iter_history_readers().next().is_none()

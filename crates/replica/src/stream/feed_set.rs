@@ -113,6 +113,11 @@ impl FeedSet {
         self.detector_clock.get_time()
     }
 
+    /// Returns whether the lanes are read from members, and not through a tree.
+    pub fn has_only_member_routes(&self) -> bool {
+        self.routes.iter().all(|route| route[0].role == Role::Lane)
+    }
+
     pub fn get_counters(&self) -> FeedCounters {
         self.sources.counters
     }
