@@ -69,27 +69,28 @@ impl Health {
         peers: &PeerMonitor,
     ) -> bool {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
-        let (was_degraded, is_late) =
-            (self.is_degraded(), sample.0 > peers.get_lateness_threshold());
+        let was_degraded = self.is_degraded();
+        let threshold = peers.get_lateness_threshold(was_degraded);
         self.lateness.record_sample(now, sample);
         self.late_time = self.late_time.saturating_sub(elapsed / LATE_TIME_DECAY);
-        if is_late {
+        if sample.0 > threshold {
             let weight = match sample.1 {
                 DegradationCause::Network | DegradationCause::Sending => AMBIGUOUS_WEIGHT,
                 // The other members commit without this node's disk, so a short stall costs little.
                 DegradationCause::Disk | DegradationCause::IdIndex => 1.0,
                 DegradationCause::Cpu | DegradationCause::Receiving => {
-                    sample.0.div_duration_f64(peers.get_lateness_threshold()).min(WEIGHT_MAX)
+                    sample.0.div_duration_f64(threshold).min(WEIGHT_MAX)
                 }
             };
             let elapsed = elapsed.mul_f64(weight);
             // One pause is not enough: all nodes may have had it, and their reports are under way.
             self.late_time = (self.late_time + elapsed.min(LATE_TIME_MAX / 4)).min(LATE_TIME_MAX);
         }
-        if is_late || was_deposed {
+        let is_late_for_long = self.late_time == LATE_TIME_MAX;
+        if is_late_for_long || was_deposed || sample.0 > peers.get_lateness_threshold(false) {
             self.last_late_time = now;
         }
-        if !was_degraded && (was_deposed || self.late_time == LATE_TIME_MAX) {
+        if !was_degraded && (was_deposed || is_late_for_long) {
             self.start_degradation(now, peers);
         }
         if let Some((_, started_at)) = self.degradation {
@@ -115,7 +116,7 @@ impl Health {
         self.degradation_count += 1;
         // Only the network can have delayed a node that its followers left while it was on time.
         let (lateness, cause) = self.lateness.get_max();
-        let is_explained = lateness > peers.get_lateness_threshold() / 2;
+        let is_explained = lateness > peers.get_lateness_threshold(true);
         let cause = if is_explained { cause } else { DegradationCause::Network };
         let hold_off_s = HOLD_OFFS_S[self.recent_degradation_count - 1];
         tracing::warn!(%cause, ?lateness, hold_off_s, "node degraded");

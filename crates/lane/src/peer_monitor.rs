@@ -318,9 +318,11 @@ impl PeerMonitor {
         self.timeout
     }
 
-    /// Returns the lateness above which a node stands out from the fleet.
-    pub fn get_lateness_threshold(&self) -> Duration {
-        self.timeout_min.max(2 * self.fleet_lateness.max(self.recent_fleet_lateness))
+    /// Returns the lateness above which a node stands out from the fleet. A degraded one has shed
+    /// its load, so it must do better.
+    pub fn get_lateness_threshold(&self, is_degraded: bool) -> Duration {
+        let threshold_min = if is_degraded { self.timeout_min / 2 } else { self.timeout_min };
+        threshold_min.max(2 * self.fleet_lateness.max(self.recent_fleet_lateness))
     }
 
     pub fn get_common_lateness(&self) -> Duration {

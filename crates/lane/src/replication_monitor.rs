@@ -147,13 +147,13 @@ impl ReplicationMonitor {
     pub fn compute_lookahead(&self, member: &Member, shared: &Shared) -> Option<Duration> {
         let Shared { peers, health, .. } = shared;
         let is_late = |node| {
-            let threshold = peers.get_lateness_threshold();
+            let threshold = peers.get_lateness_threshold(true);
             if node == member.get_id().node {
                 return health.is_degraded() && health.get_lateness() > threshold;
             }
             peers.find_suspicion(node).is_some()
                 || peers.is_degraded(node) && peers.get_lateness(node) > threshold
-                || self.get_excess(node, shared) > threshold
+                || self.get_excess(node, shared) > peers.get_lateness_threshold(false)
         };
         let voters = member.get_log().get_voters();
         let punctual_voters = voters.iter().filter(|voter| !is_late(voter.node));

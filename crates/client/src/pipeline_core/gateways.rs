@@ -166,6 +166,12 @@ impl GatewayPool {
         matches!(self.gateways[gateway.to_index()].state, State::Suspected { .. })
     }
 
+    /// Returns whether `gateway` sends its clients away because it is slow, and `active` does not.
+    pub fn is_degraded(&self, gateway: GatewayIndex, active: GatewayIndex) -> bool {
+        let [gateway, active] = [gateway, active].map(|index| &self.gateways[index.to_index()]);
+        gateway.is_draining && gateway.is_slow && !active.is_draining
+    }
+
     pub fn is_write_blocked(&self, gateway: GatewayIndex) -> bool {
         self.gateways[gateway.to_index()].is_write_blocked
     }

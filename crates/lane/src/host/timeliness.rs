@@ -66,7 +66,7 @@ impl LaneHost {
             .into_iter()
             .find(|sample| 2 * sample.0 >= lateness)
             .expect("one is the highest");
-        if lateness > shared.peers.get_lateness_threshold() {
+        if lateness > shared.peers.get_lateness_threshold(false) {
             tracing::debug!(?samples, "tick late");
         }
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());

@@ -124,7 +124,7 @@ impl Lane {
         // With local observers, two nodes have found this one silent or late. It then becomes
         // degraded, and completes their failover with a transfer.
         self.was_deposed |= shared.peers.has_local_observers()
-            || shared.health.get_lateness() > shared.peers.get_lateness_threshold();
+            || shared.health.get_lateness() > shared.peers.get_lateness_threshold(false);
         let start_time = match *succession {
             Succession::None => now + shared.get_longest_round_trip(&self.member),
             Succession::Planned(_, start_time) => start_time,
