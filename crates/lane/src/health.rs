@@ -71,7 +71,14 @@ impl Health {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         let was_degraded = self.is_degraded();
         let threshold = peers.get_lateness_threshold(was_degraded);
-        self.lateness.record_sample(now, sample);
+        // A pause or a slow sync also delays the work that follows it.
+        let (peak, peak_cause) = self.lateness.get_max();
+        let cause = if 2 * peak >= sample.0 && peak > threshold {
+            peak_cause.max(sample.1)
+        } else {
+            sample.1
+        };
+        self.lateness.record_sample(now, (sample.0, cause));
         self.late_time = self.late_time.saturating_sub(elapsed / LATE_TIME_DECAY);
         if sample.0 > threshold {
             let weight = match sample.1 {

@@ -27,9 +27,7 @@ const SHORT_GAP_FACTOR: u32 = 4;
 /// The time constant with which a short gap is forgotten.
 const SHORT_GAP_DECAY_TIME: Duration = Duration::from_secs(20);
 const FLEET_LATENESS_DECAY_TIME: Duration = Duration::from_secs(4);
-/// The nodes of its own region to which a node reports at each tick. They notice its failure first.
-const LOCAL_OBSERVER_COUNT: usize = 2;
-/// The interval between reports to any other node that shares no lane.
+/// The interval between reports to a peer that gets none at each tick.
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Why a node suspects a peer.
@@ -41,7 +39,6 @@ pub enum Suspicion {
 
 struct Peer {
     region: usize,
-    is_local_observer: bool,
     next_report_time: Timestamp,
     /// Its last report, and when that arrived.
     report: Option<(HealthReport, Timestamp)>,
@@ -66,9 +63,10 @@ impl Peer {
         self.report.as_ref().map(|(report, _)| Duration::from_micros(report.interval_us.into()))
     }
 
-    /// Returns by how much its interval exceeds a round.
+    /// Returns by how much its tick exceeds a round.
     fn get_idle_time(&self, round_duration: Duration) -> Duration {
-        self.get_interval().unwrap_or_default().saturating_sub(round_duration)
+        let interval = self.get_interval().unwrap_or_default();
+        interval.checked_sub(BACKGROUND_INTERVAL).unwrap_or(interval).saturating_sub(round_duration)
     }
 
     /// Returns when the next message is due, and when the next report would be without any delay.
@@ -94,6 +92,8 @@ pub struct PeerMonitor {
     /// The lateness that most peers have here, which is therefore this node's own.
     common_lateness: Duration,
     peers: BTreeMap<NodeId, Peer>,
+    /// The peers in this node's region, starting after this node.
+    local_peers: Vec<NodeId>,
     /// No suspicion changes before this time, unless a message arrives.
     next_check: Timestamp,
     limits_updated_at: Timestamp,
@@ -113,6 +113,7 @@ impl PeerMonitor {
             recent_fleet_lateness: Duration::ZERO,
             common_lateness: Duration::ZERO,
             peers: BTreeMap::new(),
+            local_peers: Vec::new(),
             next_check: Timestamp(0),
             limits_updated_at: Timestamp(0),
             reported_state: Default::default(),
@@ -123,12 +124,16 @@ impl PeerMonitor {
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
         let lane_nodes = config.nodes.iter().filter(|peer| peer.roles.contains(&Role::Lane));
         let mut lane_nodes = Vec::from_iter(lane_nodes.filter(|peer| peer.id != node.id));
-        lane_nodes.sort_by_key(|peer| (peer.region != node.region, peer.id < node.id, peer.id));
+        lane_nodes.sort_by_key(|peer| (peer.id < node.id, peer.id));
+        self.local_peers = lane_nodes
+            .iter()
+            .filter(|peer| peer.region == node.region)
+            .map(|peer| peer.id)
+            .collect();
         let mut old_peers = std::mem::take(&mut self.peers);
-        for (rank, peer) in lane_nodes.into_iter().enumerate() {
-            let mut record = old_peers.remove(&peer.id).unwrap_or_else(|| Peer {
+        for peer in lane_nodes {
+            let record = old_peers.remove(&peer.id).unwrap_or_else(|| Peer {
                 region: config.get_region_index(peer.id),
-                is_local_observer: false,
                 next_report_time: Timestamp(0),
                 report: None,
                 last_contact: Timestamp(0),
@@ -138,7 +143,6 @@ impl PeerMonitor {
                 short_gap: Duration::ZERO,
                 suspicion: None,
             });
-            record.is_local_observer = rank < LOCAL_OBSERVER_COUNT && peer.region == node.region;
             self.peers.insert(peer.id, record);
         }
     }
@@ -277,14 +281,14 @@ impl PeerMonitor {
         self.next_check.duration_since(self.get_time())
     }
 
-    /// Sends the reports that are due: to all peers if the state has changed. `tick_interval` is
-    /// present at a tick, which reports to the local observers and to those that `shares_lane`.
+    /// Sends the reports that are due: to all peers if the state has changed, and if `is_tick`, to
+    /// those for which `is_frequent` holds.
     pub fn send_reports(
         &mut self,
         now: Timestamp,
         health: &Health,
         (tick_interval, is_tick): (Duration, bool),
-        shares_lane: impl Fn(NodeId) -> bool,
+        is_frequent: impl Fn(NodeId) -> bool,
         outbox: &mut Outbox,
     ) {
         let suspects =
@@ -294,7 +298,7 @@ impl PeerMonitor {
         self.reported_state = state;
         let convert_to_us = |duration: Duration| duration.as_micros().min(u32::MAX.into()) as u32;
         for (&node, peer) in self.peers.iter_mut().filter(|_| is_tick || has_changed) {
-            let is_frequent = peer.is_local_observer || shares_lane(node);
+            let is_frequent = is_frequent(node);
             if !has_changed && !is_frequent && now < peer.next_report_time {
                 continue;
             }
@@ -334,8 +338,10 @@ impl PeerMonitor {
         2 * self.peers.values().filter(|peer| peer.suspicion.is_some()).count() > self.peers.len()
     }
 
-    pub fn has_local_observers(&self) -> bool {
-        self.peers.values().any(|peer| peer.is_local_observer)
+    /// Returns the peer in this node's region that is to notice its failure before any follower can.
+    pub fn select_local_observer(&self) -> Option<NodeId> {
+        let nodes = self.local_peers.iter().copied();
+        nodes.min_by_key(|&node| (self.find_suspicion(node).is_some(), self.is_degraded(node)))
     }
 
     /// A peer that has never reported is silent.
@@ -378,7 +384,7 @@ impl PeerMonitor {
             peer.suspicion != Some(Suspicion::Silent)
                 && peer.report.as_ref().is_some_and(|(report, _)| report.suspects.contains(&node))
         });
-        let has_local_observer = suspect.is_local_observer
+        let has_local_observer = self.local_peers.contains(&node)
             || others.clone().any(|(_, peer)| peer.region == suspect.region);
         let time = suspect.last_contact + suspect.get_idle_time(self.round_duration) + self.timeout;
         let is_other_heard =

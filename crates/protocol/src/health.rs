@@ -24,7 +24,7 @@ pub struct HealthReport {
     pub suspects: Vec<NodeId>,
 }
 
-/// The part of a lane node's work that is late.
+/// The part of a lane node's work that is late. A later variant can cause the earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DegradationCause {

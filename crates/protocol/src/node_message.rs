@@ -113,7 +113,7 @@ pub enum NodeMessage {
     IdChunkRequest { gap: IdGap, first_key: IdKey },
     /// The reply, without a chunk if the sender's ID index lacks a part of the gap.
     IdChunkReply { lane: LaneId, chunk: Option<Box<IdChunk>> },
-    /// Lane to lane: at each tick if they share a lane, and otherwise rarely or on a change.
+    /// Lane to lane: at each tick from and to a leader, and otherwise rarely or on a change.
     Health(HealthReport),
     /// Lane to lane, periodically unless history is kept: for each lane that both hold, the index
     /// through which the sender durably has all IDs, or 0.

@@ -86,10 +86,19 @@ impl LaneHost {
         }
         let members = self.lanes.iter().map(|lane| lane.get_member());
         let members = members.filter(|member| !member.is_retired());
-        let shares_lane = |node: NodeId| {
-            members.clone().any(|member| member.iter_peers().any(|peer| peer == node))
+        let local_observer = self.shared.peers.select_local_observer();
+        // Reports between a leader and its followers share the writes of appends and replies. Without
+        // a local observer, followers need each other's.
+        let is_frequent = |node: NodeId| {
+            members.clone().any(|member| {
+                let is_follower = !member.is_leader() && member.get_leader().is_some();
+                member.get_leader() == Some(node)
+                    || member.is_leader() && local_observer == Some(node)
+                    || (!is_follower || local_observer.is_none())
+                        && member.iter_peers().any(|peer| peer == node)
+            })
         };
         let Shared { peers, health, ticks, .. } = &mut self.shared;
-        peers.send_reports(now, health, (ticks.get_interval(), is_tick), shares_lane, outbox);
+        peers.send_reports(now, health, (ticks.get_interval(), is_tick), is_frequent, outbox);
     }
 }

@@ -121,9 +121,9 @@ impl Lane {
         shared: &Shared,
     ) {
         let Some(Leadership { succession, .. }) = &mut self.leadership else { return };
-        // With local observers, two nodes have found this one silent or late. It then becomes
+        // With a local observer, two nodes have found this one silent or late. It then becomes
         // degraded, and completes their failover with a transfer.
-        self.was_deposed |= shared.peers.has_local_observers()
+        self.was_deposed |= shared.peers.select_local_observer().is_some()
             || shared.health.get_lateness() > shared.peers.get_lateness_threshold(false);
         let start_time = match *succession {
             Succession::None => now + shared.get_longest_round_trip(&self.member),
