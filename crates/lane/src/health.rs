@@ -15,17 +15,21 @@ use crate::peer_monitor::PeerMonitor;
 /// A node is degraded once its late time, less one part in `LATE_TIME_DECAY` of all time, reaches this.
 const LATE_TIME_MAX: Duration = Duration::from_millis(200);
 const LATE_TIME_DECAY: u32 = 16;
-/// The late time of ticks and logs is weighted with the ratio of the lateness to the threshold, up to this.
-const WEIGHT_MAX: f64 = 3.0;
-/// The weight of late messages. They look the same when all nodes are slow, until the late reports
-/// of the others arrive.
-const AMBIGUOUS_WEIGHT: f64 = 0.5;
 /// The hold-off by the number of recent degradations. The first also applies to a new process.
 const HOLD_OFFS_S: [u64; 6] = [3, 9, 27, 81, 243, 300];
 /// One degradation is forgotten for each such time without any.
 const FORGETTING_INTERVAL: Duration = Duration::from_secs(120);
 /// A degraded node offers its lanes for this long after it was late. Later it is as good as any.
 const TRANSFER_WINDOW: Duration = Duration::from_secs(1);
+
+/// How long one kind of work has waited.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub lateness: Duration,
+    pub cause: DegradationCause,
+    /// Late time is weighted with the ratio of `lateness` to the threshold, up to this.
+    pub weight_max: f64,
+}
 
 pub struct Health {
     lateness: WindowedMax<(Duration, DegradationCause)>,
@@ -59,42 +63,35 @@ impl Health {
         *self = Health { degradation_count: self.degradation_count, ..Health::new(now) };
     }
 
-    /// Records the highest lateness of one tick with its cause, and whether followers have left this
+    /// Records the samples of one tick, and whether followers have left this
     /// node since the last tick. Returns whether [`Health::is_degraded`] has changed.
     pub fn record_tick(
         &mut self,
         now: Timestamp,
-        sample: (Duration, DegradationCause),
+        samples: &[Sample],
         was_deposed: bool,
         peers: &PeerMonitor,
     ) -> bool {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
         let was_degraded = self.is_degraded();
         let threshold = peers.get_lateness_threshold(was_degraded);
-        // A pause or a slow sync also delays the work that follows it.
-        let (peak, peak_cause) = self.lateness.get_max();
-        let cause = if 2 * peak >= sample.0 && peak > threshold {
-            peak_cause.max(sample.1)
-        } else {
-            sample.1
-        };
-        self.lateness.record_sample(now, (sample.0, cause));
-        self.late_time = self.late_time.saturating_sub(elapsed / LATE_TIME_DECAY);
-        if sample.0 > threshold {
-            let weight = match sample.1 {
-                DegradationCause::Network | DegradationCause::Sending => AMBIGUOUS_WEIGHT,
-                // The other members commit without this node's disk, so a short stall costs little.
-                DegradationCause::Disk | DegradationCause::IdIndex => 1.0,
-                DegradationCause::Cpu | DegradationCause::Receiving => {
-                    sample.0.div_duration_f64(threshold).min(WEIGHT_MAX)
-                }
-            };
-            let elapsed = elapsed.mul_f64(weight);
-            // One pause is not enough: all nodes may have had it, and their reports are under way.
-            self.late_time = (self.late_time + elapsed.min(LATE_TIME_MAX / 4)).min(LATE_TIME_MAX);
-        }
+        let lateness = samples.iter().map(|sample| sample.lateness).max().unwrap_or_default();
+        // A pause or a slow sync also delays the work that follows it, so the first cause counts.
+        let recent_samples = samples.iter().map(|sample| (sample.lateness, sample.cause));
+        let recent_samples = recent_samples
+            .chain([self.lateness.get_max()].into_iter().filter(|peak| peak.0 > threshold));
+        let causes =
+            recent_samples.filter(|sample| 2 * sample.0 >= lateness).map(|sample| sample.1);
+        self.lateness.record_sample(now, (lateness, causes.max().unwrap_or_default()));
+
+        let weights = (samples.iter().filter(|sample| sample.lateness > threshold))
+            .map(|sample| sample.lateness.div_duration_f64(threshold).min(sample.weight_max));
+        // One pause is not enough: all nodes may have had it, and their reports are under way.
+        let late_time = elapsed.mul_f64(weights.fold(0.0, f64::max)).min(LATE_TIME_MAX / 4);
+        self.late_time = (self.late_time.saturating_sub(elapsed / LATE_TIME_DECAY) + late_time)
+            .min(LATE_TIME_MAX);
         let is_late_for_long = self.late_time == LATE_TIME_MAX;
-        if is_late_for_long || was_deposed || sample.0 > peers.get_lateness_threshold(false) {
+        if is_late_for_long || was_deposed || lateness > peers.get_lateness_threshold(false) {
             self.last_late_time = now;
         }
         if !was_degraded && (was_deposed || is_late_for_long) {
@@ -123,7 +120,7 @@ impl Health {
         self.degradation_count += 1;
         // Only the network can have delayed a node that its followers left while it was on time.
         let (lateness, cause) = self.lateness.get_max();
-        let is_explained = lateness > peers.get_lateness_threshold(true);
+        let is_explained = lateness > peers.get_timeout() / 2;
         let cause = if is_explained { cause } else { DegradationCause::Network };
         let hold_off_s = HOLD_OFFS_S[self.recent_degradation_count - 1];
         tracing::warn!(%cause, ?lateness, hold_off_s, "node degraded");

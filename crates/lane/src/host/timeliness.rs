@@ -3,11 +3,23 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::{DegradationCause, NodeId, Outbox, Timestamp};
+use lanecast_protocol::DegradationCause::{Cpu, Disk, IdIndex, Network, Receiving, Sending};
+use lanecast_protocol::{NodeId, Outbox, Timestamp};
 
 use super::LaneHost;
 use crate::estimators::{QueueTimer, compute_majority_value};
+use crate::health::Sample;
 use crate::shared::Shared;
+
+/// Late ticks and late small messages show that the whole process is slow.
+const PROCESS_WEIGHT_MAX: f64 = 3.0;
+/// The other members commit without this node's disk, so a short stall of it costs little.
+const WORKER_WEIGHT_MAX: f64 = 1.0;
+/// Entries are also late during TCP's slow start after a step of the load, and when all nodes are
+/// overloaded, which their equally late reports have yet to show.
+const BULK_WEIGHT_MAX: f64 = 0.25;
+/// Slow start explains no more than this, three long round trips.
+const SLOW_START_LATENESS_MAX: Duration = Duration::from_millis(240);
 
 /// Times the queues of this node's worker threads.
 #[derive(Default)]
@@ -50,28 +62,23 @@ impl LaneHost {
         let sending = lanes.clone().filter_map(|lane| lane.measure_sending_lateness(now, shared));
         let receiving =
             BTreeMap::from_iter(lanes.filter_map(|lane| lane.measure_receiving_lateness(shared)));
-        let network =
-            shared.clock_sync.get_link_excess(now).max(shared.peers.get_common_lateness());
-        let samples: [(Duration, _); 6] = [
-            (now.duration_since(shared.ticks.get_next_tick()), DegradationCause::Cpu),
-            (timers.writes.get_wait(), DegradationCause::Disk),
-            (timers.look_ups.get_wait(), DegradationCause::IdIndex),
-            (compute_majority_value(receiving.into_values()), DegradationCause::Receiving),
-            (compute_majority_value(sending), DegradationCause::Sending),
-            (network, DegradationCause::Network),
+        let receiving = compute_majority_value(receiving.into_values());
+        let receiving_weight_max =
+            if receiving > SLOW_START_LATENESS_MAX { PROCESS_WEIGHT_MAX } else { BULK_WEIGHT_MAX };
+        let samples = [
+            (now.duration_since(shared.ticks.get_next_tick()), Cpu, PROCESS_WEIGHT_MAX),
+            (shared.clock_sync.get_link_excess(now), Network, PROCESS_WEIGHT_MAX),
+            (timers.writes.get_wait(), Disk, WORKER_WEIGHT_MAX),
+            (timers.look_ups.get_wait(), IdIndex, WORKER_WEIGHT_MAX),
+            (receiving, Receiving, receiving_weight_max),
+            (compute_majority_value(sending), Sending, BULK_WEIGHT_MAX),
+            (shared.peers.get_common_lateness(), Network, BULK_WEIGHT_MAX),
         ];
-        // A wait counts for the first cause that explains most of it: a pause also delays each sync.
-        let lateness = samples.iter().map(|sample| sample.0).max().unwrap_or_default();
-        let (_, cause) = samples
-            .into_iter()
-            .find(|sample| 2 * sample.0 >= lateness)
-            .expect("one is the highest");
-        if lateness > shared.peers.get_lateness_threshold(false) {
-            tracing::debug!(?samples, "tick late");
-        }
+        let samples =
+            samples.map(|(lateness, cause, weight_max)| Sample { lateness, cause, weight_max });
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
-        self.shared.health.record_tick(now, (lateness, cause), was_deposed, &self.shared.peers)
+        self.shared.health.record_tick(now, &samples, was_deposed, &self.shared.peers)
     }
 
     /// A node that may not vote yet reports nothing, so that its peers treat it as absent.
