@@ -1,5 +1,7 @@
 # Tails for 900 banks
 
+[Shared reads](subscribers.md) have replaced this design.
+
 ## Problem
 
 A replica allowed 64 tails, and each scanned the whole stream. 900 banks on six replicas need 150 each, which at 1.5 million tx/s
