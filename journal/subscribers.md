@@ -53,6 +53,12 @@ Writing the pages on another thread was not tried: the allocator would hand that
 lag was 69 ms (p99 100) against the replicas' 61 ms (p99 85). At 500,000 tx/s the writes are 18% of a replica's thread, and the 900 clients together use
 0.75 cores, in a flat profile. The rate falls to a quarter while rounds wait to be applied; that was not timed by itself.
 
+## `subscribers.toml`
+
+On a quiet machine, with the release profile, at `215b3b6`: the event's and the recovery's p99 were 76 ms against a healthy 75 ms, and all subscribers were
+current after 1.1 s. On the busy machine, whose load generator was late and whose replicas lagged by 2 to 7 s themselves, that took 19, 25, 9 and 35 s in four runs
+of successive versions. No row was wrong or missing in any.
+
 ## Limits
 
 - History must arrive faster than the order grows. A lane node spares at most 256 MiB/s, and less while its commits are late.
