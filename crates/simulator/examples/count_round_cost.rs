@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lanecast_protocol::{NodeMessage, Role};
-use lanecast_simulator::{Cluster, Delivery, Load, Topology};
+use lanecast_simulator::{Cluster, Delivery, Load, MeasuredRun, Topology};
 
 const SETTLING_TIME: Duration = Duration::from_secs(3);
 const MEASURED_TIME: Duration = Duration::from_secs(2);
@@ -64,12 +64,23 @@ fn print_costs(name: &str, topology: Topology, rate: f64) {
     }
 }
 
+/// Prints the latency of all regions' acknowledgements, without any cost of computation.
+fn print_latency(mut topology: Topology, round_ms: u64) {
+    topology.settings.round_ms = round_ms;
+    let mut run = MeasuredRun::start(topology, 100, 1);
+    let window = run.run_for(MEASURED_TIME);
+    run.run_for(Duration::from_millis(200));
+    let [p50, p99] = [0.5, 0.99].map(|quantile| run.measure_latency(window.clone(), quantile));
+    println!("round_ms={round_ms}: p50={p50:.1?} p99={p99:.1?}");
+}
+
 fn main() {
     let peak =
         Topology { lane_count: 64, lane_node_count: 9, replica_count: 6, ..Topology::default() };
     let fleet =
         Topology { lane_node_count: 18, replica_count: 12, aggregator_count: 6, ..peak.clone() };
     print_costs("9 lane nodes, loaded", peak.clone(), 10_000.0);
-    print_costs("9 lane nodes, idle", peak, 100.0);
+    print_costs("9 lane nodes, idle", peak.clone(), 100.0);
     print_costs("18 lane nodes, loaded", fleet, 10_000.0);
+    [4, 6, 8, 12, 16].into_iter().for_each(|round_ms| print_latency(peak.clone(), round_ms));
 }

@@ -48,6 +48,8 @@ pub struct Topology {
     pub relay_count: usize,
     /// The cluster's `settings.compression`.
     pub compression: bool,
+    /// The cluster's `settings.round_ms`.
+    pub round_ms: u64,
 }
 
 /// The round trips between the default regions.
@@ -68,6 +70,7 @@ impl Default for Topology {
             aggregator_count: 0,
             relay_count: 0,
             compression: true,
+            round_ms: lanecast_protocol::Settings::default().round_ms,
         }
     }
 }
