@@ -11,7 +11,7 @@ per lane machine. **All three are missed.** The goal of 64 MiB for an idle aggre
 | `peak.toml` at 1 million tx/s, lane nodes and replicas; quiet machine, `215b3b6` | 16 cores | 13.2 |
 | At 500,000 | | 9.2 |
 | `idle.toml` | 2.5 cores | 1.46 |
-| A lane machine of the fleet at 600,000 tx/s, `e78262b` | 2.28 cores | 2.00 |
+| A lane machine of the fleet at 600,000 tx/s, shortly after `e78262b` | 2.28 cores | 2.00 |
 | Resident memory of an idle aggregator, gateway and relay | 241 MiB each | 40, 41 and 47 |
 
 The figures before are from another day. Most of the work ran on a machine with a load average of 25 to 140, where CPU times
@@ -68,7 +68,7 @@ Lane nodes and replicas still write memory at their start. Without that, the fir
 | Messages in memory between the roles of a process | A third of the forwards and summaries stay in a process, and none of them crosses a network. The receiver would still have to be woken. | Not built |
 
 Wrong guesses: that followers' placement was already symmetric; that the first profile was representative, although its build had no
-link-time optimization and inflated hashing threefold; and that a heartbeat behind appends only makes a late leader look late.
+link-time optimization and inflated the ID thread's time 2.6 times; and that a heartbeat behind appends only makes a late leader look late.
 
 ## The length of a round
 
