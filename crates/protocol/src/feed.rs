@@ -65,7 +65,7 @@ pub enum SourceChange {
     Silent,
     /// The source delivers later than the summaries allow, or does not reduce a backlog.
     Late,
-    /// The source no longer holds the next entry, or holds a damaged copy.
+    /// The source no longer holds the next entry, is far from it, or holds a damaged copy.
     Missing,
     /// A source that ranks higher is tried again.
     Preferred,

@@ -19,13 +19,11 @@ use lanecast_protocol::{
     Timestamp,
 };
 
-use crate::stream::{FeedSet, StreamKind, StreamOptions};
+use crate::stream::{FAR_ENTRY_COUNT, FeedSet, StreamKind, StreamOptions};
 use entry_cache::{CacheLimits, EntryCache};
 
 /// A lane stays open for this long after its last request.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A lane or a consumer that lacks more entries than this is replaying history.
-const FAR_ENTRY_COUNT: u64 = 64;
 /// A lane skips to a consumer that is far ahead if no other has needed the entries in between for this
 /// long, or if there are more of them than `SKIP_ENTRY_COUNT`.
 const SKIP_TIMEOUT: Duration = Duration::from_millis(300);

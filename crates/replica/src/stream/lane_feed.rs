@@ -17,7 +17,7 @@ use lanecast_protocol::{
 
 use super::credit::{Credit, RangeEnd};
 use super::lane_buffer::{EntrySink, FeedError, LaneBuffer};
-use super::range::{Range, RangeState};
+use super::range::{FAR_ENTRY_COUNT, Range, RangeState};
 use super::route::Route;
 use super::source::{DetectorTime, Sources, is_forwarder};
 
@@ -135,6 +135,14 @@ impl LaneFeed {
             if self.committed_at_error.replace(committed) != Some(committed) {
                 sources.get_source(source).schedule_request();
             }
+            return true;
+        }
+        // A forwarder that replays for other consumers would keep this one waiting.
+        if is_forwarder(range.source)
+            && commit.index.0 + FAR_ENTRY_COUNT
+                < range.last_index.min(self.buffer.get_committed().index).0
+        {
+            self.route.record_miss(time, range.source, LogIndex(u64::MAX));
             return true;
         }
         if is_final && range.state == RangeState::Closing {

@@ -28,7 +28,7 @@ use decompression::{LazyBatch, ReadyBatch, decompress_batches, prefetch_batches}
 pub(crate) use feed_set::{FeedSet, StreamKind, StreamOptions};
 pub(crate) use lane_buffer::EntrySink;
 use lane_buffer::LaneBuffer;
-pub(crate) use range::LIVE_ENTRY_COUNT;
+pub(crate) use range::{FAR_ENTRY_COUNT, LIVE_ENTRY_COUNT};
 use trim_reports::TrimReports;
 
 /// Holds committed batches, each with the chain hash of its entry.

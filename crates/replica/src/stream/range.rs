@@ -10,6 +10,8 @@ use super::source::{DetectorTime, FIRST_ANSWER_TIMEOUT_FACTOR, Sources};
 
 /// A lane that lacks more committed entries than this has a backlog.
 pub(crate) const LIVE_ENTRY_COUNT: u64 = 40;
+/// A forwarder or a consumer that lacks more entries than this is replaying history.
+pub(crate) const FAR_ENTRY_COUNT: u64 = 64;
 /// The time in which a backlog must shrink, by more than the jitter of the summaries.
 const BACKLOG_WINDOW: Duration = Duration::from_secs(1);
 const JITTER_ENTRY_COUNT: u64 = 2;

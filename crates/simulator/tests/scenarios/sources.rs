@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{FeedCounters, NodeId, NodeMessage, Role};
-use lanecast_simulator::{Cluster, Load, NodeLimits, Stutter, Topology};
+use lanecast_simulator::{Cluster, Delivery, Load, NodeLimits, Stutter, Topology};
 
 use crate::support::*;
 
@@ -219,4 +219,33 @@ fn healthy_source_costs_one_write_per_round_and_one_request_per_renewal() {
     for replica in cluster.list_nodes_with_role(Role::Replica) {
         assert_eq!(get_counters(&cluster, replica).duplicate_bytes, 0);
     }
+}
+
+/// The first replica restores a snapshot, while its forwarder still replays for the others.
+#[test]
+fn restored_replica_does_not_wait_for_a_forwarder_that_is_behind_it() {
+    let mut topology = separate_roles(Topology { replica_count: 12, ..Topology::default() });
+    topology.snapshots.replay_bytes_min = 0;
+    let mut cluster = Cluster::start(topology, 1);
+    cluster.start_load(LOAD);
+    cluster.run_for(SECOND);
+    let replicas =
+        Vec::from_iter(cluster.list_nodes_with_role(Role::Replica).into_iter().step_by(3));
+    let (restored, member) = (replicas[0], cluster.list_nodes_with_role(Role::Lane)[0]);
+    let others = replicas[1..].to_vec();
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Snapshot(_) if others.contains(&envelope.destination.node) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    replicas.iter().for_each(|&replica| cluster.pause_node(replica));
+    cluster.run_for(12 * SECOND);
+    let egress_bytes_per_s = Some(5 * STREAM_BYTES_PER_S);
+    cluster.set_node_limits(member, NodeLimits { egress_bytes_per_s, ..NodeLimits::default() });
+    replicas.iter().for_each(|&replica| cluster.resume_node(replica));
+    cluster.wait_until(TIMEOUT, "the restore", |cluster| {
+        cluster.get_snapshot_status(restored).transfer_count > 0
+    });
+    let gap = measure_gap(&mut cluster, &[restored], 3 * SECOND);
+    assert!(gap < SECOND / 2, "gap={gap:?}");
+    assert_recovery(&mut cluster);
 }
