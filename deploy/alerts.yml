@@ -77,6 +77,13 @@ groups:
         annotations:
           summary: "Lane {{ $labels.lane }} had more than 10 elections in 10 minutes."
 
+      - alert: LanecastNodeDegraded
+        expr: lanecast_degraded == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} has been too slow to lead for 5 minutes; cause={{ $labels.cause }}."
+
       - alert: LanecastFalseSuspicions
         expr: max by (node) (increase(lanecast_lane_false_suspicions_total[10m])) > 3
         labels: { severity: warning }

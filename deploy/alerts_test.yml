@@ -135,6 +135,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_degraded{node="a",cause="disk"}', values: 0+0x5 1+0x2 0+0x5 1+0x15 }
+    alert_rule_test:
+      - { alertname: LanecastNodeDegraded, eval_time: 8m, exp_alerts: [] }
+      - alertname: LanecastNodeDegraded
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: a, cause: disk }
+            exp_annotations: { summary: "a has been too slow to lead for 5 minutes; cause=disk." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_lane_false_suspicions_total{node="a",lane="7"}', values: 0+0x15 0+1x15 }
     alert_rule_test:
       - { alertname: LanecastFalseSuspicions, eval_time: 15m, exp_alerts: [] }
