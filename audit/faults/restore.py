@@ -21,7 +21,7 @@ def take_cold_backup(context: Context) -> float:
     names = list(local.cluster.read_nodes())
     local.kill_nodes(names)
     backup_s = time.monotonic()
-    for name in names:
+    for name in _list_data_nodes(local, names):
         local.disks[name].save_files()
     if local.archive_directory.exists():
         shutil.copytree(local.archive_directory, local.archive_directory.with_suffix(".backup"))
@@ -60,6 +60,12 @@ def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:
     return context.recorder
 
 
+def _list_data_nodes(local: LocalCluster, names: list[str]) -> list[str]:
+    """Return the lane nodes among `names`, and then the replicas."""
+    nodes = local.cluster.read_nodes("lane") | local.cluster.read_nodes("replica")
+    return [name for name in nodes if name in names]
+
+
 def _build_restored_record(record: Record, backup_s: float) -> Record:
     """Keep the answers from before the backup. Later attempts must leave no trace."""
     submissions = [
@@ -77,7 +83,7 @@ def _build_restored_record(record: Record, backup_s: float) -> Record:
 
 
 def _extract_backup(local: LocalCluster, names: list[str]) -> None:
-    for name in names:
+    for name in _list_data_nodes(local, names):
         local.disks[name].restore_files()
     if local.archive_directory.exists():
         local.archive_directory.rename(local.archive_directory.with_suffix(".before-restore"))
@@ -99,8 +105,7 @@ def _submit_to_copies(context: Context, names: list[str]) -> None:
 
 def _start_epoch(context: Context, names: list[str]) -> None:
     local = context.local
-    nodes = local.cluster.read_nodes("lane") | local.cluster.read_nodes("replica")
-    for index, name in enumerate(name for name in nodes if name in names):
+    for index, name in enumerate(_list_data_nodes(local, names)):
         flags = ["--new-epoch"] if index == 0 else []
         directory = local.disks[name].data_directory
         context.run_operator_command("restore", name, *flags, "--data-directory", directory)
