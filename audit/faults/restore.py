@@ -1,4 +1,4 @@
-"""A cold backup and a restore of the whole cluster, with the mistakes that docs/recovery.md lists."""
+"""A cold backup and a restore of the whole cluster, with the mistakes that the manual lists."""
 
 import shutil
 import time
