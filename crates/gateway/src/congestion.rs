@@ -50,8 +50,10 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const PROBE_DURATION_S: f64 = 0.16;
 /// The share of the work of one base latency that stays in flight during a probe.
 const PROBE_GAIN: f64 = 0.7;
-/// After a stall or a failover, backlogs drain at the full capacity for this long, plus twice the stall.
+/// After a stall or a failover, backlogs drain at the full capacity for this long, plus a
+/// multiple of the stall that suffices at 85% of the capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+const STALL_RECOVERY_FACTOR: u32 = 6;
 
 /// What the clients of a gateway did since the previous update.
 #[derive(Clone, Copy, Debug, Default)]
@@ -182,7 +184,7 @@ impl CongestionControl {
     /// the load may have caused it.
     pub fn record_gap(&mut self, now: Timestamp, gap: Duration) {
         if gap.as_secs_f64() > QUEUE_DELAY_S && !self.was_window_full {
-            self.start_recovery(now + 2 * gap.min(RECOVERY_DURATION));
+            self.start_recovery(now + STALL_RECOVERY_FACTOR * gap.min(RECOVERY_DURATION));
         }
     }
 
@@ -220,6 +222,15 @@ impl CongestionControl {
         self.was_window_full = usage.is_window_full;
         self.update_latencies(end);
 
+        tracing::debug!(
+            latency_ms = (1e3 * self.latencies_s[0]) as u32,
+            base_ms = (1e3 * self.base_latency_s) as u32,
+            kb_per_s = (self.total_rate.mean / 1e3) as u32,
+            windows_kb = ?self.congestion.map(|state| [state.total_window, state.client_window].map(|window| window as u64 / 1000)),
+            usage.is_window_full,
+            is_recovering = now < self.recovery_end,
+            "interval"
+        );
         let is_recovering = now < self.recovery_end;
         let Some(mut congestion) = self.congestion else {
             if self.detect_congestion(usage.is_window_full && !is_recovering) {
