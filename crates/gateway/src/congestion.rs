@@ -23,6 +23,13 @@ const OPEN_TOTAL_WINDOW_MIN: f64 = (16 << 20) as f64;
 const OPEN_CLIENT_WINDOW_MIN: f64 = (4 << 20) as f64;
 /// The lower bound of a congested window.
 const WINDOW_MIN: f64 = (32 << 10) as f64;
+/// A smaller window leaves in one piece. Paced, it would cost three frames in every round.
+const BURST_MIN: f64 = (16 << 10) as f64;
+/// The total window allows this share of the recent throughput at any latency up to
+/// [`LATENCY_MAX_S`]. That sustains no queue, and bounds the harm of latency that is not one.
+const THROUGHPUT_SHARE_MIN: f64 = 0.8;
+/// The time constant with which that throughput is forgotten.
+const THROUGHPUT_DECAY_S: f64 = 4.0;
 /// A peak rate is multiplied by this at each update.
 const PEAK_DECAY: f64 = 0.96;
 /// The queueing delay when all gateways are congested: about one latency of three regions.
@@ -85,7 +92,9 @@ pub struct Windows {
 #[derive(Clone, Copy, Default)]
 struct Rate {
     mean: f64,
-    /// The mean of the last few intervals, and its slowly decaying maximum.
+    /// The slowly decaying maximum of `mean`.
+    sustained: f64,
+    /// The mean of the last few intervals, and its decaying maximum.
     recent: f64,
     peak: f64,
 }
@@ -94,6 +103,8 @@ impl Rate {
     fn record_interval(&mut self, cost: f64, elapsed_s: f64) {
         let weight = (elapsed_s / RATE_TIME_CONSTANT_S).min(0.5);
         self.mean += weight * (cost / elapsed_s - self.mean);
+        self.sustained =
+            self.mean.max(self.sustained * (1.0 - (elapsed_s / THROUGHPUT_DECAY_S).min(0.05)));
         self.recent = (self.recent + cost / elapsed_s) / 2.0;
         self.peak = self.recent.max(self.peak * PEAK_DECAY);
     }
@@ -238,7 +249,7 @@ impl CongestionControl {
                 let client_window = (rate * self.base_latency_s).max(self.get_dominant_window());
                 self.congestion = Some(Congestion {
                     total_window: (self.total_rate.peak * (self.base_latency_s + QUEUE_DELAY_S))
-                        .max(WINDOW_MIN),
+                        .max(self.get_total_window_min()),
                     client_window,
                     client_window_min: client_window / 4.0,
                     calm_update_count: 0,
@@ -253,8 +264,9 @@ impl CongestionControl {
         let total_window =
             self.adjust_window(congestion.total_window, target_s, queued_cost, elapsed_s);
         // A window that is not used must not grow without limit.
-        congestion.total_window =
-            total_window.min(2.0 * self.total_rate.peak * target_s).max(WINDOW_MIN);
+        congestion.total_window = total_window
+            .min(2.0 * self.total_rate.peak * target_s)
+            .max(self.get_total_window_min());
         // A short queue gains nothing for a client that has the cluster to itself.
         let is_shared = position_count > usage.client_ordered_count;
         congestion.client_window = if is_shared && !is_recovering {
@@ -288,7 +300,7 @@ impl CongestionControl {
         };
         let mut share = divide(total_window);
         // Reading a large credit at once would take the CPU from the attempts in flight.
-        let credit = client_window.min(share) / 2.0;
+        let credit = (client_window.min(share) / 2.0).max(share.min(BURST_MIN));
         // Without pacing, a window moves through the cluster as one burst, and leaves each stage idle in turn.
         let share_per_s = share / (base_s + TARGET_DELAY_S);
         if self.locate_round(end).1 < PROBE_DURATION_S {
@@ -297,7 +309,8 @@ impl CongestionControl {
         }
         let (client, client_cost_per_s) =
             (client_window.min(share), share_per_s.min(client_window / base_s));
-        let client_burst = client_cost_per_s * 2.0 * self.round_duration.as_secs_f64();
+        let client_burst = (client_cost_per_s * 2.0 * self.round_duration.as_secs_f64())
+            .max(client.min(BURST_MIN));
         Windows { client, credit, client_cost_per_s, client_burst, is_congested: true }
     }
 
@@ -347,6 +360,11 @@ impl CongestionControl {
         // The latencies of a probe say nothing about spare capacity.
         let is_probe = self.locate_round(self.updated_end).1 < PROBE_DURATION_S + latency_s;
         window + if is_probe { step.min(0.0) } else { step }
+    }
+
+    fn get_total_window_min(&self) -> f64 {
+        let latency_s = self.latencies_s[0].min(LATENCY_MAX_S);
+        (THROUGHPUT_SHARE_MIN * self.total_rate.sustained * latency_s).max(WINDOW_MIN)
     }
 
     fn get_dominant_window(&self) -> f64 {

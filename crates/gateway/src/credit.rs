@@ -40,6 +40,11 @@ impl SessionCredit {
         byte_count.min(received_bytes.saturating_sub(limit_bytes) as usize)
     }
 
+    /// Returns whether the client has been told of congestion, and so expects fewer frames.
+    pub fn is_congested(&self) -> bool {
+        self.granted.is_some_and(|credit| credit.refusal == Some(Refusal::Busy))
+    }
+
     pub fn get_queued_bytes(&self) -> usize {
         (self.received_bytes.unwrap_or(0) - self.dequeued_bytes) as usize
     }

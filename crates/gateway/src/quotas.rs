@@ -57,6 +57,8 @@ pub struct Quota {
     /// The cost that pacing would let leave now is a burst less this.
     pacing_debt: f64,
     paced_at: Timestamp,
+    /// Whether the head of `queue` has met a full window.
+    is_waiting: bool,
     /// The recent share of old IDs, which predicts the cost of the next attempts.
     old_share: f32,
     /// Since the last [`Quotas::take_usage`].
@@ -80,11 +82,15 @@ impl Quota {
         self.look_up_tokens.refill_tokens(now, self.limits.look_ups_per_s);
     }
 
-    /// Call it before `check_admission`.
+    /// Call it before `check_admission`. A client that has met a full window waits until half of a
+    /// burst fits, so that it gets few and large answers.
     pub fn advance_pacing(&mut self, now: Timestamp, windows: &Windows) {
         let elapsed = now.duration_since(std::mem::replace(&mut self.paced_at, now));
         let debt = self.pacing_debt.min(windows.client_burst + f64::from(u16::MAX));
         self.pacing_debt = (debt - windows.client_cost_per_s * elapsed.as_secs_f64()).max(0.0);
+        let room = (windows.client - self.unanswered_cost as f64)
+            .min(windows.client_burst - self.pacing_debt);
+        self.is_waiting &= windows.is_congested && room < windows.client_burst / 2.0;
     }
 
     /// Checks that another attempt may be forwarded. If not, returns its refusal at a timeout.
@@ -95,9 +101,11 @@ impl Quota {
         {
             return Err(self.build_rate_refusal());
         }
-        if self.unanswered_cost as f64 >= windows.client || self.pacing_debt >= windows.client_burst
+        if self.is_waiting
+            || self.unanswered_cost as f64 >= windows.client
+            || self.pacing_debt >= windows.client_burst
         {
-            self.is_window_full = true;
+            (self.is_window_full, self.is_waiting) = (true, true);
             return Err(Refusal::Busy);
         }
         Ok(())

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::limits::INITIAL_CREDIT_BYTES;
+use lanecast_protocol::limits::{CONGESTED_SILENCE, INITIAL_CREDIT_BYTES};
 use lanecast_protocol::{
     AttemptTag, ClientId, ClientIdentity, ClusterConfig, LaneRouter, LimitsConfig, Outbox,
     Position, Refusal, Response, ResultCode, SessionId, SubmitStatus, Timestamp, Transaction,
@@ -214,6 +214,7 @@ impl Sessions {
             session.is_active = session.unanswered_count > 0;
             quota.active_session_count += usize::from(session.is_active);
             let credit = session.renew_credit(quota, terms);
+            let has_credit_frame = credit.is_some();
             outbox.responses.extend(credit.map(|credit| (id, credit)));
             if session.credit.has_submitted() && session.is_draining_reported != self.is_draining {
                 session.is_draining_reported = self.is_draining;
@@ -223,9 +224,12 @@ impl Sessions {
             let is_waiting = session.unanswered_count + session.acknowledged_count > 0
                 || now < session.paused_until;
             let silence = now.duration_since(session.sent_at);
+            let has_extra_delay = session.credit.is_congested() && session.results.is_empty();
+            let extra_delay = if has_extra_delay { CONGESTED_SILENCE } else { Duration::ZERO };
             let mut is_due = !session.statuses.is_empty()
+                || (has_credit_frame && is_waiting)
                 || (!session.results.is_empty() && !is_waiting)
-                || (is_waiting && silence >= self.keepalive_delay);
+                || (is_waiting && silence >= self.keepalive_delay + extra_delay);
             if let Some(cutoff) = session.cutoff.take_if(|_| is_due) {
                 outbox.send_response(id, Response::Cutoff(cutoff));
             }

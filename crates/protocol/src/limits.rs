@@ -1,5 +1,7 @@
 //! Size limits that are part of the wire and disk formats.
 
+use std::time::Duration;
+
 /// The version of the wire protocol. Peers with different versions refuse to connect.
 pub const WIRE_VERSION: u16 = 2;
 /// A transaction ID has 1 to `TRANSACTION_ID_BYTES_MAX` bytes.
@@ -13,6 +15,8 @@ pub const RECORD_BYTES_MAX: usize =
     RECORD_HEADER_BYTES + TRANSACTION_ID_BYTES_MAX + PAYLOAD_BYTES_MAX;
 /// The credit of a session until its gateway grants another.
 pub const INITIAL_CREDIT_BYTES: u64 = 256 << 10;
+/// How much longer a gateway may be silent while its credit reports congestion.
+pub const CONGESTED_SILENCE: Duration = Duration::from_millis(80);
 /// The largest batch in one log entry.
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 /// The largest frame that a node accepts from a client.

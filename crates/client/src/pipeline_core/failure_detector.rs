@@ -14,6 +14,8 @@ const CONFIRMATION_DELAY_MAX: Duration = Duration::from_millis(20);
 pub(super) struct FailureDetector {
     timeout: AdaptiveTimeout,
     round_trip: Duration,
+    /// The silence that the gateway has announced.
+    pub extra_delay: Duration,
     /// The start of the current gap, while a frame is owed.
     gap_start: Option<Timestamp>,
     /// Set by the first expiry of the timeout; only the second one reports a failure.
@@ -25,6 +27,7 @@ impl FailureDetector {
         FailureDetector {
             timeout: AdaptiveTimeout::new(timeout_min, TIMEOUT_MAX),
             round_trip,
+            extra_delay: Duration::ZERO,
             gap_start: None,
             confirmation_time: None,
         }
@@ -42,13 +45,17 @@ impl FailureDetector {
     /// Ends the current gap.
     pub fn record_frame(&mut self, now: Timestamp) {
         if let Some(gap_start) = self.gap_start {
-            self.timeout.record_delay(now, now.duration_since(gap_start + self.round_trip));
+            self.timeout.record_delay(
+                now,
+                now.duration_since(gap_start + self.round_trip + self.extra_delay),
+            );
         }
         self.stop_timer();
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {
-        let expiry = self.gap_start? + self.round_trip + self.timeout.get_duration();
+        let expiry =
+            self.gap_start? + self.round_trip + self.extra_delay + self.timeout.get_duration();
         Some(self.confirmation_time.unwrap_or(expiry))
     }
 

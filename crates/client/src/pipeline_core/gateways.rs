@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use lanecast_protocol::limits::CONGESTED_SILENCE;
 use lanecast_protocol::{
     ClientId, ClusterConfig, Credit, Endpoint, Refusal, Request, Role, Timestamp,
 };
@@ -190,6 +191,9 @@ impl GatewayPool {
         gateway.has_outage =
             matches!(credit.refusal, Some(Refusal::Stalled | Refusal::Unavailable));
         gateway.is_slow = credit.is_slow;
+        let is_congested = credit.refusal == Some(Refusal::Busy);
+        gateway.detector.extra_delay =
+            if is_congested { CONGESTED_SILENCE } else { Duration::ZERO };
     }
 
     /// Returns the gateway that gets new attempts.

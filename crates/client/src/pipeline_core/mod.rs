@@ -222,6 +222,7 @@ impl PipelineCore {
                 if credit.refusal.is_some() {
                     self.rate_meter.reset_rate(now);
                 }
+                self.pool.handle_frame(now, gateway);
                 self.pool.record_condition(gateway, credit);
                 return self.credits[gateway.to_index()].update_credit(credit);
             }

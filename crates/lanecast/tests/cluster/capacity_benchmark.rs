@@ -1,15 +1,11 @@
 //! Benchmarks of a cluster on one CPU, at loads relative to its measured capacity. Their criteria
 //! depend on that CPU's speed staying constant, so they need an idle machine and CI skips them.
 
-use std::fs;
 use std::time::{Duration, Instant};
 
 use lanecast_client::ClientOptions;
 use lanecast_protocol::SubmitStatus;
 use lanecast_testbed::workload::Topology;
-use rustix::process::Pid;
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
-use serde_json::Value;
 use tokio::time::sleep;
 
 use crate::capacity::{DRAIN_DURATION_MAX, assert_refusals_and_recovery, stall_and_drain};
@@ -20,25 +16,12 @@ const WARM_UP: Duration = Duration::from_secs(15);
 /// Large postings let one test process offer several times the capacity of a one-CPU cluster.
 const MEMO_BYTES: usize = 4000;
 
-/// Restricts all threads of all nodes to one of the CPUs that this process may use.
-fn restrict_nodes_to_one_cpu(cluster: &TestCluster) {
-    let (allowed_cpus, mut cpus) = (sched_getaffinity(None).unwrap(), CpuSet::new());
-    cpus.set((0..CpuSet::MAX_CPU).rfind(|&cpu| allowed_cpus.is_set(cpu)).unwrap());
-    let process_list = fs::read(cluster.get_process_list_path()).unwrap();
-    for process in serde_json::from_slice::<Vec<Value>>(&process_list).unwrap() {
-        for task in fs::read_dir(format!("/proc/{}/task", process["pid"])).unwrap() {
-            let thread_id = task.unwrap().file_name().to_str().unwrap().parse().unwrap();
-            sched_setaffinity(Pid::from_raw(thread_id), &cpus).unwrap();
-        }
-    }
-}
-
 /// Starts a cluster whose nodes share one CPU. No other cluster runs, since it would take a varying
 /// share of that CPU.
 async fn start_on_one_cpu() -> TestCluster {
     let topology = Topology { replica_count: 6, ..Topology::build_small() };
     let cluster = TestCluster::start_alone(|options| options.topology = Some(topology)).await;
-    restrict_nodes_to_one_cpu(&cluster);
+    cluster.restrict_node_cpus(1).unwrap();
     cluster
 }
 

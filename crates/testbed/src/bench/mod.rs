@@ -79,6 +79,9 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
         ..ClusterOptions::new(&options.binary, directory.get_path())
     })?;
     cluster.wait_until_ready().await?;
+    if let Some(cpu_count) = workload.topology.node_cpu_count {
+        cluster.restrict_node_cpus(cpu_count.get())?;
+    }
 
     let clock = RunClock::start();
     progress

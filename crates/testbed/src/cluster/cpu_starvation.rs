@@ -48,6 +48,17 @@ impl Drop for CpuStarvation {
     }
 }
 
+impl super::LocalCluster {
+    /// Restricts the running nodes to the last `cpu_count` CPUs that this process may use.
+    pub fn restrict_node_cpus(&self, cpu_count: usize) -> Result<()> {
+        let (allowed_cpus, mut cpus) = (sched_getaffinity(None)?, CpuSet::new());
+        let indexes = (0..CpuSet::MAX_CPU).rev().filter(|&cpu| allowed_cpus.is_set(cpu));
+        indexes.take(cpu_count).for_each(|cpu| cpus.set(cpu));
+        let mut nodes = self.get_config().nodes.iter();
+        nodes.try_for_each(|node| set_process_affinity(self.get_node_pid(&node.name)?, &cpus))
+    }
+}
+
 /// Sets the affinity of every thread of `pid`. Later threads inherit it.
 fn set_process_affinity(pid: u32, cpus: &CpuSet) -> Result<()> {
     let path = format!("/proc/{pid}/task");

@@ -8,6 +8,7 @@ mod tests;
 mod validation;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -46,6 +47,8 @@ pub struct Topology {
     pub gateway_count: usize,
     pub aggregator_count: usize,
     pub relay_count: usize,
+    /// The CPUs that all nodes of a local run share, if they are limited.
+    pub node_cpu_count: Option<NonZeroUsize>,
     /// The cluster's `settings.compression`.
     pub compression: bool,
     /// The cluster's `settings.round_ms`.
@@ -69,6 +72,7 @@ impl Default for Topology {
             gateway_count: 0,
             aggregator_count: 0,
             relay_count: 0,
+            node_cpu_count: None,
             compression: true,
             round_ms: lanecast_protocol::Settings::default().round_ms,
         }
