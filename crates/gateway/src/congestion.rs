@@ -28,8 +28,7 @@ const BURST_MIN: f64 = (16 << 10) as f64;
 /// The total window allows this share of the recent throughput at any latency up to
 /// [`LATENCY_MAX_S`]. That sustains no queue, and bounds the harm of latency that is not one.
 const THROUGHPUT_SHARE_MIN: f64 = 0.8;
-/// The time constant with which that throughput is forgotten.
-const THROUGHPUT_DECAY_S: f64 = 4.0;
+const SUSTAINED_TIME_CONSTANT_S: f64 = 2.0;
 /// A peak rate is multiplied by this at each update.
 const PEAK_DECAY: f64 = 0.96;
 /// The queueing delay when all gateways are congested: about one latency of three regions.
@@ -92,7 +91,7 @@ pub struct Windows {
 #[derive(Clone, Copy, Default)]
 struct Rate {
     mean: f64,
-    /// The slowly decaying maximum of `mean`.
+    /// The mean over [`SUSTAINED_TIME_CONSTANT_S`].
     sustained: f64,
     /// The mean of the last few intervals, and its decaying maximum.
     recent: f64,
@@ -103,8 +102,8 @@ impl Rate {
     fn record_interval(&mut self, cost: f64, elapsed_s: f64) {
         let weight = (elapsed_s / RATE_TIME_CONSTANT_S).min(0.5);
         self.mean += weight * (cost / elapsed_s - self.mean);
-        self.sustained =
-            self.mean.max(self.sustained * (1.0 - (elapsed_s / THROUGHPUT_DECAY_S).min(0.05)));
+        let weight = (elapsed_s / SUSTAINED_TIME_CONSTANT_S).min(0.2);
+        self.sustained += weight * (cost / elapsed_s - self.sustained);
         self.recent = (self.recent + cost / elapsed_s) / 2.0;
         self.peak = self.recent.max(self.peak * PEAK_DECAY);
     }
@@ -191,18 +190,19 @@ impl CongestionControl {
         lower_minimum(&mut self.index_delay_s, delay.as_secs_f64());
     }
 
-    /// Records that the order has advanced after `gap`. A gap under a full window is no stall, since
-    /// the load may have caused it.
+    /// Records that the order has advanced after `gap`.
     pub fn record_gap(&mut self, now: Timestamp, gap: Duration) {
-        if gap.as_secs_f64() > QUEUE_DELAY_S && !self.was_window_full {
+        if gap.as_secs_f64() > QUEUE_DELAY_S {
             self.start_recovery(now + STALL_RECOVERY_FACTOR * gap.min(RECOVERY_DURATION));
         }
     }
 
-    /// Lets the largest clients drain their backlogs at the expense of the others' latency.
+    /// Lets the largest clients drain their backlogs at the expense of the others' latency, unless the
+    /// load itself may have caused the stall or failover that ended at `start`.
     pub fn start_recovery(&mut self, start: Timestamp) {
+        let is_loaded = self.was_window_full || self.congestion.is_some();
         // The first leaders and the first summary of a gateway end no stall.
-        if self.updated_at > Timestamp(0) {
+        if !is_loaded && self.updated_at > Timestamp(0) {
             self.recovery_end = self.recovery_end.max(start + RECOVERY_DURATION);
         }
     }
@@ -247,6 +247,9 @@ impl CongestionControl {
             if self.detect_congestion(usage.is_window_full && !is_recovering) {
                 let rate = self.client_rate.peak.max(usage.client_completed_cost / elapsed_s);
                 let client_window = (rate * self.base_latency_s).max(self.get_dominant_window());
+                let [latency, base_latency] =
+                    [self.latencies_s[0], self.base_latency_s].map(Duration::from_secs_f64);
+                tracing::info!(?latency, ?base_latency, is_recovering, "congestion started");
                 self.congestion = Some(Congestion {
                     total_window: (self.total_rate.peak * (self.base_latency_s + QUEUE_DELAY_S))
                         .max(self.get_total_window_min()),
@@ -269,18 +272,23 @@ impl CongestionControl {
             .max(self.get_total_window_min());
         // A short queue gains nothing for a client that has the cluster to itself.
         let is_shared = position_count > usage.client_ordered_count;
-        congestion.client_window = if is_shared && !is_recovering {
-            let queued_cost = CLIENT_QUEUE_SHARE * cluster_rate * base_s;
-            (self.adjust_window(congestion.client_window, base_s, queued_cost, elapsed_s))
-                .max(congestion.client_window_min)
-                .max(self.get_dominant_window())
-                .min(congestion.total_window)
-        } else {
+        let client_target_s = if is_shared && !is_recovering { base_s } else { target_s };
+        let queued_cost = CLIENT_QUEUE_SHARE * cluster_rate * base_s;
+        let window_min = if is_recovering {
             congestion.total_window
+        } else {
+            congestion.client_window_min.max(self.get_dominant_window())
         };
+        congestion.client_window =
+            (self.adjust_window(congestion.client_window, client_target_s, queued_cost, elapsed_s))
+                .max(window_min)
+                .min(congestion.total_window);
         let is_calm = !usage.is_window_full && self.latencies_s[0] <= LATENCY_MAX_S;
         congestion.calm_update_count = if is_calm { congestion.calm_update_count + 1 } else { 0 };
         self.congestion = (congestion.calm_update_count < EXIT_UPDATE_COUNT).then_some(congestion);
+        if self.congestion.is_none() {
+            tracing::info!("congestion ended");
+        }
     }
 
     /// Returns the windows while the order ends at `end`. `divide` returns the fair share of a window.

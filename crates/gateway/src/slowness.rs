@@ -52,6 +52,7 @@ impl SlownessDetector {
             let duration = if is_relapse { 2 * self.hold_down_duration } else { Duration::ZERO };
             self.hold_down_duration =
                 duration.clamp(HOLD_DOWN_DURATION_MIN, HOLD_DOWN_DURATION_MAX);
+            tracing::info!(duration = ?self.hold_down_duration, "asking clients to prefer another gateway");
         }
         self.slow_until = now + self.hold_down_duration;
     }
