@@ -41,11 +41,12 @@ const RATE_TIME_CONSTANT_S: f64 = 0.25;
 const BASE_GROWTH_MAX: f64 = 1.5;
 /// A latency above this is congestion, however slowly it has grown.
 const LATENCY_MAX_S: f64 = 0.4;
-/// A latency is elevated above `ELEVATED_FACTOR` times the base, plus `ELEVATED_MARGIN_S`.
-const ELEVATED_FACTOR: f64 = 1.15;
-const ELEVATED_MARGIN_S: f64 = 0.008;
+/// A latency rises if it exceeds the previous one by this much.
+const RISE_MIN_S: f64 = 0.008;
+/// The usual distance from an interval's lowest latency to the base. It is no queue.
+const JITTER_S: f64 = 0.0015;
 /// What a client that fills its window keeps queued, as a share of the cluster's work in flight.
-const CLIENT_QUEUE_SHARE: f64 = 0.05;
+const CLIENT_QUEUE_SHARE: f64 = 0.04;
 /// A client with less than this share of the cluster's throughput is limited only by its fair share.
 const DOMINANT_SHARE: f64 = 0.2;
 /// Congestion ends after this many updates in which no client has waited for a window.
@@ -272,7 +273,8 @@ impl CongestionControl {
             .max(self.get_total_window_min());
         // A short queue gains nothing for a client that has the cluster to itself.
         let is_shared = position_count > usage.client_ordered_count;
-        let client_target_s = if is_shared && !is_recovering { base_s } else { target_s };
+        let client_target_s =
+            if is_shared && !is_recovering { base_s + JITTER_S } else { target_s };
         let queued_cost = CLIENT_QUEUE_SHARE * cluster_rate * base_s;
         let window_min = if is_recovering {
             congestion.total_window
@@ -351,11 +353,11 @@ impl CongestionControl {
     /// A slower path raises the latency in one step. Only a queue makes it rise further.
     fn detect_congestion(&self, is_window_full: bool) -> bool {
         let [latest_s, previous_s, earliest_s] = self.latencies_s;
-        let elevated_s = ELEVATED_FACTOR * self.base_latency_s + ELEVATED_MARGIN_S;
-        let is_rising = latest_s > previous_s + ELEVATED_MARGIN_S
-            && previous_s > earliest_s + ELEVATED_MARGIN_S
-            && latest_s > self.base_latency_s + TARGET_DELAY_S;
-        (is_window_full && latest_s > elevated_s) || is_rising || latest_s > LATENCY_MAX_S
+        let is_rising = latest_s > previous_s + RISE_MIN_S && previous_s > earliest_s + RISE_MIN_S;
+        let delay_s = latest_s - self.base_latency_s;
+        (is_window_full && delay_s > TARGET_DELAY_S / 2.0)
+            || (is_rising && delay_s > TARGET_DELAY_S)
+            || latest_s > LATENCY_MAX_S
     }
 
     /// Returns `window` after one step of FAST TCP. It approaches the value at which the latency exceeds
