@@ -43,6 +43,8 @@ const BASE_GROWTH_MAX: f64 = 1.5;
 const LATENCY_MAX_S: f64 = 0.4;
 /// A latency rises if it exceeds the previous one by this much.
 const RISE_MIN_S: f64 = 0.008;
+/// A load has risen if it exceeds the sustained throughput by this factor.
+const LOAD_RISE_FACTOR: f64 = 1.3;
 /// The usual distance from an interval's lowest latency to the base. It is no queue.
 const JITTER_S: f64 = 0.0015;
 /// What a client that fills its window keeps queued, as a share of the cluster's work in flight.
@@ -65,6 +67,7 @@ const STALL_RECOVERY_FACTOR: u32 = 6;
 /// What the clients of a gateway did since the previous update.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
+    pub forwarded_cost: f64,
     pub completed_cost: f64,
     pub ordered_count: u64,
     pub ordered_bytes: f64,
@@ -88,7 +91,7 @@ pub struct Windows {
     pub is_congested: bool,
 }
 
-/// A completed cost per second.
+/// A cost per second.
 #[derive(Clone, Copy, Default)]
 struct Rate {
     mean: f64,
@@ -138,6 +141,7 @@ pub struct CongestionControl {
     period_latencies_s: [f64; 2],
     period_number: u64,
     base_latency_s: f64,
+    forwarded_rate: Rate,
     total_rate: Rate,
     client_rate: Rate,
     cluster_rate: Rate,
@@ -165,6 +169,7 @@ impl CongestionControl {
             period_latencies_s: [f64::INFINITY; 2],
             period_number: 0,
             base_latency_s: initial_latency.as_secs_f64(),
+            forwarded_rate: Rate::default(),
             total_rate: Rate::default(),
             client_rate: Rate::default(),
             cluster_rate: Rate::default(),
@@ -228,6 +233,7 @@ impl CongestionControl {
         (self.updated_at, self.updated_end, self.first_sample_at) = (now, end, None);
         let record_bytes = usage.ordered_bytes / usage.ordered_count.max(1) as f64;
         let cluster_cost = usage.completed_cost.max(position_count as f64 * record_bytes);
+        self.forwarded_rate.record_interval(usage.forwarded_cost, elapsed_s);
         self.total_rate.record_interval(usage.completed_cost, elapsed_s);
         self.client_rate.record_interval(usage.client_completed_cost, elapsed_s);
         self.cluster_rate.record_interval(cluster_cost, elapsed_s);
@@ -245,7 +251,7 @@ impl CongestionControl {
         );
         let is_recovering = now < self.recovery_end;
         let Some(mut congestion) = self.congestion else {
-            if self.detect_congestion(usage.is_window_full && !is_recovering) {
+            if self.detect_congestion(is_recovering) {
                 let rate = self.client_rate.peak.max(usage.client_completed_cost / elapsed_s);
                 let client_window = (rate * self.base_latency_s).max(self.get_dominant_window());
                 let [latency, base_latency] =
@@ -350,14 +356,17 @@ impl CongestionControl {
         self.latencies_s[0] = index_latency_s.max(order_latency_s.unwrap_or(0.0));
     }
 
-    /// A slower path raises the latency in one step. Only a queue makes it rise further.
-    fn detect_congestion(&self, is_window_full: bool) -> bool {
+    /// A slower path raises the latency in one step. Only a queue makes it rise further. A queue
+    /// under a load that the cluster has just carried is a fault's, and mostly drains by itself.
+    fn detect_congestion(&self, is_recovering: bool) -> bool {
         let [latest_s, previous_s, earliest_s] = self.latencies_s;
         let is_rising = latest_s > previous_s + RISE_MIN_S && previous_s > earliest_s + RISE_MIN_S;
         let delay_s = latest_s - self.base_latency_s;
-        (is_window_full && delay_s > TARGET_DELAY_S / 2.0)
-            || (is_rising && delay_s > TARGET_DELAY_S)
-            || latest_s > LATENCY_MAX_S
+        let has_load_risen =
+            self.forwarded_rate.mean > LOAD_RISE_FACTOR * self.total_rate.sustained;
+        let is_queue_of_load = (self.was_window_full && delay_s > TARGET_DELAY_S / 2.0)
+            || (is_rising && has_load_risen && delay_s > TARGET_DELAY_S);
+        (is_queue_of_load && !is_recovering) || latest_s > LATENCY_MAX_S
     }
 
     /// Returns `window` after one step of FAST TCP. It approaches the value at which the latency exceeds
