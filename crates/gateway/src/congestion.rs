@@ -117,6 +117,8 @@ impl Rate {
 struct Congestion {
     total_window: f64,
     client_window: f64,
+    /// The latency at which `client_window` settles.
+    client_target_s: f64,
     /// A quarter of the first `client_window`. It bounds the harm of latency that is not a queue.
     client_window_min: f64,
     /// The consecutive updates without a full window.
@@ -261,6 +263,7 @@ impl CongestionControl {
                     total_window: (self.total_rate.peak * (self.base_latency_s + QUEUE_DELAY_S))
                         .max(self.get_total_window_min()),
                     client_window,
+                    client_target_s: self.base_latency_s,
                     client_window_min: client_window / 4.0,
                     calm_update_count: 0,
                 });
@@ -279,7 +282,7 @@ impl CongestionControl {
             .max(self.get_total_window_min());
         // A short queue gains nothing for a client that has the cluster to itself.
         let is_shared = position_count > usage.client_ordered_count;
-        let client_target_s =
+        congestion.client_target_s =
             if is_shared && !is_recovering { base_s + JITTER_S } else { target_s };
         let queued_cost = CLIENT_QUEUE_SHARE * cluster_rate * base_s;
         let window_min = if is_recovering {
@@ -287,10 +290,14 @@ impl CongestionControl {
         } else {
             congestion.client_window_min.max(self.get_dominant_window())
         };
-        congestion.client_window =
-            (self.adjust_window(congestion.client_window, client_target_s, queued_cost, elapsed_s))
-                .max(window_min)
-                .min(congestion.total_window);
+        congestion.client_window = (self.adjust_window(
+            congestion.client_window,
+            congestion.client_target_s,
+            queued_cost,
+            elapsed_s,
+        ))
+        .max(window_min)
+        .min(congestion.total_window);
         let is_calm = !usage.is_window_full && self.latencies_s[0] <= LATENCY_MAX_S;
         congestion.calm_update_count = if is_calm { congestion.calm_update_count + 1 } else { 0 };
         self.congestion = (congestion.calm_update_count < EXIT_UPDATE_COUNT).then_some(congestion);
@@ -302,7 +309,9 @@ impl CongestionControl {
     /// Returns the windows while the order ends at `end`. `divide` returns the fair share of a window.
     pub fn get_windows(&self, end: Checkpoint, divide: impl Fn(f64) -> f64) -> Windows {
         let base_s = self.base_latency_s;
-        let Some(Congestion { total_window, mut client_window, .. }) = self.congestion else {
+        let Some(Congestion { total_window, mut client_window, client_target_s, .. }) =
+            self.congestion
+        else {
             let total = (3.0 * self.total_rate.peak * base_s).max(OPEN_TOTAL_WINDOW_MIN);
             let largest = (2.0 * self.client_rate.peak * base_s).max(OPEN_CLIENT_WINDOW_MIN);
             let client = largest.min(divide(total));
@@ -324,7 +333,7 @@ impl CongestionControl {
             client_window *= PROBE_GAIN;
         }
         let (client, client_cost_per_s) =
-            (client_window.min(share), share_per_s.min(client_window / base_s));
+            (client_window.min(share), share_per_s.min(client_window / client_target_s));
         let client_burst = (client_cost_per_s * 2.0 * self.round_duration.as_secs_f64())
             .max(client.min(BURST_MIN));
         Windows { client, credit, client_cost_per_s, client_burst, is_congested: true }
