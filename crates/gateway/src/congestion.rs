@@ -21,6 +21,8 @@ const INTERVAL: Duration = Duration::from_millis(32);
 /// The open windows' lower bounds: 80 ms of 800,000 and of 200,000 postings of 250 bytes per second.
 const OPEN_TOTAL_WINDOW_MIN: f64 = (16 << 20) as f64;
 const OPEN_CLIENT_WINDOW_MIN: f64 = (4 << 20) as f64;
+/// The most that an open client window grows per update: it doubles in about one latency.
+const OPEN_GROWTH_MAX: f64 = 1.4;
 /// The lower bound of a congested window.
 const WINDOW_MIN: f64 = (32 << 10) as f64;
 /// A smaller window leaves in one piece. Paced, it would cost three frames in every round.
@@ -147,6 +149,8 @@ pub struct CongestionControl {
     total_rate: Rate,
     client_rate: Rate,
     cluster_rate: Rate,
+    /// The window of each client while there is no congestion.
+    open_client_window: f64,
     was_window_full: bool,
     recovery_end: Timestamp,
     congestion: Option<Congestion>,
@@ -175,6 +179,7 @@ impl CongestionControl {
             total_rate: Rate::default(),
             client_rate: Rate::default(),
             cluster_rate: Rate::default(),
+            open_client_window: OPEN_CLIENT_WINDOW_MIN,
             was_window_full: false,
             recovery_end: Timestamp(0),
             congestion: None,
@@ -241,6 +246,8 @@ impl CongestionControl {
         self.cluster_rate.record_interval(cluster_cost, elapsed_s);
         self.was_window_full = usage.is_window_full;
         self.update_latencies(end);
+        self.open_client_window = (2.0 * self.client_rate.peak * self.base_latency_s)
+            .clamp(OPEN_CLIENT_WINDOW_MIN, OPEN_GROWTH_MAX * self.open_client_window);
 
         tracing::debug!(
             latency_ms = (1e3 * self.latencies_s[0]) as u32,
@@ -255,7 +262,9 @@ impl CongestionControl {
         let Some(mut congestion) = self.congestion else {
             if self.detect_congestion(is_recovering) {
                 let rate = self.client_rate.peak.max(usage.client_completed_cost / elapsed_s);
-                let client_window = (rate * self.base_latency_s).max(self.get_dominant_window());
+                let client_window = (rate * self.base_latency_s)
+                    .min(self.open_client_window / 2.0)
+                    .max(self.get_dominant_window());
                 let [latency, base_latency] =
                     [self.latencies_s[0], self.base_latency_s].map(Duration::from_secs_f64);
                 tracing::info!(?latency, ?base_latency, is_recovering, "congestion started");
@@ -313,7 +322,7 @@ impl CongestionControl {
             self.congestion
         else {
             let total = (3.0 * self.total_rate.peak * base_s).max(OPEN_TOTAL_WINDOW_MIN);
-            let largest = (2.0 * self.client_rate.peak * base_s).max(OPEN_CLIENT_WINDOW_MIN);
+            let largest = self.open_client_window;
             let client = largest.min(divide(total));
             return Windows {
                 client,

@@ -14,8 +14,9 @@ use lanecast_protocol::{
 use crate::congestion::{Usage, Windows};
 use crate::sessions::Attempt;
 
-/// What an old ID costs besides its record: a page of the ID index.
-const INDEX_READ_COST: f32 = 4096.0;
+/// What an old ID costs besides its record: a random read of the ID index takes as long as 16 KiB of
+/// sequential I/O, and blocks the look-ups of all clients.
+const INDEX_READ_COST: f32 = 16384.0;
 /// A client's share of old IDs is an average over about this many positions.
 const OLD_SHARE_SAMPLE_COUNT: f32 = 64.0;
 /// The rate at which a gateway reads the bytes that the client library would not have sent.

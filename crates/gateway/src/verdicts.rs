@@ -53,9 +53,16 @@ impl Gateway {
             }
         }
         let attempts = self.forwarder.take_request(request_id).into_iter().flatten();
-        for ((lane, attempt), verdict) in attempts.zip(verdicts) {
-            if let Some(attempt) = attempt {
-                self.handle_verdict(now, sent_at.unwrap_or(now), lane, attempt, verdict);
+        let mut verdicts = verdicts.into_iter();
+        for (lane, attempt) in attempts {
+            match (attempt, verdicts.next()) {
+                (Some(attempt), Some(verdict)) => {
+                    self.handle_verdict(now, sent_at.unwrap_or(now), lane, attempt, verdict)
+                }
+                (Some(attempt), None) => {
+                    self.sessions.finish_status(attempt, SubmitStatus::Unknown)
+                }
+                (None, _) => {}
             }
         }
     }
