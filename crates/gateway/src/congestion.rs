@@ -121,7 +121,7 @@ struct Congestion {
     client_window: f64,
     /// The latency at which `client_window` settles.
     client_target_s: f64,
-    /// A quarter of the first `client_window`. It bounds the harm of latency that is not a queue.
+    /// Half of the first `client_window`. It bounds the harm of latency that is not a queue.
     client_window_min: f64,
     /// The consecutive updates without a full window.
     calm_update_count: u32,
@@ -262,8 +262,9 @@ impl CongestionControl {
         let Some(mut congestion) = self.congestion else {
             if self.detect_congestion(is_recovering) {
                 let rate = self.client_rate.peak.max(usage.client_completed_cost / elapsed_s);
-                let client_window = (rate * self.base_latency_s)
-                    .min(self.open_client_window / 2.0)
+                // Half of what the cluster carried, so that the queue drains at once.
+                let client_window = ((rate * self.base_latency_s).min(self.open_client_window)
+                    / 2.0)
                     .max(self.get_dominant_window());
                 let [latency, base_latency] =
                     [self.latencies_s[0], self.base_latency_s].map(Duration::from_secs_f64);
@@ -273,7 +274,7 @@ impl CongestionControl {
                         .max(self.get_total_window_min()),
                     client_window,
                     client_target_s: self.base_latency_s,
-                    client_window_min: client_window / 4.0,
+                    client_window_min: client_window / 2.0,
                     calm_update_count: 0,
                 });
             }
