@@ -384,7 +384,7 @@ impl CongestionControl {
         let has_load_risen =
             self.forwarded_rate.mean > LOAD_RISE_FACTOR * self.total_rate.sustained;
         let is_queue_of_load = (self.was_window_full && delay_s > TARGET_DELAY_S / 2.0)
-            || (is_rising && has_load_risen && delay_s > TARGET_DELAY_S);
+            || (is_rising && has_load_risen && delay_s > QUEUE_DELAY_S);
         (is_queue_of_load && !is_recovering) || latest_s > LATENCY_MAX_S
     }
 
