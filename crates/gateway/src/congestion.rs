@@ -61,6 +61,8 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const PROBE_DURATION_S: f64 = 0.16;
 /// The share of the work of one base latency that stays in flight during a probe.
 const PROBE_GAIN: f64 = 0.7;
+/// After this long without load, the latency may rise for as long while TCP windows open.
+const COLD_START_DURATION: Duration = Duration::from_secs(1);
 /// After a stall or a failover, backlogs drain at the full capacity for this long, plus a
 /// multiple of the stall that suffices at 85% of the capacity.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
@@ -153,6 +155,7 @@ pub struct CongestionControl {
     open_client_window: f64,
     was_window_full: bool,
     recovery_end: Timestamp,
+    cold_start_end: Timestamp,
     congestion: Option<Congestion>,
 }
 
@@ -182,6 +185,7 @@ impl CongestionControl {
             open_client_window: OPEN_CLIENT_WINDOW_MIN,
             was_window_full: false,
             recovery_end: Timestamp(0),
+            cold_start_end: Timestamp(0),
             congestion: None,
         }
     }
@@ -236,6 +240,9 @@ impl CongestionControl {
     /// Ends the interval. `end` is the end of the order.
     pub fn update_windows(&mut self, now: Timestamp, end: Checkpoint, usage: Usage) {
         let elapsed_s = now.duration_since(self.updated_at).as_secs_f64();
+        if elapsed_s > COLD_START_DURATION.as_secs_f64() && now >= self.recovery_end {
+            self.cold_start_end = now + COLD_START_DURATION;
+        }
         let position_count = end.position.0.saturating_sub(self.updated_end.position.0);
         (self.updated_at, self.updated_end, self.first_sample_at) = (now, end, None);
         let record_bytes = usage.ordered_bytes / usage.ordered_count.max(1) as f64;
@@ -260,7 +267,7 @@ impl CongestionControl {
         );
         let is_recovering = now < self.recovery_end;
         let Some(mut congestion) = self.congestion else {
-            if self.detect_congestion(is_recovering) {
+            if self.detect_congestion(now) {
                 let rate = self.client_rate.peak.max(usage.client_completed_cost / elapsed_s);
                 // Half of what the cluster carried, so that the queue drains at once.
                 let client_window = ((rate * self.base_latency_s).min(self.open_client_window)
@@ -375,17 +382,22 @@ impl CongestionControl {
         self.latencies_s[0] = index_latency_s.max(order_latency_s.unwrap_or(0.0));
     }
 
-    /// A slower path raises the latency in one step. Only a queue makes it rise further. A queue
-    /// under a load that the cluster has just carried is a fault's, and mostly drains by itself.
-    fn detect_congestion(&self, is_recovering: bool) -> bool {
+    /// Returns whether a queue stands that would not drain by itself.
+    fn detect_congestion(&self, now: Timestamp) -> bool {
         let [latest_s, previous_s, earliest_s] = self.latencies_s;
+        let (delay_s, is_recovering) = (latest_s - self.base_latency_s, now < self.recovery_end);
+        let is_flood = self.was_window_full
+            && self.client_rate.recent > DOMINANT_SHARE * self.cluster_rate.recent
+            && delay_s > TARGET_DELAY_S / 2.0
+            && !is_recovering;
+        // A slower path raises the latency in one step. Only a queue makes it rise further.
         let is_rising = latest_s > previous_s + RISE_MIN_S && previous_s > earliest_s + RISE_MIN_S;
-        let delay_s = latest_s - self.base_latency_s;
+        // Under a load that the cluster has just carried, a short queue is that of a passing fault.
         let has_load_risen =
             self.forwarded_rate.mean > LOAD_RISE_FACTOR * self.total_rate.sustained;
-        let is_queue_of_load = (self.was_window_full && delay_s > TARGET_DELAY_S / 2.0)
-            || (is_rising && has_load_risen && delay_s > QUEUE_DELAY_S);
-        (is_queue_of_load && !is_recovering) || latest_s > LATENCY_MAX_S
+        let delay_max_s = QUEUE_DELAY_S * if has_load_risen && !is_recovering { 1.0 } else { 2.0 };
+        let is_overload = is_rising && delay_s > delay_max_s && now >= self.cold_start_end;
+        is_flood || is_overload || latest_s > LATENCY_MAX_S
     }
 
     /// Returns `window` after one step of FAST TCP. It approaches the value at which the latency exceeds
