@@ -61,7 +61,7 @@ const PROBE_PERIOD: Duration = Duration::from_secs(1);
 const PROBE_DURATION_S: f64 = 0.16;
 /// The share of the work of one base latency that stays in flight during a probe.
 const PROBE_GAIN: f64 = 0.7;
-/// After this long without load, the latency may rise for as long while TCP windows open.
+/// After this long without load, the latency may rise further for as long, while TCP windows open.
 const COLD_START_DURATION: Duration = Duration::from_secs(1);
 /// After a stall or a failover, backlogs drain at the full capacity for this long, plus a
 /// multiple of the stall that suffices at 85% of the capacity.
@@ -395,8 +395,13 @@ impl CongestionControl {
         // Under a load that the cluster has just carried, a short queue is that of a passing fault.
         let has_load_risen =
             self.forwarded_rate.mean > LOAD_RISE_FACTOR * self.total_rate.sustained;
-        let delay_max_s = QUEUE_DELAY_S * if has_load_risen && !is_recovering { 1.0 } else { 2.0 };
-        let is_overload = is_rising && delay_s > delay_max_s && now >= self.cold_start_end;
+        let delay_max_s = QUEUE_DELAY_S
+            * match now {
+                _ if now < self.cold_start_end => 3.0,
+                _ if has_load_risen && !is_recovering => 1.0,
+                _ => 2.0,
+            };
+        let is_overload = is_rising && delay_s > delay_max_s;
         is_flood || is_overload || latest_s > LATENCY_MAX_S
     }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::limits::{CONGESTED_SILENCE, INITIAL_CREDIT_BYTES};
+use lanecast_protocol::limits::CONGESTED_SILENCE;
 use lanecast_protocol::{
     AttemptTag, ClientId, ClientIdentity, ClusterConfig, LaneRouter, LimitsConfig, Outbox,
     Position, Refusal, Response, ResultCode, SessionId, SubmitStatus, Timestamp, Transaction,
@@ -13,6 +13,7 @@ use lanecast_protocol::{
 use super::credit::{CreditTerms, SessionCredit};
 use super::quotas::{Quota, QuotaIndex, Quotas};
 
+const OUTAGE_CREDIT_BYTES: usize = 4 << 20;
 /// The most statuses, and the most results, in one frame.
 const ANSWER_COUNT_MAX: usize = 1 << 16;
 
@@ -69,7 +70,7 @@ impl Session {
     /// leaves enough credit for each call to learn its own refusal.
     fn renew_credit(&mut self, quota: &Quota, terms: &CreditTerms) -> Option<Response> {
         let (window_bytes, refusal) = match terms.outage {
-            Some(refusal) => (INITIAL_CREDIT_BYTES as usize, Some(refusal)),
+            Some(refusal) => (OUTAGE_CREDIT_BYTES, Some(refusal)),
             None => quota.compute_credit_window(&terms.windows),
         };
         self.credit.renew_credit(window_bytes, refusal, terms.is_slow).map(Response::Credit)
