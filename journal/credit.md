@@ -43,7 +43,8 @@ base latency would creep up. That costs about 4% of the throughput (0.96 without
 | A floor from the highest recent throughput | It overestimated, and kept 200 to 400 ms queued on real processes | The mean of 2 s |
 | A gateway was slow after 500 ms of late answers, weighted by attempts | A flood's start moved the flood to the next gateway, and back after 5 s: p99 100 ms | Three periods of 300 ms, weighted by entries |
 | An old ID cost 4 KiB, and congestion started at the measured rate | The index queue degraded the lane node | 16 KiB, and congestion starts at half of the rate |
-| Congestion at 48 ms of rising delay | On 42 machines, six gateways declared it in the first second of a healthy load | 80 ms if the load has risen, else 160, and 240 after idleness |
+| Congestion at 48 ms of rising delay | On 42 machines, six gateways declared it in the first second of a healthy load | 80 ms; 160 after a failover, and 240 after idleness |
+| 160 ms or more unless the load had risen | A fleet whose links were all limited held 4 to 8 elections, against 1 at 80 ms | 80 ms at any load |
 | All resends waited for the end of a stall | A call stayed on a gateway that alone was cut off | Clients prefer a gateway whose credit reports no stall |
 
 The real figures are diagnostic: one run each, on a machine with a load average of 50 to 100. In `flood.toml` the flood got 100,000 tx/s

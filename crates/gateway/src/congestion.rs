@@ -45,8 +45,6 @@ const BASE_GROWTH_MAX: f64 = 1.5;
 const LATENCY_MAX_S: f64 = 0.4;
 /// A latency rises if it exceeds the previous one by this much.
 const RISE_MIN_S: f64 = 0.008;
-/// A load has risen if it exceeds the sustained throughput by this factor.
-const LOAD_RISE_FACTOR: f64 = 1.3;
 /// The usual distance from an interval's lowest latency to the base. It is no queue.
 const JITTER_S: f64 = 0.0015;
 /// What a client that fills its window keeps queued, as a share of the cluster's work in flight.
@@ -71,7 +69,6 @@ const STALL_RECOVERY_FACTOR: u32 = 6;
 /// What the clients of a gateway did since the previous update.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
-    pub forwarded_cost: f64,
     pub completed_cost: f64,
     pub ordered_count: u64,
     pub ordered_bytes: f64,
@@ -147,7 +144,6 @@ pub struct CongestionControl {
     period_latencies_s: [f64; 2],
     period_number: u64,
     base_latency_s: f64,
-    forwarded_rate: Rate,
     total_rate: Rate,
     client_rate: Rate,
     cluster_rate: Rate,
@@ -178,7 +174,6 @@ impl CongestionControl {
             period_latencies_s: [f64::INFINITY; 2],
             period_number: 0,
             base_latency_s: initial_latency.as_secs_f64(),
-            forwarded_rate: Rate::default(),
             total_rate: Rate::default(),
             client_rate: Rate::default(),
             cluster_rate: Rate::default(),
@@ -247,7 +242,6 @@ impl CongestionControl {
         (self.updated_at, self.updated_end, self.first_sample_at) = (now, end, None);
         let record_bytes = usage.ordered_bytes / usage.ordered_count.max(1) as f64;
         let cluster_cost = usage.completed_cost.max(position_count as f64 * record_bytes);
-        self.forwarded_rate.record_interval(usage.forwarded_cost, elapsed_s);
         self.total_rate.record_interval(usage.completed_cost, elapsed_s);
         self.client_rate.record_interval(usage.client_completed_cost, elapsed_s);
         self.cluster_rate.record_interval(cluster_cost, elapsed_s);
@@ -392,14 +386,11 @@ impl CongestionControl {
             && !is_recovering;
         // A slower path raises the latency in one step. Only a queue makes it rise further.
         let is_rising = latest_s > previous_s + RISE_MIN_S && previous_s > earliest_s + RISE_MIN_S;
-        // Under a load that the cluster has just carried, a short queue is that of a passing fault.
-        let has_load_risen =
-            self.forwarded_rate.mean > LOAD_RISE_FACTOR * self.total_rate.sustained;
         let delay_max_s = QUEUE_DELAY_S
             * match now {
                 _ if now < self.cold_start_end => 3.0,
-                _ if has_load_risen && !is_recovering => 1.0,
-                _ => 2.0,
+                _ if is_recovering => 2.0,
+                _ => 1.0,
             };
         let is_overload = is_rising && delay_s > delay_max_s;
         is_flood || is_overload || latest_s > LATENCY_MAX_S

@@ -63,7 +63,6 @@ pub struct Quota {
     /// The recent share of old IDs, which predicts the cost of the next attempts.
     old_share: f32,
     /// Since the last [`Quotas::take_usage`].
-    forwarded_cost: usize,
     completed_cost: usize,
     ordered_count: u64,
     ordered_bytes: usize,
@@ -129,7 +128,6 @@ impl Quota {
         self.transaction_tokens.take_tokens(1);
         self.unanswered_bytes += usize::from(attempt.record_bytes);
         self.unanswered_cost += attempt.get_cost();
-        self.forwarded_cost += attempt.get_cost();
         self.pacing_debt += attempt.get_cost() as f64;
     }
 
@@ -218,7 +216,6 @@ impl Quotas {
         for quota in &mut self.quotas {
             let cost = std::mem::take(&mut quota.completed_cost) as f64;
             let count = std::mem::take(&mut quota.ordered_count);
-            usage.forwarded_cost += std::mem::take(&mut quota.forwarded_cost) as f64;
             usage.completed_cost += cost;
             usage.ordered_count += count;
             usage.ordered_bytes += std::mem::take(&mut quota.ordered_bytes) as f64;
