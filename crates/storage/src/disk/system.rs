@@ -28,6 +28,20 @@ impl SystemDisk {
     }
 }
 
+/// The `flock` of a directory. Closing the descriptor would not release it while a child process
+/// holds a duplicate, as every child does between `fork` and `exec`.
+#[derive(Debug)]
+struct SystemLock {
+    directory: File,
+}
+
+impl Drop for SystemLock {
+    fn drop(&mut self) {
+        // After an error, the lock ends with its last descriptor.
+        let _ = self.directory.unlock();
+    }
+}
+
 impl Disk for SystemDisk {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let parents = SystemDisk::list_changed_parents(path)?;
@@ -47,7 +61,7 @@ impl Disk for SystemDisk {
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
         let directory = File::open(path)?;
         directory.try_lock()?;
-        Ok(Box::new(directory))
+        Ok(Box::new(SystemLock { directory }))
     }
 
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
