@@ -80,7 +80,8 @@ impl GatewaySession {
             assert!(matches!(next, Ok(Ok(None) | Err(_))), "{next:?} follows {response:?}");
             return None;
         }
-        if let Response::Credit(_) = response {
+        // Both are advice: a gateway that reports itself as slow still answers every call.
+        if let Response::Credit(_) | Response::Draining(_) = response {
             return Some(Vec::new());
         }
         let Response::Answers { statuses, results } = response else { panic!("{response:?}") };
