@@ -41,7 +41,9 @@ pub async fn trim_first_positions(cluster: &TestCluster) -> Vec<Call> {
     let fetch_status =
         async || cluster.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
     let last_index = fetch_status().await.iter_members().map(|(_, it)| it.last_index).max();
-    let load = Load::start(cluster, "trimmed", LoadOptions { rate: 20, ..LoadOptions::default() });
+    // Just above the idle rate, so that each round adds a padded group to the log.
+    let options = LoadOptions { rate: 600, memo_bytes: 0, ..LoadOptions::default() };
+    let load = Load::start(cluster, "trimmed", options);
     wait_until("all members have trimmed their logs", async || {
         let status = fetch_status().await;
         status.errors.is_empty()
@@ -62,7 +64,7 @@ fn restart_replicas(cluster: &mut TestCluster) {
 async fn check_archive(cluster: &mut TestCluster, variables: &Variables) {
     let mut calls = trim_first_positions(cluster).await;
     let load = Load::start(cluster, "archived", LoadOptions::default());
-    wait_until_archived(cluster, Position(3000)).await;
+    wait_until_archived(cluster, Position(calls.len() as u64 + 3000)).await;
     cluster.kill_node("replica-east-1").unwrap();
     load.wait_for_acknowledgements(3000).await;
     calls.extend(load.finish_calls().await);
