@@ -69,15 +69,20 @@ impl Lane {
                 && !member.is_draining(node)
                 && replication.get_readiness(node) == Readiness::Ready
         };
+        let can_lead =
+            |node| replication.can_lead(member, node) && peers.find_suspicion(node).is_none();
         let home_region = shared.get_region_index(members[0]);
         let rank_by_location =
             |node| (node != members[0], shared.get_region_index(node) != home_region);
         let is_eligible = |node| match cause {
             ElectionCause::MissingIds => replication.get_readiness(node) > Readiness::CopyingIds,
             ElectionCause::Drain => is_ready(node),
+            // Any other successor would compete with a failover that may already be under way.
             ElectionCause::Degraded => {
-                is_ready(node)
-                    && !peers.is_degraded(node)
+                let is_unhealthy =
+                    |node| !is_ready(node) || peers.is_degraded(node) || !can_lead(node);
+                member.select_failover_successor(is_unhealthy) == Some(node)
+                    && !is_unhealthy(node)
                     && peers.get_lateness(node)
                         <= peers.get_timeout().max(shared.health.get_lateness() / 4)
             }
@@ -93,18 +98,13 @@ impl Lane {
                     && replication.get_excess(node, shared) <= peers.get_timeout()
             }
         };
-        let candidates = member.iter_peers().filter(|&node| {
-            is_eligible(node)
-                && replication.can_lead(member, node)
-                && peers.find_suspicion(node).is_none()
-        });
-        // A degraded leader names the successor of a failover, which may already be under way.
+        let candidates = member.iter_peers().filter(|&node| is_eligible(node) && can_lead(node));
         let successor = candidates.min_by_key(|&node| {
-            let distance = (node != members[0], shared.get_round_trip_to(node));
             (
                 !is_ready(node),
                 peers.is_degraded(node),
-                (cause != ElectionCause::Degraded).then_some(distance),
+                node != members[0],
+                shared.get_round_trip_to(node),
             )
         })?;
         Some(TermChange::Transfer(successor, cause))
