@@ -81,7 +81,7 @@ impl Credit {
     fn get_in_flight_bytes(&self, range: &Range, buffer: &LaneBuffer) -> usize {
         let lag_count = buffer.get_frontier().index.0 - buffer.get_committed().index.0;
         let is_short = is_forwarder(range.source) && lag_count > LIVE_ENTRY_COUNT;
-        if is_short { self.in_flight_bytes / 4 } else { self.in_flight_bytes }
+        if is_short { self.in_flight_bytes / 2 } else { self.in_flight_bytes }
     }
 
     fn get_window_count(&self) -> u64 {

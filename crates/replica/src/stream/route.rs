@@ -127,14 +127,22 @@ impl Route {
             .map(|candidate| candidate.source)
     }
 
-    /// Returns the source to ask beside `late`. Lateness alone never takes a consumer with two
+    /// Returns the source to ask beside `late`. Lateness at the head never takes a consumer with two
     /// forwarders to a member: its cause may be this consumer, or above both forwarders.
     pub fn find_second_source(&self, late: Endpoint, demand: Demand) -> Option<Endpoint> {
         let source = self.iter_available(demand).find(|&source| source != late)?;
         (is_forwarder(source) || !self.has_two_forwarders(demand)).then_some(source)
     }
 
-    pub fn has_two_forwarders(&self, demand: Demand) -> bool {
+    pub fn count_forwarders(&self) -> usize {
+        self.iter_sources().filter(|&source| is_forwarder(source)).count()
+    }
+
+    pub fn has_available_source_from(&self, rank: usize, demand: Demand) -> bool {
+        self.candidates.iter().skip(rank).any(|candidate| candidate.is_available(demand))
+    }
+
+    fn has_two_forwarders(&self, demand: Demand) -> bool {
         let forwarders = self.candidates.iter().filter(|candidate| is_forwarder(candidate.source));
         forwarders.filter(|candidate| candidate.is_usable(demand)).count() >= 2
     }
@@ -160,5 +168,33 @@ impl Route {
         let candidates =
             self.candidates.iter().filter(move |candidate| candidate.is_available(demand));
         candidates.map(|candidate| candidate.source)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{ClusterConfig, NodeConfig, Role};
+
+    use super::*;
+
+    /// Returns the node that is selected from the relays 2, 1 and 3 and the member 4, in that order.
+    fn select_node(waits_ms: [u64; 4]) -> u16 {
+        let endpoints = [(2, Role::Relay), (1, Role::Relay), (3, Role::Relay), (4, Role::Lane)]
+            .map(|(id, role)| Endpoint { node: NodeId(id), role });
+        let nodes = endpoints.map(|source| NodeConfig { id: source.node, ..Default::default() });
+        let mut sources = Sources::new(Duration::from_millis(30), Duration::from_millis(8));
+        sources.update_config(&ClusterConfig { nodes: nodes.into(), ..Default::default() }, "");
+        for (endpoint, wait_ms) in endpoints.into_iter().zip(waits_ms) {
+            sources.get_source(endpoint).backlog_wait = Duration::from_millis(wait_ms);
+        }
+        let demand = Demand { time: Timestamp(0), next_index: LogIndex(1), sources: &sources };
+        Route::new(&endpoints, NodeId(9)).select_range_source(demand).unwrap().node.0
+    }
+
+    #[test]
+    fn backlog_leaves_a_slow_parent_only_for_a_faster_forwarder_with_a_higher_id() {
+        assert_eq!(select_node([20, 0, 0, 0]), 2);
+        assert_eq!(select_node([100, 0, 30, 0]), 3);
+        assert_eq!(select_node([100, 0, 50, 0]), 2);
     }
 }

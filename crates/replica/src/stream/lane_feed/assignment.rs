@@ -226,7 +226,7 @@ impl LaneFeed {
         }
     }
 
-    /// Gives the next source one window to do better, unless this consumer is known to be the cause.
+    /// Gives the next member one window to do better, unless this consumer is known to be the cause.
     fn handle_growing_backlog(&mut self, time: DetectorTime, sources: &mut Sources) {
         let (source, demand) = (self.ranges[0].source, self.build_demand(time, sources));
         let end = time + BACKLOG_HOLD_OFF;
@@ -238,12 +238,14 @@ impl LaneFeed {
             // That attempt has failed, so the lane stays with its first choice.
             let first_rank = self.route.get_rank(first);
             self.route.update_hold_offs(|rank, _| if rank > first_rank { end } else { time });
-        } else if !self.is_credit_limited()
-            && !self.route.has_two_forwarders(demand)
-            && !self.route.is_own_forwarder(source)
-            && self.route.find_second_source(source, demand).is_some()
-        {
-            self.route.hold_off(source, end);
+        } else if !self.is_credit_limited() && !self.route.is_own_forwarder(source) {
+            // The other forwarders have had their share already, so a member is next.
+            let next_rank =
+                self.route.count_forwarders().max(self.route.get_rank(source).saturating_add(1));
+            if self.route.has_available_source_from(next_rank, demand) {
+                self.route
+                    .update_hold_offs(|rank, old_end| if rank < next_rank { end } else { old_end });
+            }
         }
     }
 
