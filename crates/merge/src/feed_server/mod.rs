@@ -277,11 +277,9 @@ impl FeedServer {
         let is_timer_due = now >= self.next_timer_poll;
         if is_timer_due {
             self.next_timer_poll = now + self.timer_interval;
-            let stream_count = self.streams.len();
             self.streams.retain(|_, stream| now < stream.lease_end);
-            self.is_recount_due |= self.streams.len() != stream_count;
         }
-        if std::mem::take(&mut self.is_recount_due) {
+        if std::mem::take(&mut self.is_recount_due) || is_timer_due {
             self.count_cursors(&get_log);
         }
         let is_all_due = self.release_entries(now, &get_log) || is_timer_due;
@@ -319,7 +317,12 @@ impl FeedServer {
                     last_index: get_log(cursor.lane).get_last_index(),
                     cursor_counts: [0; 3],
                 });
-                lane.cursor_counts[stream.priority as usize] += 1;
+                let is_backlog = get_log(cursor.lane).is_backlog(cursor.next_index);
+                let priority = match stream.priority {
+                    FeedPriority::Fallback if is_backlog => FeedPriority::History,
+                    priority => priority,
+                };
+                lane.cursor_counts[priority as usize] += 1;
             }
         }
         lanes.retain(|_, lane| lane.cursor_counts != [0; 3]);

@@ -11,7 +11,7 @@ use super::FeedLog;
 pub(super) struct ReleasedLane {
     /// The last entry that no longer waits for the other lanes.
     pub last_index: LogIndex,
-    /// The number of cursors, indexed by `FeedPriority`.
+    /// The number of cursors, indexed by `FeedPriority`. Only a root's backlog counts as more than history.
     pub cursor_counts: [usize; 3],
 }
 
