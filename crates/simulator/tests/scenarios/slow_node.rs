@@ -49,9 +49,7 @@ fn assert_isolation(
     let event_end = run.run_for(2 * SECOND).end;
     run.run_for(SECOND);
     let event_p99 = run.measure_latency(window.start..event_end, 0.99);
-    // A node with a slow link keeps up as a follower, so it tries its lane again after 3 s.
-    let settled_end = if limits.egress_bytes_per_s.is_some() { window.end } else { event_end };
-    let settled_p99 = run.measure_latency(window.start + 2 * SECOND..settled_end, 0.99);
+    let settled_p99 = run.measure_latency(window.start + 2 * SECOND..window.end, 0.99);
     println!("event_p99={event_p99:?} settled_p99={settled_p99:?}");
     assert!(
         event_p99 <= Duration::from_millis(event_p99_ms_max)
@@ -76,7 +74,7 @@ fn node_with_too_little_cpu_gives_up_its_lanes() {
         LaneId(1),
         limits,
         &[DegradationCause::Receiving, DegradationCause::Network],
-        600,
+        350,
     );
 }
 
@@ -212,7 +210,7 @@ fn pause_of_all_nodes_at_once_degrades_none() {
 
 /// The first pauses cause failovers. They raise the timeout, and the lanes return.
 #[test]
-fn short_pauses_on_all_nodes_soon_cause_few_elections() {
+fn short_pauses_on_all_nodes_soon_cause_no_elections() {
     let mut cluster = Cluster::start(build_fleet_topology(), 1);
     cluster.start_load(Load { rate: 600.0, ..Load::default() });
     for node in cluster.list_nodes_with_role(Role::Lane) {
@@ -221,6 +219,5 @@ fn short_pauses_on_all_nodes_soon_cause_few_elections() {
     cluster.run_for(10 * SECOND);
     let election_count = cluster.count_elections();
     assert_continuous_delivery(&mut cluster, 10 * SECOND);
-    // About 80 of these pauses exceed `failure_timeout_ms`.
-    assert!(cluster.count_elections() <= election_count + 4);
+    assert_eq!(cluster.count_elections(), election_count);
 }
