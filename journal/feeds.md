@@ -64,3 +64,27 @@ Four replicas per region have two stripes, so 80 MB/s used one connection, which
 to the members. The simulator has no limit per connection, and showed nothing. The same run shortened the queue of a backlog to a quarter, limited
 credit to one request per round, and let the cache grow only by what a consumer lacks: before, any lag grew it to 512 MiB of fresh pages. What each
 of those gains by itself was not measured.
+
+Later runs at 600,000 still had single replicas 1.6 to 4.3 s behind, with snapshots. A backlog that grows in the tree may since then try a
+member (`1e607a2`); no run at that rate has tested it.
+
+### 1.5 million tx/s: missed
+
+One run of 15 s each. Plain TCP delivered 332 to 545 MB/s to a replica's machine, and 229 to 390 MB/s while that also sent.
+
+| Memos | Version | Applied, 1,000 tx/s | Highest lag per replica, s | Acknowledgements |
+|---|---|---|---|---|
+| Text, 145 MB/s | Four connections | 1,370 to 1,500 | 0.3 to 1.1 | p99 of 137 to 635 ms by second |
+| Random, 400 MB/s | Four connections | 330 to 810 | 6 to 10 | Not reported |
+| Random | And the attempt at a member, with twice the queue | 430 to 930 | 6 to 10 | Not reported |
+| Random | The same without trees; not committed | 810 to 1,180, with 19 snapshots | 1 to 5 | p99 up to 14 s |
+| Random | `bdfa868` | 780 to 970, with 36 snapshots | 1.5 to 5 | p99 up to 15 s |
+
+With random memos a replica in a tree applies 115 to 245 MB/s, where the aim was 90% of plain TCP. Its process used 0.66 cores. The first guess was that
+sending halves what a machine can receive, but it costs only about 30%. **The rest was not found.** Not tried: several connections from
+a member to a root, which has three; four stripes for four replicas; relays. The counts with snapshots include the positions that those skipped.
+
+### A restored replica behind its own forwarder
+
+`lagging-replicas.toml` caught up in 1 s, and then had a delivery gap of 2,064 ms, which is the timeout for a replica's own forwarder. In the simulator,
+that forwarder still replayed for replicas without a snapshot, and the gap was 1.2 s. A forwarder whose reply is over 64 entries behind is now left at once.
