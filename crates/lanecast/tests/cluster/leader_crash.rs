@@ -27,7 +27,8 @@ struct Scenario {
 impl Scenario {
     /// Starts 2 lanes on disjoint nodes. Bank 1 uses only the one that [`LEADER`] leads.
     async fn start() -> Scenario {
-        let small = Topology::build_small();
+        // `count_logged` searches the log files for IDs, which compression would hide.
+        let small = Topology { compression: false, ..Topology::build_small() };
         let topology = Topology { lane_count: 2, lane_node_count: 6, replica_count: 2, ..small };
         let mut cluster = TestCluster::start_with_options(|options| {
             (options.topology, options.proxy_scope) = (Some(topology), ProxyScope::All);
