@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanecast_protocol::{FeedCounters, NodeId, NodeMessage, Role};
+use lanecast_protocol::{FeedCounters, NodeId, NodeMessage, Role, Settings};
 use lanecast_simulator::{Cluster, Delivery, Load, NodeLimits, Stutter, Topology};
 
 use crate::support::*;
@@ -209,8 +209,9 @@ fn count_peak_writes(cluster: &mut Cluster) -> [usize; 2] {
 
 #[test]
 fn healthy_source_costs_one_write_per_round_and_one_request_per_renewal() {
-    let mut cluster =
-        start_cluster(Topology { lane_count: 12, replica_count: 12, ..Topology::default() });
+    // The idle bound follows from the default `idle_tick_ms`, which `no-idle-ticks` would override.
+    let topology = Topology { settings: Settings::default(), ..Topology::default() };
+    let mut cluster = start_cluster(Topology { lane_count: 12, replica_count: 12, ..topology });
     let [feed_count, request_count] = count_peak_writes(&mut cluster);
     assert!(feed_count <= 126 && request_count <= 11);
     cluster.stop_load();
