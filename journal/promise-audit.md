@@ -43,7 +43,7 @@ All ran on one 32-core AMD EPYC virtual machine with a load average of 35 to 90,
 | 2, 7, 19 | Directories | 403,000 | No violation |
 | 1, 6, 9, with a sync before each node's first start | Loop devices | 342,000 | Finding 2 in seeds 1 and 9 |
 
-The self-test falsifies a record in 54 ways, which cover all 29 rules. A binary with the planted bug `vote-with-empty-disk` gave 115
+The self-test falsifies a record in 63 ways, which cover all 32 rules. A binary with the planted bug `vote-with-empty-disk` gave 115
 violations of P8.
 
 ## Findings
@@ -57,6 +57,72 @@ violations of P8.
 4. During the stall of finding 1, two restarted replicas behind relays stayed 4,274 positions behind for 110 s, although one member
    had kept its log. No promise covers a lane without a majority.
 5. An earlier version of the audit found that a tail stalled for 2.7 s when its replica was paused. Its timeout is now 800 ms.
+
+## Restores, epochs and slow nodes
+
+Five promises are newer than `bdfa868`. The record after a restore begins with the attempts from before the backup, so every rule
+above applies to it too, and a posting from after the backup counts as one that nobody submitted.
+
+| Promise | Check | Found |
+|---|---|---|
+| A restore keeps the backup | Each earlier acknowledgement holds; the order is equal below the epoch's first position | Holds |
+| Subscribers learn of a restore | Over HTTP and with `tail`, a start in an old epoch is served at that position, and refused above it | Holds |
+| Copies never vote | The backup runs for 4.8 s without the command, beside one intact lane node, and acknowledges nothing | Holds |
+| A process from before a restore is refused | A lane node and a replica run on under the new load | **Violated**: finding 6 |
+| One slow node does not stop delivery | A node stops for 10 to 200 ms, again and again for 4.8 s | At most 0.70 s |
+| Compression changes no answer | 1% of memos are long text; the metrics must show compressed batches | Holds |
+
+Release builds ran at a load average of 100 to 200, with scheduling priority over the other load.
+
+| Commit | Seeds | Positions | Outcome |
+|---|---|---|---|
+| Shortly before `dd0a5fb` | 4 | 115,000 | No violation |
+| `c7b7eba` | 3, 6 | 325,000 | No violation |
+| `c7b7eba` | 1 | 99,000 | Finding 2, with a paused majority. Twelve more such pauses did not repeat it, nor did twelve with `bdfa868`. |
+
+Without that priority, three full runs did not complete, apparently because the proxy was starved of CPU. It needed 60% of a
+core while it had a task per stream, and now needs about 20%.
+
+6. **The HTTP role of a process from before a restore returned balances of the discarded order** (seed 3, 44 wrong values). It took
+   the head from the restored cluster, which accepted it as a client with an old file, and the balances from its own replica.
+   Restored nodes now refuse it, and a process that sees the new file refuses all clients.
+7. Delivery gaps of 2.4 s in seed 3 were the audit's own fault. They followed a forced recovery, and its subscribers passed no epoch.
+
+## Review of the restore rules
+
+This part was done with the code.
+
+| Suspicion | Evidence | Outcome |
+|---|---|---|
+| Two emptied members that restart during an outage look like directories of `bdfa868`, and start their own generation | `wiped_majority_that_restarts_during_an_outage_starts_no_generation` failed | Fixed: a replacement writes its generation file at once |
+| Without birth times, an extracted backup that reuses the inode numbers votes as the original | On ext4 with 128-byte inodes, it logged `origin=Same` | Fixed: the change time replaces the birth time there. Checked by hand only. |
+| The fingerprint of `bdfa868` stays accepted, and hides a later hard-link copy | It logged `origin=Copy` | Wrong guess |
+| Data of `bdfa868` finds no generation after two founders were moved out and removed | Two of three members and a replica continued, with the old IDs | Wrong guess |
+
+Two limits remain, by reasoning alone:
+
+- A process that is neither stopped nor given the new file can serve the discarded order to a client without that file.
+- The first position of a restore ignores forced recoveries. It is too high if one of them came after the backup, and used a
+  survivor older than the backup after all replicas were lost.
+
+## Review of changed tests
+
+Every changed or removed test, oracle and model file from `bdfa868` on was compared with its predecessor. No oracle lost a check,
+and no seed changed.
+
+| Change | Verdict |
+|---|---|
+| `2392fee` allowed 4 elections instead of 0, and 600 ms instead of 350, in `slow_node.rs` | Rejected. Both limits are restored. |
+| `lag_that_all_sources_share_...` lets lanes move for a quarter of the time, and gives a silent source of a backlog 600 ms instead of 100 | **Weaker.** It follows the new design, and stays within P4. |
+| `slow_source_of_a_replay_...` checks that the head is reached, and not which source is used | Accepted: that is the purpose |
+| The client's throttling tests are replaced by tests of credit | Accepted. The wait for a `RateLimited` hint is no longer promised. |
+| The model lost two configurations with an old disk, and `CommitAfterOldDisk` no longer needs a new term | **Weaker.** Only random search now has a copy together with a leader's restart. |
+| Tests of copies expect new incarnations, or no election | As strict |
+| Slow leaders must lose their lanes within 1 s, and acknowledgements have a bound | Stricter |
+| Two tests of forwarder caches have a smaller cache and a longer pause; memos are random | As strict: they keep the state that the tests need |
+| The damage tests wait for a synced group, and flip a bit of a hash | As strict: recovery never reads the bytes that they could hit before |
+| Trimming tests fill their segment at 600 tx/s instead of 20 | Accepted: only the set-up changed, although after a timeout |
+| Leader crash tests turn compression off, to search the log for IDs | Accepted. The simulator covers takeovers of compressed batches. |
 
 ## Wrong guesses
 
