@@ -50,6 +50,15 @@ base latency would creep up. That costs about 4% of the throughput (0.96 without
 The real figures are diagnostic: one run each, on a machine with a load average of 50 to 100. In `flood.toml` the flood got 100,000 tx/s
 on average where 330,000 were possible, and the p99 in its own region rose from 55 to 77 ms.
 
+## Open
+
+- `overload.toml` misses its aim on real processes (one run, load average about 100). Throughput per half second was 16,000 to 215,000 tx/s in the
+  first 2 s, then 130,000 to 450,000, with 16 re-elections and no unanswered posting. The cost per bank and round dominates while all 900 are backlogged.
+  With a bandwidth limit instead (`capacity::`), three times the capacity gave 93 to 97%, and no `unknown`.
+- A second run of `flood.toml`, with a late load generator, gave the others a p99 of 163 ms and the flood only 20,000 tx/s. Jitter of the
+  machine counts as a queue, so a dominant bank can stay at the floor of its window for as long as it has a backlog.
+- Under CPU starvation, before the floor of 80% of the throughput, single calls waited 9 to 25 s. That was not measured again.
+
 ## Frames
 
 - Forwarding at the cutoff added 4 ms to the p99 of 200 tx/s, whose cutoff has few samples. A gateway waits for it only from 32

@@ -20,7 +20,7 @@ const INDEX_READ_COST: f32 = 16384.0;
 /// A client's share of old IDs is an average over about this many positions.
 const OLD_SHARE_SAMPLE_COUNT: f32 = 64.0;
 /// The rate at which a gateway reads the bytes that the client library would not have sent.
-const EXCESS_BYTES_PER_S: f64 = (8 << 20) as f64;
+const EXCESS_BYTES_PER_S: f64 = (4 << 20) as f64;
 /// Shorter pauses are deferred, so that each one saves more than it costs.
 const READ_PAUSE_MIN: Duration = Duration::from_millis(20);
 /// Below the 2 s after which a client without progress changes its gateway.

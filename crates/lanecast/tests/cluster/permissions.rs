@@ -205,7 +205,7 @@ async fn bank_reaches_only_its_own_data_and_an_auditor_only_reads() {
     assert_eq!(order.transactions.last().unwrap().0, calls[4].posting);
 }
 
-/// Sends 38 MiB that are all refused. The gateway reads 8 MiB of them per second.
+/// Sends 38 MiB that are all refused. The gateway reads 4 MiB of them per second.
 async fn measure_refused_input(cluster: &TestCluster) -> Duration {
     const FRAME_COUNT: usize = 38 * 32;
     let (mut reader, mut writer) =
