@@ -57,6 +57,7 @@ on average where 330,000 were possible, and the p99 in its own region rose from 
   With a bandwidth limit instead (`capacity::`), three times the capacity gave 93 to 97%, and no `unknown`.
 - A second run of `flood.toml`, with a late load generator, gave the others a p99 of 163 ms and the flood only 20,000 tx/s. Jitter of the
   machine counts as a queue, so a dominant bank can stay at the floor of its window for as long as it has a backlog.
+- With the simulator's feature `no-idle-ticks`, the scenario of old IDs fails. Its cause was not established.
 - Under CPU starvation, before the floor of 80% of the throughput, single calls waited 9 to 25 s. That was not measured again.
 
 ## Frames

@@ -26,6 +26,10 @@ use crate::convert::{
     extract_bytes, extract_integer, extract_items, extract_posting,
 };
 
+/// The calls of a batch that start before its first outcome. Each outcome allows two more, so that a
+/// batch that is cancelled early has sent little, however large the credit is.
+const INITIAL_CALL_COUNT: usize = 1 << 12;
+
 /// The most queries and look-ups that run at the same time. Each has its own connection.
 const READER_COUNT_MAX: usize = 4;
 
@@ -70,6 +74,7 @@ impl Session {
         let mut postings = postings.into_iter();
         loop {
             while (submissions.is_empty() || client.has_credit())
+                && submissions.len() < INITIAL_CALL_COUNT + 2 * outcomes.len()
                 && !stall_detector.is_stalled()
                 && let Some(Posting { id, payload }) = postings.next()
             {
