@@ -79,8 +79,9 @@ Release builds ran at a load average of 100 to 200, with scheduling priority ove
 | Shortly before `dd0a5fb` | 4 | 115,000 | No violation |
 | `c7b7eba` | 3, 6 | 325,000 | No violation |
 | `c7b7eba` | 1 | 99,000 | Finding 2, with a paused majority. Twelve more such pauses did not repeat it, nor did twelve with `bdfa868`. |
+| `0c82dcd`, without priority | 3 | 212,000 | Finding 2 again, and nothing else. Only two command-line calls began after 0.9 s and ended within the fault. The cause is not isolated, and the limit is unchanged. |
 
-Without that priority, three full runs did not complete, apparently because the proxy was starved of CPU. It needed 60% of a
+Without that priority, three other full runs did not complete, apparently because the proxy was starved of CPU. It needed 60% of a
 core while it had a task per stream, and now needs about 20%.
 
 6. **The HTTP role of a process from before a restore returned balances of the discarded order** (seed 3, 44 wrong values). It took
@@ -122,6 +123,7 @@ and no seed changed.
 | Two tests of forwarder caches have a smaller cache and a longer pause; memos are random | As strict: they keep the state that the tests need |
 | The damage tests wait for a synced group, and flip a bit of a hash | As strict: recovery never reads the bytes that they could hit before |
 | Trimming tests fill their segment at 600 tx/s instead of 20 | Accepted: only the set-up changed, although after a timeout |
+| The test of a source's idle writes always uses idle ticks | Accepted: its bound is their rate |
 | Leader crash tests turn compression off, to search the log for IDs | Accepted. The simulator covers takeovers of compressed batches. |
 
 ## Wrong guesses
