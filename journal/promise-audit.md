@@ -3,7 +3,7 @@
 ## Problem
 
 The checker, the simulator's oracle and the tests were written beside the server, and can share its misreadings. The
-[audit](../docs/audit.md) was written from the requirements and the manuals alone, with its own serial ledger. It reads the whole
+[audit](../docs/verification.md#audit) was written from the requirements and the manuals alone, with its own serial ledger. It reads the whole
 order once at the end, and compares every earlier answer with it.
 
 ## Promises

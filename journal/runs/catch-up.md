@@ -40,7 +40,7 @@ phases = [{ duration_s = 10, rate = 0, end_rate = 1200000 }, { duration_s = 710,
 | 660 s | It is started on its data directory |
 | 712 s | The nine banks pass those postings to `lanecast submit` |
 
-Every transaction is [checked by sums](../../docs/distributed-benchmarks.md#checking-by-sums). Resident memory and directory sizes
+Every transaction is [checked by sums](../../docs/workloads.md#checking-by-sums). Resident memory and directory sizes
 are sampled each second. A replica's lag is the time since as many postings were acknowledged as its trace holds.
 
 ## The return

@@ -44,7 +44,7 @@ traffic = { account_count = 10000000, retry_ratio = 0.001, retry_delay_ms = [100
 phases = [{ duration_s = 2, rate = 200000 }, { duration_s = 60, rate = 400000 }, { duration_s = 24, rate = 400000 }]
 ```
 
-Each run has a new cluster, and was made once. Every transaction is [checked by sums](../../docs/distributed-benchmarks.md#checking-by-sums);
+Each run has a new cluster, and was made once. Every transaction is [checked by sums](../../docs/workloads.md#checking-by-sums);
 a replica that restored a snapshot is checked from there on. B and E have `wait_for_results = false`.
 
 | Run | Phases, in thousands per second | Postings | Ack p99 of the whole run, ms: central, east, west | Leader changes | Replicas that restored a snapshot |

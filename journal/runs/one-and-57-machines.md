@@ -85,7 +85,7 @@ lanecast init --dir cluster --lane-node-count 33 --aggregator-count 6 --bank-cou
 lanecast bench workloads/peak.toml --cluster cluster/cluster.toml --part I/12 --sums ...
 ```
 
-Transactions are [checked by sums](../../docs/distributed-benchmarks.md#checking-by-sums). The roles went to the
+Transactions are [checked by sums](../../docs/workloads.md#checking-by-sums). The roles went to the
 best 57 of 66 machines, by measured receive rate and jitter. Their network runs through tunnels on
 their own cores, and their hosts are shared, so speeds vary between machines and runs. It sets these
 limits:
@@ -142,7 +142,7 @@ One run: a ramp of 5 s, then 60 s at the full rate, with `init --spread-follower
 
 Nine lane nodes and three replicas on 2-core virtual machines, and one 4-core load machine per region,
 with the round trips set in the network. The load was 52,000 transactions per second for 610 s, from
-900 banks, with [`bench --part`](../../docs/distributed-benchmarks.md). One run:
+900 banks, with [`bench --part`](../../docs/workloads.md#on-several-machines). One run:
 
 | | |
 |---|---|

@@ -2,7 +2,7 @@
 
 The figures assume postings of 250 bytes, three members per lane, three regions and 10 million accounts. They come from
 [small virtual machines](large-fleet.md) on shared hosts, whose network costs more CPU than Lanecast does. *Derived* means
-calculated and not run. Confirm a fleet with [`lanecast bench`](../../docs/distributed-benchmarks.md) before relying on it.
+calculated and not run. Confirm a fleet with [`lanecast bench`](../../docs/workloads.md#on-several-machines) before relying on it.
 
 ## Measured fleets
 

@@ -1,4 +1,4 @@
-//! Drives an existing cluster from several machines. `docs/distributed-benchmarks.md` is the manual.
+//! Drives an existing cluster from several machines. `docs/workloads.md` is the manual.
 //!
 //! The parts of a run never talk to each other. They share a start time, and each ends by
 //! submitting a marker: once the order has all markers, it has everything that was acknowledged.
