@@ -11,7 +11,8 @@ use crate::shared::Shared;
 
 /// A member without a leader starts a pre-vote after one to two times this delay.
 const ELECTION_DELAY: Duration = Duration::from_millis(200);
-/// A draining or degraded member waits this much longer, which exceeds the others' random part.
+/// A member waits this much longer, which exceeds the others' random part, if it is draining or
+/// degraded, or another one campaigns.
 const RELUCTANT_ELECTION_DELAY: Duration = Duration::from_millis(300);
 /// At start-up, the other members leave this long to the preferred leader.
 const STARTUP_ELECTION_DELAY: Duration = Duration::from_millis(800);
@@ -107,15 +108,20 @@ impl Liveness {
             member.start_pre_vote(output);
         }
         if is_due || has_new_term || self.election_time.is_none() {
+            // Under overload, a running candidate needs longer to receive its votes.
+            let is_candidate_running = has_new_term
+                && member.get_term() > self.watched_term
+                && shared.peers.find_suspicion(member.get_term().get_owner())
+                    != Some(Suspicion::Silent);
             let delay = ELECTION_DELAY.max(shared.peers.get_timeout())
-                + get_reluctance(member, shared.health.is_degraded());
+                + get_reluctance(member, shared.health.is_degraded() || is_candidate_running);
             self.election_term = member.get_term();
             self.election_time = Some(now + delay + ELECTION_DELAY.mul_f64(shared.random.random()));
         }
     }
 }
 
-fn get_reluctance(member: &Member, is_degraded: bool) -> Duration {
-    let is_reluctant = is_degraded || member.is_draining(member.get_id().node);
+fn get_reluctance(member: &Member, has_reason: bool) -> Duration {
+    let is_reluctant = has_reason || member.is_draining(member.get_id().node);
     if is_reluctant { RELUCTANT_ELECTION_DELAY } else { Duration::ZERO }
 }

@@ -91,7 +91,9 @@ impl Lane {
             if !leadership.has_stepped_down {
                 let (lane, term) = (self.member.get_lane(), self.member.get_term());
                 tracing::info!(%lane, %term, "leader deposed");
-                self.was_deposed = true;
+                // A new leader can lose to a competing election without being slow.
+                self.was_deposed |= now >= leadership.elected_at + FOLLOWER_CATCH_UP_TIME
+                    || self.member.get_preferred_leader() == Some(self.member.get_id().node);
             }
             return true;
         }
