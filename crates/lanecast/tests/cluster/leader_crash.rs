@@ -27,13 +27,20 @@ struct Scenario {
 impl Scenario {
     /// Starts 2 lanes on disjoint nodes. Bank 1 uses only the one that [`LEADER`] leads.
     async fn start() -> Scenario {
+        Scenario::open_session(Scenario::start_cluster().await).await
+    }
+
+    async fn start_cluster() -> TestCluster {
         // `count_logged` searches the log files for IDs, which compression would hide.
         let small = Topology { compression: false, ..Topology::build_small() };
         let topology = Topology { lane_count: 2, lane_node_count: 6, replica_count: 2, ..small };
-        let mut cluster = TestCluster::start_with_options(|options| {
+        TestCluster::start_with_options(|options| {
             (options.topology, options.proxy_scope) = (Some(topology), ProxyScope::All);
         })
-        .await;
+        .await
+    }
+
+    async fn open_session(mut cluster: TestCluster) -> Scenario {
         let members = [LEADER, FAR_FOLLOWER, NEAR_FOLLOWER].map(|name| cluster.get_node_id(name));
         assert_eq!(cluster.get_config().lanes[0].members, members);
         let postings = build_transfers(1, ID_PREFIX, HELD_COUNT);
@@ -64,10 +71,14 @@ impl Scenario {
         self.cluster.fetch_members(LEADER).await[0].transaction_count as usize
     }
 
-    /// Kills the leader, calls `undo_faults`, retries all postings from two regions at once, and
+    /// Kills the leader, calls `undo_faults`, retries the postings from two regions at once, and
     /// lets the old leader rejoin. Returns the number of `ordered` answers.
+    ///
+    /// A client resends its calls during a long election, and may then report all as `duplicate`. So
+    /// the first posting is retried last, and its status tells whether the new leader inherited it.
     async fn kill_leader_and_retry(self, undo_faults: impl FnOnce(&mut TestCluster)) -> usize {
-        let Scenario { mut cluster, session, postings } = self;
+        let Scenario { mut cluster, session, mut postings } = self;
+        let first_posting = postings.remove(0);
         cluster.kill_node(LEADER).unwrap();
         let first_calls = session.wait_until_closed().await;
         assert_eq!(count_statuses(&first_calls), [("unknown", HELD_COUNT)].into());
@@ -79,7 +90,8 @@ impl Scenario {
             cluster.submit_postings(postings.clone()),
             cluster.submit_with_options(postings.into_iter().rev(), &remote_options)
         );
-        let retries = [home_retries, remote_retries].concat();
+        let last_retry = cluster.submit_postings([first_posting]).await;
+        let retries = [last_retry, home_retries, remote_retries].concat();
         assert_all_acknowledged(&retries);
         let ordered_count = count_statuses(&retries).get("ordered").copied().unwrap_or(0);
 
@@ -128,7 +140,11 @@ async fn transactions_in_the_log_of_the_leader_only_are_ordered_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
 async fn transactions_on_a_majority_keep_their_entries() {
-    let mut scenario = Scenario::start().await;
+    let mut cluster = Scenario::start_cluster().await;
+    // Admitting the burst can silence an unoptimized leader for the default timeout. Its follower
+    // would then leave the term and refuse the remaining entries, so the stage would not be reached.
+    cluster.change_settings(|settings| settings.failure_timeout_ms = 500).await;
+    let mut scenario = Scenario::open_session(cluster).await;
     let build_delay = |delay_ms| Command::Slow { node: NEAR_FOLLOWER.into(), delay_ms };
     scenario.cluster.pause_node(FAR_FOLLOWER).unwrap();
     scenario.cluster.control_links(&build_delay(5000)).unwrap();
