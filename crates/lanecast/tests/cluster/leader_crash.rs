@@ -45,6 +45,14 @@ impl Scenario {
         assert_eq!(cluster.get_config().lanes[0].members, members);
         let postings = build_transfers(1, ID_PREFIX, HELD_COUNT);
         cluster.wait_until_rejoined(LEADER).await;
+        // A slow first sync degrades the node, which would then transfer its lane during the test.
+        wait_until("the leader is healthy", async || {
+            let members = cluster.fetch_members(LEADER).await;
+            members.iter().any(|member| {
+                member.is_admitting && member.measurements.node_health.degradation.is_none()
+            })
+        })
+        .await;
         let session = GatewaySession::open(&cluster, 1, LEADER).await;
         Scenario { cluster, session, postings }
     }
