@@ -38,3 +38,9 @@ Those found by reading were confirmed with a constructed input before the fix.
   balance query without its owner check, a tail with the operator's rights, and a log record without
   its checksum.
 - A cold build takes 105 s on 6 cores (408 CPU seconds). The property tests take 0.5 s.
+
+## Equal damage to a round step and a checksum
+
+A stored record's checksum was the body's CRC XOR the round step. `wal_damage` flipped the same bits in the step and in the adjacent byte of
+the checksum, and a read returned an implied skip with a wrong round. Recovery also verifies the group's checksum; a read does not. The
+checksum now includes a CRC of the whole length word. Records of version 1 keep the weakness, and consumers verify their chain hashes.

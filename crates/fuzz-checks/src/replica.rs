@@ -133,7 +133,8 @@ impl Harness {
             self.deliver_input(Input::SessionOpened { session: id, identity });
         }
         let tail_start = if let Request::Tail { from, .. } = request { Some(from) } else { None };
-        let has_response = !matches!(request, Request::SelectStateMachine { .. });
+        let has_response =
+            !matches!(request, Request::SelectStateMachine { .. } | Request::TailPong);
         let Session { id, responses, .. } = &self.sessions[&client_id];
         let response_count = responses.len();
         self.deliver_input(Input::Request { session: *id, request });

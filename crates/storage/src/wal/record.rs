@@ -113,16 +113,22 @@ pub(super) fn decode_stored_record(mut record: Bytes) -> Result<(WalRecord, u64)
     let word = record.try_get_u32_le().map_err(|_| RecordError::Truncated)?;
     let checksum = record.try_get_u32_le().map_err(|_| RecordError::Truncated)?;
     if (word & BODY_BYTES_MASK) as usize != record.len()
-        || checksum != compute_checksum(word, &record)
+        || !is_checksum_valid(checksum, word, &record)
     {
         return Err(RecordError::WrongChecksum);
     }
     Ok((decode_message(&record)?, u64::from(word >> ROUND_STEP_SHIFT) + 1))
 }
 
-/// Covers `body` and the round step in `word`.
 fn compute_checksum(word: u32, body: &[u8]) -> u32 {
-    crc32_iscsi(body) ^ (word >> ROUND_STEP_SHIFT)
+    crc32_iscsi(body) ^ crc32_iscsi(&word.to_le_bytes())
+}
+
+/// Also accepts the checksum of format version 1, which has the round step in place of the CRC of
+/// `word`. That one misses equal damage to the step and to the adjacent byte of `checksum`.
+fn is_checksum_valid(checksum: u32, word: u32, body: &[u8]) -> bool {
+    let word_checksum = checksum ^ crc32_iscsi(body);
+    word_checksum == crc32_iscsi(&word.to_le_bytes()) || word_checksum == word >> ROUND_STEP_SHIFT
 }
 
 /// What the next record of a lane can refer to.
@@ -225,5 +231,25 @@ impl RecordCodec {
         header.put_u32_le(word);
         header.put_u32_le(compute_checksum(word, body));
         Some(record_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::Term;
+
+    use super::*;
+
+    #[test]
+    fn equal_damage_to_the_round_step_and_the_checksum_is_detected() {
+        let mut body = Vec::new();
+        let record = WalRecord::Term { lane: LaneId(0), term: Term(1) };
+        encode_message(record, &mut body, &mut Vec::new());
+        let word = body.len() as u32;
+        for mask in 0..128 {
+            let header = [word ^ (mask << ROUND_STEP_SHIFT), compute_checksum(word, &body) ^ mask];
+            let bytes = [header.map(u32::to_le_bytes).as_flattened(), &body].concat();
+            assert_eq!(decode_stored_record(bytes.into()).is_ok(), mask == 0, "mask={mask}");
+        }
     }
 }

@@ -27,6 +27,26 @@ const SEGMENT: [(usize, &[&str]); 3] = [
         512,
         &[
             // The group header and the term.
+            "c25c90243a09b1a5 00020000 67000000 31dd5e66 0000 0000",
+            "05000000 ee5f4549 00 02 838004",
+            // The entry with a batch.
+            "2b000000 aad1cec4 01 02 00 01 01 0000000000000000 2a94529b259872ff 00 00 10000000",
+            "01000000 02 0700 6964 7061796c6f6164",
+            // The stored skip and the implied skip.
+            "1b000000 d4c94adc 01 02 00 02 02 4bc0105a94dc191e 0000000000000000 00 00 00000000",
+            "02000080",
+        ],
+    ),
+];
+
+/// The parts in which version 1 of `SEGMENT` differs.
+const VERSION_1_FIELDS: [(usize, &[&str]); 3] = [
+    (8, &["01000000"]),
+    (508, &["d697fa32"]),
+    (
+        512,
+        &[
+            // The group header and the term.
             "a1c601650e25a762 00020000 67000000 80b2dc8e 0000 0000",
             "05000000 628f45a7 00 02 838004",
             // The entry with a batch.
@@ -38,9 +58,6 @@ const SEGMENT: [(usize, &[&str]); 3] = [
         ],
     ),
 ];
-
-/// The parts in which version 1 of `SEGMENT` differs.
-const VERSION_1_FIELDS: [(usize, &[&str]); 2] = [(8, &["01000000"]), (508, &["d697fa32"])];
 
 fn build_segment(parts: &[(usize, &[&str])]) -> Vec<u8> {
     let mut segment = vec![0; 2 * SECTOR_BYTES];
