@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lanecast_node_storage::{ReplicaError, StorageError};
 use lanecast_protocol::{NodeId, Role};
-use lanecast_storage::{IdIndexError, WalError};
+use lanecast_storage::{DataDirectoryError, IdIndexError, WalError};
 use rand::RngExt;
 
 use super::faults::FAULT_KINDS;
@@ -174,8 +174,13 @@ impl<'a> FaultInjector<'a> {
     fn check_errors(&self) {
         for node in self.cluster.list_nodes() {
             match self.cluster.get_last_error(node) {
-                Some(StorageError::Wal(WalError::Io { error, .. }))
-                    if error.kind() == ErrorKind::Other => {}
+                Some(
+                    StorageError::Wal(WalError::Io { error, .. })
+                    | StorageError::DataDirectory(
+                        DataDirectoryError::Io { error, .. }
+                        | DataDirectoryError::Wal(WalError::Io { error, .. }),
+                    ),
+                ) if error.kind() == ErrorKind::Other => {}
                 Some(StorageError::Replica(ReplicaError::File { source, .. }))
                     if source.kind() == ErrorKind::Other => {}
                 Some(StorageError::IdIndex(IdIndexError::Io { cause, .. }))

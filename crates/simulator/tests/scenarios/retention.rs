@@ -77,6 +77,13 @@ fn snapshots_in_one_region_allow_no_trimming() {
     assert!(measure_retained_time(&cluster, leader) < 2 * SECOND);
 }
 
+/// Flips a bit of the first entry of a packed segment, which follows the head and a block's checksum.
+fn flip_first_entry_bit(bytes: &mut [u8]) {
+    const HEAD_OFFSET: usize = 520;
+    let head_bytes = u32::from_le_bytes(*bytes[HEAD_OFFSET - 8..].first_chunk().unwrap());
+    bytes[HEAD_OFFSET + head_bytes as usize + 4] ^= 1;
+}
+
 #[test]
 fn damage_that_a_restart_skips_is_found_without_any_read() {
     let mut cluster = start_cluster(HistoryPolicy::Keep, 0.0);
@@ -85,7 +92,7 @@ fn damage_that_a_restart_skips_is_found_without_any_read() {
     let get_id = |cluster: &Cluster| cluster.find_member(node, LANE).map(|member| member.get_id());
     let (old_id, path) = (get_id(&cluster), cluster.list_wal_files(node)[0].0.clone());
     assert!(path.ends_with("000000000000.pack"), "{path:?}");
-    cluster.damage_file(node, &path, |bytes| bytes[600] ^= 1);
+    cluster.damage_file(node, &path, |bytes| flip_first_entry_bit(bytes));
     cluster.restart_node(node);
     assert_eq!(get_id(&cluster), old_id);
     cluster.wait_until(TIMEOUT, "it is a new incarnation", |cluster| {
@@ -103,7 +110,7 @@ fn second_data_fault_during_a_scrub_moves_nothing_acknowledged() {
         let members @ [_, _, node] = get_members(&cluster);
         cluster.run_for(3 * SECOND);
         let path = cluster.list_wal_files(node)[0].0.clone();
-        cluster.damage_file(node, &path, |bytes| bytes[600] ^= 1);
+        cluster.damage_file(node, &path, |bytes| flip_first_entry_bit(bytes));
         cluster.restart_node(node);
         assert!(cluster.find_member(node, LANE).is_some_and(|member| member.is_voter()));
         assert!(cluster.has_unverified_damage(node));

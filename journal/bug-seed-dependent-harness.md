@@ -1,0 +1,10 @@
+# Two faults of the simulator's harness
+
+Found by a model that ran the scenarios with other seeds, and seeds 100000 to 129999. Neither is a fault of the product, but any change that shifts the random stream could fail CI through them.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| `damage_that_a_restart_skips_is_found_without_any_read` aborted the test binary with 4 of 8 other seeds | It and `second_data_fault_during_a_scrub_moves_nothing_acknowledged` flipped byte 600 of a packed segment, which can be shorter | They read the length of the file's head, and flip a bit of its first entry. Their assertions are unchanged. |
+| Seed 116616 failed with `node stopped` | `check_errors` expected an injected sync failure on the log, the ID index and a replica's files, but not on `generation` | It also expects one on the files of the data directory itself. It still accepts only the injected error kind. |
+
+The fixes cost nothing.
