@@ -39,6 +39,8 @@ pub struct ClusterConfig {
     pub settings: Settings,
     #[serde(default)]
     pub retention: RetentionConfig,
+    #[serde(skip)]
+    pub relative_archive_url: crate::RelativeArchiveUrl,
     #[serde(default)]
     pub limits: LimitsConfig,
     #[serde(default)]
@@ -257,9 +259,14 @@ impl ClusterConfig {
         LaneRouter { seed: u64::from(client.client_id.0), lanes }
     }
 
-    /// Hashes every key and value, so that two files with one revision can be told apart.
+    /// Hashes every key and value, so that two files with one revision can be told apart. The
+    /// hash does not depend on the file's path.
     pub fn compute_content_hash(&self) -> u64 {
-        xxh3_64(self.to_toml().as_bytes())
+        let mut config = self.clone();
+        if let Some(url) = config.relative_archive_url.0.take() {
+            config.retention.archive_url = Some(url);
+        }
+        xxh3_64(config.to_toml().as_bytes())
     }
 
     /// Hashes what all nodes must agree on and what must never change under stored data: the

@@ -73,7 +73,7 @@ pub use order_chain::OrderChain;
 pub use prefetch::prefetch_value;
 pub use readiness::{check_readiness, compute_round_lag};
 pub use restore::Restore;
-pub use retention::{HistoryPolicy, RetentionConfig, TrimLimits};
+pub use retention::{HistoryPolicy, RelativeArchiveUrl, RetentionConfig, TrimLimits};
 pub use role_core::{Deferral, RoleCore, Schedule};
 pub use role_io::{Input, Outbox, SessionId, TrafficClass};
 pub use role_messages::*;

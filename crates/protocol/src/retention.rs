@@ -59,6 +59,17 @@ impl Default for RetentionConfig {
     }
 }
 
+/// A relative `archive_url` as the cluster file states it, once loading has replaced it with a path on
+/// this machine. It is not part of the configuration's value, so all are equal.
+#[derive(Clone, Debug, Default, Eq)]
+pub struct RelativeArchiveUrl(pub Option<String>);
+
+impl PartialEq for RelativeArchiveUrl {
+    fn eq(&self, _: &RelativeArchiveUrl) -> bool {
+        true
+    }
+}
+
 impl RetentionConfig {
     /// Returns the archive that replicas write, if the policy has one.
     pub fn get_archive_url(&self) -> Option<&str> {

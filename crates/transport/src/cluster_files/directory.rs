@@ -28,6 +28,7 @@ pub fn load_cluster_config(path: impl AsRef<Path>) -> Result<Arc<ClusterConfig>,
     config.access.source.0 =
         Some(std::path::absolute(path).map_err(|error| SetupError::for_file(path, error))?);
     if let Some(url) = config.retention.archive_url.as_mut().filter(|url| !url.contains("://")) {
+        config.relative_archive_url.0 = Some(url.clone());
         let directory = ClusterDirectory::from_config_path(path).get_path().join(&url);
         *url = directory.into_os_string().into_string().map_err(|directory| {
             SetupError::for_file(path, format!("the archive's path {directory:?} is not UTF-8"))

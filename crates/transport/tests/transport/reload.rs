@@ -392,6 +392,22 @@ fn concurrent_edits_lose_no_change_and_keep_a_relative_archive_path() {
     assert_eq!(config.retention.archive_url.unwrap(), "archive");
 }
 
+#[test]
+fn content_hash_covers_a_relative_archive_url_and_not_the_path_of_the_file() {
+    let mut cluster = TestCluster::create();
+    let path = cluster.directory.get_config_path();
+    let hashes = ["first", "second"].map(|url| {
+        cluster.commit_change(|config| config.retention.archive_url = Some(url.into()));
+        let loaded =
+            ClusterConfig { revision: 1, ..(*load_cluster_config(&path).unwrap()).clone() };
+        let parsed = ClusterConfig { revision: 1, ..ClusterEditor::open(&path).unwrap().config };
+        assert_ne!(loaded.retention.archive_url, parsed.retention.archive_url);
+        assert_eq!(loaded.compute_content_hash(), parsed.compute_content_hash());
+        loaded.compute_content_hash()
+    });
+    assert_ne!(hashes[0], hashes[1]);
+}
+
 #[tokio::test]
 async fn a_running_client_leaves_a_revoked_node_that_ignores_its_revocation() {
     let mut cluster = TestCluster::create();
