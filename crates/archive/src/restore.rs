@@ -1,17 +1,49 @@
-//! The segment with which a restored cluster continues its archive.
+//! The segments with which a cluster continues its archive after a restore or a forced recovery.
 //!
-//! It has no block. It fixes the position from which the cluster continues, and the entry after which
-//! each lane's new log starts. Every later segment repeats its `generation_id`, and a replica uses no
-//! head of another generation, so processes from before the restore append nothing.
+//! They have no block. Each has the ID of its epoch as `generation_id`, as every later segment does. A
+//! replica uses no head with an ID that its cluster file lacks, so earlier processes append nothing.
+//!
+//! - A *restore segment* fixes the position from which a restore from the archive continues, and the
+//!   entry after which each lane's new log starts.
+//! - A *fence* repeats the end of its predecessor. It is written whatever order the archive holds.
+
+use std::sync::Arc;
 
 use bytes::Buf;
 use lanecast_protocol::{
-    ChainHash, ClusterConfig, EntryId, LaneConfig, LogIndex, OrderPoint, Round,
+    ChainHash, ClusterConfig, EntryId, LaneConfig, LogIndex, OrderPoint, Position, Round,
 };
 
-use crate::{ArchiveError, Segment, SegmentContents, SegmentEnd};
+use crate::{Archive, ArchiveError, Segment, SegmentContents, SegmentEnd};
 
 impl Segment {
+    /// Returns the fence of the last epoch of `config` that follows `head`, unless `head` is of that
+    /// epoch. Requires that `head` passes [`Segment::check_generation`].
+    pub fn build_fence(config: &ClusterConfig, head: Option<&Segment>) -> Option<Segment> {
+        let generation_id = config.get_fence_id();
+        let previous = head.map(|head| &head.contents);
+        if generation_id == previous.and_then(|previous| previous.generation_id) {
+            return None;
+        }
+        let contents = previous.cloned().unwrap_or_else(|| SegmentContents {
+            state_machine: config.settings.state_machine.clone(),
+            end: SegmentEnd {
+                order_point: OrderPoint::default(),
+                entries: vec![EntryId::default(); config.lanes.len()],
+            },
+            ..SegmentContents::default()
+        });
+        let contents =
+            SegmentContents { blocks: Vec::new(), sample: None, generation_id, ..contents };
+        Some(Segment::new(config.cluster_id, head, contents))
+    }
+
+    /// Returns whether this segment is a fence after `previous`.
+    pub fn is_fence(&self, previous: &Segment) -> bool {
+        self.contents.end == previous.contents.end
+            && self.contents.generation_id != previous.contents.generation_id
+    }
+
     /// Returns the segment after this one that starts the generation `generation_id`.
     ///
     /// Each lane's new index exceeds its old one, so every earlier cursor counts as trimmed. It also
@@ -53,18 +85,17 @@ impl Segment {
         Err(ArchiveError::new_invalid_segment(self.sequence, cause))
     }
 
-    /// Checks that the generation of `config` may read this head and append to it. The restore of a
-    /// cold backup adds no segment, and continues the archive of any earlier generation.
+    /// Checks that the last epoch of `config` may read this head and append to it. The restore of a
+    /// cold backup and a forced recovery continue the archive of an earlier epoch.
     pub fn check_generation(&self, config: &ClusterConfig) -> Result<(), ArchiveError> {
         let generation_id = self.contents.generation_id;
-        let is_listed =
-            config.restores.iter().any(|restore| restore.generation_id == generation_id);
+        let restores = config.find_restores_through(generation_id);
         let cause = match (generation_id, config.get_archive_restore()) {
-            (Some(id), _) if !is_listed => format!(
+            (Some(id), _) if restores.is_none() => format!(
                 "it is of a restore with generation_id={id}, which the cluster file does not list; \
                  stop the processes from before that restore"
             ),
-            (_, Some(restore)) if restore.generation_id != generation_id => format!(
+            (_, Some(restore)) if !restores.unwrap_or_default().contains(restore) => format!(
                 "it is from before the restore of epoch={}; use the archive from which the cluster \
                  was restored",
                 restore.epoch
@@ -72,6 +103,60 @@ impl Segment {
             _ => return Ok(()),
         };
         Err(ArchiveError::new_invalid_segment(self.sequence, cause))
+    }
+}
+
+impl Archive {
+    /// Returns the position below which the archive through `head` holds the order of the last epoch of
+    /// `config`.
+    pub async fn find_first_lost_position(
+        &self,
+        config: &ClusterConfig,
+        head: &Segment,
+    ) -> Result<Position, ArchiveError> {
+        let read_segment = |sequence| self.read_segment(Some(config.cluster_id), sequence);
+        let find_restores =
+            |segment: &Segment| config.find_restores_through(segment.contents.generation_id);
+        // Nothing relates the order to `config` from the first epoch on that `config` lacks.
+        let mut count = head.sequence + 1;
+        if find_restores(head).is_none() {
+            let mut high = head.sequence;
+            count = 0;
+            while count < high {
+                let middle = count.midpoint(high);
+                match find_restores(&read_segment(middle).await?) {
+                    Some(_) => count = middle + 1,
+                    None => high = middle,
+                }
+            }
+        }
+        for sequence in (0..count).rev() {
+            let segment = read_segment(sequence).await?;
+            if let Some(restores) = find_restores(&segment)
+                && (sequence == 0 || !segment.is_fence(&read_segment(sequence - 1).await?))
+            {
+                return Ok(config.find_first_lost_position(restores, segment.get_end_position()));
+            }
+        }
+        Ok(Position(0))
+    }
+
+    /// Appends the fence of the last epoch of `config` after `head`, or after any later head. Returns
+    /// the new head.
+    pub async fn append_fence(
+        &self,
+        config: &ClusterConfig,
+        mut head: Option<Arc<Segment>>,
+    ) -> Result<Option<Arc<Segment>>, ArchiveError> {
+        loop {
+            if let Some(head) = &head {
+                head.check_lane_count(config).and_then(|()| head.check_generation(config))?;
+            }
+            let Some(fence) = Segment::build_fence(config, head.as_deref()) else {
+                return Ok(head);
+            };
+            head = self.append_segment(Arc::new(fence)).await?;
+        }
     }
 }
 

@@ -116,7 +116,7 @@ impl<'a, S: StateMachine> Replay<'a, S> {
         if let Some(previous) = &self.segment {
             let [last, round] =
                 [previous, &segment].map(|segment| segment.contents.end.order_point.round);
-            if round <= last {
+            if round <= last && !segment.is_fence(previous) {
                 return Err(build_error(format!("end_round={round} does not exceed {last}")));
             }
             self.next_round = Round(last.0 + 1);

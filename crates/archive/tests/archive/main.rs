@@ -1,6 +1,7 @@
 //! The format, the store and the replay, on archives in temporary directories.
 
 mod format;
+mod restore;
 mod store;
 mod support;
 mod verify;
