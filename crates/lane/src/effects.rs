@@ -32,11 +32,17 @@ pub struct WalWrite {
 
 #[derive(Clone, Copy, Debug)]
 pub struct WriteToken {
-    pub(crate) lane: LaneId,
-    pub(crate) token: SyncToken,
-    pub(crate) byte_count: usize,
+    /// Absent for a record of the node itself.
+    pub(crate) lane_write: Option<LaneWrite>,
     /// The number of records in the write-ahead log once this write is synced.
     pub(crate) record_count: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LaneWrite {
+    pub lane: LaneId,
+    pub token: SyncToken,
+    pub byte_count: usize,
 }
 
 /// Read committed entries from `first_index`, until `last_index` or `bytes_max`.

@@ -86,10 +86,6 @@ impl Health {
         // One pause is not enough: all nodes may have had it.
         let increment = (excess_s * elapsed.as_secs_f64()).min(EXCESS_SUM_MAX / 4.0);
         self.excess_sum = (self.excess_sum + increment).clamp(0.0, EXCESS_SUM_MAX);
-        // The first sync of every node is slow, and no report shows that yet.
-        if peers.is_fleet_starting() {
-            self.excess_sum = 0.0;
-        }
         if was_deposed {
             self.transfer_window_end = now + TRANSFER_WINDOW;
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, IdHasher, NodeId, NodeMessage, SyncedRecords, Timestamp,
+    ClusterConfig, Endpoint, IdHasher, NodeId, NodeMessage, SyncedRecords, Timestamp, WalRecord,
 };
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -13,7 +13,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use crate::clock_sync::ClockSync;
 use crate::compression::CompressionBudget;
 use crate::consensus::Member;
-use crate::effects::WalWrite;
+use crate::effects::{LaneWrite, WalWrite, WriteToken};
 use crate::group_commit::GroupCommit;
 use crate::health::Health;
 use crate::limits::LaneLimits;
@@ -53,6 +53,17 @@ pub struct HostContext {
 }
 
 impl HostContext {
+    /// Adds `records` to the next write, with the token whose completion counts them as synced.
+    pub(crate) fn queue_records(
+        &mut self,
+        records: impl ExactSizeIterator<Item = WalRecord>,
+        lane_write: Option<LaneWrite>,
+    ) {
+        self.record_count += records.len() as u64;
+        self.wal_write.records.extend(records);
+        self.wal_write.tokens.push(WriteToken { lane_write, record_count: self.record_count });
+    }
+
     /// Returns a random number other than 0, which initial members use.
     pub fn draw_nonce(&mut self) -> u64 {
         self.random.random_range(1..=u64::MAX)

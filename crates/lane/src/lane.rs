@@ -15,7 +15,7 @@ use self::leadership::Leadership;
 pub use self::membership::configure_member;
 use self::succession::classify_transfer;
 use crate::consensus::{Member, MemberOutput};
-use crate::effects::{Consumer, Effects, WriteToken};
+use crate::effects::{Consumer, Effects, LaneWrite};
 use crate::host_context::HostContext;
 use crate::id_backfill::IdBackfill;
 use crate::id_tracker::IdTracker;
@@ -144,9 +144,9 @@ impl Lane {
         self.liveness = Liveness::new(&self.member, now);
     }
 
-    pub fn handle_synced(&mut self, token: WriteToken) {
-        self.unsynced_bytes -= token.byte_count;
-        self.member.handle_synced(token.token, &mut self.output);
+    pub(crate) fn handle_synced(&mut self, write: LaneWrite) {
+        self.unsynced_bytes -= write.byte_count;
+        self.member.handle_synced(write.token, &mut self.output);
     }
 
     pub fn handle_trimmed(&mut self, first_index: LogIndex) {

@@ -357,11 +357,6 @@ impl PeerMonitor {
         })
     }
 
-    /// Returns whether this node has peers, of which fewer than half have ever reported.
-    pub fn is_fleet_starting(&self) -> bool {
-        2 * self.peers.values().filter(|peer| peer.report.is_some()).count() < self.peers.len()
-    }
-
     /// Returns whether most peers are late here, so that this node's suspicions say nothing about them.
     fn is_isolated(&self) -> bool {
         2 * self.peers.values().filter(|peer| peer.suspicion.is_some()).count() > self.peers.len()

@@ -116,8 +116,9 @@ impl LaneHost {
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
             self.context.synced_records.record_count = token.record_count;
-            let lane = self.find_lane(token.lane).expect("the token is of a hosted lane");
-            lane.handle_synced(token);
+            let Some(write) = token.lane_write else { continue };
+            let lane = self.find_lane(write.lane).expect("the token is of a hosted lane");
+            lane.handle_synced(write);
             reports.extend(lane.take_mark_report());
         }
         if !reports.is_empty() {

@@ -168,9 +168,10 @@ impl LaneHost {
         effects: &mut Effects,
     ) {
         // The identity follows the records that make it safe to use this directory under it.
-        self.context.record_count += u64::from(new_identity.is_some());
-        self.context.is_write_urgent |= new_identity.is_some();
-        self.context.wal_write.records.extend(new_identity);
+        if new_identity.is_some() {
+            self.context.is_write_urgent = true;
+            self.context.queue_records(new_identity.into_iter(), None);
+        }
         let HostContext { group_commit, ticks, is_write_urgent, .. } = &mut self.context;
         if *is_write_urgent || group_commit.is_write_due(now, ticks.get_interval()) {
             group_commit.record_write();

@@ -6,7 +6,7 @@ use lanecast_protocol::{
 
 use super::Lane;
 use crate::IdCommand;
-use crate::effects::{Consumer, DiskRead, Effects, WriteToken};
+use crate::effects::{Consumer, DiskRead, Effects, LaneWrite};
 use crate::host_context::HostContext;
 use crate::limits::MESSAGE_ENTRY_BYTES;
 
@@ -54,16 +54,14 @@ impl Lane {
             });
             let (token, byte_count) = (self.member.create_sync_token(), entry_bytes.sum());
             self.unsynced_bytes += byte_count;
-            context.record_count += self.output.records.len() as u64;
-            let record_count = context.record_count;
             let is_entry = |record: &WalRecord| matches!(record, WalRecord::Entry(_));
             if !self.member.is_leader() && self.output.records.iter().all(is_entry) {
                 context.group_commit.record_append(now, lane);
             } else {
                 context.is_write_urgent |= self.member.get_followers().is_empty();
             }
-            context.wal_write.records.append(&mut self.output.records);
-            context.wal_write.tokens.push(WriteToken { lane, token, byte_count, record_count });
+            let lane_write = LaneWrite { lane, token, byte_count };
+            context.queue_records(self.output.records.drain(..), Some(lane_write));
         }
         self.output.truncated_index.take()
     }

@@ -299,3 +299,47 @@ fn short_pauses_on_all_nodes_soon_cause_no_elections() {
     assert_continuous_delivery(&mut cluster, 10 * SECOND);
     assert_eq!(cluster.count_elections(), election_count);
 }
+
+/// Returns the number of health reports in the next `duration` in which `node` states that it is
+/// degraded or late.
+fn count_unhealthy_reports(cluster: &mut Cluster, node: NodeId, duration: Duration) -> usize {
+    let reports = record_messages(cluster, move |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Health(report)) if envelope.source.node == node => {
+            Some(report.is_degraded || report.lateness_us > 100_000)
+        }
+        _ => None,
+    });
+    cluster.run_for(duration);
+    let reports = reports.borrow();
+    assert!(!reports.is_empty(), "node={node} sent no report");
+    reports.iter().filter(|&&is_unhealthy| is_unhealthy).count()
+}
+
+/// Its identity is the only record that it writes.
+#[test]
+fn new_node_without_lanes_is_not_late() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let node = cluster.add_node("east", &[Role::Lane]);
+    cluster.distribute_config();
+    cluster.start_node(node);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(count_unhealthy_reports(&mut cluster, node, 3 * SECOND), 0);
+}
+
+#[test]
+fn new_node_without_lanes_does_not_hide_a_leader_that_slows_down_gradually() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    cluster.start_load(Load::default());
+    let node = cluster.add_node("east", &[Role::Lane]);
+    cluster.distribute_config();
+    cluster.start_node(node);
+    cluster.run_for(10 * SECOND);
+    let [leader, successor, follower] = get_members(&cluster);
+    for delay in (1..=100).map(|step| Duration::from_millis(5 * step)) {
+        for peer in [successor, follower, node] {
+            cluster.set_link_delay(leader, peer, delay);
+        }
+        cluster.run_for(Duration::from_millis(50));
+    }
+    assert_ne!(cluster.get_leader(LANE), leader);
+}
