@@ -1,4 +1,5 @@
-//! The queries of one session that wait for the replica to reach their `min_position`.
+//! The queries of one session that wait for the replica to reach their `min_position`, or are
+//! *throttled*: they wait for a rate limit, or for their client to read earlier answers.
 //!
 //! Every query gets exactly one response, in the order of the requests.
 
@@ -10,9 +11,14 @@ use lanecast_protocol::{
     ClientId, DeferredAnswer, ErrorKind, Position, QueryError, Response, StateMachine, Timestamp,
 };
 
+use crate::query_limiter::QueryLimiter;
+
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const QUERY_COUNT_MAX: usize = 1024;
 const QUERY_BYTES_MAX: usize = 2 << 20;
+/// These hold what arrives before a read pause takes effect.
+const THROTTLED_QUERY_COUNT_MAX: usize = 8 * QUERY_COUNT_MAX;
+const THROTTLED_QUERY_BYTES_MAX: usize = 2 * QUERY_BYTES_MAX;
 const RESPONSE_BYTES_MAX: usize = FRAME_BYTES_MAX / 2;
 
 struct WaitingQuery {
@@ -30,22 +36,33 @@ pub(crate) struct QueryContext<'a, S> {
     /// Whether the replica has applied all that was ordered before it started.
     pub is_caught_up: bool,
     /// The reason why this session gets no answers, if there is one.
-    pub refusal: Option<String>,
+    pub refusal: Option<&'a str>,
+    /// Whether the client must read earlier answers before it gets another.
+    pub is_session_full: bool,
 }
 
 pub(crate) struct QueryQueue {
     client_id: ClientId,
     queries: VecDeque<WaitingQuery>,
     request_bytes: usize,
+    is_throttled: bool,
 }
 
 impl QueryQueue {
     pub fn new(client_id: ClientId) -> QueryQueue {
-        QueryQueue { client_id, queries: VecDeque::new(), request_bytes: 0 }
+        QueryQueue { client_id, queries: VecDeque::new(), request_bytes: 0, is_throttled: false }
     }
 
     pub fn is_empty(&self) -> bool {
         self.queries.is_empty()
+    }
+
+    /// Returns whether the session should not be read, because many queries wait for a rate limit or
+    /// for their client to read.
+    pub fn has_throttled_backlog(&self) -> bool {
+        self.is_throttled
+            && (self.queries.len() > QUERY_COUNT_MAX / 16
+                || self.request_bytes > QUERY_BYTES_MAX / 16)
     }
 
     /// Requires a call of `pop_response` until it returns `None` before the next push.
@@ -56,49 +73,66 @@ impl QueryQueue {
     }
 
     /// Returns the response to the oldest query if it can be answered, has timed out, or must be
-    /// removed because the queue is over its limits.
+    /// removed because the queue is over its limits. A throttled query has no timeout.
     pub fn pop_response(
         &mut self,
         now: Timestamp,
         context: &QueryContext<'_, impl StateMachine>,
+        limiter: &mut QueryLimiter,
     ) -> Option<Response> {
-        let is_overfull =
-            self.queries.len() > QUERY_COUNT_MAX || self.request_bytes > QUERY_BYTES_MAX;
+        let (query_count, client_id) = (self.queries.len(), self.client_id);
         let query = self.queries.front_mut()?;
-        let answer = match &context.refusal {
-            Some(refusal) => Err(QueryError::Unavailable(refusal.clone())),
-            None => match query.poll_answer(self.client_id, context) {
-                Some(answer) => answer,
-                None if is_overfull => Err(QueryError::Unavailable(format!(
-                    "the session's waiting queries exceed {QUERY_COUNT_MAX} or {QUERY_BYTES_MAX} bytes"
-                ))),
-                None if now < query.deadline => return None,
-                None => Err(QueryError::Unavailable(query.describe_timeout(context))),
-            },
+        let is_ready = context.is_caught_up && context.position >= query.min_position;
+        self.is_throttled = is_ready
+            && context.refusal.is_none()
+            && (context.is_session_full || !limiter.has_answer_budget(now, client_id));
+        let (count_max, bytes_max) = match self.is_throttled {
+            true => (THROTTLED_QUERY_COUNT_MAX, THROTTLED_QUERY_BYTES_MAX),
+            false => (QUERY_COUNT_MAX, QUERY_BYTES_MAX),
         };
-        let WaitingQuery { request, deferred, .. } = self.queries.pop_front()?;
-        self.request_bytes -= request.len();
-        Some(build_response(deferred.map_or(context.position, |(position, _)| position), answer))
+        let refuse_query =
+            |message| build_response(context.position, Err(QueryError::Unavailable(message)));
+        let response = if let Some(refusal) = context.refusal {
+            refuse_query(refusal.to_owned())
+        } else if is_ready
+            && !self.is_throttled
+            && let Some(response) =
+                limiter.charge_answer(client_id, || query.poll_response(now, client_id, context))
+        {
+            response
+        } else if query_count > count_max || self.request_bytes > bytes_max {
+            refuse_query(format!(
+                "the session's waiting queries exceed {count_max} or {bytes_max} bytes"
+            ))
+        } else if self.is_throttled || now < query.deadline {
+            return None;
+        } else {
+            refuse_query(query.describe_timeout(context))
+        };
+        self.request_bytes -= self.queries.pop_front()?.request.len();
+        Some(response)
     }
 }
 
 impl WaitingQuery {
-    fn poll_answer(
+    fn poll_response(
         &mut self,
+        now: Timestamp,
         client_id: ClientId,
         context: &QueryContext<'_, impl StateMachine>,
-    ) -> Option<Result<Vec<u8>, QueryError>> {
-        let QueryContext { state_machine, position, is_caught_up, .. } = *context;
-        if !is_caught_up || position < self.min_position {
-            return None;
-        }
+    ) -> Option<Response> {
+        let QueryContext { state_machine, position, .. } = *context;
         if self.deferred.is_none() {
             let Some(answer) = state_machine.defer_query(client_id, position, &self.request) else {
-                return Some(state_machine.answer_query(client_id, &self.request));
+                let answer = state_machine.answer_query(client_id, &self.request);
+                return Some(build_response(position, answer));
             };
+            // The query may have been throttled until after its deadline.
+            self.deadline = self.deadline.max(now + QUERY_TIMEOUT / 2);
             self.deferred = Some((position, answer));
         }
-        self.deferred.as_ref()?.1.try_recv().ok()
+        let (position, answer) = self.deferred.as_ref()?;
+        Some(build_response(*position, answer.try_recv().ok()?))
     }
 
     fn describe_timeout<S>(&self, context: &QueryContext<'_, S>) -> String {

@@ -120,7 +120,7 @@ impl<S: StateMachine> Replica<S> {
         let ranked_aggregators = rank_summary_sources(&config, node);
         let (name, primary_name) = (state.state_machine.get_name(), &config.settings.state_machine);
         let is_primary = name == primary_name;
-        let mut tails = TailSet::new(config.clone(), node.clone(), first_stream_id, is_primary);
+        let mut tails = TailSet::new(config.clone(), node.clone(), first_stream_id);
         catalog
             .iter_manifests()
             .for_each(|manifest| tails.cursor_table.push_cursor(manifest.into()));
@@ -163,6 +163,12 @@ impl<S: StateMachine> Replica<S> {
             node: node.clone(),
             config,
         })
+    }
+
+    /// Makes the CPU time of queries count against their limits. `read_cpu_time` returns that of the
+    /// calling thread.
+    pub fn set_cpu_clock(&mut self, read_cpu_time: fn() -> Duration) {
+        self.query_limiter.read_cpu_time = Some(read_cpu_time);
     }
 
     pub fn get_state_machine(&self) -> &S {
@@ -219,8 +225,7 @@ impl<S: StateMachine> Replica<S> {
                 self.handle_message(now, source, message, outbox)?;
             }
             Input::SessionOpened { session, identity } => {
-                let (client_id, has_selected_state_machine) = (identity.client_id, self.is_primary);
-                self.sessions.insert(session, Session { client_id, has_selected_state_machine });
+                self.sessions.insert(session, Session::new(identity.client_id, self.is_primary));
             }
             Input::Request { session, request } => {
                 self.handle_request(now, session, request, outbox);
@@ -274,7 +279,7 @@ impl<S: StateMachine> Replica<S> {
             let after_round = self.head.map_or(Round(u64::MAX), |head| head.round);
             outbox.send_message(aggregator, AggregatorMessage::SummaryRequest { after_round });
         }
-        self.answer_queries(now, .., outbox);
+        self.poll_queries(now, host, outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
         Ok(has_new_entries || has_history_work || has_apply_work)
     }

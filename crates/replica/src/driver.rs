@@ -143,6 +143,7 @@ pub fn run_replica<S: StateMachine>(
     let mut replica =
         Replica::open(read_clock(), config.clone(), node, first_stream_id, state_machine, &store)
             .map_err(ReplicaError::wrap_file_error(&directory))?;
+    replica.set_cpu_clock(read_thread_cpu_time);
     let snapshot_worker = SnapshotWorker::spawn(store).map_err(ReplicaError::Thread)?;
     let audit_log = AuditLog::create(&node.name, &options)?;
     if let Some(order_point) = replica.build_status().snapshots.latest {
@@ -181,6 +182,11 @@ pub fn run_replica<S: StateMachine>(
         directory,
     };
     drive_role(bus, replica, executor, compute_step_interval(&config, node))
+}
+
+fn read_thread_cpu_time() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.try_into().unwrap_or_default()
 }
 
 fn require_replica(

@@ -1,22 +1,45 @@
 //! What a replica does with the requests of clients.
 
 use std::ops::RangeBounds;
+use std::time::Duration;
 
 use lanecast_protocol::{
     ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, RoleStatus, SessionId,
     StateMachine, Timestamp,
 };
 
-use super::Replica;
+use super::{Replica, ReplicaHost};
+use crate::query_limiter::count_answer_bytes;
 use crate::query_queue::{QueryContext, QueryQueue};
+
+/// A session gets no further answer while this much waits for its socket.
+const UNWRITTEN_BYTES_MAX: usize = 1 << 20;
+/// Each pass renews the pause.
+const THROTTLED_READ_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Session {
     pub client_id: ClientId,
     /// Whether the state machine that the client reads is the one that this replica runs.
     pub has_selected_state_machine: bool,
+    /// An upper bound of the answers that wait for the socket.
+    unwritten_bytes: usize,
+    /// The sequence number of the last answer.
+    last_sequence: u64,
+    /// The end of the pause that the client's rate of requests has caused.
+    read_pause_end: Timestamp,
 }
 
 impl Session {
+    pub fn new(client_id: ClientId, has_selected_state_machine: bool) -> Session {
+        Session {
+            client_id,
+            has_selected_state_machine,
+            unwritten_bytes: 0,
+            last_sequence: 0,
+            read_pause_end: Timestamp(0),
+        }
+    }
+
     /// Returns why this session's queries and tails are refused, if they are.
     fn describe_refusal(&self, state_machine: &str, halt_reason: Option<&str>) -> Option<String> {
         match halt_reason {
@@ -65,6 +88,7 @@ impl<S: StateMachine> Replica<S> {
             Request::Query { min_position, request } => {
                 if let Some(pause) = self.query_limiter.record_query(now, client_id, request.len())
                 {
+                    client.read_pause_end = now + pause;
                     outbox.read_pauses.pop_if(|last| last.0 == session);
                     outbox.read_pauses.push((session, pause));
                 }
@@ -119,6 +143,29 @@ impl<S: StateMachine> Replica<S> {
         })
     }
 
+    /// Answers the queries that need not wait any longer, and pauses the sessions of throttled ones.
+    pub(super) fn poll_queries(
+        &mut self,
+        now: Timestamp,
+        host: &impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) {
+        for session in self.query_queues.keys() {
+            let client = self.sessions.get_mut(session).expect("a queue ends with its session");
+            client.unwritten_bytes = host.get_queued_bytes(*session);
+        }
+        self.answer_queries(now, .., outbox);
+        for (&session, queue) in &self.query_queues {
+            if queue.has_throttled_backlog() {
+                let end = self.sessions[&session].read_pause_end;
+                outbox
+                    .read_pauses
+                    .push((session, THROTTLED_READ_PAUSE.max(end.duration_since(now))));
+            }
+        }
+    }
+
+    /// Starts with the client, and its session, that has had no answer for the longest time.
     pub(super) fn answer_queries(
         &mut self,
         now: Timestamp,
@@ -127,16 +174,36 @@ impl<S: StateMachine> Replica<S> {
     ) {
         let position = self.state.get_position();
         let is_caught_up = self.catch_up_position.is_some_and(|end| position >= end);
-        let state_machine = &self.state.state_machine;
-        let (name, halt_reason) = (state_machine.get_name(), self.halt_reason.as_deref());
-        let emptied_queues = self.query_queues.extract_if(sessions, |&session, queue| {
-            let refusal = self.sessions[&session].describe_refusal(name, halt_reason);
-            let context = QueryContext { state_machine, position, is_caught_up, refusal };
-            while let Some(response) = queue.pop_response(now, &context) {
+        let (state_machine, limiter) = (&self.state.state_machine, &mut self.query_limiter);
+        let mut sessions =
+            Vec::from_iter(self.query_queues.range(sessions).map(|(&session, _)| {
+                let Session { client_id, last_sequence, .. } = self.sessions[&session];
+                (limiter.get_last_sequence(client_id), last_sequence, session)
+            }));
+        sessions.sort_unstable();
+        for (_, _, session) in sessions {
+            let client = self.sessions.get_mut(&session).expect("a queue ends with its session");
+            let queue = self.query_queues.get_mut(&session).expect("the session has a queue");
+            let refusal =
+                client.describe_refusal(state_machine.get_name(), self.halt_reason.as_deref());
+            loop {
+                let (refusal, is_session_full) =
+                    (refusal.as_deref(), client.unwritten_bytes >= UNWRITTEN_BYTES_MAX);
+                let context = QueryContext {
+                    state_machine,
+                    position,
+                    is_caught_up,
+                    refusal,
+                    is_session_full,
+                };
+                let Some(response) = queue.pop_response(now, &context, limiter) else { break };
+                client.unwritten_bytes += count_answer_bytes(&response);
+                client.last_sequence = limiter.get_last_sequence(client.client_id);
                 outbox.send_response(session, response);
             }
-            queue.is_empty()
-        });
-        emptied_queues.for_each(drop);
+            if queue.is_empty() {
+                self.query_queues.remove(&session);
+            }
+        }
     }
 }

@@ -71,7 +71,6 @@ pub(crate) struct TailSet {
     pub history_source: HistorySource,
     pub cursor_table: CursorTable,
     lane_count: usize,
-    is_primary: bool,
     tails: BTreeMap<SessionId, Tail>,
     live_chunks: LiveChunks,
     scans: ScanScheduler,
@@ -87,18 +86,12 @@ pub(crate) struct TailSet {
 
 impl TailSet {
     /// Creates a set whose stream IDs follow `last_stream_id`.
-    pub fn new(
-        config: Arc<ClusterConfig>,
-        node: NodeConfig,
-        last_stream_id: u64,
-        is_primary: bool,
-    ) -> TailSet {
+    pub fn new(config: Arc<ClusterConfig>, node: NodeConfig, last_stream_id: u64) -> TailSet {
         let lane_count = config.lanes.len();
         TailSet {
             history_source: HistorySource::new(config, node, last_stream_id, HISTORY_CREDIT_BYTES),
             cursor_table: CursorTable::new(StreamCursor::new(lane_count)),
             lane_count,
-            is_primary,
             tails: BTreeMap::new(),
             live_chunks: LiveChunks::default(),
             scans: ScanScheduler::default(),
@@ -228,7 +221,6 @@ impl TailSet {
             archive,
             recent_start,
             lane_count: self.lane_count,
-            is_primary: self.is_primary,
         };
         let applied_state = (&mut *state, applied_round);
         let has_new_chunks =

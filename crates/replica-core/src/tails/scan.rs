@@ -11,7 +11,7 @@ use std::sync::Arc;
 use lanecast_protocol::{Outbox, Position, Round, StateMachine, Timestamp};
 
 use super::chunk::{CHUNK_BYTES, Chunk};
-use super::scan_source::{HistoryContext, ScanSource};
+use super::scan_source::{HistoryContext, ScanSource, SourceBatch};
 use super::tail::TailFailure;
 use crate::applied_state::AppliedState;
 use crate::result_log::BatchResults;
@@ -99,20 +99,20 @@ impl Scan {
     }
 
     /// Takes what the source has, through `applied_round`. Returns its size, unless the source has
-    /// not advanced. With `has_archived_results`, the archive's results are this state machine's.
+    /// not advanced.
     pub fn read_chunk(
         &mut self,
         state: &mut AppliedState<impl StateMachine>,
         applied_round: Round,
-        has_archived_results: bool,
     ) -> io::Result<Option<usize>> {
-        let Some(read) = self.source.take_batches(CHUNK_BYTES, applied_round) else {
+        let name = state.state_machine.get_name();
+        let Some(read) = self.source.take_batches(CHUNK_BYTES, applied_round, name) else {
             return Ok(None);
         };
         let (mut chunk, mut read_bytes, mut results) =
             (Chunk::default(), 0, BatchResults::default());
         chunk.cursor = self.cursor.clone();
-        for (first_position, batch, archived_results) in read.batches {
+        for SourceBatch { first_position, batch, results: archived_results } in read.batches {
             let count = batch.get_count();
             let end = Position(first_position.0 + u64::from(count));
             read_bytes += batch.as_bytes().len();
@@ -124,7 +124,7 @@ impl Scan {
                 "a scan at position={} cannot continue with positions {first_position}..{end}",
                 self.next_position
             );
-            if let Some(archived_results) = archived_results.filter(|_| has_archived_results) {
+            if let Some(archived_results) = archived_results {
                 results = archived_results;
             } else if !state.result_log.read_results(
                 first_position,

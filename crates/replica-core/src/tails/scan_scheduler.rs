@@ -263,8 +263,7 @@ impl ScanScheduler {
             if highest < scan.get_next_position() || is_throttled || !scan.evict_chunks(lowest) {
                 continue;
             }
-            let Some(read_bytes) = scan.read_chunk(state, applied_round, context.is_primary)?
-            else {
+            let Some(read_bytes) = scan.read_chunk(state, applied_round)? else {
                 scheduled.starved_at = Some(now);
                 continue;
             };

@@ -24,14 +24,18 @@ pub(super) struct HistoryContext<'a> {
     pub archive: Option<&'a mut ArchiveLink>,
     pub recent_start: Position,
     pub lane_count: usize,
-    /// Whether the archive has the results of this replica's state machine.
-    pub is_primary: bool,
+}
+
+pub(super) struct SourceBatch {
+    pub first_position: Position,
+    pub batch: Batch,
+    /// Present if the batch is from a segment that the reader's own state machine has written.
+    pub results: Option<BatchResults>,
 }
 
 /// What a source has passed in one step.
 pub(super) struct SourceRead {
-    /// Each batch with its first position and, from the archive, its results.
-    pub batches: Vec<(Position, Batch, Option<BatchResults>)>,
+    pub batches: Vec<SourceBatch>,
     /// The point in the lanes' logs after `batches`, if they are from there.
     pub end_cursor: Option<StreamCursor>,
 }
@@ -75,23 +79,34 @@ impl ScanSource {
     }
 
     /// Takes the archive's next block, or about `bytes_max` of whole rounds through `last_round` from
-    /// the lanes. Returns `None` if the source has not advanced.
-    pub fn take_batches(&mut self, bytes_max: usize, last_round: Round) -> Option<SourceRead> {
+    /// the lanes. Returns `None` if the source has not advanced. `state_machine` names the reader's.
+    pub fn take_batches(
+        &mut self,
+        bytes_max: usize,
+        last_round: Round,
+        state_machine: &str,
+    ) -> Option<SourceRead> {
         match self {
             ScanSource::Lanes(HistoryReader { stream, .. }) => {
                 let (start, mut batches) = (stream.get_order_point(), VecDeque::new());
                 stream.take_rounds(bytes_max, Some(last_round), &mut batches);
-                let batches =
-                    batches.into_iter().map(|next| (next.first_position, next.batch, None));
+                let batches = batches.into_iter().map(|next| SourceBatch {
+                    first_position: next.first_position,
+                    batch: next.batch,
+                    results: None,
+                });
                 (stream.get_order_point() > start).then(|| SourceRead {
                     batches: batches.collect(),
                     end_cursor: Some(stream.build_cursor()),
                 })
             }
             ScanSource::Archive(reader) if !reader.batches.is_empty() => {
+                let has_own_results = (reader.segment.as_ref())
+                    .is_some_and(|segment| segment.contents.state_machine == state_machine);
                 let batches = (reader.batches.drain(..)).map(|next| {
-                    let results = BatchResults { codes: next.results, time: next.time };
-                    (next.first_position, next.batch, Some(results))
+                    let ArchivedBatch { first_position, batch, results: codes, time, .. } = next;
+                    let results = has_own_results.then_some(BatchResults { codes, time });
+                    SourceBatch { first_position, batch, results }
                 });
                 Some(SourceRead { batches: batches.collect(), end_cursor: None })
             }
@@ -263,5 +278,38 @@ fn describe_missing_history(
         positions: positions.start..positions.end.max(Position(positions.start.0 + 1)),
         kind: ErrorKind::HistoryUnavailable { earliest_position },
         message,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_archive::SegmentContents;
+    use lanecast_protocol::{ClusterId, ResultCode};
+
+    use super::*;
+
+    #[test]
+    fn archived_results_are_used_only_by_the_state_machine_that_wrote_them() {
+        for (reader_name, expected) in [("former", Some(vec![ResultCode(7)])), ("ledger", None)] {
+            let contents = SegmentContents {
+                state_machine: "former".to_owned(),
+                ..SegmentContents::default()
+            };
+            let segment = Arc::new(Segment::new(ClusterId([1; 16]), None, contents));
+            let batches = vec![ArchivedBatch {
+                round: Round(1),
+                first_position: Position(0),
+                entry_hash: Default::default(),
+                time: None,
+                lane: None,
+                batch: Batch::default(),
+                results: vec![ResultCode(7)],
+            }];
+            let mut reader = ArchiveReader::default();
+            reader.handle_block(Ok(BlockContents { segment, batches }));
+            let read = ScanSource::Archive(reader).take_batches(1, Round(1), reader_name);
+            let results = read.unwrap().batches.remove(0).results;
+            assert_eq!(results.map(|results| results.codes), expected, "reader_name={reader_name}");
+        }
     }
 }

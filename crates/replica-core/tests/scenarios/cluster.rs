@@ -1,10 +1,12 @@
 //! A replica in the region `east`, one scripted source per region, and a network between them.
 //! Every applied transaction is compared with an order computed here, as it is applied.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use lanecast_protocol::*;
 use lanecast_protocol::{LaneMessage, NodeMessage, ReplicaMessage};
@@ -27,7 +29,15 @@ const DIRECTORY: &str = "/replica";
 /// A write that fails with this error is a power loss.
 pub const CRASH: io::ErrorKind = io::ErrorKind::Interrupted;
 const AGGREGATOR: Endpoint = Endpoint { node: NodeId(0), role: Role::Aggregator };
+pub const LARGE_QUERY: &[u8] = b"large";
+pub const LARGE_ANSWER_BYTES: usize = 256 << 10;
+/// Advances `CPU_TIME` by 10 ms.
+pub const SLOW_QUERY: &[u8] = b"slow";
 const ONE_WAY_DELAYS_MS: [u64; 3] = [0, 15, 40];
+
+thread_local! {
+    pub static CPU_TIME: Cell<Duration> = Cell::default();
+}
 
 #[derive(Default)]
 pub struct Faults {
@@ -99,7 +109,10 @@ impl StateMachine for Counter {
     }
 
     fn answer_query(&self, _: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
-        Ok(request.to_vec())
+        if request == SLOW_QUERY {
+            CPU_TIME.set(CPU_TIME.get() + Duration::from_millis(10));
+        }
+        Ok(if request == LARGE_QUERY { vec![0; LARGE_ANSWER_BYTES] } else { request.to_vec() })
     }
 }
 
@@ -166,6 +179,8 @@ pub struct Cluster {
     /// The sessions that answer no ping.
     pub unread_sessions: Vec<SessionId>,
     pub closed_sessions: Vec<SessionId>,
+    /// The end of each session's last read pause.
+    pub read_pause_ends_ms: BTreeMap<SessionId, u64>,
     pub gateway_messages: Vec<NodeMessage>,
     pub probe_replies: Vec<NodeMessage>,
     pub peer_messages: Vec<(NodeId, ReplicaMessage)>,
@@ -255,6 +270,7 @@ impl Cluster {
             responses: BTreeMap::new(),
             unread_sessions: Vec::new(),
             closed_sessions: Vec::new(),
+            read_pause_ends_ms: BTreeMap::new(),
             gateway_messages: Vec::new(),
             probe_replies: Vec::new(),
             peer_messages: Vec::new(),
@@ -504,6 +520,9 @@ impl Cluster {
                     self.peer_messages.push((destination.node, message.try_into().unwrap()))
                 }
             }
+        }
+        for (session, duration) in outbox.read_pauses {
+            self.read_pause_ends_ms.insert(session, self.now_ms + duration.as_millis() as u64);
         }
         self.closed_sessions.extend(outbox.closed_sessions);
         for (session, response) in outbox.responses {

@@ -4,6 +4,7 @@ mod cluster;
 mod divergence;
 mod failover;
 mod ordering;
+mod query_limits;
 mod recovery_probe;
 mod sessions;
 mod shared_history;
