@@ -14,6 +14,12 @@ pub enum StorageError {
     Sync(std::io::Error),
     #[error("the credentials of a node with the role lane must include the ID hash key")]
     MissingIdHashKey,
+    #[error(
+        "the ID index in {0} was written under another key than the node's id-hash-key; if that \
+         file differs from that of the other lane nodes, replace it; otherwise start the node while \
+         its lane peers run, or move id-index/ out of the data directory, to rebuild the index"
+    )]
+    IndexKeyMismatch(PathBuf),
     #[error("this node is the only member of lane {lane}, so no peer can replace its data")]
     OnlyCopyLost {
         lane: LaneId,

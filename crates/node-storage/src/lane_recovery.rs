@@ -12,11 +12,12 @@ use lanecast_storage::{
 };
 
 use crate::archive_restore::check_no_restore;
+use crate::id_index_key::verify_index_key;
 use crate::id_store::build_system_options;
 use crate::{DiskIdStore, StorageError};
 
 /// The size of each read while the ID index is rebuilt.
-const REBUILD_READ_BYTES: usize = 8 << 20;
+pub(crate) const REBUILD_READ_BYTES: usize = 8 << 20;
 
 /// Where and how a lane node stores its data.
 pub struct StorageOptions<'a> {
@@ -93,8 +94,9 @@ pub fn replay_directory(
     let identity = NodeIdentity::new(config, node);
     let directory = DataDirectory::open_on_disk(options.disk.clone(), options.path, identity)?;
     let state = DirectoryState { fingerprint: directory.get_fingerprint()?, is_replacement };
-    let id_store =
+    let mut id_store =
         DiskIdStore::open(&options.disk, options.path, config.cluster_id, options.id_index)?;
+    verify_index_key(config, node, options, (&directory, state), &mut id_store)?;
     let mut recovery =
         LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
     let mut storage = replay_log(directory, options, id_store, &mut recovery)?;

@@ -1,6 +1,7 @@
 //! Starts the threads of a node's roles, and stops the node when any of them fails.
 
 mod ignored_signals;
+mod lane_start;
 mod shutdown;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,14 +19,12 @@ use lanecast_storage::GenerationFile;
 use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_transport::{
     BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, Reloader, SetupError, bind_listener,
-    discover_generation, read_clock,
+    confirm_id_hash_key, discover_generation, read_clock,
 };
 
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
-use lanecast_node_storage::{
-    NodeData, NodeGeneration, StorageError, StorageOptions, recover_lanes,
-};
+use lanecast_node_storage::{NodeData, NodeGeneration, StorageError, StorageOptions};
 
 pub struct NodeOptions {
     /// The node's name in the cluster file.
@@ -102,13 +101,11 @@ pub fn run_roles(
     // Recovery comes first, so that peers never queue messages for a node that is not reading.
     let mut lane_state = None;
     if node.roles.contains(&Role::Lane) {
-        let storage_options = StorageOptions::for_system_disk(
-            &options.data_directory,
-            credentials.get_id_hash_key(),
-        )?;
-        let hasher = storage_options.hasher;
+        let id_hash_key = credentials.verify_id_hash_key(config.cluster_id)?;
+        let storage = StorageOptions::for_system_disk(&options.data_directory, id_hash_key)?;
         let start_time = Instant::now();
-        lane_state = Some((recover_lanes(&config, node.id, &storage_options, || {})?, hasher));
+        let lanes = lane_start::recover_under_key(&config, node.id, &credentials, &storage)?;
+        lane_state = Some((lanes, storage.hasher));
         tracing::info!(duration = ?start_time.elapsed(), "lanes recovered");
     }
     let is_replica_only = node.roles.contains(&Role::Replica) && lane_state.is_none();
@@ -128,9 +125,7 @@ pub fn run_roles(
         NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address, state)?;
     let view = network.watch_view();
     threads.spawn_thread("discovery", move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(runtime
-            .block_on(discover_generation(view, |found| generation.adopt_generation(found)))?)
+        Ok(run_future(discover_generation(view, |found| generation.adopt_generation(found)))??)
     })?;
     let reloader = Reloader::new(
         &network,
@@ -146,13 +141,14 @@ pub fn run_roles(
     monitor.attach_roles(&network);
     let (probes, outcomes) = (network.create_probes(), threads.outcomes.clone());
     threads.spawn_thread("shutdown", move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(shutdown::wait_for_termination(node.id, &probes))?;
+        run_future(shutdown::wait_for_termination(node.id, &probes))??;
         let _ = outcomes.send(Ok(()));
         Ok(())
     })?;
 
     if let Some(((storage, recovery), hasher)) = lane_state {
+        let confirmation = confirm_id_hash_key(config.clone(), node.id, credentials.clone());
+        threads.spawn_thread("key-check", move || Ok(run_future(confirmation)?.map(drop)?))?;
         let (config, node, bus) =
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
         let workers = LaneWorkers::spawn(storage, hasher, &threads, monitor.clone())?;
@@ -183,6 +179,10 @@ pub fn run_roles(
     tracing::info!(name = node.name, address = node.address, roles = ?node.roles, "node started");
     drop(threads);
     first_outcome.recv().unwrap_or(Ok(()))
+}
+
+fn run_future<F: Future>(future: F) -> std::io::Result<F::Output> {
+    Ok(tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future))
 }
 
 fn run_aggregator(bus: BusHandle) -> Result<(), NodeError> {

@@ -27,7 +27,8 @@ impl StoppedNode {
         credentials: &NodeCredentials,
         path: &Path,
     ) -> Result<StoppedNode, NodeError> {
-        let options = StorageOptions::for_system_disk(path, credentials.get_id_hash_key())?;
+        let id_hash_key = credentials.verify_id_hash_key(config.cluster_id)?;
+        let options = StorageOptions::for_system_disk(path, id_hash_key)?;
         let (storage, recovery) = replay_directory(config, node, &options, false)?;
         Ok(StoppedNode { log_state: ClusterLogState::default(), recovery, storage })
     }

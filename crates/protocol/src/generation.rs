@@ -69,8 +69,8 @@ impl ClusterConfig {
     /// Returns the generation of a process whose cluster file lists no restore of a backup.
     ///
     /// `states` has the answers of other nodes, and the process's own state. A generation that exists
-    /// takes precedence, so none is derived until `has_asked_all`: until each request has been
-    /// answered or has failed once. Two processes that select different generations refuse each other.
+    /// takes precedence, so none is derived until `has_asked_all`: until a request to each node has been
+    /// answered or has failed. Two processes that select different generations refuse each other.
     pub fn select_generation(
         &self,
         states: &BTreeMap<NodeId, GenerationState>,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
-use crate::{IdHour, IdTime, LaneId, Position, Transaction};
+use crate::{ClusterId, IdHour, IdTime, LaneId, Position, Transaction};
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
 /// and clients cannot predict them.
@@ -81,6 +81,11 @@ impl IdHasher {
         IdHasher(SipHasher13::new_with_key(secret_key))
     }
 
+    /// Returns a public value that identifies the secret key. No transaction has an empty input.
+    pub fn compute_key_check(&self) -> u64 {
+        self.0.finish()
+    }
+
     #[inline]
     pub fn hash_transaction(&self, transaction: Transaction<'_>) -> (IdKey, PayloadHash) {
         let mut hasher = self.0;
@@ -90,5 +95,33 @@ impl IdHasher {
         // For a payload of 234 bytes this takes 23 ns, and the same function of `xxhash-rust` 40.
         let payload_hash = XxHash3_64::oneshot_with_seed(key as u64, transaction.payload);
         (IdKey(key), PayloadHash::new(payload_hash, IdTime::from_id(transaction.id)))
+    }
+}
+
+impl ClusterId {
+    /// Returns the ID of a new cluster: the check value of its random key, and the XXH3 of that value.
+    pub fn from_key_check(key_check: u64) -> ClusterId {
+        let hash = XxHash3_64::oneshot(&key_check.to_be_bytes());
+        ClusterId((u128::from(key_check) << 64 | u128::from(hash)).to_be_bytes())
+    }
+
+    /// Returns the [`IdHasher::compute_key_check`] of the cluster's key, or `None` for the random ID
+    /// that the releases up to 0.2.0 wrote.
+    pub fn get_key_check(self) -> Option<u64> {
+        let key_check = (u128::from_be_bytes(self.0) >> 64) as u64;
+        (ClusterId::from_key_check(key_check) == self).then_some(key_check)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cluster_id_states_the_check_value_of_its_key_unless_it_is_random() {
+        let key_check = IdHasher::new(&[7; 16]).compute_key_check();
+        assert_eq!(ClusterId::from_key_check(key_check).get_key_check(), Some(key_check));
+        assert_ne!(IdHasher::new(&[6; 16]).compute_key_check(), key_check);
+        assert_eq!(ClusterId([7; 16]).get_key_check(), None);
     }
 }

@@ -84,7 +84,8 @@ impl ResultCode {
     pub const SUCCESS: ResultCode = ResultCode(0);
 }
 
-/// The random identity of a cluster, carried by its certificates, connections and files.
+/// The identity of a cluster, carried by its certificates, connections and files. It derives from the
+/// cluster's random `id-hash-key`; see [`ClusterId::from_key_check`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 

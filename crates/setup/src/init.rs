@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use lanecast_protocol::limits::LANE_COUNT_MAX;
 use lanecast_protocol::{
-    CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, ConfigError, NodeConfig, NodeId, ProxyConfig,
-    RetentionConfig, Role, Settings,
+    CLUSTER_FORMAT_VERSION, ClusterConfig, ClusterId, ConfigError, IdHasher, NodeConfig, NodeId,
+    ProxyConfig, RetentionConfig, Role, Settings,
 };
 use lanecast_topology::place_lanes;
 
@@ -99,7 +99,9 @@ pub fn initialize_cluster(
     directory: &ClusterDirectory,
     options: &InitOptions,
 ) -> Result<Arc<ClusterConfig>, SetupError> {
-    let config = build_config(options)?;
+    let id_hash_key = rand::random();
+    let cluster_id = ClusterId::from_key_check(IdHasher::new(&id_hash_key).compute_key_check());
+    let config = build_config(options, cluster_id)?;
     let paths = [
         directory.get_config_path(),
         directory.get_authority_path(),
@@ -110,13 +112,16 @@ pub fn initialize_cluster(
     if let Some(path) = paths.into_iter().find(|path| path.exists()) {
         return Err(SetupError::ClusterExists(path));
     }
-    create_credentials(directory, &config, options.bank_count)?;
+    create_credentials(directory, &config, id_hash_key, options.bank_count)?;
     let config_file = NewFile::new_public(directory.get_config_path(), config.to_toml());
     write_files(directory, &[config_file])?;
     Ok(Arc::new(config))
 }
 
-fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
+fn build_config(
+    options: &InitOptions,
+    cluster_id: ClusterId,
+) -> Result<ClusterConfig, ConfigError> {
     for (name, value, range) in [
         ("region_count", options.regions.len(), 1..=REGION_COUNT_MAX),
         ("lane_count", options.lane_count, 1..=LANE_COUNT_MAX),
@@ -139,7 +144,7 @@ fn build_config(options: &InitOptions) -> Result<ClusterConfig, ConfigError> {
     }
     let mut config = ClusterConfig {
         format_version: CLUSTER_FORMAT_VERSION,
-        cluster_id: ClusterId(rand::random()),
+        cluster_id,
         regions: options.regions.clone(),
         rtt_ms: options.rtt_ms.clone(),
         settings: options.settings.clone(),

@@ -11,10 +11,10 @@ use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose, PublicKeyData, SanType};
 use crate::Authority;
 use crate::authority::{build_params, generate_key};
 use crate::files::{NewFile, write_files};
+use crate::id_hash_key::load_authority_key;
 use crate::signing_request::extract_public_key;
 use lanecast_transport::cluster_files::{
-    CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE, format_server_name, load_id_hash_key,
-    read_certificates,
+    CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE, format_server_name, read_certificates,
 };
 use lanecast_transport::{
     Certificate, ClusterDirectory, Identity, SetupError, Subject, VALIDITY_DAYS_DEFAULT,
@@ -46,11 +46,12 @@ impl Holder {
 pub(crate) fn create_credentials(
     directory: &ClusterDirectory,
     config: &ClusterConfig,
+    id_hash_key: [u8; 16],
     bank_count: u32,
 ) -> Result<(), SetupError> {
     let authority = Authority::create(directory, config.cluster_id)?;
     let key_path = directory.get_authority_path().join(ID_HASH_KEY_FILE);
-    let key_file = NewFile::new_secret(key_path, rand::random::<[u8; 16]>());
+    let key_file = NewFile::new_secret(key_path, id_hash_key);
     write_files(directory, &[key_file, NewFile::new_public(directory.get_registry_path(), "")])?;
     let clients = (0..=bank_count).map(ClientId).map(|client_id| {
         let (name, region_index) = match client_id {
@@ -98,9 +99,7 @@ impl Authority {
         let path = self.directory.get_credentials_path(name, &subject);
         files.push(self.build_bundle_file(&path));
         if matches!(holder, Holder::Node(node) if node.roles.contains(&Role::Lane)) {
-            let source = self.directory.get_authority_path().join(ID_HASH_KEY_FILE);
-            let key = load_id_hash_key(&source)?
-                .ok_or_else(|| SetupError::for_file(&source, "the file does not exist"))?;
+            let key = load_authority_key(&self.directory, self.cluster_id)?;
             files.push(NewFile::new_secret(path.join(ID_HASH_KEY_FILE), key));
         }
         let certificate = if let Holder::Client { signing_request: Some(text), .. } = holder {

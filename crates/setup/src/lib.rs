@@ -4,6 +4,7 @@
 mod authority;
 mod editor;
 mod files;
+mod id_hash_key;
 mod init;
 mod issuance;
 mod metrics_addresses;

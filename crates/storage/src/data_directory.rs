@@ -186,12 +186,16 @@ impl DataDirectory {
         for name in
             LANE_NAMES.into_iter().filter(|own_name| names.iter().any(|name| name == own_name))
         {
-            let destination = path.join(format!("{DAMAGED_PREFIX}{directory_id:016x}-{name}"));
-            disk.rename_file(&path.join(name), &destination).map_err(add_path)?;
-            disk.sync_directory(path).map_err(add_path)?;
+            rename_as_damaged(&*disk, path, name, directory_id).map_err(add_path)?;
         }
         drop(lock);
         Self::initialize_on_disk(disk, path, identity, directory_id)
+    }
+
+    /// Renames the ID index, which must not be open, to `damaged-ID-id-index`. `id` is random.
+    pub fn set_aside_id_index(&self, id: u64) -> Result<(), DataDirectoryError> {
+        rename_as_damaged(&*self.disk, &self.path, ID_INDEX_DIRECTORY_NAME, id)
+            .map_err(|error| build_io_error(&self.path, error))
     }
 
     /// Returns the files and directories in `path` that a node uses. Fails if it has any unknown one.
@@ -244,6 +248,11 @@ impl DataDirectory {
     pub fn get_free_bytes(&self) -> Result<u64, DataDirectoryError> {
         self.disk.get_free_bytes(&self.path).map_err(|error| build_io_error(&self.path, error))
     }
+}
+
+fn rename_as_damaged(disk: &dyn Disk, path: &Path, name: &str, id: u64) -> io::Result<()> {
+    disk.rename_file(&path.join(name), &path.join(format!("{DAMAGED_PREFIX}{id:016x}-{name}")))?;
+    disk.sync_directory(path)
 }
 
 fn is_unrelated_to_lanes(name: &str) -> bool {

@@ -68,7 +68,7 @@ impl PeerClaim {
         let Certificate { identity, serial, .. } = &self.certificate;
         check_revocation(&config.access, *serial)?;
         let client = match (self.source.clone(), self.certificate.get_client()) {
-            (Source::Node(role, channel), _) => {
+            (Source::Node(role, channel, _), _) => {
                 return Ok(Peer::Node { source: self.authorize_role(role, config)?, channel });
             }
             (Source::Discovery(role), _) => {

@@ -114,7 +114,9 @@ impl Dialer<'_> {
         match decode_message(&frame.ok_or(ReadError::Truncated)?).map_err(ReadError::from)? {
             reply @ (HelloReply::Accepted
             | HelloReply::Report { .. }
-            | HelloReply::Generation(_)) => Ok(DialedConnection { connection, certificate, reply }),
+            | HelloReply::Generation(..)) => {
+                Ok(DialedConnection { connection, certificate, reply })
+            }
             HelloReply::Suspended(cause) => Err(ConnectError::Suspended(cause)),
             HelloReply::Rejected(cause) => Err(ConnectError::Rejected(cause)),
             HelloReply::Revoked(cause) => Err(ConnectError::Revoked(cause)),

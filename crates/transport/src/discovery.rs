@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use lanecast_protocol::{Endpoint, Generation, GenerationState, Role};
+use lanecast_protocol::{ClusterConfig, Endpoint, Generation, GenerationState, NodeId, Role};
 use tokio::task::JoinSet;
 
 use crate::hello::{HelloReply, Source};
@@ -21,6 +21,8 @@ enum DiscoveryTarget {
     InitialMember(Endpoint),
     /// The nodes with this role in the region with this index, in turn.
     Group(Role, usize),
+    /// Asked once, just before the process would start a generation.
+    AnyNode(Endpoint),
 }
 
 type Answer = (Endpoint, Result<GenerationState, ConnectError>);
@@ -36,22 +38,40 @@ pub async fn discover_generation<E>(
     if let GenerationState::Known(_) = own_state {
         return Ok(());
     }
-    let mut unasked_targets = list_targets(&view, &own_state);
+    // A process without a directory of its own to offer only adopts a generation.
+    let may_start_generation = own_state != GenerationState::Unknown;
+    // The unfinished requests to `DiscoveryTarget::AnyNode`, once those are sent.
+    let mut pending_count = None;
     let mut requests = JoinSet::new();
-    for &target in &unasked_targets {
+    for target in list_targets(&view, &own_state) {
         requests.spawn(ask_target(watch.clone(), target, 0));
     }
     let (mut states, mut failures) = (BTreeMap::from([(view.node.id, own_state)]), BTreeMap::new());
     let mut next_warning = Instant::now() + WARNING_INTERVAL;
     let generation = loop {
         let config = watch.borrow().config.clone();
-        if let Some(generation) = config.select_generation(&states, unasked_targets.is_empty()) {
+        if let Some(generation) = config.select_generation(&states, pending_count == Some(0)) {
             break generation;
+        }
+        pending_count = pending_count.filter(|&count| count > 0);
+        if may_start_generation
+            && pending_count.is_none()
+            && config.select_generation(&states, true).is_some()
+        {
+            let targets = list_remaining_nodes(&config, &states);
+            pending_count = Some(targets.len());
+            for target in targets {
+                requests.spawn(ask_target(watch.clone(), target, 0));
+            }
+            continue;
         }
         let Some(result) = requests.join_next().await else { return Ok(()) };
         let (target, attempt_count, answer) = result.expect("a request task panicked");
-        unasked_targets.remove(&target);
-        requests.spawn(ask_target(watch.clone(), target, attempt_count + 1));
+        if let DiscoveryTarget::AnyNode(_) = target {
+            pending_count = pending_count.map(|count| count - 1);
+        } else {
+            requests.spawn(ask_target(watch.clone(), target, attempt_count + 1));
+        }
         match answer {
             Some((endpoint, Ok(state))) => {
                 failures.remove(&endpoint.node);
@@ -98,6 +118,18 @@ fn list_targets(view: &NodeView, own_state: &GenerationState) -> BTreeSet<Discov
     groups.chain(initial_members.map(DiscoveryTarget::InitialMember)).collect()
 }
 
+/// Returns the nodes of all roles that may belong to a generation, according to `states`.
+fn list_remaining_nodes(
+    config: &ClusterConfig,
+    states: &BTreeMap<NodeId, GenerationState>,
+) -> Vec<DiscoveryTarget> {
+    let nodes = (config.nodes.iter())
+        .filter(|node| matches!(states.get(&node.id), None | Some(GenerationState::Unknown)));
+    nodes
+        .map(|node| DiscoveryTarget::AnyNode(Endpoint { node: node.id, role: node.roles[0] }))
+        .collect()
+}
+
 /// Returns `target`, `attempt_count`, and the answer unless there is no such node.
 async fn ask_target(
     watch: NodeWatch,
@@ -110,7 +142,9 @@ async fn ask_target(
     }
     let view: Arc<NodeView> = watch.borrow().clone();
     let endpoint = match target {
-        DiscoveryTarget::InitialMember(endpoint) => Some(endpoint),
+        DiscoveryTarget::InitialMember(endpoint) | DiscoveryTarget::AnyNode(endpoint) => {
+            Some(endpoint)
+        }
         DiscoveryTarget::Group(role, region_index) => {
             let mut endpoints = view.config.rank_endpoints_for_node(role, &view.node);
             endpoints.retain(|endpoint| {
@@ -124,17 +158,25 @@ async fn ask_target(
     let Some(endpoint) = endpoint.filter(|_| !is_known) else {
         return (target, attempt_count, None);
     };
-    (target, attempt_count, Some((endpoint, fetch_state(&view, endpoint).await)))
+    (
+        target,
+        attempt_count,
+        Some((endpoint, fetch_state(&view, endpoint).await.map(|state| state.0))),
+    )
 }
 
-async fn fetch_state(view: &NodeView, endpoint: Endpoint) -> Result<GenerationState, ConnectError> {
+/// Returns the generation of `endpoint`, and the check value of its `id-hash-key`.
+pub(crate) async fn fetch_state(
+    view: &NodeView,
+    endpoint: Endpoint,
+) -> Result<(GenerationState, Option<u64>), ConnectError> {
     let source = Source::Discovery(view.node.roles[0]);
     let result = view.build_dialer().dial_endpoint(endpoint, source).await;
     if let Err(ConnectError::Revoked(_)) = result {
         view.credentials.record_refusal();
     }
     match result?.reply {
-        HelloReply::Generation(state) => Ok(state),
+        HelloReply::Generation(state, key_check) => Ok((state, key_check)),
         reply => Err(ConnectError::Rejected(format!("expected a generation, found {reply:?}"))),
     }
 }

@@ -87,7 +87,7 @@ pub fn build_hello_seeds(config: &ClusterConfig) -> Vec<Vec<u8>> {
         serial: CertificateSerial([1; 16]),
     };
     assert!(!check_hello(config, &encode_to_vec(build_hello(delegate))));
-    [Source::Client, Source::Node(Role::Lane, Channel::Bulk)]
+    [Source::Client, Source::Node(Role::Lane, Channel::Bulk, None)]
         .map(build_hello)
         .map(encode_to_vec)
         .into()

@@ -27,8 +27,8 @@ pub(crate) struct Hello {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Source {
     Client,
-    /// The sending role and the channel of a node.
-    Node(Role, Channel),
+    /// The sending role and the channel of a node, and the check value of a lane node's `id-hash-key`.
+    Node(Role, Channel, Option<u64>),
     /// A node with the role `http`, for the client whose certificate it has verified.
     Delegate {
         client_id: ClientId,
@@ -54,7 +54,8 @@ pub(crate) enum HelloReply {
     },
     /// The dialer's certificate, or that of the client for which it acts, is revoked.
     Revoked(String),
-    Generation(GenerationState),
+    /// With the check value of a lane node's `id-hash-key`.
+    Generation(GenerationState, Option<u64>),
 }
 
 impl Message for Hello {}

@@ -15,6 +15,7 @@ mod error;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod hello;
+mod key_comparison;
 mod listener;
 mod process_local;
 mod reload;
@@ -33,6 +34,7 @@ pub use cluster_files::{
 };
 pub use discovery::discover_generation;
 pub use error::{ConnectError, ReadError, SetupError};
+pub use key_comparison::confirm_id_hash_key;
 pub use listener::{NodeNetwork, accept_connections};
 pub use reload::{ClusterFileState, Reloader};
 pub use view::{NodeView, NodeWatch};

@@ -242,7 +242,15 @@ impl Acceptor {
         }
         let peer = view.authorize_peer(&claim)?;
         if let Source::Discovery(_) = claim.source {
-            return Ok(Admission::Probe(HelloReply::Generation(generation.borrow().clone())));
+            let state = generation.borrow().clone();
+            return Ok(Admission::Probe(HelloReply::Generation(state, view.get_key_check())));
+        }
+        // Lane nodes copy hashed IDs from each other, and count on each other's indexes when they trim.
+        if let Source::Node(_, _, Some(key_check)) = claim.source
+            && view.get_key_check().is_some_and(|own_check| own_check != key_check)
+        {
+            let cause = format!("the dialer and {} have different id-hash-key files", node.name);
+            return Err(ConnectError::Rejected(cause));
         }
         // Such a node would combine this order's head with the state of its own, discarded order.
         if matches!(claim.source, Source::Delegate { .. })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanecast_protocol::{ClusterConfig, GenerationState, NodeConfig, NodeId, Role};
+use lanecast_protocol::{ClusterConfig, GenerationState, IdHasher, NodeConfig, NodeId, Role};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{mpsc, watch};
 
@@ -96,6 +96,13 @@ impl NodeView {
             true => Err(AccessError::OwnCertificateRevoked),
             false => Ok(()),
         }
+    }
+
+    /// Returns the check value of the `id-hash-key` of a lane node.
+    pub(crate) fn get_key_check(&self) -> Option<u64> {
+        let key = self.credentials.get_id_hash_key();
+        let key = key.filter(|_| self.node.roles.contains(&Role::Lane))?;
+        Some(IdHasher::new(&key).compute_key_check())
     }
 
     pub(crate) async fn wait_for_generation_id(&self) -> u64 {

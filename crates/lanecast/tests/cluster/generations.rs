@@ -5,6 +5,7 @@ use std::os::unix::fs::{MetadataExt, chown};
 
 use lanecast_protocol::Role;
 use lanecast_storage::{DataDirectory, NodeIdentity};
+use lanecast_testbed::workload::Topology;
 use walkdir::WalkDir;
 
 use crate::support::*;
@@ -52,8 +53,18 @@ async fn process_of_an_earlier_run_from_the_initial_directories_is_refused() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn initial_directories_start_no_lane_while_a_process_of_an_earlier_run_answers() {
-    let mut cluster = TestCluster::start().await;
-    let names = list_other_nodes(&cluster, OLD_REPLICA);
+    assert_no_lane_starts_beside(TestCluster::start().await, OLD_REPLICA).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn initial_directories_start_no_lane_while_any_gateway_of_an_earlier_run_answers() {
+    let topology = Topology { gateway_count: 4, ..Topology::build_small() };
+    let cluster = TestCluster::start_with_topology(topology).await;
+    assert_no_lane_starts_beside(cluster, "gateway-east-2").await;
+}
+
+async fn assert_no_lane_starts_beside(mut cluster: TestCluster, old_name: &str) {
+    let names = list_other_nodes(&cluster, old_name);
     names.iter().for_each(|name| initialize_node(&mut cluster, name));
     names.iter().for_each(|name| cluster.restart_node(name).unwrap());
     wait_until("a lane node refuses to vote", async || {

@@ -18,6 +18,7 @@ use super::run::{Run, RunDescriptor};
 pub(super) struct Catalog {
     /// Indexed by lane.
     pub lanes: Vec<LaneRuns>,
+    pub key_check: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -59,7 +60,7 @@ impl Catalog {
                 IdIndexError::from_corruption(&file.path, reason)
             })
         };
-        let mut catalog = Catalog::default();
+        let mut catalog = Catalog { lanes: Vec::new(), key_check: manifest.key_check };
         for LaneManifest { indexed_through, runs, end_position, gaps, disk_filter } in
             manifest.lanes
         {
@@ -100,7 +101,10 @@ impl Catalog {
             gaps: lane.gaps.clone(),
             disk_filter: lane.disk_filter.as_ref().map(|filter| filter.descriptor),
         };
-        Manifest { lanes: self.lanes.iter().map(describe_lane).collect() }
+        Manifest {
+            lanes: self.lanes.iter().map(describe_lane).collect(),
+            key_check: self.key_check,
+        }
     }
 
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {

@@ -15,13 +15,15 @@ use super::error::{IdIndexError, Result};
 use super::hours::HourSet;
 use super::run::RunDescriptor;
 
-const FORMAT_VERSION: u16 = 2;
+const FORMAT_VERSION: u16 = 3;
 const MAGIC: &[u8; 4] = b"LCIM";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Manifest {
     /// Indexed by lane.
     pub lanes: Vec<LaneManifest>,
+    /// The check value of the key under which the IDs are hashed. Versions 1 and 2 lack it.
+    pub key_check: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -48,7 +50,7 @@ fn convert_version_1(lanes: Vec<(LogIndex, Vec<RunDescriptor>, Position, Vec<IdG
         let runs = runs.into_iter().map(convert_run).collect();
         LaneManifest { indexed_through, runs, end_position, gaps, disk_filter: None }
     });
-    Manifest { lanes: lanes.collect() }
+    Manifest { lanes: lanes.collect(), key_check: None }
 }
 
 impl Manifest {
@@ -80,6 +82,7 @@ impl Manifest {
         }
         let result = match version {
             1 => postcard::from_bytes(body).map(convert_version_1),
+            2 => postcard::from_bytes(body).map(|lanes| Manifest { lanes, key_check: None }),
             _ => postcard::from_bytes(body),
         };
         result.map_err(|error| IdIndexError::from_corruption(path, error.to_string()))

@@ -126,6 +126,22 @@ impl IdIndex {
         self.shared.run_inline_step()
     }
 
+    /// Returns the check value of the key under which the caller hashes the IDs, if one was set.
+    pub fn get_key_check(&self) -> Option<u64> {
+        self.shared.lock_state().key_check
+    }
+
+    /// `key_check` becomes durable with the next flush.
+    pub fn set_key_check(&mut self, key_check: u64) {
+        self.shared.lock_state().key_check = Some(key_check);
+    }
+
+    /// Does what [`IdIndex::flush_batches`] does, and writes the manifest even without a new batch.
+    pub fn flush_manifest(&mut self) -> Result<()> {
+        self.shared.lock_state().get_active_mut();
+        self.shared.flush_memtables()
+    }
+
     /// Returns the log index through which all batches of `lane` are present or in a gap, or 0.
     pub fn get_indexed_through(&self, lane: LaneId) -> LogIndex {
         self.shared.lock_state().get_indexed_through(lane)

@@ -47,6 +47,8 @@ pub(super) struct State {
     pub flush_count: u64,
     /// The durable runs.
     pub catalog: Arc<Catalog>,
+    /// What the next manifest states as the check value of the key.
+    pub key_check: Option<u64>,
     /// The fully received gaps that wait for the worker.
     pub received_gaps: VecDeque<Staging>,
     /// The first unexpired hour of each lane, until the worker takes it.
@@ -151,6 +153,7 @@ impl SharedIndex {
             frozen: (0..FROZEN_COUNT).map(|_| Arc::new(Memtable::new(memtable_capacity))).collect(),
             unflushed_count: 0,
             flush_count: 0,
+            key_check: catalog.key_check,
             catalog,
             received_gaps: VecDeque::new(),
             new_first_hours: BTreeMap::new(),

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use lanecast_protocol::{IdChunk, IdGap, IdKey, ImportState};
 
 use super::error::Result;
+use super::record::KeyedRecord;
 use super::scan::IdScan;
 use super::staging::Staging;
 use super::state::SharedIndex;
@@ -49,11 +50,18 @@ impl IdTransfer {
         }
         let mut runs = catalog.get_runs(gap.lane).to_vec();
         runs.retain(|run| run.descriptor.end_position > gap.start);
-        let (mut records, mut scanned_count) = (Vec::new(), 0);
+        let (mut records, mut scanned_count) = (Vec::<KeyedRecord>::new(), 0);
         let count_max = self.shared.options.chunk_record_count_max;
         for result in IdScan::start_near(&runs, first_key)? {
             let (key, record) = result?;
             if key < first_key {
+                continue;
+            }
+            // A leader with a wrong key has ordered this ID twice. A chunk has only the first position.
+            if let Some((_, first)) = records.last_mut().filter(|last| last.0 == key) {
+                if gap.contains(record) && record.position < first.position {
+                    *first = record;
+                }
                 continue;
             }
             if records.len() == count_max || scanned_count == SCAN_FACTOR * count_max {

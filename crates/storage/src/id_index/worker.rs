@@ -258,6 +258,7 @@ impl Worker {
     fn commit_job(&mut self, kind: JobKind, scheduled: ScheduledJob) -> Result<()> {
         let ScheduledJob { job, file_number, .. } = scheduled;
         let mut catalog = Catalog::clone(&self.catalog);
+        catalog.key_check = self.shared.lock_state().key_check;
         job.finish_output(&mut catalog)?;
         catalog.update_filters(self.options.filter_bytes_max, |run| {
             run.descriptor.file_number == file_number

@@ -148,7 +148,7 @@ impl LinkTask {
         loop {
             let view = self.watch.borrow().clone();
             let (dialer, address) = (view.build_link_dialer().await, self.find_address(&view));
-            let source = Source::Node(self.role, self.channel);
+            let source = Source::Node(self.role, self.channel, view.get_key_check());
             let result = tokio::select! {
                 result = dialer.dial_endpoint(self.destination, source) => result,
                 () = self.wait_for_view(|view| self.find_address(view) != address) => continue,

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::SystemTime;
 
-use lanecast_protocol::{CertificateSerial, ClientIdentity, ClusterId};
+use lanecast_protocol::{CertificateSerial, ClientIdentity, ClusterId, IdHasher};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
@@ -49,10 +49,11 @@ impl NodeCredentials {
             return Err(SetupError::for_file(directory, cause));
         }
         let to_setup_error = |error| SetupError::for_file(directory, error);
+        let cluster_id = files.certificate.identity.cluster_id;
         Ok(NodeCredentials {
             client_config: files.build_client_config().map_err(to_setup_error)?,
             server_config: files.build_server_config().map_err(to_setup_error)?,
-            id_hash_key: load_id_hash_key(&directory.join(ID_HASH_KEY_FILE))?,
+            id_hash_key: load_id_hash_key(&directory.join(ID_HASH_KEY_FILE), cluster_id)?,
             is_refused: Arc::default(),
             files,
         })
@@ -70,6 +71,19 @@ impl NodeCredentials {
     /// Returns the secret key of the ID index, which only lane nodes have.
     pub fn get_id_hash_key(&self) -> Option<[u8; 16]> {
         self.id_hash_key
+    }
+
+    /// Does what [`Self::get_id_hash_key`] does, but fails for the credentials of another cluster.
+    pub fn verify_id_hash_key(
+        &self,
+        cluster_id: ClusterId,
+    ) -> Result<Option<[u8; 16]>, SetupError> {
+        let identity = &self.files.certificate.identity;
+        if identity.cluster_id != cluster_id {
+            let cause = format!("expected cluster_id={cluster_id}, found {identity}");
+            return Err(SetupError::WrongCredentials(cause));
+        }
+        Ok(self.id_hash_key)
     }
 
     /// Returns the configuration of a TLS server that requires a certificate of this cluster. It
@@ -251,12 +265,25 @@ fn load_pem<T: PemObject>(path: &Path) -> Result<T, SetupError> {
         .map_err(|error| SetupError::for_file(path, error))
 }
 
-pub fn load_id_hash_key(path: &Path) -> Result<Option<[u8; 16]>, SetupError> {
-    match read_small_file(path) {
-        Ok(bytes) => bytes.try_into().map(Some).map_err(|bytes: Vec<u8>| {
+/// Fails if `cluster_id` has the check value of another key.
+pub fn load_id_hash_key(
+    path: &Path,
+    cluster_id: ClusterId,
+) -> Result<Option<[u8; 16]>, SetupError> {
+    let key = match read_small_file(path) {
+        Ok(bytes) => bytes.try_into().map_err(|bytes: Vec<u8>| {
             SetupError::for_file(path, format!("the key has {} bytes; expected 16", bytes.len()))
-        }),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(SetupError::for_file(path, error)),
+        })?,
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        Err(error) => return Err(SetupError::for_file(path, error)),
+    };
+    let key_check = IdHasher::new(&key).compute_key_check();
+    if cluster_id.get_key_check().is_some_and(|expected| expected != key_check) {
+        let cause = format!(
+            "the key is damaged, or not that of cluster_id={cluster_id}; copy the file from a lane \
+             node that runs"
+        );
+        return Err(SetupError::for_file(path, cause));
     }
+    Ok(Some(key))
 }

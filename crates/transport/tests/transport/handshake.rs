@@ -78,21 +78,23 @@ async fn rejects_a_hello_that_the_certificate_does_not_support() {
     let client = cluster.directory.get_client_path("bank-1");
     let node = cluster.directory.get_node_credentials_path("lane-west-1");
     let renamed_node = cluster.directory.get_node_credentials_path("replica-east-1");
-    let build_node_suffix = |role: Role| {
+    let build_node_suffix = |role: Role, key_check: Option<u64>| {
         let layout_hash = Some(cluster.config.compute_layout_hash());
-        postcard::to_vec(&(layout_hash, Role::Gateway, Some((role, Channel::Control)), Some(7_u64)))
-            .unwrap()
+        let source = Some((role, Channel::Control, key_check));
+        postcard::to_vec(&(layout_hash, Role::Gateway, source, Some(7_u64))).unwrap()
     };
     let (lane_suffix, replica_suffix) =
-        (build_node_suffix(Role::Lane), build_node_suffix(Role::Replica));
-    let cases: [(_, &[u8], &[u8], _); 10] = [
+        (build_node_suffix(Role::Lane, None), build_node_suffix(Role::Replica, None));
+    let other_key_suffix = build_node_suffix(Role::Lane, Some(9));
+    let cases: [(_, &[u8], &[u8], _); 11] = [
         (&client, &[1], &[], "wire_version=1 is not supported"),
         (&client, WIRE_VERSION_BYTES, &[], "malformed message fields"),
         (&client, WIRE_VERSION_BYTES, &[0, 3, 0, 0], "does not have target_role=replica"),
         (&client, WIRE_VERSION_BYTES, &lane_suffix, "cannot have source_role=lane"),
         (&node, WIRE_VERSION_BYTES, CLIENT_HELLO_SUFFIX, "cannot open a client session"),
-        (&node, WIRE_VERSION_BYTES, &[0, 1, 1, 0, 0, 0], "has no layout_hash"),
+        (&node, WIRE_VERSION_BYTES, &[0, 1, 1, 0, 0, 0, 0], "has no layout_hash"),
         (&node, WIRE_VERSION_BYTES, &lane_suffix, "belongs to another generation"),
+        (&node, WIRE_VERSION_BYTES, &other_key_suffix, "have different id-hash-key files"),
         (&client, WIRE_VERSION_BYTES, &[0, 1, 0, 1, 7], "before the restore with generation_id=7"),
         (&node, WIRE_VERSION_BYTES, &replica_suffix, "does not have source_role=replica"),
         (&renamed_node, WIRE_VERSION_BYTES, &replica_suffix, "is not in the cluster file"),

@@ -16,6 +16,10 @@ const MANIFEST_2_HEX: &str = "4c43494d 0200 30313233343536373839616263646566 \
     02 00 00 00 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 a244 00 \
     ffffffff0f ffffffff0f 01 00 01 00 01 00 00 a244 00 00 d1da2407a1076098";
 
+const MANIFEST_3_HEX: &str = "4c43494d 0300 30313233343536373839616263646566 \
+    02 00 00 00 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 a244 00 \
+    ffffffff0f ffffffff0f 01 00 01 00 01 00 00 a244 00 00 01 09 6fb50da2691c72b7";
+
 fn build_page(payload_hex: &str, trailer_hex: &str) -> Vec<u8> {
     let mut page = decode_hex(payload_hex);
     page.resize(PAGE_BYTES - 32, 0);
@@ -46,13 +50,16 @@ fn written_files_equal_the_fixture() {
     let directory = tempdir().unwrap();
     let mut index = IdIndex::open(directory.path(), CLUSTER_ID, build_options()).unwrap();
     index.insert_batch(LaneId(1), LogIndex(7), &[RECORD]).unwrap();
+    index.set_key_check(9);
     index.flush_batches().unwrap();
-    assert_eq!(read_image(directory.path()), build_fixture(MANIFEST_2_HEX));
+    assert_eq!(read_image(directory.path()), build_fixture(MANIFEST_3_HEX));
 }
 
 #[test]
 fn fixture_of_each_version_is_readable() {
-    for manifest_hex in [MANIFEST_1_HEX, MANIFEST_2_HEX] {
+    for (manifest_hex, key_check) in
+        [(MANIFEST_1_HEX, None), (MANIFEST_2_HEX, None), (MANIFEST_3_HEX, Some(9))]
+    {
         let directory = write_image(&build_fixture(manifest_hex));
         let mut index = IdIndex::open(directory.path(), CLUSTER_ID, build_options()).unwrap();
         let mut answers = Vec::new();
@@ -61,6 +68,7 @@ fn fixture_of_each_version_is_readable() {
             .unwrap();
         assert_eq!(answers, [None, Some(RECORD.1)]);
         assert_eq!(index.get_indexed_through(LaneId(1)), LogIndex(7));
+        assert_eq!(index.get_key_check(), key_check);
     }
 }
 
@@ -75,7 +83,7 @@ fn layout_of_a_disk_filter_and_its_manifest_is_stable() {
     complete_merges(&mut index);
     let image = read_image(directory.path());
     let digests = ["manifest", "000000000003.runs"].map(|name| xxh3_64(&image[name]));
-    assert_eq!(digests, [9381596931123083396, 98377305950697863]);
+    assert_eq!(digests, [14336706503495891465, 98377305950697863]);
 }
 
 /// Pins the mapping of keys to filter blocks and home pages, which one record does not exercise.
@@ -93,12 +101,12 @@ fn layout_of_a_large_run_is_stable() {
 fn later_version_is_refused() {
     let mut image = build_fixture(MANIFEST_2_HEX);
     let manifest = image.get_mut("manifest").unwrap();
-    manifest[4] = 3;
+    manifest[4] = 4;
     let (content, checksum) = manifest.split_last_chunk_mut().unwrap();
     *checksum = xxh3_64(content).to_le_bytes();
     let result = open_index(write_image(&image).path(), build_options()).map(drop);
     assert!(
-        matches!(result, Err(IdIndexError::UnsupportedVersion { actual: 3, .. })),
+        matches!(result, Err(IdIndexError::UnsupportedVersion { actual: 4, .. })),
         "{result:?}"
     );
 }

@@ -160,3 +160,19 @@ fn invalid_or_disconnected_chunk_is_ignored() {
         assert_eq!(state, ImportState::Receiving { next_key: IdKey(0) }, "{chunk:?}");
     }
 }
+
+#[test]
+fn id_that_was_ordered_twice_is_copied_with_its_first_position() {
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let mut donor = open_index(directories[0].path(), build_options()).unwrap();
+    let (key, first) = generate_record(0);
+    for (index, position) in [(1, 0), (2, 1)] {
+        let record = IdRecord { position: Position(position), ..first };
+        donor.insert_batch(LANE, LogIndex(index), &[(key, record)]).unwrap();
+        donor.flush_batches().unwrap();
+    }
+    let mut index = open_index(directories[1].path(), build_options()).unwrap();
+    index.record_gap(LANE, LogIndex(2), Position(2));
+    let chunk = donor.open_transfer().export_chunk(index.list_gaps(LANE)[0], IdKey(0));
+    assert_eq!(chunk.unwrap().unwrap().decode_records(), Some(vec![(key, first)]));
+}

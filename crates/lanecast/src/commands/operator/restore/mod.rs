@@ -92,7 +92,11 @@ impl Arguments {
             true => is_default(paths),
             false => names.contains(&paths.node.name),
         };
-        Ok(paths.filter(is_selected).collect())
+        let selected = Vec::from_iter(paths.filter(is_selected));
+        for paths in selected.iter().filter(|paths| paths.node.roles.contains(&Role::Lane)) {
+            NodeCredentials::load(&paths.credentials)?.verify_id_hash_key(config.cluster_id)?;
+        }
+        Ok(selected)
     }
 }
 

@@ -1,0 +1,88 @@
+//! Ensures that the ID index was built under the node's `id-hash-key`. Under another key it would
+//! find no ID, and each retry would be ordered again.
+
+use lanecast_lane::{DirectoryState, IdStore, LaneRecovery, consensus::Member};
+use lanecast_protocol::{ClusterConfig, IdHasher, IdLookup, LogIndex, NodeId};
+use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalReader};
+
+use crate::lane_recovery::REBUILD_READ_BYTES;
+use crate::{DiskIdStore, StorageError, StorageOptions};
+
+/// Fails unless `id_store` was built under `options.hasher`. Call it before any insert.
+///
+/// An index whose manifest has no check value gets one after it is compared with the retained log.
+pub(crate) fn verify_index_key(
+    config: &ClusterConfig,
+    node: NodeId,
+    options: &StorageOptions<'_>,
+    (directory, state): (&DataDirectory, DirectoryState),
+    id_store: &mut DiskIdStore,
+) -> Result<(), StorageError> {
+    let key_check = options.hasher.compute_key_check();
+    let mismatch = StorageError::IndexKeyMismatch(options.path.to_owned());
+    if let Some(stored_check) = id_store.0.get_key_check() {
+        return if stored_check == key_check { Ok(()) } else { Err(mismatch) };
+    }
+    if config.iter_lanes().all(|(lane, _)| id_store.get_indexed_through(lane) == LogIndex(0)) {
+        id_store.0.set_key_check(key_check);
+        return Ok(());
+    }
+    tracing::info!("comparing the ID index with the retained log, to verify its key");
+    let mut recovery =
+        LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
+    let (_wal, reader) = Wal::open_with_options(directory, options.wal, &mut |record| {
+        recovery.restore_record(record, &mut Vec::new())
+    })?;
+    for member in recovery.iter_members() {
+        if !has_retained_batches(id_store, &options.hasher, member, &reader)? {
+            return Err(mismatch);
+        }
+    }
+    id_store.0.set_key_check(key_check);
+    Ok(id_store.0.flush_manifest()?)
+}
+
+/// Returns whether `id_store` finds an ID of each batch of `member` that it claims to hold and that
+/// `reader` retains. One ID suffices, because one process hashes a whole batch.
+fn has_retained_batches(
+    id_store: &mut DiskIdStore,
+    hasher: &IdHasher,
+    member: &Member,
+    reader: &WalReader,
+) -> Result<bool, StorageError> {
+    let (lane, log) = (member.get_lane(), member.get_log());
+    let mut index = reader.get_base(lane).map_or(LogIndex(0), |base| base.point.id.index).next();
+    let last_index = id_store.get_indexed_through(lane).min(log.get_last().id.index);
+    let (gaps, first_hour) =
+        (id_store.0.list_gaps(lane), log.get_totals().expiry_horizon.to_hour());
+    while index <= last_index {
+        let (mut lookups, mut records) = (Vec::new(), Vec::new());
+        for entry in reader.read_entries(lane, index, last_index, REBUILD_READ_BYTES)? {
+            index = entry.index.next();
+            if gaps.iter().all(|gap| entry.index <= gap.after_index || gap.last_index < entry.index)
+            {
+                let batch = entry.batch.to_batch();
+                let mut hashes = batch.iter().map(|item| hasher.hash_transaction(item));
+                let hash = hashes.find(|(_, payload_hash)| !payload_hash.is_expired(first_hour));
+                lookups.extend(hash.map(|hash| IdLookup::new(lane, hash)));
+            }
+        }
+        id_store.look_up(&lookups, &mut records)?;
+        if records.contains(&None) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Renames the ID index to `damaged-*`, so that the next recovery rebuilds it under `options.hasher`.
+pub fn set_aside_id_index(
+    config: &ClusterConfig,
+    node: NodeId,
+    options: &StorageOptions<'_>,
+) -> Result<(), StorageError> {
+    tracing::warn!("rebuilding the ID index, which was written under another id-hash-key");
+    let identity = NodeIdentity::new(config, node);
+    let directory = DataDirectory::open_on_disk(options.disk.clone(), options.path, identity)?;
+    Ok(directory.set_aside_id_index(options.new_directory_id)?)
+}
