@@ -214,6 +214,7 @@ impl Gateway {
     fn adopt_config(&mut self, now: Timestamp, config: Arc<ClusterConfig>) {
         let node = config.find_node(self.node);
         if let Some(node) = node {
+            self.clock.update_config(&config, node);
             self.order.update_config(&config, node, now);
             self.results.update_replicas(config.rank_endpoints_for_node(Role::Replica, node), now);
         }

@@ -14,11 +14,40 @@ use crate::region_delays::RegionDelays;
 const LOOKAHEAD_MAX: Duration = Duration::from_millis(500);
 /// One aggregator is asked per interval, in turn.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// A longer round trip has included a pause or a queue.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
+
+/// The shortest round trip to one aggregator. Half of it is added to the clocks that are exchanged, so
+/// an overestimate would advance them.
+#[derive(Default)]
+struct RoundTrip {
+    /// When the first sample ended, and the shortest sample.
+    samples: Option<(Timestamp, Duration)>,
+    /// Whether a sample has started after the first one ended. The samples before it may all include
+    /// the connection's set-up, or the same pause.
+    is_confirmed: bool,
+}
+
+impl RoundTrip {
+    fn record_sample(&mut self, sent_at: Timestamp, now: Timestamp) {
+        let sample = now.duration_since(sent_at);
+        if sample <= ROUND_TRIP_MAX {
+            self.is_confirmed |= self.samples.is_some_and(|(first_end, _)| sent_at >= first_end);
+            let (_, shortest) = self.samples.get_or_insert((now, sample));
+            *shortest = sample.min(*shortest);
+        }
+    }
+
+    fn get_shortest_us(&self) -> Option<u64> {
+        let (_, shortest) = self.samples.filter(|_| self.is_confirmed)?;
+        Some(shortest.as_micros() as u64)
+    }
+}
 
 struct Peer {
     aggregator: Endpoint,
     region: usize,
-    shortest_round_trip_us: Option<u64>,
+    round_trip: RoundTrip,
 }
 
 pub struct ClockSync {
@@ -38,7 +67,7 @@ impl ClockSync {
         let peers = aggregators.map(|aggregator| Peer {
             aggregator,
             region: config.get_region_index(aggregator.node),
-            shortest_round_trip_us: None,
+            round_trip: RoundTrip::default(),
         });
         ClockSync {
             clock: RoundClock::new(config.get_round_duration(), round, now),
@@ -95,7 +124,7 @@ impl ClockSync {
 
     /// Restarts the measurement of round trips, after the clock's rate has changed.
     pub fn discard_round_trips(&mut self, now: Timestamp) {
-        self.peers.iter_mut().for_each(|peer| peer.shortest_round_trip_us = None);
+        self.peers.iter_mut().for_each(|peer| peer.round_trip = RoundTrip::default());
         self.started_at = now;
     }
 
@@ -106,7 +135,8 @@ impl ClockSync {
         let peer = &self.peers[self.request_count % self.peers.len()];
         self.request_count += 1;
         self.next_request = now + REQUEST_INTERVAL;
-        let (clock_us, round_trip_us) = (self.clock.read_us(now), peer.shortest_round_trip_us);
+        let (clock_us, round_trip_us) =
+            (self.clock.read_us(now), peer.round_trip.get_shortest_us());
         let request = AggregatorMessage::ClockRequest { clock_us, sent_at: now, round_trip_us };
         outbox.send_message(peer.aggregator, request);
     }
@@ -119,11 +149,8 @@ impl ClockSync {
         if !(self.started_at..=now).contains(&reply.sent_at) {
             return;
         }
-        // The first sample includes the connection's set-up, so it corrects nothing by itself.
-        let sample_us = now.duration_since(reply.sent_at).as_micros() as u64;
-        let shortest_us = peer.shortest_round_trip_us.map(|shortest_us| shortest_us.min(sample_us));
-        self.clock.follow_peer(now, reply.clock_us, shortest_us.unwrap_or(0));
-        peer.shortest_round_trip_us = shortest_us.or(Some(sample_us));
+        peer.round_trip.record_sample(reply.sent_at, now);
+        self.clock.follow_peer(now, reply.clock_us, peer.round_trip.get_shortest_us().unwrap_or(0));
         self.delays.record_round_trips(source.node, peer.region, &reply.round_trips_us);
     }
 }

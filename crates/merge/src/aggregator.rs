@@ -110,6 +110,7 @@ impl Aggregator {
 
     fn update_config(&mut self, now: Timestamp, config: &ClusterConfig) {
         let Some(node) = config.find_node(self.node) else { return };
+        self.clock.update_config(config, node);
         self.round_trips = RoundTripTable::new(config);
         let level = Level::new(config, node, now);
         match (&self.level, &level) {

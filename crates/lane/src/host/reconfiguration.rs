@@ -12,6 +12,7 @@ use crate::limits::LaneLimits;
 impl LaneHost {
     pub(super) fn update_config(&mut self, now: Timestamp, config: Arc<ClusterConfig>) {
         let Some(node) = config.find_node(self.node) else { return };
+        self.clock.update_config(&config, node);
         self.context.config = config.clone();
         self.context.limits = LaneLimits::new(&config, node.id);
         self.context.order.update_config(&config, node, now);

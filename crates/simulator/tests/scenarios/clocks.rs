@@ -187,3 +187,61 @@ fn replies_to_an_earlier_process_do_not_move_the_clock() {
     let clock_time = cluster.get_config().get_round_duration() * round_count;
     assert!(clock_time < cluster.get_time() + Duration::from_millis(100), "{clock_time:?}");
 }
+
+/// Returns by how much the round clock of the order is ahead of the true time, in seconds.
+fn measure_round_clock_lead_s(cluster: &Cluster) -> f64 {
+    let round_count = cluster.get_complete_round().0 as u32;
+    let clock_time = cluster.get_config().get_round_duration() * round_count;
+    clock_time.as_secs_f64() - cluster.get_time().as_secs_f64()
+}
+
+/// A resumed node answers all queued probes with one reading of its clock.
+#[test]
+fn peers_that_pause_and_then_crash_change_no_clock_rate() {
+    for (first, second) in (1..=5).flat_map(|first| (first + 1..=5).map(move |id| (first, id))) {
+        println!("first={first} second={second}");
+        let topology = Topology { member_count: 5, lane_node_count: 5, ..Topology::default() };
+        let mut cluster = Cluster::start(separate_roles(topology), 1);
+        for node in [first, second].map(NodeId) {
+            cluster.pause_node(node);
+            cluster.run_for(Duration::from_millis(1500));
+            cluster.resume_node(node);
+            cluster.run_for(Duration::from_millis(100));
+            cluster.crash_node(node);
+            assert_continuous_delivery(&mut cluster, DURATION);
+        }
+    }
+}
+
+#[test]
+fn wrong_clock_of_a_crashed_peer_has_no_vote() {
+    let topology = Topology { member_count: 5, lane_node_count: 5, ..Topology::default() };
+    for (first, second) in (1..=5).flat_map(|first| (first + 1..=5).map(move |id| (first, id))) {
+        println!("first={first} second={second}");
+        let mut cluster = Cluster::start(separate_roles(topology.clone()), 1);
+        for node in [first, second].map(NodeId) {
+            cluster.set_clock_rate(node, 0.0);
+            cluster.run_for(Duration::from_secs(2));
+            cluster.crash_node(node);
+            assert_continuous_delivery(&mut cluster, DURATION);
+        }
+    }
+}
+
+/// A new revision restarts the measurement of round trips, so the first samples span the pause.
+#[test]
+fn round_trip_across_a_pause_does_not_move_the_clock() {
+    for pause in [800, 20_000].map(Duration::from_millis) {
+        let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+        let aggregator = cluster.list_nodes_with_role(Role::Aggregator)[0];
+        cluster.pause_node(aggregator);
+        cluster.run_for(Duration::from_millis(200));
+        cluster.revise_config(|_| {});
+        cluster.distribute_config();
+        cluster.run_for(pause);
+        cluster.resume_node(aggregator);
+        assert_continuous_delivery(&mut cluster, Duration::from_secs(1));
+        let lead_s = measure_round_clock_lead_s(&cluster);
+        assert!(lead_s < 0.1, "pause={pause:?} lead_s={lead_s}");
+    }
+}
