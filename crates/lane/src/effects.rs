@@ -2,7 +2,8 @@
 
 use lanecast_merge::StreamKey;
 use lanecast_protocol::{
-    Entry, IdChunk, IdGap, ImportState, LaneCheckpoint, LaneId, LogIndex, NodeId, Outbox, WalRecord,
+    Entry, IdChunk, IdGap, ImportState, LaneCheckpoint, LaneId, LogIndex, NodeId, Outbox,
+    Timestamp, WalRecord,
 };
 
 use crate::consensus::SyncToken;
@@ -36,6 +37,7 @@ pub struct WriteToken {
     pub(crate) lane_write: Option<LaneWrite>,
     /// The number of records in the write-ahead log once this write is synced.
     pub(crate) record_count: u64,
+    pub(crate) queued_at: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug)]

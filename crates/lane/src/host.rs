@@ -118,6 +118,7 @@ impl LaneHost {
                 random,
                 synced_records,
                 record_count: synced_records.record_count,
+                last_sync_wait: Duration::ZERO,
                 wal_write: WalWrite::default(),
                 is_write_urgent: false,
                 group_commit: GroupCommit::new(&config),

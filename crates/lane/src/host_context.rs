@@ -41,6 +41,8 @@ pub struct HostContext {
     pub synced_records: SyncedRecords,
     /// The number of records submitted to the write-ahead log, synced or not.
     pub record_count: u64,
+    /// How long the oldest record of the last completed sync waited.
+    pub last_sync_wait: Duration,
     /// The records of the next write.
     pub wal_write: WalWrite,
     /// Whether `wal_write` must be written at once. Nothing waits for a leader's own entries
@@ -56,12 +58,17 @@ impl HostContext {
     /// Adds `records` to the next write, with the token whose completion counts them as synced.
     pub(crate) fn queue_records(
         &mut self,
+        now: Timestamp,
         records: impl ExactSizeIterator<Item = WalRecord>,
         lane_write: Option<LaneWrite>,
     ) {
         self.record_count += records.len() as u64;
         self.wal_write.records.extend(records);
-        self.wal_write.tokens.push(WriteToken { lane_write, record_count: self.record_count });
+        self.wal_write.tokens.push(WriteToken {
+            lane_write,
+            record_count: self.record_count,
+            queued_at: now,
+        });
     }
 
     /// Returns a random number other than 0, which initial members use.

@@ -109,7 +109,9 @@ impl Liveness {
         }
         // A new term means that an election is under way, so it gets a full delay to finish.
         let has_new_term = self.election_term != member.get_term();
-        let is_due = !has_new_term && self.election_time.is_some_and(|time| now >= time);
+        let sync_delay = self.compute_sync_delay(context, member.get_term());
+        let is_due =
+            !has_new_term && self.election_time.is_some_and(|time| now >= time + sync_delay);
         if is_due {
             member.start_pre_vote(output);
         }
@@ -125,6 +127,15 @@ impl Liveness {
             self.election_time =
                 Some(now + delay + ELECTION_DELAY.mul_f64(context.random.random()));
         }
+    }
+
+    /// Returns the further time that another member's campaign for `term` gets while its node is late.
+    /// It is limited by this node's own syncs, so only a much faster member replaces a candidate.
+    fn compute_sync_delay(&self, context: &HostContext, term: Term) -> Duration {
+        let report = context.peers.find_live_report(term.get_owner());
+        let lateness_us =
+            report.filter(|_| term > self.watched_term).map_or(0, |report| report.lateness_us);
+        2 * Duration::from_micros(lateness_us.into()).min(2 * context.last_sync_wait)
     }
 }
 

@@ -357,6 +357,17 @@ impl PeerMonitor {
         })
     }
 
+    /// Returns how long the last completed sync of `node` waited, or zero if it is silent.
+    pub fn get_sync_wait(&self, node: NodeId) -> Duration {
+        let report = self.find_live_report(node);
+        Duration::from_micros(report.map_or(0, |report| report.sync_wait_us.into()))
+    }
+
+    /// Returns the last report of `node`, unless it is silent.
+    pub fn find_live_report(&self, node: NodeId) -> Option<&HealthReport> {
+        self.find_report(node).filter(|_| self.find_suspicion(node) != Some(Suspicion::Silent))
+    }
+
     /// Returns whether most peers are late here, so that this node's suspicions say nothing about them.
     fn is_isolated(&self) -> bool {
         2 * self.peers.values().filter(|peer| peer.suspicion.is_some()).count() > self.peers.len()

@@ -11,13 +11,13 @@ use lanecast_protocol::{LogIndex, MemberId, NodeId, Readiness, Timestamp};
 use crate::consensus::{FollowerProgress, Member, MemberOutput};
 use crate::estimators::QueueTimer;
 use crate::host_context::HostContext;
-use crate::peer_monitor::PeerMonitor;
 
 /// A follower that syncs nothing for this long is probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader resigns when its own disk, or a majority, has synced nothing for this long. Twice a
 /// member's last wait is added, up to the maximum, so that overload is not mistaken for a failure. A new
-/// leader has completed no wait, so the lateness of its connections counts as one.
+/// leader has completed no wait, so the lateness of its connections counts as one. Twice the wait for the
+/// member's last sync is added without a maximum: a disk that is slow completes syncs, and a stalled one does not.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_millis(800);
 const RESIGNATION_TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// A leader resigns when its own disk is this far behind the commits, which bounds its memory.
@@ -42,6 +42,8 @@ struct MemberRecord {
 pub struct ReplicationMonitor {
     records: Vec<MemberRecord>,
     round_duration: Duration,
+    /// The last index of the log at the election.
+    inherited_index: LogIndex,
 }
 
 /// Returns about how long the entries after `start_index` and through `end_index` took to append.
@@ -54,8 +56,8 @@ pub fn estimate_lag(
 }
 
 impl ReplicationMonitor {
-    pub fn new(round_duration: Duration) -> ReplicationMonitor {
-        ReplicationMonitor { records: Vec::new(), round_duration }
+    pub fn new(round_duration: Duration, inherited_index: LogIndex) -> ReplicationMonitor {
+        ReplicationMonitor { records: Vec::new(), round_duration, inherited_index }
     }
 
     /// Keeps one record per member, notes their progress, and probes the followers that make none.
@@ -148,22 +150,27 @@ impl ReplicationMonitor {
 
     pub fn find_resignation_reason(
         &self,
-        peers: &PeerMonitor,
+        context: &HostContext,
         member: &Member,
     ) -> Option<&'static str> {
-        let (time, log) = (peers.get_time(), member.get_log());
+        let (peers, log) = (&context.peers, member.get_log());
         let is_syncing = |voter: MemberId| {
             self.find_record(voter.node).is_some_and(|record| {
                 let lateness = peers.get_round_trip_lateness(voter.node);
                 let timeout =
                     RESIGNATION_TIMEOUT + 2 * record.timer.get_completed_wait().max(lateness);
+                let sync_wait = match voter == member.get_id() {
+                    true => context.last_sync_wait,
+                    false => peers.get_sync_wait(voter.node),
+                };
                 record.replier.is_none_or(|(id, _)| id == voter)
-                    && time.duration_since(record.advanced_at)
-                        < timeout.min(RESIGNATION_TIMEOUT_MAX)
+                    && peers.get_time().duration_since(record.advanced_at)
+                        < timeout.min(RESIGNATION_TIMEOUT_MAX) + 2 * sync_wait
             })
         };
-        let disk_lag =
-            estimate_lag(log.get_synced_index(), log.get_commit_index(), self.round_duration);
+        // The entries that a vote carried were committed before they reached this disk.
+        let start_index = log.get_synced_index().max(self.inherited_index);
+        let disk_lag = estimate_lag(start_index, log.get_commit_index(), self.round_duration);
         if !is_syncing(member.get_id()) || disk_lag > DISK_LAG_MAX {
             Some("disk_stalled")
         } else {

@@ -17,6 +17,8 @@ pub struct HealthReport {
     pub interval_us: u32,
     /// The sender's highest lateness in about the last second.
     pub lateness_us: u32,
+    /// How long the oldest record of the sender's last completed sync waited.
+    pub sync_wait_us: u32,
     /// How late the receiver's reports are at the sender.
     pub receiver_lateness_us: u32,
     /// The failure timeout that the sender derives from the gaps that it has seen.

@@ -100,8 +100,8 @@ pub enum ConsensusMessage {
     PreVoteRequest { term: Term, last: LogEnd },
     /// Grants the request that carried `request_term`; `term` is the sender's own.
     PreVote { request_term: Term, term: Term },
-    /// From the owner of `term`.
-    VoteRequest { term: Term, commit_index: LogIndex, last: EntryId },
+    /// From the owner of `term`, whose log ends with `last`.
+    VoteRequest { term: Term, commit_index: LogIndex, last: LogPoint },
     /// To the owner of `term`: the sender has synced `term` and its log, which ends with
     /// `suffix`. The vote counts only for a log that reaches `required`.
     Vote { term: Term, required: LogEnd, suffix: Vec<Entry> },

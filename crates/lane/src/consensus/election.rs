@@ -3,12 +3,16 @@
 //! The fast path takes one message: a follower that suspects the leader pushes its vote to the
 //! designated successor, which holds it until it also suspects the leader. If that fails, members
 //! fall back to a pre-vote round and vote requests at randomized times.
+//!
+//! No timeout ends an election that only needs more time. A new term needs the pre-votes of a majority,
+//! and a member grants one only after it has sent its vote of the current term. A vote that the
+//! candidate needs no entries from shares the pre-vote's connection, and so arrives first.
 
 use lanecast_merge::is_majority;
 use lanecast_protocol::limits::FRAME_BYTES_MAX;
 use lanecast_protocol::{
-    CONTROL_VOTE_BYTES_MAX, ConsensusMessage, Entry, EntryId, LogEnd, LogIndex, LogPoint, MemberId,
-    NodeId, Term,
+    CONTROL_VOTE_BYTES_MAX, ConsensusMessage, Entry, LogEnd, LogIndex, LogPoint, MemberId, NodeId,
+    Term,
 };
 
 use super::{FollowerProgress, Member, MemberOutput, MemberState};
@@ -32,7 +36,7 @@ pub(super) struct Vote {
 pub(super) enum SuffixStart {
     /// The vote was not requested, so the owner's log is unknown.
     Recent,
-    /// The owner's log equals the voter's through this index.
+    /// The owner needs no entry through this index.
     After(LogIndex),
 }
 
@@ -113,7 +117,12 @@ impl Member {
         let can_extend_log = !self.is_voter()
             && last < self.log.get_last().to_log_end()
             && self.log.get_point(last.index).is_some_and(|point| point.term == last.term);
-        if self.is_leader_suspected && (last >= self.get_required_end() || can_extend_log) {
+        // The outstanding sync completes the current election, or commits the last leader's entries.
+        // A new term would discard that work, and its own sync would be no faster.
+        if self.is_leader_suspected
+            && self.is_fully_synced()
+            && (last >= self.get_required_end() || can_extend_log)
+        {
             let message = ConsensusMessage::PreVote { request_term, term: self.term };
             output.messages.push((source, message));
         }
@@ -159,14 +168,21 @@ impl Member {
         source: NodeId,
         term: Term,
         commit_index: LogIndex,
-        last: EntryId,
+        last: LogPoint,
         output: &mut MemberOutput,
     ) {
         if self.accept_term(source, term, output)
             && let MemberState::Waiting { unsent_vote } = &mut self.state
         {
-            let common_index = if self.log.contains(last) { last.index } else { commit_index };
-            *unsent_vote = Some(SuffixStart::After(common_index));
+            let own_end = self.log.get_last().to_log_end();
+            let after_index = if last.to_log_end() >= own_end {
+                own_end.index
+            } else if self.log.contains(last.id) {
+                last.id.index
+            } else {
+                commit_index
+            };
+            *unsent_vote = Some(SuffixStart::After(after_index));
             self.send_vote_if_synced(output);
         }
     }
@@ -253,7 +269,7 @@ impl Member {
             && self.synced_term != Term::default()
             && !std::mem::replace(has_requested_votes, true)
         {
-            let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last().id);
+            let (commit_index, last) = (self.log.get_commit_index(), self.log.get_last());
             let request = ConsensusMessage::VoteRequest { term: self.term, commit_index, last };
             self.broadcast_message(&request, output);
         }

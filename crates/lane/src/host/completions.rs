@@ -113,6 +113,9 @@ impl LaneHost {
 
     /// Passes a completed sync to its lanes, and sends their marks to the aggregators.
     fn handle_synced(&mut self, now: Timestamp, tokens: &[WriteToken], effects: &mut Effects) {
+        if let Some(oldest) = tokens.first() {
+            self.context.last_sync_wait = now.duration_since(oldest.queued_at);
+        }
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
             self.context.synced_records.record_count = token.record_count;

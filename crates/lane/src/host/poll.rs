@@ -170,7 +170,7 @@ impl LaneHost {
         // The identity follows the records that make it safe to use this directory under it.
         if new_identity.is_some() {
             self.context.is_write_urgent = true;
-            self.context.queue_records(new_identity.into_iter(), None);
+            self.context.queue_records(now, new_identity.into_iter(), None);
         }
         let HostContext { group_commit, ticks, is_write_urgent, .. } = &mut self.context;
         if *is_write_urgent || group_commit.is_write_due(now, ticks.get_interval()) {

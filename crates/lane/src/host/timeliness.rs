@@ -103,12 +103,14 @@ impl LaneHost {
                         && member.iter_peers().any(|peer| peer == node)
             })
         };
+        let sync_wait_us = convert_to_us(self.context.last_sync_wait);
         let HostContext { peers, health, ticks, clock_sync, wall_clock, .. } = &mut self.context;
         let led_members = members.clone().filter(|member| member.is_leader());
         let report = HealthReport {
             clock_us: clock_sync.read_clock_us(now),
             interval_us: convert_to_us(ticks.get_interval()),
             lateness_us: convert_to_us(health.get_lateness()),
+            sync_wait_us,
             is_degraded: health.is_degraded(),
             healthy_ms: health.get_healthy_time().map(|time| convert_to_us(time) / 1000),
             led_lanes: led_members.map(|member| member.get_lane()).collect(),

@@ -111,7 +111,10 @@ impl Lane {
             compressor: BatchCompressor::default(),
             order_point: log.find_last_order_point(),
             expiry: LeaderExpiry::new(log),
-            replication: ReplicationMonitor::new(context.config.get_round_duration()),
+            replication: ReplicationMonitor::new(
+                context.config.get_round_duration(),
+                last.id.index,
+            ),
             lookahead: Duration::ZERO,
             lookahead_expiry: now,
             elected_at: now,

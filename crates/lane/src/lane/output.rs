@@ -61,7 +61,7 @@ impl Lane {
                 context.is_write_urgent |= self.member.get_followers().is_empty();
             }
             let lane_write = LaneWrite { lane, token, byte_count };
-            context.queue_records(self.output.records.drain(..), Some(lane_write));
+            context.queue_records(now, self.output.records.drain(..), Some(lane_write));
         }
         self.output.truncated_index.take()
     }

@@ -173,7 +173,7 @@ impl Lane {
         let Some(Leadership { succession, replication, .. }) = &self.leadership else { return };
         let (member, output) = (&mut self.member, &mut self.output);
         let (lane, term) = (member.get_lane(), member.get_term());
-        match (replication.find_resignation_reason(&context.peers, member), *succession) {
+        match (replication.find_resignation_reason(context, member), *succession) {
             (Some(reason), _) => {
                 tracing::warn!(%lane, %term, reason, "leader resigned");
                 member.resign_leadership();

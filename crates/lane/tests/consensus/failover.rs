@@ -1,7 +1,7 @@
 //! Commits, failovers, and skips that compete with late batches.
 
 use lanecast_lane::consensus::Member;
-use lanecast_protocol::{NodeId, Round};
+use lanecast_protocol::{ConsensusMessage, NodeId, Round};
 
 use crate::group::Group;
 
@@ -158,4 +158,45 @@ fn entry_of_an_earlier_term_is_not_committed_by_counting_its_copies() {
     group.elect_leader(1, &[1, 2]);
     group.commit_skip(1, 3, &[0, 1, 2]);
     assert_eq!(group.learned_rounds, []);
+}
+
+#[test]
+fn member_grants_no_pre_vote_before_it_has_sent_its_vote() {
+    let mut group = Group::start(3);
+    for node in [1, 2] {
+        group.call_member(node, |member, output| member.suspect_leader(None, output));
+    }
+    let run_pre_vote = |group: &mut Group| {
+        group.call_member(1, Member::start_pre_vote);
+        [2, 1, 2].into_iter().for_each(|node| group.deliver_to(node));
+        while group.sync_write(1) {}
+        group.members[1].get_term()
+    };
+    let term = run_pre_vote(&mut group);
+    assert_eq!(term.get_owner(), NodeId(1));
+    assert_eq!(run_pre_vote(&mut group), term);
+    group.run_among(&[1, 2]);
+    assert!(group.members[1].is_leader());
+}
+
+/// A vote with entries would wait behind the appends of other lanes.
+#[test]
+fn vote_for_a_longer_log_carries_no_entries() {
+    let mut group = Group::start(3);
+    group.append_batch(0, 2);
+    group.deliver_to(2);
+    group.append_batch(0, 3);
+    group.deliver_to(1);
+    group.suspect_leader(&[1, 2]);
+    group.run_with_filter(&[1, 2], || false);
+    group.call_member(1, Member::start_pre_vote);
+    [2, 1, 2].into_iter().for_each(|node| group.deliver_to(node));
+    group.sync_write(2);
+    let suffixes = group.network.iter().filter_map(|envelope| match &envelope.message {
+        ConsensusMessage::Vote { suffix, .. } => Some(suffix.len()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(suffixes), [0]);
+    group.run_among(&[1, 2]);
+    assert!(group.members[1].is_leader());
 }

@@ -12,6 +12,7 @@ mod compression;
 mod corruption;
 mod disks;
 mod drain;
+mod elections;
 mod expiry;
 mod failover;
 mod fairness;
