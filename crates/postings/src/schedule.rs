@@ -12,6 +12,8 @@
 //! | Barrier: `interest_run`, or `open_accounts` that overlaps an earlier one | Posting |
 //! | Any | Barrier |
 //!
+//! In a sequential schedule, every posting is a barrier.
+//!
 //! Invariant: if no posting exceeds an overdraft limit in input order, none does in any order that
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
 //! order: all credits before it have been applied, and no debit after it.
@@ -24,8 +26,8 @@ use lanecast_ledger::Operation;
 
 use crate::Posting;
 
-/// The most claims that are retained for unacknowledged postings. Beyond it, every later posting is
-/// withheld.
+/// The most claims that are retained for failed postings, and the most accounts of
+/// `Schedule::discarded_claims`.
 const FAILED_CLAIM_COUNT_MAX: usize = 1 << 19;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +39,7 @@ pub enum Decision {
     },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Access {
     Credit,
     Debit,
@@ -61,6 +63,7 @@ impl Entry {
     /// Calls `visit` with each access and its account, which is 0 for `Open` and `Barrier`.
     fn visit_claims(&self, mut visit: impl FnMut(Access, u64)) {
         match &self.operation {
+            _ if self.is_barrier => visit(Access::Barrier, 0),
             Operation::Transfer { debit, credit, .. } => {
                 visit(Access::Debit, debit.0);
                 visit(Access::Credit, credit.0);
@@ -70,11 +73,25 @@ impl Entry {
                 visit(Access::Credit, leg.credit.0);
             }),
             Operation::SetLimit { account, .. } => visit(Access::SetLimit, account.0),
-            Operation::OpenAccounts { .. } if !self.is_barrier => visit(Access::Open, 0),
-            Operation::OpenAccounts { .. } | Operation::InterestRun { .. } => {
-                visit(Access::Barrier, 0);
-            }
+            Operation::OpenAccounts { .. } => visit(Access::Open, 0),
+            Operation::InterestRun { .. } => unreachable!("an interest run is a barrier"),
         }
+    }
+
+    /// Calls `visit` with each claim of an earlier posting that this one, unless it is a barrier,
+    /// depends on.
+    fn visit_conflicts(&self, mut visit: impl FnMut(Access, u64)) {
+        visit(Access::Barrier, 0);
+        self.visit_claims(|access, account| {
+            let conflicts: &[_] = match access {
+                Access::Debit => &[Access::Credit, Access::SetLimit],
+                Access::SetLimit => &[Access::Debit, Access::SetLimit],
+                Access::Credit => &[],
+                Access::Open | Access::Barrier => return,
+            };
+            visit(Access::Open, 0);
+            conflicts.iter().for_each(|&conflict| visit(conflict, account));
+        });
     }
 
     fn count_claims(&self) -> usize {
@@ -84,10 +101,18 @@ impl Entry {
     }
 }
 
+/// Returns a key that is equal for a posting and its repetitions.
+fn build_repetition_key(id: &[u8], operation: &Operation) -> Vec<u8> {
+    let mut key = [&id.len().to_le_bytes(), id].concat();
+    operation.encode(b"", &mut key);
+    key
+}
+
 /// A posting's rank is its tag, or that of the failed posting which it repeats.
 #[derive(Default)]
 pub struct Schedule {
     ignores_dependencies: bool,
+    is_sequential: bool,
     /// The latest postings, by tag from `first_unindexed_tag`, while none of them has had to wait.
     /// Independent transfers thus never enter the trees, which would double the cost of a row.
     unindexed_entries: VecDeque<Option<Entry>>,
@@ -102,16 +127,32 @@ pub struct Schedule {
     /// The ranks to evaluate.
     candidate_ranks: VecDeque<u64>,
     next_decision: Option<(u64, Decision)>,
-    failed_ranks_by_id: HashMap<Vec<u8>, u64>,
+    /// The ranks of the failed entries, by `build_repetition_key`.
+    failed_ranks: HashMap<Vec<u8>, u64>,
     retry_ranks_by_tag: BTreeMap<u64, u64>,
     failed_claim_count: usize,
-    /// The label of the posting that exceeded `FAILED_CLAIM_COUNT_MAX`.
-    overflow_label: Option<u64>,
+    /// The lowest `(rank, label)` of each claim among the failed postings beyond
+    /// `FAILED_CLAIM_COUNT_MAX`. A repetition of those is not recognized, so these claims remain.
+    discarded_claims: HashMap<(Access, u64), (u64, u64)>,
+    /// The lowest `(rank, label)` in `discarded_claims`.
+    first_discarded: Option<(u64, u64)>,
+    permanent_blocker_label: Option<u64>,
 }
 
 impl Schedule {
     pub fn new(ignores_dependencies: bool) -> Schedule {
         Schedule { ignores_dependencies, ..Schedule::default() }
+    }
+
+    /// Returns a schedule in which each posting depends on all earlier ones.
+    pub fn new_sequential() -> Schedule {
+        Schedule { is_sequential: true, ..Schedule::default() }
+    }
+
+    /// Returns the label of a failed posting for which another was withheld, and whose repetition
+    /// cannot release it, because too many postings have failed.
+    pub fn get_permanent_blocker_label(&self) -> Option<u64> {
+        self.permanent_blocker_label
     }
 
     /// Appends `posting`. Tags must ascend. `label` names it in the decisions of other postings.
@@ -120,23 +161,20 @@ impl Schedule {
             return self.candidate_ranks.push_back(tag);
         }
         let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
-        if let Some(&rank) = self.failed_ranks_by_id.get(&posting.id)
-            && let Some(entry) = self.entries.get_mut(&rank)
-            && entry.operation == operation
-        {
+        if let Some(rank) = self.take_failed_rank(&posting.id, &operation) {
+            let entry = self.entries.get_mut(&rank).expect("a failed rank has an entry");
             (entry.tag, entry.label, entry.is_failed) = (tag, label, false);
-            self.failed_claim_count -= entry.count_claims();
-            self.failed_ranks_by_id.remove(&posting.id);
             self.retry_ranks_by_tag.insert(tag, rank);
             return self.candidate_ranks.push_back(rank);
         }
         let is_barrier = match operation {
+            _ if self.is_sequential => true,
             Operation::OpenAccounts { first, count, .. } => !self.insert_open_range(first.0, count),
             _ => matches!(operation, Operation::InterestRun { .. }),
         };
         let waiting_ranks = Vec::new();
         let entry = Entry { tag, label, operation, is_barrier, is_failed: false, waiting_ranks };
-        let is_independent = self.overflow_label.is_none() && self.is_independent(&entry);
+        let is_independent = self.first_discarded.is_none() && self.is_independent(&entry);
         entry.visit_claims(|access, account| {
             if access == Access::Credit {
                 *self.credit_counts.entry(account).or_default() += 1;
@@ -151,6 +189,16 @@ impl Schedule {
             self.index_entries();
         }
         self.candidate_ranks.push_back(tag);
+    }
+
+    /// Returns the rank of the failed entry with `id` and `operation`, which no longer counts as failed.
+    fn take_failed_rank(&mut self, id: &[u8], operation: &Operation) -> Option<u64> {
+        if self.failed_ranks.is_empty() {
+            return None;
+        }
+        let rank = self.failed_ranks.remove(&build_repetition_key(id, operation))?;
+        self.failed_claim_count -= self.entries[&rank].count_claims();
+        Some(rank)
     }
 
     /// Returns true only if `entry` transfers money and depends on no posting.
@@ -208,7 +256,8 @@ impl Schedule {
         }
         let entry = &self.entries[&rank];
         let tag = entry.tag;
-        if let Some(blocker_label) = self.overflow_label {
+        if let Some(blocker_label) = self.find_discarded_blocker(rank, entry) {
+            self.permanent_blocker_label.get_or_insert(blocker_label);
             return Some((tag, Decision::Withhold { blocker_label }));
         }
         let Some(blocker_rank) = self.find_latest_blocker(rank, entry) else {
@@ -231,25 +280,30 @@ impl Schedule {
             let claim = self.claims[access as usize].range(..(account, rank)).next_back();
             claim.filter(|&&(claimed, _)| claimed == account).map(|&(_, claim_rank)| claim_rank)
         };
-        let mut blocker_rank = find_claim(Access::Barrier, 0);
-        entry.visit_claims(|access, account| {
-            let conflicts: &[_] = match access {
-                Access::Debit => &[Access::Credit, Access::SetLimit],
-                Access::SetLimit => &[Access::Debit, Access::SetLimit],
-                Access::Credit => &[],
-                Access::Open | Access::Barrier => return,
-            };
-            let ranks = conflicts.iter().map(|&conflict| find_claim(conflict, account));
-            blocker_rank = ranks.fold(blocker_rank.max(find_claim(Access::Open, 0)), Option::max);
+        let mut blocker_rank = None;
+        entry.visit_conflicts(|access, account| {
+            blocker_rank = blocker_rank.max(find_claim(access, account));
         });
         blocker_rank
+    }
+
+    /// Returns the label of a discarded posting below `rank` that `entry` depends on.
+    fn find_discarded_blocker(&self, rank: u64, entry: &Entry) -> Option<u64> {
+        let is_earlier = |&(blocker_rank, _): &(u64, u64)| blocker_rank < rank;
+        let first_discarded = self.first_discarded.filter(is_earlier)?;
+        let mut blocker = entry.is_barrier.then_some(first_discarded);
+        entry.visit_conflicts(|access, account| {
+            let claim = self.discarded_claims.get(&(access, account));
+            blocker = blocker.or(claim.copied().filter(is_earlier));
+        });
+        blocker.map(|(_, label)| label)
     }
 
     /// Records the final status of the posting with `tag` and `id`. Unless `is_acknowledged`, its
     /// dependents are withheld until a later posting repeats its ID and operation.
     pub fn record_status(&mut self, tag: u64, id: &[u8], is_acknowledged: bool) {
-        let rank = self.retry_ranks_by_tag.remove(&tag).unwrap_or(tag);
-        if !is_acknowledged {
+        let mut rank = self.retry_ranks_by_tag.remove(&tag).unwrap_or(tag);
+        if !is_acknowledged || !self.failed_ranks.is_empty() {
             self.index_entries();
         }
         if self.is_unindexed(rank) {
@@ -259,17 +313,41 @@ impl Schedule {
             }
             return self.release_credits(&entry.expect("a posting has one status"));
         }
-        let Some(mut entry) = self.entries.remove(&rank) else { return };
+        let Some(entry) = self.entries.get_mut(&rank) else { return };
         self.candidate_ranks.extend(std::mem::take(&mut entry.waiting_ranks));
-        if !is_acknowledged && self.overflow_label.is_none() {
-            self.failed_claim_count += entry.count_claims();
-            if self.failed_claim_count > FAILED_CLAIM_COUNT_MAX {
-                self.overflow_label = Some(entry.label);
-            }
-            self.failed_ranks_by_id.insert(id.to_vec(), rank);
-            self.entries.insert(rank, Entry { is_failed: true, ..entry });
+        // Of two copies that were unfinished together, the earlier one represents both.
+        let operation = entry.operation.clone();
+        if let Some(copy_rank) = self.take_failed_rank(id, &operation) {
+            self.remove_entry(rank.max(copy_rank));
+            rank = rank.min(copy_rank);
+        }
+        if is_acknowledged {
+            self.remove_entry(rank);
             return;
         }
+        let entry = self.entries.get_mut(&rank).expect("the earlier copy remains");
+        let failed_claim_count = self.failed_claim_count + entry.count_claims();
+        if failed_claim_count > FAILED_CLAIM_COUNT_MAX {
+            return self.discard_entry(rank);
+        }
+        (entry.is_failed, self.failed_claim_count) = (true, failed_claim_count);
+        self.failed_ranks.insert(build_repetition_key(id, &operation), rank);
+    }
+
+    /// Replaces a failed entry by its claims, or by a barrier if there are too many of those.
+    fn discard_entry(&mut self, rank: u64) {
+        let mut entry = self.remove_entry(rank);
+        entry.is_barrier |= self.discarded_claims.len() >= FAILED_CLAIM_COUNT_MAX;
+        let blocker = (rank, entry.label);
+        entry.visit_claims(|access, account| {
+            let first_blocker = self.discarded_claims.entry((access, account)).or_insert(blocker);
+            *first_blocker = blocker.min(*first_blocker);
+        });
+        self.first_discarded = self.first_discarded.into_iter().chain([blocker]).min();
+    }
+
+    fn remove_entry(&mut self, rank: u64) -> Entry {
+        let entry = self.entries.remove(&rank).expect("the rank has an entry");
         entry.visit_claims(|access, account| {
             self.claims[access as usize].remove(&(account, rank));
         });
@@ -279,6 +357,7 @@ impl Schedule {
             self.open_ranges.remove(&first.0);
         }
         self.release_credits(&entry);
+        entry
     }
 
     fn release_credits(&mut self, entry: &Entry) {

@@ -131,15 +131,72 @@ fn the_dependents_of_a_failed_posting_are_withheld_until_it_is_repeated() {
     assert_eq!(take_decisions(&mut schedule), [(3, Decision::Submit)]);
 }
 
+/// Adds a posting that waits for no other, and records its status. Returns its decision.
+fn run_posting(schedule: &mut Schedule, tag: u64, posting: &Posting, is_served: bool) -> Decision {
+    schedule.add_posting(tag, tag, posting);
+    let [(decided_tag, decision)] = take_decisions(schedule)[..] else { panic!("tag={tag}") };
+    assert_eq!(decided_tag, tag);
+    schedule.record_status(tag, &posting.id, is_served && decision == Decision::Submit);
+    decision
+}
+
 #[test]
-fn every_posting_is_withheld_after_too_many_failures() {
+fn after_too_many_failures_only_the_dependent_postings_are_withheld() {
+    const RETAINED_COUNT: u64 = 1 << 18;
     let mut schedule = Schedule::new(false);
-    let first_withheld_tag = (0..1 << 20).find(|&tag| {
-        let posting = build_payment(tag, 1, 2);
-        schedule.add_posting(tag, tag, &posting);
-        let decisions = take_decisions(&mut schedule);
-        schedule.record_status(tag, &posting.id, false);
-        decisions != [(tag, Decision::Submit)]
-    });
-    assert_eq!(first_withheld_tag, Some((1 << 18) + 1));
+    for tag in 0..RETAINED_COUNT {
+        assert_eq!(
+            run_posting(&mut schedule, tag, &build_payment(tag, 1, 2), false),
+            Decision::Submit
+        );
+    }
+    let mut tags = RETAINED_COUNT..;
+    let mut run_payment = |schedule: &mut Schedule, id, debit, credit, is_served| {
+        run_posting(schedule, tags.next().unwrap(), &build_payment(id, debit, credit), is_served)
+    };
+    assert_eq!(run_payment(&mut schedule, RETAINED_COUNT, 3, 4, false), Decision::Submit);
+    assert_eq!(run_payment(&mut schedule, 0, 1, 2, true), Decision::Submit);
+    assert_eq!(run_payment(&mut schedule, 1 << 20, 5, 6, true), Decision::Submit);
+    assert_eq!(schedule.get_permanent_blocker_label(), None);
+
+    let expected = Decision::Withhold { blocker_label: RETAINED_COUNT };
+    assert_eq!(run_payment(&mut schedule, 1 << 21, 4, 5, true), expected);
+    assert_eq!(schedule.get_permanent_blocker_label(), Some(RETAINED_COUNT));
+}
+
+#[test]
+fn one_acknowledgement_releases_the_dependents_of_all_copies_of_a_posting() {
+    for is_second_copy_acknowledged in [false, true] {
+        let (mut schedule, funding) = (Schedule::new(false), build_payment(0, 1, 2));
+        (0..2).for_each(|tag| schedule.add_posting(tag, tag, &funding));
+        assert_eq!(take_decisions(&mut schedule).len(), 2);
+        schedule.record_status(0, &funding.id, false);
+        schedule.record_status(1, &funding.id, is_second_copy_acknowledged);
+        if !is_second_copy_acknowledged {
+            let decision = run_posting(&mut schedule, 2, &build_payment(1, 2, 3), true);
+            assert_eq!(decision, Decision::Withhold { blocker_label: 0 });
+            assert_eq!(run_posting(&mut schedule, 3, &funding, true), Decision::Submit);
+        }
+        assert_eq!(run_posting(&mut schedule, 4, &build_payment(1, 2, 3), true), Decision::Submit);
+    }
+}
+
+#[test]
+fn a_sequential_schedule_withholds_every_posting_after_a_failed_one_until_it_is_repeated() {
+    let mut schedule = Schedule::new_sequential();
+    let [first, second, third] =
+        [(0, 1), (1, 1), (2, 5)].map(|(id, debit)| build_payment(id, debit, 9));
+    let steps = [
+        (&first, false, None),
+        (&second, true, Some(0)),
+        (&first, true, None),
+        (&third, true, Some(1)),
+        (&second, true, None),
+        (&third, true, None),
+    ];
+    for (tag, (posting, is_served, blocker)) in (0..).zip(steps) {
+        let expected =
+            blocker.map_or(Decision::Submit, |blocker_label| Decision::Withhold { blocker_label });
+        assert_eq!(run_posting(&mut schedule, tag, posting, is_served), expected, "tag={tag}");
+    }
 }

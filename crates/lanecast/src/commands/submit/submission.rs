@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
 use indicatif::ProgressBar;
 use lanecast_client::{Event, EventReceiver, Outcome, StallDetector, Submitter, TrySubmitError};
 use lanecast_ledger::get_result_name;
@@ -57,8 +57,8 @@ pub struct Submission {
     /// Whether a row was answered without `schedule` during a stall. Any later row may depend on it.
     has_skipped_row: bool,
     /// The rows of a CSV stream share their units and layout, so an invalid one makes all of them
-    /// suspect.
-    stops_at_invalid_csv_row: bool,
+    /// suspect. With `is_sequential`, every later row depends on an invalid one.
+    stops_at_invalid_row: bool,
     /// Applies to all later rows.
     withholding: Option<SkipReason>,
     queued_rows: VecDeque<InputRow<Posting>>,
@@ -87,11 +87,14 @@ impl Submission {
         Ok(Submission {
             submitter,
             stall_detector: StallDetector::new(Instant::now(), deadline),
-            schedule: Schedule::new(arguments.unordered),
+            schedule: match arguments.sequential {
+                true => Schedule::new_sequential(),
+                false => Schedule::new(arguments.unordered),
+            },
             is_sequential: arguments.sequential,
             is_regular_file,
             has_skipped_row: false,
-            stops_at_invalid_csv_row: !arguments.no_precheck,
+            stops_at_invalid_row: !arguments.no_precheck,
             withholding: None,
             queued_rows: VecDeque::new(),
             window_rows: VecDeque::new(),
@@ -128,12 +131,23 @@ impl Submission {
                 progress.suspend(|| self.print_finished_rows())?;
                 return Ok(start_outcome?);
             }
+            // A stream would otherwise repeat the withheld rows without end.
+            if let Some(line_number) = self.schedule.get_permanent_blocker_label()
+                && is_input_open
+                && !self.is_regular_file
+            {
+                is_input_open = false;
+                input_outcome = Err(anyhow!(
+                    "too many rows are unacknowledged to release those that depend on line \
+                     {line_number}; start again from the first unacknowledged row"
+                ));
+            }
             let needs_rows = is_input_open && self.queued_rows.is_empty();
             tokio::select! {
                 row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
                     is_input_open = row_count > 0;
                     for row in new_rows.drain(..) {
-                        input_outcome = row.map(|row| self.queued_rows.push_back(row));
+                        input_outcome = row.map(|row| self.queued_rows.push_back(row)).map_err(Into::into);
                     }
                 }
                 event_count = receiver.receive(&mut events), if self.call_count > 0 => {
@@ -170,7 +184,7 @@ impl Submission {
                 self.waiting_bytes += posting.payload.len();
                 is_finished = false;
             }
-            Err(_) if input.is_csv && self.stops_at_invalid_csv_row => {
+            Err(_) if self.stops_at_invalid_row && (input.is_csv || self.is_sequential) => {
                 self.withholding.get_or_insert(SkipReason::InvalidRow { line_number });
             }
             Err(_) => {}
@@ -230,7 +244,8 @@ impl Submission {
                     _ => status != SubmitStatus::Unknown,
                 };
                 let is_json_stream = !self.is_regular_file && !row.input.is_csv;
-                let releases_dependents = status.is_acknowledged() || (is_final && is_json_stream);
+                let releases_dependents =
+                    status.is_acknowledged() || (is_final && is_json_stream && !self.is_sequential);
                 self.schedule.record_status(tag, &posting.id, releases_dependents);
             }
             Event::Result { result, .. } => (row.outcome.result, row.is_finished) = (result, true),
