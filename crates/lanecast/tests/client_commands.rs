@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
 
-use lanecast_ledger::Ledger;
+use lanecast_ledger::{Ledger, StatementPage, StatementQuery};
 use lanecast_protocol::*;
 use mock_cluster::{MockCluster, MockNode};
 use serde_json::{Value, json};
@@ -307,6 +307,21 @@ fn submit_withholds_the_rows_whose_funding_is_not_acknowledged() {
 }
 
 #[test]
+fn sequential_submit_sends_no_row_after_an_unacknowledged_one() {
+    let fixture = Fixture::start();
+    fixture.order.lock().unwrap().refused_id = Some(b"rent");
+    fixture.submit_rows("-", &format_transfer("paid", 1), 0, "status");
+    for (id, expected) in [("rent", "unavailable"), ("paid", "conflict"), ("", "invalid")] {
+        let input = format_transfer(id, 2) + &format_transfer("bonus", 50);
+        let statuses = fixture.submit_rows("--sequential --timeout 2", &input, 1, "status");
+        assert_eq!(statuses[1], "unavailable", "id={id}");
+        // A repeated call that is in flight at its deadline ends as `unknown`.
+        assert!(statuses[0] == expected || (id == "rent" && statuses[0] == "unknown"));
+    }
+    assert_eq!(fixture.get_balance(2), 1);
+}
+
+#[test]
 fn submit_fails_if_an_acknowledged_row_has_no_result() {
     let fixture = Fixture::start();
     fixture.order.lock().unwrap().omits_results = true;
@@ -363,6 +378,49 @@ fn balance_states_its_position_and_names_an_account_of_another_bank() {
     let output = fixture.run_command("balance 1 --client bank-2", "");
     assert_eq!(read_stdout(&output, 1), "");
     assert!(output.stderr.ends_with(b"client 2 does not own account 1\n"), "{output:?}");
+}
+
+#[test]
+fn statements_of_one_command_end_at_one_position_while_the_order_grows() {
+    let cluster = MockCluster::new(1);
+    let _gateway = cluster.start_node(Role::Gateway, 0, |_, _| vec![Response::Head(Position(5))]);
+    let mut order_end = Position(4);
+    let _replicas = [0, 1].map(|rank| {
+        cluster.start_node(Role::Replica, rank, move |_, request| {
+            let Request::Query { request, .. } = request else { panic!("{request:?}") };
+            let query = StatementQuery::decode(&request).unwrap().unwrap();
+            order_end.0 += 1;
+            let (start, end) =
+                (query.from.unwrap(), query.to.map_or(order_end, |to| Position(to.0 + 1)));
+            let page = StatementPage {
+                start,
+                end,
+                statement_end: end,
+                opening_balance: 0,
+                entries: Vec::new(),
+            };
+            vec![Response::Query { position: order_end, response: page.encode() }]
+        })
+    });
+    for (from, expected) in [("5", [5; 6]), ("4", [4, 5, 4, 5, 4, 5])] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_lanecast"));
+        command.args([
+            "statement",
+            "1",
+            "2",
+            "3",
+            "--client",
+            "bank-1",
+            "--format",
+            "jsonl",
+            "--from",
+            from,
+        ]);
+        command.env("LANECAST_CLUSTER", cluster.directory.get_path().join("cluster.toml"));
+        let rows = read_objects(&command.output().unwrap(), 0);
+        let positions: Vec<_> = rows.iter().map(|row| row["position"].clone()).collect();
+        assert_eq!(positions, expected, "from={from}");
+    }
 }
 
 #[test]

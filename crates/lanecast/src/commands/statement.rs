@@ -1,6 +1,7 @@
 //! `lanecast statement`: writes the entries of accounts between their opening and closing balances.
 
 use std::io::{self, Write};
+use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
@@ -59,18 +60,26 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let Arguments { accounts, from, to, since, until, format, client } = arguments;
     let mut reader = client.open_reader()?;
     let head = reader.fetch_head_position().await.context("cannot read the end of the order")?;
-    // All accounts end at one position, however long the command runs.
-    let to = to.or(head.0.checked_sub(1).filter(|&last| from <= Some(last)));
     let [from, to] = [from, to].map(|position| position.map(Position));
     let build_query =
         |account| StatementQuery { from, to, since, until, ..StatementQuery::new(account) };
     let mut next_list = accounts.is_empty().then(AccountListQuery::default);
     let mut accounts: Vec<_> = accounts.into_iter().map(AccountId).collect();
     let mut writer = RowWriter::new(io::stdout().lock(), format, COLUMNS)?;
+    // All accounts have one range, however long the command runs.
+    let mut range = None;
     loop {
         for account in accounts {
-            let outcome =
-                write_statement(&mut reader, head, build_query(account), &mut writer).await;
+            let outcome = async {
+                let range = match &mut range {
+                    Some(range) => range,
+                    None => {
+                        range.insert(fetch_range(&mut reader, head, build_query(account)).await?)
+                    }
+                };
+                write_statement(&mut reader, head, account, range, &mut writer).await
+            };
+            let outcome = outcome.await;
             writer.flush()?;
             outcome.with_context(|| format!("the statement of account {account} is incomplete"))?;
         }
@@ -83,17 +92,41 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-async fn write_statement(
+/// Returns the positions that the bounds of `query` select. Without `to`, they end at `head`.
+async fn fetch_range(
     reader: &mut Reader,
     head: Position,
     query: StatementQuery,
+) -> anyhow::Result<Range<Position>> {
+    let page = reader.fetch_statement_page(head, &StatementQuery { limit: 1, ..query }).await?;
+    let end = match query.to {
+        Some(_) => page.statement_end,
+        None => page.statement_end.min(head.max(query.from.unwrap_or_default())),
+    };
+    Ok(page.start.min(end)..end)
+}
+
+async fn write_statement(
+    reader: &mut Reader,
+    head: Position,
+    account: AccountId,
+    range: &Range<Position>,
     writer: &mut RowWriter<impl Write>,
 ) -> anyhow::Result<()> {
     let mut write_row = |mut record: Record<'_>| {
-        record.0.insert(0, ("account", query.account.0.into()));
+        record.0.insert(0, ("account", account.0.into()));
         writer.write_row(record, write_text_fields)
     };
+    let mut query = StatementQuery { from: Some(range.start), ..StatementQuery::new(account) };
+    // The inclusive `to` cannot express an empty range, which needs only the opening balance.
+    match range.is_empty() {
+        true => query.limit = 1,
+        false => query.to = Some(Position(range.end.0 - 1)),
+    }
     let mut page = reader.fetch_statement_page(head, &query).await?;
+    if range.is_empty() {
+        (page.end, page.statement_end, page.entries) = (range.end, range.end, Vec::new());
+    }
     write_row(build_balance_record("opening_balance", page.start, page.opening_balance))?;
     loop {
         page.entries.iter().map(Record::from_statement_entry).try_for_each(&mut write_row)?;
