@@ -117,6 +117,8 @@ async fn serve_requests<F: Future<Output = Response>>(
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
+        // Otherwise the end of the input cancels a request that has arrived completely.
+        .half_close(true)
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(stream), service);
