@@ -34,6 +34,28 @@ const INITIAL_CALL_COUNT: usize = 1 << 12;
 /// The most queries and lookups that run at the same time. Each has its own connection.
 const READER_COUNT_MAX: usize = 4;
 
+/// Lets the error of a reader's own deadline, which names the last failure, arrive first.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(20);
+
+/// Returns its reader when it is dropped, so that a cancelled read keeps the ranking of the nodes.
+struct ReaderLease<'a> {
+    session: &'a Session,
+    reader: Option<Reader>,
+    _permit: SemaphorePermit<'a>,
+}
+
+impl ReaderLease<'_> {
+    fn get_reader(&mut self) -> &mut Reader {
+        self.reader.as_mut().expect("only drop takes the reader")
+    }
+}
+
+impl Drop for ReaderLease<'_> {
+    fn drop(&mut self) {
+        lock_mutex(&self.session.idle_readers).extend(self.reader.take());
+    }
+}
+
 struct Session {
     config: Arc<ClusterConfig>,
     credentials: ClientCredentials,
@@ -49,11 +71,31 @@ impl Session {
         Reader::new(self.config.clone(), &self.credentials, self.options.clone())
     }
 
-    /// Return the reader to `idle_readers` before dropping the permit, to reuse its connections.
-    async fn take_reader(&self) -> Result<(Reader, SemaphorePermit<'_>), ClientError> {
-        let permit = self.reader_permits.acquire().await.expect("the semaphore is never closed");
+    /// Waits for a reader for at most the deadline.
+    async fn lease_reader(&self) -> Result<ReaderLease<'_>, ClientError> {
+        let permit = self.limit_duration(async { Ok(self.reader_permits.acquire().await) }).await?;
+        let permit = permit.expect("the semaphore is never closed");
         let reader = lock_mutex(&self.idle_readers).pop();
-        Ok((reader.map_or_else(|| self.open_reader(), Ok)?, permit))
+        let reader = Some(reader.map_or_else(|| self.open_reader(), Ok)?);
+        Ok(ReaderLease { session: self, reader, _permit: permit })
+    }
+
+    /// Runs `read` within one deadline, which includes the wait for a reader.
+    async fn run_read<T>(
+        &self,
+        read: impl AsyncFnOnce(&mut Reader) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        self.limit_duration(async { read(self.lease_reader().await?.get_reader()).await }).await
+    }
+
+    async fn limit_duration<T>(
+        &self,
+        future: impl Future<Output = Result<T, ClientError>>,
+    ) -> Result<T, ClientError> {
+        let timeout = self.options.get_deadline();
+        tokio::time::timeout(timeout + DEADLINE_MARGIN, future).await.unwrap_or_else(|_| {
+            Err(ClientError::Unreachable(format!("the read exceeded timeout={timeout:?}")))
+        })
     }
 
     async fn connect_client(&self) -> Result<&Client, ClientError> {
@@ -79,12 +121,13 @@ impl Session {
                 && !stall_detector.is_stalled()
                 && let Some(Posting { id, payload }) = postings.next()
             {
-                submissions.push_back(client.submit(&id, &payload).await?);
+                // If this task is aborted, dropping these futures cancels their calls.
+                submissions.push_back(client.submit(&id, &payload).await?.wait_for_outcome());
                 // `submit` yields only when the pipeline is full.
                 tokio::task::coop::consume_budget().await;
             }
             let Some(submission) = submissions.pop_front() else { break };
-            let outcome = submission.wait_for_outcome().await;
+            let outcome = submission.await;
             stall_detector.record_status(Instant::now(), outcome.status);
             outcomes.push(outcome);
         }
@@ -173,10 +216,7 @@ impl Connection {
         let ids = extract_items(ids, "ids", |id| Ok(extract_bytes(id, "an ID")?.to_vec()))?;
         let (runtime, session) = self.get_session()?;
         let future = async move {
-            let (mut reader, _permit) = session.take_reader().await?;
-            let statuses = reader.look_up_ids(owner.map(ClientId), &ids).await;
-            lock_mutex(&session.idle_readers).push(reader);
-            statuses
+            session.lease_reader().await?.get_reader().look_up_ids(owner.map(ClientId), &ids).await
         };
         Ok(Call::spawn(&runtime, future, |py, statuses| {
             convert_answers(py, statuses, |status| Record::from_lookup(&[], status))
@@ -197,14 +237,14 @@ impl Connection {
         }
         let (runtime, session) = self.get_session()?;
         let future = async move {
-            let (mut reader, _permit) = session.take_reader().await?;
-            let min_position = match min_position {
-                Some(position) => Position(position),
-                None => reader.query_head_position().await?,
+            let read = async move |reader: &mut Reader| {
+                let min_position = match min_position {
+                    Some(position) => Position(position),
+                    None => reader.query_head_position().await?,
+                };
+                reader.query(min_position, &encode_balance_query(&accounts)).await
             };
-            let answer = reader.query(min_position, &encode_balance_query(&accounts)).await;
-            lock_mutex(&session.idle_readers).push(reader);
-            answer
+            session.run_read(read).await
         };
         Ok(Call::spawn(&runtime, future, |py, answer| {
             let balances = decode_balance_response(&answer.response).map_err(build_setup_error)?;
@@ -227,10 +267,11 @@ impl Connection {
         let query = AccountListQuery { owner, from, ..AccountListQuery::default() };
         let (runtime, session) = self.get_session()?;
         let future = async move {
-            let (mut reader, _permit) = session.take_reader().await?;
-            let page = reader.fetch_account_page(Position(min_position), &query).await;
-            lock_mutex(&session.idle_readers).push(reader);
-            page
+            session
+                .run_read(async move |reader| {
+                    reader.fetch_account_page(Position(min_position), &query).await
+                })
+                .await
         };
         Ok(Call::spawn(&runtime, future, |py, page| {
             let mut converter = RecordConverter::new(py);
@@ -264,10 +305,11 @@ impl Connection {
         };
         let (runtime, session) = self.get_session()?;
         let future = async move {
-            let (mut reader, _permit) = session.take_reader().await?;
-            let page = reader.fetch_statement_page(Position(min_position), &query).await;
-            lock_mutex(&session.idle_readers).push(reader);
-            page
+            session
+                .run_read(async move |reader| {
+                    reader.fetch_statement_page(Position(min_position), &query).await
+                })
+                .await
         };
         Ok(Call::spawn(&runtime, future, |py, page| {
             let mut converter = RecordConverter::new(py);
@@ -284,10 +326,7 @@ impl Connection {
     fn fetch_head_position(&self) -> PyResult<Call> {
         let (runtime, session) = self.get_session()?;
         let future = async move {
-            let (mut reader, _permit) = session.take_reader().await?;
-            let position = reader.query_head_position().await;
-            lock_mutex(&session.idle_readers).push(reader);
-            position
+            session.run_read(async move |reader| reader.query_head_position().await).await
         };
         Ok(Call::spawn(&runtime, future, |py, position| position.0.into_py_any(py)))
     }

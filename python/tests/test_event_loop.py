@@ -4,7 +4,7 @@ import time
 from pathlib import Path
 
 import pytest
-from conftest import Accounts
+from conftest import Accounts, run_cluster
 
 import lanecast
 from lanecast import AsyncClient
@@ -67,3 +67,19 @@ def test_a_cancelled_batch_stops_and_is_safe_to_repeat(cluster: Path, accounts: 
             assert (await bank.fetch_balances([accounts.debit]))[0].balance == 1 - len(postings)
 
     asyncio.run(cancel_and_repeat())
+
+
+def test_concurrent_reads_without_replicas_end_at_their_timeout(tmp_path: Path) -> None:
+    with run_cluster(tmp_path / "cluster") as path:
+        pass
+
+    async def measure_reads() -> float:
+        async with AsyncClient(path, "bank-1", timeout=0.5) as bank:
+            start_s = time.monotonic()
+            reads = [bank.fetch_balances([1]) for _ in range(80)]
+            errors = await asyncio.gather(*reads, return_exceptions=True)
+            assert all(isinstance(error, lanecast.UnavailableError) for error in errors)
+            return time.monotonic() - start_s
+
+    # Groups of four reads, each with its own timeout, would take 10 s.
+    assert asyncio.run(measure_reads()) < 5

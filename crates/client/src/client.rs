@@ -7,6 +7,7 @@ use std::task::{Poll, Waker};
 use lanecast_protocol::{ClusterConfig, ResultCode, SubmitStatus};
 use lanecast_transport::ClientCredentials;
 
+use crate::pipeline::SharedPipeline;
 use crate::{ClientError, ClientOptions, Event, EventReceiver, Submitter, open_pipeline};
 
 /// What is known about a transaction when its call ends.
@@ -96,11 +97,19 @@ impl Client {
     }
 
     /// Starts a call, after waiting for memory. Store `id` first: only a retry under the same ID
-    /// is deduplicated. Dropping the returned value does not cancel the call.
+    /// is deduplicated. Dropping the returned value does not cancel the call; dropping the future
+    /// of [`Submission::wait_for_outcome`] does.
     pub async fn submit(&self, id: &[u8], payload: &[u8]) -> Result<Submission, ClientError> {
         let index = self.registry.lock_registry().insert_call();
-        let mut submission = Submission { index, has_call: false, registry: self.registry.clone() };
-        self.submitter.submit(index as u64, id, payload).await?;
+        let mut submission = Submission {
+            index,
+            has_call: false,
+            sequence: None,
+            cancels_on_drop: false,
+            registry: self.registry.clone(),
+            pipeline: self.submitter.get_pipeline(),
+        };
+        submission.sequence = self.submitter.submit_call(index as u64, id, payload).await?;
         submission.has_call = true;
         Ok(submission)
     }
@@ -154,7 +163,10 @@ pub struct Submission {
     index: usize,
     /// False until the pipeline has accepted the call.
     has_call: bool,
+    sequence: Option<u64>,
+    cancels_on_drop: bool,
     registry: SharedRegistry,
+    pipeline: Arc<SharedPipeline>,
 }
 
 impl Submission {
@@ -164,8 +176,12 @@ impl Submission {
     }
 
     /// Waits for the status and, after an acknowledgement, for the state machine's result.
-    pub async fn wait_for_outcome(mut self) -> Outcome {
-        self.wait_for_progress(true).await
+    ///
+    /// Dropping the future cancels the call: an attempt in flight may still be recorded, and no
+    /// further one is sent.
+    pub fn wait_for_outcome(mut self) -> impl Future<Output = Outcome> + Send {
+        self.cancels_on_drop = true;
+        async move { self.wait_for_progress(true).await }
     }
 
     async fn wait_for_progress(&mut self, needs_result: bool) -> Outcome {
@@ -189,11 +205,16 @@ impl Submission {
 
 impl Drop for Submission {
     fn drop(&mut self) {
-        let Registry { calls, free_indexes, .. } = &mut *self.registry.lock_registry();
+        let mut registry = self.registry.lock_registry();
+        let Registry { calls, free_indexes, .. } = &mut *registry;
         let call = &mut calls[self.index];
         call.is_detached = self.has_call && !matches!(call.progress, Progress::Finished(_));
         if !call.is_detached {
-            free_indexes.push(self.index);
+            return free_indexes.push(self.index);
+        }
+        drop(registry);
+        if let Some(sequence) = self.sequence.filter(|_| self.cancels_on_drop) {
+            self.pipeline.cancel_call(sequence);
         }
     }
 }

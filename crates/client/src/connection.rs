@@ -10,12 +10,15 @@ use lanecast_protocol::{
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::ClientError;
 use crate::error::describe_error;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The client itself may have been stalled, so it polls its socket for this long before it reports
+/// silence.
+const SILENCE_CONFIRMATION_DELAY: Duration = Duration::from_millis(20);
 
 pub(crate) fn build_connector(
     config: &Arc<ClusterConfig>,
@@ -26,13 +29,16 @@ pub(crate) fn build_connector(
 }
 
 /// Returns whether only the operator, or other credentials, can make the dial succeed.
-pub(crate) fn is_rejection(error: &ConnectError) -> bool {
+fn is_rejection(error: &ConnectError) -> bool {
     error.is_permanent() || matches!(error, ConnectError::Suspended { .. })
 }
 
 pub(crate) struct Connection {
     reader: MessageReader<Response>,
     pub writer: MessageWriter<Request>,
+    /// The time of the latest request or known input, and the bytes received until then.
+    activity: (Instant, u64),
+    confirmation_time: Option<Instant>,
 }
 
 impl Connection {
@@ -41,7 +47,40 @@ impl Connection {
         endpoint: Endpoint,
     ) -> Result<Connection, ConnectError> {
         let (reader, writer) = connector.connect(endpoint).await?;
-        Ok(Connection { reader, writer })
+        Ok(Connection { reader, writer, activity: (Instant::now(), 0), confirmation_time: None })
+    }
+
+    /// Queues `request`, from which `read_unless_silent` measures the silence.
+    pub fn queue_request(&mut self, request: Request) {
+        self.writer.queue_message(request);
+        self.record_activity();
+    }
+
+    fn record_activity(&mut self) {
+        self.activity = (Instant::now(), self.reader.get_received_bytes());
+        self.confirmation_time = None;
+    }
+
+    /// Does what `flush_and_read` does, but returns `None` once no byte has arrived for
+    /// `silence_timeout`. The silence continues across cancelled calls.
+    pub async fn read_unless_silent(
+        &mut self,
+        silence_timeout: Duration,
+    ) -> Option<Result<Response, String>> {
+        loop {
+            let expiry = self.confirmation_time.unwrap_or(self.activity.0 + silence_timeout);
+            if let Ok(response) = timeout_at(expiry, self.flush_and_read()).await {
+                self.record_activity();
+                return Some(response);
+            }
+            if self.reader.get_received_bytes() > self.activity.1 {
+                self.record_activity();
+            } else if self.confirmation_time.is_some() {
+                return None;
+            } else {
+                self.confirmation_time = Some(Instant::now() + SILENCE_CONFIRMATION_DELAY);
+            }
+        }
     }
 
     /// Returns the next frame, or the cause of the connection's end. Cancel-safe.

@@ -12,9 +12,10 @@ use lanecast_transport::{ConnectError, Connector, read_clock};
 use tokio::time::{Instant, Sleep};
 
 use crate::ClientError;
-use crate::connection::{Connection, is_rejection};
+use crate::connection::Connection;
 use crate::error::{describe_error, describe_failure};
 use crate::pipeline::{SharedPipeline, State};
+use crate::rejections::RejectionTracker;
 use lanecast_client_core::{Action, GatewayIndex};
 
 /// The most frames read from one connection in one step.
@@ -48,22 +49,25 @@ type LinkInputs = Vec<(GatewayIndex, LinkInput)>;
 impl Link {
     /// Advances the dial and reads the frames that have arrived. Returns whether the connection is
     /// still open.
-    fn poll_input(&mut self, context: &mut Context<'_>, inputs: &mut LinkInputs) -> bool {
+    fn poll_input(
+        &mut self,
+        context: &mut Context<'_>,
+        rejections: &mut RejectionTracker,
+        inputs: &mut LinkInputs,
+    ) -> bool {
         for _ in 0..FRAME_COUNT_PER_STEP_MAX {
             let input = match &mut self.state {
                 LinkState::Dialing(dial) => match dial.as_mut().poll(context) {
                     Poll::Pending => return true,
                     Poll::Ready(Ok(connection)) => {
+                        rejections.record_connection(self.endpoint.node);
                         let connection = Box::new(connection);
                         self.state = LinkState::Connected { connection, is_write_blocked: false };
                         Ok(LinkInput::Connected)
                     }
                     Poll::Ready(Err(error)) => {
-                        let is_permanent = if self.is_redial {
-                            error.is_permanent()
-                        } else {
-                            is_rejection(&error)
-                        };
+                        let is_permanent = rejections.record_failure(self.endpoint.node, &error)
+                            || (!self.is_redial && matches!(error, ConnectError::Suspended(_)));
                         Err((describe_error(&error), is_permanent))
                     }
                 },
@@ -125,6 +129,7 @@ pub(crate) struct Driver {
     timer_expiry: Option<Timestamp>,
     /// The latest permanent failure of a dial.
     rejection: String,
+    rejections: RejectionTracker,
     has_connected: bool,
     inputs: LinkInputs,
     actions: Vec<Action>,
@@ -136,7 +141,9 @@ impl Driver {
         config: Arc<ClusterConfig>,
         connector: Connector,
     ) -> Driver {
+        let gateway_count = shared.lock_state().core.get_gateway_count();
         Driver {
+            rejections: RejectionTracker::new(gateway_count),
             shared,
             config,
             connector,
@@ -236,7 +243,9 @@ impl Future for Driver {
         let driver = self.get_mut();
         let mut has_timer_expired = driver.poll_timer(context);
         loop {
-            driver.links.retain_mut(|link| link.poll_input(context, &mut driver.inputs));
+            driver.links.retain_mut(|link| {
+                link.poll_input(context, &mut driver.rejections, &mut driver.inputs)
+            });
             let now = read_clock();
             let Ok(next_timeout) = driver.run_core(context, now, has_timer_expired) else {
                 return Poll::Ready(());

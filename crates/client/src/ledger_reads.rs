@@ -5,7 +5,7 @@ use lanecast_ledger::{
 };
 use lanecast_protocol::{ErrorKind, Position};
 
-use crate::reader::{HISTORY_ATTEMPT_COUNT_MAX, query_link};
+use crate::reader::query_link;
 use crate::{ClientError, Reader};
 
 /// Accounts in ascending order, from the state that has applied the positions below `position`.
@@ -47,27 +47,22 @@ impl Reader {
         min_position: Position,
         query: &StatementQuery,
     ) -> Result<StatementPage, ClientError> {
-        let (link, request, mut misses) = (&mut self.statement_link, query.encode(), Vec::new());
-        while misses.len() < link.count_nodes().min(HISTORY_ATTEMPT_COUNT_MAX) {
-            match query_link(link, &mut self.observed_position, min_position, &request).await {
-                Err(ClientError::Request {
-                    kind: ErrorKind::HistoryUnavailable { earliest_position },
-                    message,
-                }) => {
-                    misses.push((earliest_position, message));
-                }
-                answer => {
-                    let page = StatementPage::decode(&answer?.response);
-                    return page.ok_or_else(|| describe_malformed_answer("a statement"));
-                }
-            }
-        }
-        let Some((earliest_position, cause)) = misses.into_iter().min() else {
+        let (link, request) = (&mut self.statement_link, query.encode());
+        if link.count_nodes() == 0 {
             return Err(ClientError::Setup(
                 "no replica of the cluster file has statements = true".to_owned(),
             ));
-        };
-        let position = query.from.unwrap_or_default();
-        Err(ClientError::HistoryUnavailable { position, earliest_position, cause })
+        }
+        match query_link(link, &mut self.observed_position, min_position, &request).await {
+            Err(ClientError::Request {
+                kind: ErrorKind::HistoryUnavailable { earliest_position },
+                message: cause,
+            }) => {
+                let position = query.from.unwrap_or_default();
+                Err(ClientError::HistoryUnavailable { position, earliest_position, cause })
+            }
+            answer => StatementPage::decode(&answer?.response)
+                .ok_or_else(|| describe_malformed_answer("a statement")),
+        }
     }
 }

@@ -28,9 +28,11 @@ mod driver;
 mod error;
 mod ledger_reads;
 mod lookup;
+mod node_dialer;
 mod node_link;
 mod pipeline;
 mod reader;
+mod rejections;
 mod stall_detector;
 
 pub use client::{Client, Outcome, Submission};

@@ -1,45 +1,53 @@
 //! A connection to whichever node of a role answers, for one request at a time.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientIdentity, ClusterConfig, Endpoint, ErrorKind, Request, Response, Role,
+    ClientIdentity, ClusterConfig, Endpoint, ErrorKind, NodeId, Position, Request, Response, Role,
+    RoleStatus,
 };
 use lanecast_transport::Connector;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::connection::{Connection, is_rejection};
-use crate::error::{describe_error, describe_failure};
+use crate::connection::{Connection, fetch_status};
+use crate::node_dialer::{NodeDialer, RETRY_DELAY};
 use crate::{ClientError, ClientOptions};
-use lanecast_client_core::{compute_dial_stagger, rank_by_distance};
+use lanecast_client_core::rank_by_distance;
 
-/// A replica that sends nothing for this long is replaced. It exceeds the 2 s for which a replica
+/// A replica that sends no byte for this long is replaced. It exceeds the 2 s for which a replica
 /// holds a query that waits for a position.
 const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(2500);
 /// The initial silence timeout of a tail, which gets a frame every 200 ms. It doubles with each
-/// consecutive expiry, so that a large frame on a slow link still arrives.
+/// consecutive expiry.
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
-const INITIAL_FAILURE: &str = "no attempt has completed";
-/// The delay after all dials have failed, and after a node has failed a request.
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// What the replicas have said about the history that the current request needs.
+#[derive(Default)]
+struct HistoryMisses {
+    /// The replicas that lack it, or that run another state machine.
+    nodes: BTreeSet<NodeId>,
+    /// The replicas that are known to run the selected state machine.
+    eligible_nodes: BTreeSet<NodeId>,
+    /// The lowest position that a replica has offered instead, with its message.
+    earliest: Option<(Position, String)>,
+}
 
 pub(crate) struct NodeLink {
-    config: Arc<ClusterConfig>,
-    connector: Connector,
+    dialer: NodeDialer,
     role: Role,
-    /// The nodes and their round trips, in order of preference. One that fails moves to the end.
-    nodes: Vec<(Endpoint, Duration)>,
     deadline: Duration,
     /// The state machine that each connection selects, if not the default one.
     state_machine: Option<String>,
     connection: Option<(Endpoint, Connection)>,
     /// Whether an exchange was cancelled, so that its answer may still arrive on `connection`.
     has_unanswered_request: bool,
-    latest_failure: String,
+    /// The expiries of the silence timeout since the last answer.
+    silence_count: u32,
+    misses: HistoryMisses,
 }
 
 impl NodeLink {
@@ -50,47 +58,43 @@ impl NodeLink {
         identity: &ClientIdentity,
         options: &ClientOptions,
     ) -> NodeLink {
+        let nodes =
+            rank_by_distance(&config, role, options.get_region(identity), identity.client_id);
         NodeLink {
-            nodes: rank_by_distance(
-                &config,
-                role,
-                options.get_region(identity),
-                identity.client_id,
-            ),
-            config,
-            connector,
+            dialer: NodeDialer::new(config, connector, nodes),
             role,
             deadline: options.get_deadline(),
             state_machine: options.state_machine.clone().filter(|_| role == Role::Replica),
             connection: None,
             has_unanswered_request: false,
-            latest_failure: INITIAL_FAILURE.to_owned(),
+            silence_count: 0,
+            misses: HistoryMisses::default(),
         }
     }
 
     /// Returns a link with the same preferences and no connection.
     pub fn clone_disconnected(&self) -> NodeLink {
-        NodeLink {
-            config: self.config.clone(),
-            connector: self.connector.clone(),
-            nodes: self.nodes.clone(),
-            state_machine: self.state_machine.clone(),
-            connection: None,
-            latest_failure: INITIAL_FAILURE.to_owned(),
-            ..*self
-        }
+        self.select_nodes(|_| true)
     }
 
     /// Returns a link to those of this link's nodes that keep statements.
     pub fn select_statement_nodes(&self) -> NodeLink {
-        let mut link = self.clone_disconnected();
-        let has_statements = |id| self.config.find_node(id).is_some_and(|node| node.statements);
-        link.nodes.retain(|(endpoint, _)| has_statements(endpoint.node));
-        link
+        self.select_nodes(|id| self.dialer.config.find_node(id).is_some_and(|node| node.statements))
+    }
+
+    fn select_nodes(&self, is_selected: impl Fn(NodeId) -> bool) -> NodeLink {
+        NodeLink {
+            dialer: self.dialer.select_nodes(is_selected),
+            state_machine: self.state_machine.clone(),
+            connection: None,
+            silence_count: 0,
+            misses: HistoryMisses::default(),
+            ..*self
+        }
     }
 
     pub fn count_nodes(&self) -> usize {
-        self.nodes.len()
+        self.dialer.count_nodes()
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -101,14 +105,21 @@ impl NodeLink {
     /// deadline.
     pub fn record_failure(&mut self, cause: &str) {
         if let Some((endpoint, _)) = self.connection {
-            self.latest_failure = describe_failure(&self.config, endpoint, cause);
+            self.dialer.record_failure(endpoint, cause);
         }
     }
 
     /// Closes the connection, and ranks its node last.
     pub fn prefer_other_node(&mut self) {
         if let Some((endpoint, _)) = self.connection.take() {
-            self.nodes.sort_by_key(|&(node, _)| node == endpoint);
+            self.dialer.demote_node(endpoint.node);
+        }
+    }
+
+    /// Forgets which replicas lack history. Call it when the request changes.
+    pub fn clear_misses(&mut self) {
+        if std::mem::take(&mut self.misses).earliest.is_some() {
+            self.dialer.end_round();
         }
     }
 
@@ -119,19 +130,24 @@ impl NodeLink {
         parse_response: impl Fn(Response) -> Result<T, String>,
     ) -> Result<T, ClientError> {
         if std::mem::replace(&mut self.has_unanswered_request, true) {
-            self.connection = None;
+            self.prefer_other_node();
         }
+        self.clear_misses();
         if let Some((_, connection)) = &mut self.connection {
-            connection.writer.queue_message(request.clone());
+            connection.queue_request(request.clone());
         }
         let answer = self.receive_answer(request, Duration::ZERO, parse_response).await?;
         self.has_unanswered_request = false;
+        self.clear_misses();
         Ok(answer)
     }
 
     /// Returns the next frame that `parse_response` accepts. Each new connection is first sent
     /// `request`. Fails over, and waits for rate limits to end, until the deadline, of which
     /// `spent_duration` has already passed. Cancel-safe.
+    ///
+    /// Fails with [`ErrorKind::HistoryUnavailable`] only if every node that runs the selected state
+    /// machine has answered so since `clear_misses`.
     pub async fn receive_answer<T>(
         &mut self,
         request: &Request,
@@ -140,11 +156,20 @@ impl NodeLink {
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.deadline.saturating_sub(spent_duration);
         let attempts = self.repeat_attempts(request, parse_response, deadline);
-        timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
-            self.connection = None;
-            let cause = self.latest_failure.clone();
+        let result = timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
+            self.prefer_other_node();
+            let mut cause = self.dialer.latest_failure.clone();
+            if let Some((earliest_position, _)) = self.misses.earliest {
+                cause += &format!(
+                    "; the replicas that answered have only the history from position {earliest_position}"
+                );
+            }
             Err(ClientError::DeadlineExceeded { role: self.role, timeout: self.deadline, cause })
-        })
+        });
+        if result.is_err() {
+            self.clear_misses();
+        }
+        result
     }
 
     async fn repeat_attempts<T>(
@@ -153,92 +178,98 @@ impl NodeLink {
         parse_response: impl Fn(Response) -> Result<T, String>,
         deadline: Instant,
     ) -> Result<T, ClientError> {
-        let mut silence_timeout = match request {
+        let initial_timeout = match request {
             Request::Tail { .. } => TAIL_SILENCE_TIMEOUT,
             Request::LookUp { .. } | Request::Head => GATEWAY_SILENCE_TIMEOUT,
             _ => SILENCE_TIMEOUT_MAX,
         };
         loop {
+            if self.misses.nodes.len() == self.count_nodes()
+                && let Some((earliest_position, message)) = self.misses.earliest.clone()
+            {
+                let kind = ErrorKind::HistoryUnavailable { earliest_position };
+                return Err(ClientError::Request { kind, message });
+            }
             let (endpoint, connection) = match &mut self.connection {
                 Some(connection) => connection,
                 None => {
-                    let (endpoint, mut connection) = self.connect_node().await?;
+                    let (endpoint, mut connection) =
+                        self.dialer.connect_node(&self.misses.nodes).await?;
                     if let Some(name) = self.state_machine.clone() {
-                        connection.writer.queue_message(Request::SelectStateMachine { name });
+                        connection.queue_request(Request::SelectStateMachine { name });
                     }
-                    connection.writer.queue_message(request.clone());
+                    connection.queue_request(request.clone());
                     self.connection.insert((endpoint, connection))
                 }
             };
-            let cause = match timeout(silence_timeout, connection.flush_and_read()).await {
-                Ok(Ok(Response::TailPing)) => {
-                    connection.writer.queue_message(Request::TailPong);
+            let endpoint = *endpoint;
+            let silence_timeout =
+                SILENCE_TIMEOUT_MAX.min(initial_timeout * (1 << self.silence_count.min(2)));
+            let response = connection.read_unless_silent(silence_timeout).await;
+            let is_refused = matches!(response, Some(Ok(Response::Error { .. })));
+            let cause = match response {
+                Some(Ok(Response::TailPing)) => {
+                    connection.queue_request(Request::TailPong);
                     continue;
                 }
-                Ok(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
-                Ok(Ok(Response::Error { kind, message })) => {
+                Some(Ok(Response::Error { kind: ErrorKind::Unavailable, message })) => message,
+                Some(Ok(Response::Error {
+                    kind: ErrorKind::HistoryUnavailable { earliest_position },
+                    message,
+                })) => {
+                    let earliest = self.misses.earliest.take().into_iter();
+                    self.misses.earliest = earliest.chain([(earliest_position, message)]).min();
+                    self.misses.nodes.insert(endpoint.node);
+                    self.prefer_other_node();
+                    continue;
+                }
+                Some(Ok(Response::Error { kind, message })) => {
                     if let ErrorKind::RateLimited { retry_after_ms } = kind
                         && let delay = Duration::from_millis(retry_after_ms.into())
                         && Instant::now() + delay < deadline
                     {
-                        self.latest_failure = describe_failure(&self.config, *endpoint, &message);
+                        self.dialer.record_failure(endpoint, &message);
                         sleep(delay).await;
-                        connection.writer.queue_message(request.clone());
+                        connection.queue_request(request.clone());
                         continue;
-                    }
-                    if matches!(kind, ErrorKind::HistoryUnavailable { .. }) {
-                        self.prefer_other_node();
                     }
                     self.connection = None;
                     return Err(ClientError::Request { kind, message });
                 }
-                Ok(response) => match response.and_then(&parse_response) {
-                    Ok(answer) => return Ok(answer),
+                Some(response) => match response.and_then(&parse_response) {
+                    Ok(answer) => {
+                        self.silence_count = 0;
+                        return Ok(answer);
+                    }
                     Err(cause) => cause,
                 },
-                Err(_) => {
-                    let cause = format!("no answer within {silence_timeout:?}");
-                    silence_timeout = SILENCE_TIMEOUT_MAX.min(2 * silence_timeout);
-                    cause
+                None => {
+                    self.silence_count = self.silence_count.saturating_add(1);
+                    format!("no answer within {silence_timeout:?}")
                 }
             };
-            self.latest_failure = describe_failure(&self.config, *endpoint, &cause);
+            self.record_failure(&cause);
             self.prefer_other_node();
-            sleep(RETRY_DELAY).await;
+            if is_refused && self.misses.earliest.is_some() && self.is_ineligible(endpoint).await {
+                self.misses.nodes.insert(endpoint.node);
+            } else {
+                sleep(RETRY_DELAY).await;
+            }
         }
     }
 
-    /// Dials the nodes in order, staggered, and returns the first connection.
-    async fn connect_node(&mut self) -> Result<(Endpoint, Connection), ClientError> {
-        loop {
-            let mut candidates = self.nodes.iter();
-            let mut dials = JoinSet::new();
-            let mut rejection = None;
-            loop {
-                let stagger = candidates.next().map_or(Duration::MAX, |&(endpoint, round_trip)| {
-                    let dial = Connection::open(self.connector.clone(), endpoint);
-                    dials.spawn(async move { (endpoint, dial.await) });
-                    compute_dial_stagger(round_trip)
-                });
-                let Ok(completed_dial) = timeout(stagger, dials.join_next()).await else {
-                    continue;
-                };
-                let Some(completed_dial) = completed_dial else { break };
-                match completed_dial.map_err(|_| ClientError::Closed)? {
-                    (endpoint, Ok(connection)) => return Ok((endpoint, connection)),
-                    (endpoint, Err(error)) => {
-                        let cause = describe_error(&error);
-                        self.latest_failure = describe_failure(&self.config, endpoint, &cause);
-                        if is_rejection(&error) {
-                            rejection = Some(self.latest_failure.clone());
-                        }
-                    }
-                }
-            }
-            if let Some(rejection) = rejection {
-                return Err(ClientError::Rejected(rejection));
-            }
-            sleep(RETRY_DELAY).await;
+    /// Returns whether the replica is known to run another state machine than the selected one.
+    async fn is_ineligible(&mut self, endpoint: Endpoint) -> bool {
+        if self.misses.eligible_nodes.contains(&endpoint.node) {
+            return false;
         }
+        let NodeDialer { config, connector, .. } = &self.dialer;
+        let Ok(RoleStatus::Replica(status)) = fetch_status(connector, endpoint).await else {
+            return false;
+        };
+        let selected = self.state_machine.as_ref().unwrap_or(&config.settings.state_machine);
+        let is_eligible = status.state_machine == *selected;
+        self.misses.eligible_nodes.extend(is_eligible.then_some(endpoint.node));
+        !is_eligible
     }
 }

@@ -60,6 +60,14 @@ impl SharedPipeline {
         }
     }
 
+    /// See [`PipelineCore::cancel_call`].
+    pub fn cancel_call(&self, sequence: u64) {
+        let mut state = self.lock_state();
+        state.core.cancel_call(sequence);
+        // The driver delivers the event, and stops after the last call.
+        wake_driver(state);
+    }
+
     /// Waits until `check` returns a value.
     async fn wait_until<T>(&self, mut check: impl FnMut(MutexGuard<'_, State>) -> Option<T>) -> T {
         loop {
@@ -132,12 +140,28 @@ impl Submitter {
     /// Starts a call whose events carry `tag`, after waiting for memory. The [`EventReceiver`] must
     /// be read meanwhile. If the future is dropped before it completes, no call has started.
     pub async fn submit(&self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), ClientError> {
+        self.submit_call(tag, id, payload).await.map(drop)
+    }
+
+    pub(crate) fn get_pipeline(&self) -> Arc<SharedPipeline> {
+        self.guard.0.clone()
+    }
+
+    /// Does what `submit` does, and returns the call's sequence number unless it was refused at once.
+    pub(crate) async fn submit_call(
+        &self,
+        tag: u64,
+        id: &[u8],
+        payload: &[u8],
+    ) -> Result<Option<u64>, ClientError> {
         let convert_outcome = |outcome| match outcome {
-            Ok(()) => Some(Ok(())),
+            Ok(sequence) => Some(Ok(sequence)),
             Err(TrySubmitError::Failed(error)) => Some(Err(error)),
             Err(TrySubmitError::Full) => None,
         };
-        if let Some(outcome) = convert_outcome(self.try_submit(tag, id, payload)) {
+        if let Some(outcome) =
+            convert_outcome(start_call(self.guard.0.lock_state(), tag, id, payload))
+        {
             return outcome;
         }
         self.guard.0.wait_until(|state| convert_outcome(start_call(state, tag, id, payload))).await
@@ -145,7 +169,7 @@ impl Submitter {
 
     /// Starts a call whose events carry `tag`, if the memory limit allows it.
     pub fn try_submit(&self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), TrySubmitError> {
-        start_call(self.guard.0.lock_state(), tag, id, payload)
+        start_call(self.guard.0.lock_state(), tag, id, payload).map(drop)
     }
 
     /// Returns whether a new call would be sent within about one acknowledgement latency. A call's
@@ -186,14 +210,18 @@ fn start_call(
     tag: u64,
     id: &[u8],
     payload: &[u8],
-) -> Result<(), TrySubmitError> {
+) -> Result<Option<u64>, TrySubmitError> {
     if let Some(error) = &state.stop_reason {
         return Err(error.clone().into());
     }
-    if state.core.try_submit(tag, id, payload).map_err(|MemoryFull| TrySubmitError::Full)? {
+    let sequence = state.core.get_next_sequence();
+    let is_poll_due =
+        state.core.try_submit(tag, id, payload).map_err(|MemoryFull| TrySubmitError::Full)?;
+    let is_stored = state.core.get_next_sequence() > sequence;
+    if is_poll_due {
         wake_driver(state);
     }
-    Ok(())
+    Ok(is_stored.then_some(sequence))
 }
 
 /// The receiving half of a pipeline. Dropping it closes the pipeline.

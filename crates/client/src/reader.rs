@@ -16,9 +16,6 @@ use crate::lookup::look_up_ids;
 use crate::node_link::NodeLink;
 use crate::{ClientError, ClientOptions};
 
-/// The most replicas that a tail or a statement asks for a position that they do not have.
-pub(crate) const HISTORY_ATTEMPT_COUNT_MAX: usize = 6;
-
 /// A state machine's answer to a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct QueryAnswer {
@@ -102,7 +99,6 @@ impl Reader {
             link: self.replica_link.clone_disconnected(),
             next_position: from,
             epoch,
-            misses: Vec::new(),
             known_head: Position(self.observed_head.load(Ordering::Relaxed)),
             unserved_duration: Duration::ZERO,
         }
@@ -192,8 +188,6 @@ pub struct Tail {
     /// An epoch whose order contains every transaction yielded so far. It increases after a restore
     /// that has kept them all.
     epoch: Epoch,
-    /// The earliest position and the cause from each replica that lacks `next_position`.
-    misses: Vec<(Position, String)>,
     /// The order is known to reach this position.
     known_head: Position,
     /// How long the calls since the last progress have waited for positions that exist.
@@ -217,15 +211,22 @@ impl Tail {
     /// Fails with [`ClientError::DeadlineExceeded`] once consecutive calls have waited for the
     /// options' deadline, without progress, for a position that the order is known to have.
     ///
-    /// Fails with [`ClientError::HistoryUnavailable`] if several replicas lack the next position,
+    /// Fails with [`ClientError::HistoryUnavailable`] if every replica lacks the next position,
     /// and at every call with [`ClientError::Restored`] if a restore has changed the order below it.
     pub async fn receive(&mut self) -> Result<TailBatch, ClientError> {
-        while self.misses.len() < self.link.count_nodes().min(HISTORY_ATTEMPT_COUNT_MAX) {
+        loop {
             match self.receive_frame().await {
                 Err(ClientError::Request {
                     kind: ErrorKind::HistoryUnavailable { earliest_position },
-                    message,
-                }) => self.misses.push((earliest_position, message)),
+                    message: cause,
+                }) => {
+                    let position = self.next_position;
+                    return Err(ClientError::HistoryUnavailable {
+                        position,
+                        earliest_position,
+                        cause,
+                    });
+                }
                 Err(ClientError::Request {
                     kind: ErrorKind::Restored { resume_position, epoch },
                     ..
@@ -234,38 +235,48 @@ impl Tail {
                         return Err(ClientError::Restored { resume_position, resume_epoch: epoch });
                     }
                     self.epoch = epoch;
-                    self.misses.clear();
                 }
                 result => return result,
             }
         }
-        let (earliest_position, cause) = self.misses.drain(..).min().expect("a replica answered");
-        let position = self.next_position;
-        Err(ClientError::HistoryUnavailable { position, earliest_position, cause })
     }
 
     async fn receive_frame(&mut self) -> Result<TailBatch, ClientError> {
-        let (from, start_time) = (self.next_position, Instant::now());
+        let (from, previous_duration) = (self.next_position, self.unserved_duration);
         let request = Request::Tail { from, epoch: self.epoch };
         let parse_response = |response| parse_tail_frame(response, from);
-        let frame =
-            self.link.receive_answer(&request, self.unserved_duration, parse_response).await;
+        let stopwatch =
+            Stopwatch { total: &mut self.unserved_duration, start_time: Instant::now() };
+        let frame = self.link.receive_answer(&request, previous_duration, parse_response).await;
+        drop(stopwatch);
         let unserved_duration = std::mem::take(&mut self.unserved_duration);
         match frame? {
             TailFrame::Transactions(batch, end) if end > from => {
                 self.next_position = end;
-                self.misses.clear();
+                self.link.clear_misses();
                 return Ok(batch);
             }
             // A partitioned replica reports its own applied position as the end of the order.
             TailFrame::Transactions(..) if from >= self.known_head => {}
-            TailFrame::Waiting { has_progress: true } => self.unserved_duration = unserved_duration,
+            TailFrame::Waiting { has_progress: true } => {}
             TailFrame::Transactions(..) | TailFrame::Waiting { has_progress: false } => {
-                self.unserved_duration = unserved_duration + start_time.elapsed();
+                self.unserved_duration = unserved_duration;
                 self.link.record_failure(&format!("it has not read position={from} yet"));
             }
         }
         Ok(TailBatch::default())
+    }
+}
+
+/// Adds its lifetime to `total`, also if the call that holds it is cancelled.
+struct Stopwatch<'a> {
+    total: &'a mut Duration,
+    start_time: Instant,
+}
+
+impl Drop for Stopwatch<'_> {
+    fn drop(&mut self) {
+        *self.total += self.start_time.elapsed();
     }
 }
 

@@ -141,7 +141,7 @@ async fn without_gateways_calls_are_unavailable_and_the_cause_is_named() {
 async fn a_certificate_of_another_cluster_is_a_permanent_error() {
     let (cluster, mut other_cluster) = (MockCluster::new(0), MockCluster::new(0));
     let _gateways = [0, 1].map(|rank| cluster.start_node(Role::Gateway, rank, order_transactions));
-    let _replica = cluster.start_node(Role::Replica, 0, |_, _| Vec::new());
+    let _replicas = [0, 1].map(|rank| cluster.start_node(Role::Replica, rank, |_, _| Vec::new()));
     let nodes = cluster.config.nodes.clone();
     other_cluster.config = ClusterConfig { nodes, ..(*other_cluster.config).clone() }.into();
 
@@ -376,4 +376,26 @@ async fn a_dropped_submission_never_gives_its_outcome_to_another() {
         let status = SubmitStatus::Ordered(Position(position));
         assert_eq!(submission.wait_for_outcome().await, Outcome { status, result: Some(POSTED) });
     }
+}
+
+#[tokio::test]
+async fn a_call_is_not_sent_after_its_wait_was_cancelled() {
+    let cluster = MockCluster::new(0);
+    let gateway = cluster.start_node(Role::Gateway, 0, order_transactions);
+    let (config, options) = (cluster.config.clone(), ClientOptions::default());
+    let client = Client::connect(config, &load_operator(&cluster), options).await.unwrap();
+    drop(gateway);
+    let cancelled = client.submit(&1u64.to_le_bytes(), b"").await.unwrap().wait_for_outcome();
+    drop(client.submit(&2u64.to_le_bytes(), b"").await.unwrap());
+    tokio::time::timeout(Duration::from_millis(100), cancelled).await.unwrap_err();
+
+    let (id_sender, ids) = std::sync::mpsc::channel();
+    let _gateway = cluster.start_node(Role::Gateway, 0, move |client_id, request| {
+        if let Request::Submit { batch, .. } = &request {
+            batch.iter().for_each(|transaction| id_sender.send(transaction.id[0]).unwrap());
+        }
+        order_transactions(client_id, request)
+    });
+    client.submit(&3u64.to_le_bytes(), b"").await.unwrap().wait_for_outcome().await;
+    assert_eq!(ids.try_iter().collect::<Vec<_>>(), [2, 3]);
 }

@@ -66,7 +66,11 @@ pub(crate) struct PeerClaim {
 impl PeerClaim {
     pub fn authorize_peer(&self, config: &ClusterConfig) -> Result<Peer, AccessError> {
         let Certificate { identity, serial, .. } = &self.certificate;
-        check_revocation(&config.access, *serial)?;
+        check_revocation(&config.access, *serial).map_err(|error| match self.source {
+            // A delegate passes `Revoked` on to its client.
+            Source::Delegate { .. } => AccessError::Rejected(error.to_string()),
+            _ => error,
+        })?;
         let client = match (self.source.clone(), self.certificate.get_client()) {
             (Source::Node(role, channel, _), _) => {
                 return Ok(Peer::Node { source: self.authorize_role(role, config)?, channel });

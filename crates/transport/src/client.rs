@@ -100,7 +100,15 @@ impl Connector {
             ClientKey::Delegated { node, serial } => {
                 let view = node.borrow().clone();
                 let source = Source::Delegate { client_id, home_region, serial: *serial };
-                return view.build_dialer().dial_endpoint(endpoint, source).await;
+                return match view.build_dialer().dial_endpoint(endpoint, source).await {
+                    // Only `Revoked` and `Suspended` concern the client; another node may serve it.
+                    Err(error)
+                        if error.is_permanent() && !matches!(error, ConnectError::Revoked(_)) =>
+                    {
+                        Err(ConnectError::DelegateRefused(error.to_string()))
+                    }
+                    result => result,
+                };
             }
         };
         let (files, tls_config) = directory.get_loaded();
@@ -136,6 +144,11 @@ impl<M: Message> MessageReader<M> {
             poll_fn(|context| lock_connection(&self.connection).poll_frame(context)).await?;
         self.peer.check_revocation().map_err(io::Error::other)?;
         Ok(frame.as_ref().map(decode_message).transpose()?)
+    }
+
+    /// Returns the bytes read from the socket so far, including those of an incomplete message.
+    pub fn get_received_bytes(&self) -> u64 {
+        lock_connection(&self.connection).get_received_bytes()
     }
 }
 

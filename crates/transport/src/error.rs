@@ -68,6 +68,9 @@ pub enum ConnectError {
     /// The node has reached a connection limit, or its own certificate is revoked.
     #[error("the node is busy: {0}")]
     Busy(String),
+    /// The dialing `http` node and its peer do not accept each other, for whichever client it acts.
+    #[error("this http node and its peer do not accept each other: {0}")]
+    DelegateRefused(String),
     /// The same dial succeeds once the operator has resumed the client.
     #[error("{0}")]
     Suspended(String),

@@ -2,7 +2,8 @@
 //!
 //! The pool keeps connections to the two best-ranked gateways that work. The active gateway is a
 //! function of their states, so a return to a preferred gateway moves only new attempts and
-//! resends nothing.
+//! resends nothing. While gateways fail, the pool dials the region with the fewest failures first, so
+//! the time to leave a lost region does not depend on its size.
 
 use std::time::Duration;
 
@@ -19,6 +20,9 @@ use crate::ranking::{compute_dial_stagger, rank_by_distance};
 
 /// One active connection and one standby.
 const CONNECTION_COUNT: usize = 2;
+/// The most connections to gateways that report an outage which do not count toward
+/// `CONNECTION_COUNT`: enough to pass two regions, and a bound for an outage of the whole cluster.
+const OUTAGE_CONNECTION_COUNT_MAX: usize = 2 * CONNECTION_COUNT;
 /// A connection that stays silent for this long after it was suspected is closed.
 const SILENT_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between status requests to a suspected gateway. If its machine has restarted, only
@@ -59,6 +63,7 @@ enum State {
 struct Gateway {
     endpoint: Endpoint,
     round_trip: Duration,
+    region_index: usize,
     state: State,
     detector: FailureDetector,
     /// The failed dials and lost connections since the last frame.
@@ -71,6 +76,8 @@ struct Gateway {
     /// What the credit of the current connection reports.
     has_outage: bool,
     is_slow: bool,
+    /// It was closed for a lack of progress, and is redialed last until any gateway makes progress.
+    is_avoided: bool,
     /// The length and the end of the latest hold-off.
     hold_off: (Duration, Timestamp),
     /// Whether the connection has replied to a cutoff probe. It does only once it knows the cutoff.
@@ -108,12 +115,26 @@ impl Gateway {
     fn is_responsive(&self) -> bool {
         matches!(self.state, State::Responsive { .. })
     }
+
+    /// Returns whether it answers, or has answered recently, but makes no progress.
+    fn is_stalled(&self) -> bool {
+        (self.is_responsive() && self.has_outage) || self.is_avoided
+    }
+
+    fn is_silent(&self, now: Timestamp) -> bool {
+        match self.state {
+            State::Dialing { stagger_end } => stagger_end <= now,
+            State::Suspected { .. } => true,
+            State::Disconnected { .. } | State::Responsive { .. } => false,
+        }
+    }
 }
 
 #[derive(Debug)]
 pub(super) struct GatewayPool {
     /// In order of rank.
     gateways: Vec<Gateway>,
+    region_count: usize,
     /// While a connection works, no dial starts before this time.
     replacement_time: Timestamp,
     /// The time at which `update_connections` has more to do.
@@ -130,10 +151,16 @@ impl GatewayPool {
         random: Xoshiro256PlusPlus,
     ) -> GatewayPool {
         let ranking = rank_by_distance(config, Role::Gateway, region, client_id);
+        let find_region_index = |endpoint: Endpoint| {
+            let node = config.find_node(endpoint.node)?;
+            config.regions.iter().position(|region| *region == node.region)
+        };
         let gateways = (ranking.into_iter())
             .map(|(endpoint, round_trip)| Gateway {
                 endpoint,
                 round_trip,
+                region_index: find_region_index(endpoint).expect("a gateway has a region"),
+                is_avoided: false,
                 state: State::Disconnected { redial_time: Timestamp(0) },
                 detector: FailureDetector::new(config.get_failure_timeout(), round_trip),
                 failure_count: 0,
@@ -149,6 +176,7 @@ impl GatewayPool {
             .collect();
         GatewayPool {
             gateways,
+            region_count: config.regions.len(),
             replacement_time: Timestamp(0),
             update_time: None,
             has_ever_connected: false,
@@ -292,6 +320,15 @@ impl GatewayPool {
         gateway.detector.stop_timer();
     }
 
+    /// Lets other gateways replace the connection to `gateway`, until `end_avoidance`.
+    pub fn avoid_gateway(&mut self, gateway: GatewayIndex) {
+        self.gateways[gateway.to_index()].is_avoided = true;
+    }
+
+    pub fn end_avoidance(&mut self) {
+        self.gateways.iter_mut().for_each(|gateway| gateway.is_avoided = false);
+    }
+
     /// Suspects the gateways that have been silent for their timeout. Each is sent status
     /// requests, whose answers end the suspicion even if no attempt is outstanding any more.
     pub fn detect_failures(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
@@ -329,7 +366,30 @@ impl GatewayPool {
         }
     }
 
-    /// Dials gateways in rank order until `CONNECTION_COUNT` are responsive or connecting, and
+    /// Returns the order in which gateways are considered for a connection, unless it is that of
+    /// their ranks. Each pair of failing gateways moves the others of its region back.
+    fn compute_dial_order(&self, now: Timestamp, has_active: bool) -> Option<Vec<GatewayIndex>> {
+        if has_active && !self.gateways.iter().any(Gateway::is_stalled) {
+            return None;
+        }
+        let mut failing_counts = vec![0; self.region_count];
+        for gateway in &self.gateways {
+            failing_counts[gateway.region_index] +=
+                usize::from(gateway.is_stalled() || gateway.is_silent(now));
+        }
+        let mut order: Vec<_> = self.iter_gateways().map(|(index, _)| index).collect();
+        order.sort_by_key(|index| match &self.gateways[index.to_index()] {
+            gateway @ Gateway { state: State::Disconnected { .. }, .. } => (
+                gateway.is_avoided,
+                failing_counts[gateway.region_index] / CONNECTION_COUNT,
+                if has_active { 0 } else { gateway.failure_count },
+            ),
+            _ => (false, 0, 0),
+        });
+        Some(order)
+    }
+
+    /// Dials gateways in order until `CONNECTION_COUNT` are responsive or connecting, and
     /// closes the unused connections beyond those. A failed gateway is redialed only if
     /// `is_needed`.
     pub fn update_connections(
@@ -341,10 +401,13 @@ impl GatewayPool {
     ) {
         let active = self.select_active(now);
         let earliest_dial_time = if active.is_some() { self.replacement_time } else { now };
-        let (mut responsive_count, mut dialing_count) = (0, 0);
+        let order = self.compute_dial_order(now, active.is_some());
+        let (mut responsive_count, mut dialing_count, mut outage_count) = (0, 0, 0);
         let mut update_time = None::<Timestamp>;
         let mut schedule_update = |time| update_time = Some(update_time.unwrap_or(time).min(time));
-        for (index, gateway) in (0..=u16::MAX).map(GatewayIndex).zip(&mut self.gateways) {
+        for rank in (0..=u16::MAX).take(self.gateways.len()) {
+            let index = order.as_ref().map_or(GatewayIndex(rank), |order| order[usize::from(rank)]);
+            let gateway = &mut self.gateways[index.to_index()];
             let needs_connection = responsive_count + dialing_count < CONNECTION_COUNT;
             let may_dial = needs_connection && (is_needed || gateway.failure_count == 0);
             match gateway.state {
@@ -367,6 +430,11 @@ impl GatewayPool {
                 // A draining gateway stays connected as a fallback, and so that it can report the
                 // end of the drain.
                 State::Responsive { .. } if gateway.is_draining => {}
+                State::Responsive { .. }
+                    if gateway.has_outage && outage_count < OUTAGE_CONNECTION_COUNT_MAX =>
+                {
+                    outage_count += 1;
+                }
                 State::Responsive { .. } => {
                     let is_unused =
                         active != Some(index) && in_flight_counts[index.to_index()] == 0;

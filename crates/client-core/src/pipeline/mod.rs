@@ -33,6 +33,9 @@ use crate::ClientOptions;
 /// The timeout doubles with each replacement, to limit resends while the whole cluster is stalled.
 const PROGRESS_TIMEOUT_INITIAL: Duration = Duration::from_secs(2);
 const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(16);
+/// After this long without any result, positions no longer count as progress: the gateway may reach no
+/// replica. It is long, because a resend delays the results of replicas that merely lag.
+const RESULT_TIMEOUT: Duration = Duration::from_secs(6);
 /// A call of this age that gets `unknown` or `unavailable` is resent through the other gateway: the
 /// first may be unable to reach the lane's leader. An ordinary failover ends sooner.
 const OVERDUE_AGE: Duration = Duration::from_millis(250);
@@ -106,6 +109,8 @@ pub struct PipelineCore {
     /// result.
     stall_start: Option<Timestamp>,
     progress_timeout: Duration,
+    /// The time since which acknowledged calls have waited without any result.
+    result_wait_start: Option<Timestamp>,
     random: Xoshiro256PlusPlus,
     actions: Vec<Action>,
 }
@@ -134,6 +139,7 @@ impl PipelineCore {
             connect_deadline: Timestamp(0),
             stall_start: None,
             progress_timeout: PROGRESS_TIMEOUT_INITIAL,
+            result_wait_start: None,
             random,
             actions: Vec::new(),
         }
@@ -153,6 +159,17 @@ impl PipelineCore {
         let (was_open, was_large) = (self.calls.has_open_calls(), self.calls.has_large_frame());
         self.calls.start_call(tag, transaction);
         Ok(!was_open || (!was_large && self.calls.has_large_frame()))
+    }
+
+    /// Returns the sequence number for `cancel_call` that `try_submit` gives to the next call. A call
+    /// that is refused at once gets none.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.calls.get_next_sequence()
+    }
+
+    /// Ends an unfinished call as its deadline would. No attempt of it starts afterwards.
+    pub fn cancel_call(&mut self, sequence: u64) {
+        self.calls.cancel_call(sequence);
     }
 
     /// Returns whether a new call would be sent within about one acknowledgement latency. If not,
@@ -250,7 +267,14 @@ impl PipelineCore {
         };
         self.pool.handle_frame(now, gateway);
         let has_positions = statuses.iter().any(|(_, status)| status.get_position().is_some());
-        if has_positions || !results.is_empty() {
+        let is_result_due = results.is_empty() && self.calls.has_acknowledged_calls();
+        self.result_wait_start = is_result_due.then(|| self.result_wait_start.unwrap_or(now));
+        let lacks_results =
+            self.result_wait_start.is_some_and(|start| start + RESULT_TIMEOUT <= now);
+        if (has_positions && !lacks_results) || !results.is_empty() {
+            if self.progress_timeout > PROGRESS_TIMEOUT_INITIAL {
+                self.pool.end_avoidance();
+            }
             (self.stall_start, self.progress_timeout) = (None, PROGRESS_TIMEOUT_INITIAL);
         }
         let jitter_factor = self.random.random_range(0.5..=1.0);
@@ -297,6 +321,7 @@ impl PipelineCore {
         {
             self.close_connection(now, gateway);
             self.progress_timeout = (2 * self.progress_timeout).min(PROGRESS_TIMEOUT_MAX);
+            self.pool.avoid_gateway(gateway);
         }
     }
 

@@ -41,25 +41,32 @@ pub(crate) struct Connection<S = TcpStream> {
     /// How the input ended. It is reported after the frames that preceded it.
     input_end: Option<Result<(), ReadError>>,
     read_count: u64,
+    received_bytes: u64,
 }
 
 impl Connection<std::net::TcpStream> {
     /// Registers the connection with the current runtime.
     pub fn attach_to_runtime(self) -> io::Result<Connection> {
-        let Connection { stream, tls, decoder, input_end, read_count } = self;
-        Ok(Connection { stream: TcpStream::from_std(stream)?, tls, decoder, input_end, read_count })
+        let Connection { stream, tls, decoder, input_end, read_count, received_bytes } = self;
+        let stream = TcpStream::from_std(stream)?;
+        Ok(Connection { stream, tls, decoder, input_end, read_count, received_bytes })
     }
 }
 
 impl Connection {
     pub fn new(stream: TcpStream, tls: TlsSession, frame_bytes_max: usize) -> Connection {
         let decoder = FrameDecoder::new(frame_bytes_max);
-        Connection { stream, tls, decoder, input_end: None, read_count: 0 }
+        Connection { stream, tls, decoder, input_end: None, read_count: 0, received_bytes: 0 }
     }
 
     pub fn detach_from_runtime(self) -> io::Result<Connection<std::net::TcpStream>> {
-        let Connection { stream, tls, decoder, input_end, read_count } = self;
-        Ok(Connection { stream: stream.into_std()?, tls, decoder, input_end, read_count })
+        let Connection { stream, tls, decoder, input_end, read_count, received_bytes } = self;
+        let stream = stream.into_std()?;
+        Ok(Connection { stream, tls, decoder, input_end, read_count, received_bytes })
+    }
+
+    pub fn get_received_bytes(&self) -> u64 {
+        self.received_bytes
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -149,6 +156,7 @@ impl Connection {
         self.read_count += 1;
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut unfilled))?;
         let read_bytes = unfilled.filled().len();
+        self.received_bytes += read_bytes as u64;
         RECEIVED_BYTES.set(RECEIVED_BYTES.get() + read_bytes as u64);
         buffer[..pending_bytes].copy_from_slice(self.tls.get_pending_input());
         let records = &mut buffer[..pending_bytes + read_bytes];

@@ -330,6 +330,31 @@ async fn only_an_http_node_acts_for_a_client_and_only_until_its_revocation() {
 }
 
 #[tokio::test]
+async fn refusal_of_an_http_node_is_not_a_rejection_of_its_client() {
+    let mut cluster = TestCluster::create();
+    let (_gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    cluster.commit_change(|config| {
+        config.nodes[2].roles.push(Role::Http);
+        config.nodes[2].http_address = Some("localhost:8443".into());
+    });
+    let http = cluster.start_role(HTTP_NODE);
+    let view = http.network.watch_view().borrow().clone();
+    let certificate = load_certificate(cluster.directory.get_client_path("bank-2"));
+    let client = view.authenticate_client(&certificate).unwrap();
+    let credentials = ClientCredentials::delegate(http.network.watch_view(), client);
+    let delegate = Connector::new(cluster.config.clone(), &credentials).unwrap();
+    let error = delegate.connect(EAST_GATEWAY).await.err().unwrap();
+    assert!(!error.is_permanent() && error.to_string().contains("source_role=http"), "{error}");
+
+    assert!(reloader.poll_files());
+    delegate.connect(EAST_GATEWAY).await.unwrap();
+    cluster.revoke_first_certificate(&view.node.name);
+    assert!(reloader.poll_files());
+    let error = delegate.connect(EAST_GATEWAY).await.err().unwrap();
+    assert!(!error.is_permanent() && error.to_string().contains("is revoked"), "{error}");
+}
+
+#[tokio::test]
 async fn process_from_before_a_restore_neither_serves_nor_acts_for_a_client() {
     let mut cluster = TestCluster::create();
     cluster.commit_change(|config| {

@@ -141,6 +141,8 @@ pub(super) struct CallTable {
     stalled_queue: VecDeque<u64>,
     backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
     in_flight_counts: Vec<usize>,
+    /// The unfinished calls that wait for their results.
+    acknowledged_count: usize,
     call_bytes: usize,
     events: Vec<Event>,
 }
@@ -166,6 +168,10 @@ impl CallTable {
     /// Returns the number of attempts in flight on each gateway.
     pub fn get_in_flight_counts(&self) -> &[usize] {
         &self.in_flight_counts
+    }
+
+    pub fn has_acknowledged_calls(&self) -> bool {
+        self.acknowledged_count > 0
     }
 
     pub fn has_events(&self) -> bool {
@@ -244,14 +250,40 @@ impl CallTable {
         assert!(self.open_sequence < 1 << SEQUENCE_BITS, "sequence numbers are exhausted");
         let first_byte = self.sealed_bytes;
         self.sealed_bytes += self.open_records.get_byte_count() as u64;
-        self.segments.push_back(Segment {
+        let segment = Segment {
             first_sequence,
             first_byte,
             deadline: None,
             batch: self.open_records.take_batch(),
-            unfinished_count: calls.len(),
+            unfinished_count: calls.iter().filter(|call| call.phase != Phase::Finished).count(),
             calls,
-        });
+        };
+        match segment.unfinished_count {
+            0 => self.call_bytes -= segment.get_memory_bytes(),
+            _ => self.segments.push_back(segment),
+        }
+    }
+
+    /// Returns the sequence number of the next call that is not refused at once.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.open_sequence + self.open_calls.len() as u64
+    }
+
+    /// Ends the call with `sequence`, unless it has finished, as its deadline would.
+    pub fn cancel_call(&mut self, sequence: u64) {
+        let build_event = |call: &Call| {
+            call.build_final_event(call.latest_refusal.unwrap_or(Refusal::Unavailable))
+        };
+        if let Some((segment_index, call_index)) = self.find_sealed_call(sequence) {
+            let event = build_event(&self.segments[segment_index].calls[call_index]);
+            self.finish_call(segment_index, call_index, event);
+        } else if let Some(call_index) = sequence.checked_sub(self.open_sequence)
+            && let Some(call) = self.open_calls.get_mut(call_index as usize)
+            && call.phase != Phase::Finished
+        {
+            self.events.push(build_event(call));
+            call.phase = Phase::Finished;
+        }
     }
 
     /// Abandons the attempts in flight on `gateway`, and queues their calls again.
@@ -291,6 +323,7 @@ impl CallTable {
         match status {
             SubmitStatus::Ordered(_) | SubmitStatus::Duplicate(_) if !call.is_acknowledged => {
                 call.is_acknowledged = true;
+                self.acknowledged_count += 1;
                 self.events.push(event);
                 if !retry.wait_for_results {
                     let event = Event::Result { tag: call.tag, result: None };
@@ -373,6 +406,7 @@ impl CallTable {
         for call in segment.calls.iter_mut().filter(|call| call.phase != Phase::Finished) {
             let refusal = call.latest_refusal.unwrap_or(default_refusal);
             self.events.push(call.build_final_event(refusal));
+            self.acknowledged_count -= usize::from(call.is_acknowledged);
             call.set_phase(Phase::Finished, &mut self.in_flight_counts);
         }
         self.call_bytes -= segment.get_memory_bytes();
@@ -382,6 +416,7 @@ impl CallTable {
         self.events.push(event);
         let segment = &mut self.segments[segment_index];
         segment.calls[call_index].set_phase(Phase::Finished, &mut self.in_flight_counts);
+        self.acknowledged_count -= usize::from(segment.calls[call_index].is_acknowledged);
         segment.unfinished_count -= 1;
         if segment.unfinished_count == 0 {
             self.call_bytes -= segment.get_memory_bytes();
@@ -391,13 +426,18 @@ impl CallTable {
 
     /// Returns the segment index and call index of a call that was sent and is unfinished.
     fn find_call(&self, sequence: u64) -> Option<(usize, usize)> {
+        self.find_sealed_call(sequence).filter(|_| sequence < self.unsent_sequence)
+    }
+
+    /// Returns the segment index and call index of an unfinished call.
+    fn find_sealed_call(&self, sequence: u64) -> Option<(usize, usize)> {
         let following_index =
             self.segments.partition_point(|segment| segment.first_sequence <= sequence);
         let segment_index = following_index.checked_sub(1)?;
         let segment = &self.segments[segment_index];
         let call_index = usize::try_from(sequence - segment.first_sequence).ok()?;
         let is_unfinished = segment.calls.get(call_index)?.phase != Phase::Finished;
-        (is_unfinished && sequence < self.unsent_sequence).then_some((segment_index, call_index))
+        is_unfinished.then_some((segment_index, call_index))
     }
 }
 

@@ -77,10 +77,15 @@ impl CallTable {
             let segment = &mut self.segments[segment_index];
             let start = self.unsent_sequence.max(segment.first_sequence);
             let calls = segment.calls[(start - segment.first_sequence) as usize..].iter();
-            let length = calls.take_while(|call| credit.try_spend(call.get_record_bytes())).count();
+            let length = calls
+                .take_while(|call| {
+                    call.phase == Phase::Finished || credit.try_spend(call.get_record_bytes())
+                })
+                .count();
             self.unsent_sequence = start + length as u64;
             let sequences = start..self.unsent_sequence;
-            if length < segment.calls.len() {
+            // The segment's batch also holds its cancelled calls.
+            if length.min(segment.unfinished_count) < segment.calls.len() {
                 self.send_copies(sequences, gateway, send);
                 continue;
             }
@@ -101,9 +106,11 @@ impl CallTable {
             && self.segments[segment_index].deadline <= Some(deadline_max)
         {
             let segment = &self.segments[segment_index];
-            let first_index = self.unsent_sequence.saturating_sub(segment.first_sequence) as usize;
-            self.unsent_sequence = segment.get_end_sequence();
-            for call_index in first_index..segment.calls.len() {
+            let sequences =
+                self.unsent_sequence.max(segment.first_sequence)..segment.get_end_sequence();
+            self.unsent_sequence = sequences.end;
+            for sequence in sequences {
+                let Some((segment_index, call_index)) = self.find_call(sequence) else { continue };
                 let call = &self.segments[segment_index].calls[call_index];
                 self.finish_call(segment_index, call_index, call.build_final_event(refusal));
             }

@@ -216,3 +216,56 @@ fn an_overdue_call_alternates_between_the_gateways_and_new_calls_stay() {
     let expected = [(0, FIRST), (0, FIRST), (300, SECOND), (300, FIRST), (300, FIRST)];
     assert_eq!(harness.get_routes(), expected);
 }
+
+/// 64 gateways in the client's region, followed by two in another.
+fn list_large_region() -> Vec<&'static str> {
+    [vec!["east"; 64], vec!["west"; 2]].concat()
+}
+
+#[test]
+fn hung_dials_of_a_large_region_do_not_delay_another_region() {
+    let mut harness = Harness::new(&list_large_region(), build_options());
+    harness.dial_behaviors =
+        (0..64).map(|index| (GatewayIndex(index), DialBehavior::Hang)).collect();
+    harness.submit_call(0);
+    harness.advance_time(300);
+    assert_eq!(harness.get_routes(), [(250, GatewayIndex(64))]);
+}
+
+#[test]
+fn a_region_whose_gateways_report_an_outage_is_left_until_it_ends() {
+    let mut harness = Harness::connect(&list_large_region(), build_options());
+    let report_refusal = |harness: &mut Harness, refusal| {
+        for gateway in [FIRST, SECOND] {
+            let credit = Response::Credit(Credit { refusal, ..harness.initial_credit });
+            harness.core.handle_response(harness.now, gateway, credit);
+            harness.execute_actions();
+        }
+    };
+    report_refusal(&mut harness, Some(Refusal::Stalled));
+    harness.connections.iter().for_each(|gateway| assert!(gateway.0 < 3 || gateway.0 >= 64));
+    assert!(harness.connections.contains(&GatewayIndex(64)));
+
+    report_refusal(&mut harness, None);
+    assert_eq!(harness.connections, [FIRST, SECOND].into());
+}
+
+#[test]
+fn an_outage_of_all_gateways_opens_a_bounded_number_of_connections() {
+    let mut harness = Harness::new(&list_large_region(), build_options());
+    harness.initial_credit.refusal = Some(Refusal::Stalled);
+    harness.submit_call(0);
+    harness.advance_time_with_frames(20_000);
+    assert!(harness.connections.len() <= 7 && harness.dials.len() <= 12, "{:?}", harness.dials);
+}
+
+#[test]
+fn gateways_that_give_positions_but_no_results_are_left_for_another_region() {
+    let mut harness = Harness::connect(&list_large_region(), build_options());
+    for tag in 0..250 {
+        harness.submit_call(tag);
+        harness.deliver_status(harness.attempts.len() - 1, ORDERED);
+        harness.advance_time_with_frames(100);
+    }
+    assert!(harness.attempts.iter().any(|attempt| attempt.gateway.0 >= 64), "{:?}", harness.dials);
+}

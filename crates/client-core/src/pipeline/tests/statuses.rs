@@ -326,3 +326,31 @@ fn every_call_gets_exactly_its_events_under_random_answers() {
         assert_eq!((events.next(), harness.core.get_next_timeout()), (None, None), "seed={seed}");
     }
 }
+
+#[test]
+fn a_cancelled_call_is_neither_sent_nor_resent() {
+    let mut harness = Harness::connect(&["east"], build_options());
+    harness.submit_call(0);
+    harness.dial_behaviors.insert(FIRST, DialBehavior::Refuse);
+    harness.disconnect_gateway(FIRST);
+    // Calls 1 to 3 share a segment, call 4 has its own, and calls 5 and 6 are open.
+    for tag in 1..7u8 {
+        assert_eq!(harness.core.get_next_sequence(), tag.into());
+        harness.core.try_submit(tag.into(), &[tag], b"").unwrap();
+        if matches!(tag, 3 | 4) {
+            harness.execute_actions();
+        }
+    }
+    [0, 1, 3, 4, 5, 5, 3].into_iter().for_each(|sequence| harness.core.cancel_call(sequence));
+    let unsent = SubmitStatus::Refused(Refusal::Unavailable);
+    let expected = [(0, UNKNOWN), (1, unsent), (3, unsent), (4, unsent), (5, unsent)];
+    assert_eq!(harness.take_events(), expected.map(|(tag, status)| build_status(tag, status)));
+
+    harness.dial_behaviors.clear();
+    harness.execute_actions();
+    harness.advance_time_with_frames(1000);
+    let ids: Vec<_> = harness.attempts[1..].iter().map(|attempt| &attempt.id[..]).collect();
+    assert_eq!(ids, [[2], [6]]);
+    (1..3).for_each(|attempt_index| harness.finish_attempt(attempt_index));
+    assert!(!harness.core.has_unfinished_calls());
+}

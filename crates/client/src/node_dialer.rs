@@ -1,0 +1,163 @@
+//! Ranks the nodes of one role, and dials them in that order.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_client_core::compute_dial_stagger;
+use lanecast_protocol::{ClusterConfig, Endpoint, NodeId};
+use lanecast_transport::{ConnectError, Connector};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::ClientError;
+use crate::connection::Connection;
+use crate::error::{describe_error, describe_failure};
+use crate::rejections::RejectionTracker;
+
+/// The delay after all dials have failed, and after a node has failed a request.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Two failures of a region's nodes within this time rank the whole region last.
+const REGION_FAILURE_WINDOW: Duration = Duration::from_secs(15);
+/// The most dials and unused connections while every node is being asked.
+const PARALLEL_DIAL_COUNT_MAX: usize = 16;
+
+/// One attempt to dial each node. It outlives a cancelled call, so short waits also complete it.
+#[derive(Default)]
+struct DialRound {
+    dials: JoinSet<(Endpoint, Result<Connection, ConnectError>)>,
+    dialed_nodes: BTreeSet<NodeId>,
+    /// The latest dial, and the time at which the next node is dialed too.
+    stagger: Option<(Endpoint, Instant)>,
+    rejection: Option<String>,
+}
+
+pub(crate) struct NodeDialer {
+    pub config: Arc<ClusterConfig>,
+    pub connector: Connector,
+    /// The nodes and their round trips, in order of preference.
+    nodes: Vec<(Endpoint, Duration)>,
+    round: DialRound,
+    rejections: RejectionTracker,
+    latest_demotion: Option<(NodeId, Instant)>,
+    pub latest_failure: String,
+}
+
+impl NodeDialer {
+    pub fn new(
+        config: Arc<ClusterConfig>,
+        connector: Connector,
+        nodes: Vec<(Endpoint, Duration)>,
+    ) -> NodeDialer {
+        NodeDialer {
+            config,
+            connector,
+            rejections: RejectionTracker::new(nodes.len()),
+            nodes,
+            round: DialRound::default(),
+            latest_demotion: None,
+            latest_failure: "no attempt has completed".to_owned(),
+        }
+    }
+
+    /// Returns a dialer of the nodes for which `is_selected` holds, in the same order.
+    pub fn select_nodes(&self, is_selected: impl Fn(NodeId) -> bool) -> NodeDialer {
+        let nodes = self.nodes.iter().filter(|(endpoint, _)| is_selected(endpoint.node));
+        NodeDialer::new(self.config.clone(), self.connector.clone(), nodes.copied().collect())
+    }
+
+    pub fn count_nodes(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn record_failure(&mut self, endpoint: Endpoint, cause: &str) {
+        self.latest_failure = describe_failure(&self.config, endpoint, cause);
+    }
+
+    /// Ranks `node` last, and its region too if the previous failure was recent and also there. A
+    /// lost region thus costs two attempts, however many nodes it has.
+    pub fn demote_node(&mut self, node: NodeId) {
+        let find_region = |id| self.config.find_node(id).map(|node| &node.region);
+        let previous = self.latest_demotion.replace((node, Instant::now()));
+        let is_region_failed = previous.is_some_and(|(previous_node, time)| {
+            time.elapsed() < REGION_FAILURE_WINDOW
+                && find_region(previous_node) == find_region(node)
+        });
+        self.nodes.sort_by_cached_key(|(other, _)| {
+            (is_region_failed && find_region(other.node) == find_region(node), other.node == node)
+        });
+    }
+
+    /// Drops the pending dials and the unused connections.
+    pub fn end_round(&mut self) {
+        self.round = DialRound::default();
+    }
+
+    /// Dials the nodes in order, staggered, and returns the first connection. Cancel-safe.
+    ///
+    /// If `excluded_nodes` is not empty, the caller may need every other node, so those are dialed in
+    /// parallel and their connections are kept until `end_round`.
+    pub async fn connect_node(
+        &mut self,
+        excluded_nodes: &BTreeSet<NodeId>,
+    ) -> Result<(Endpoint, Connection), ClientError> {
+        let dial_count = if excluded_nodes.is_empty() { 0 } else { PARALLEL_DIAL_COUNT_MAX };
+        loop {
+            while (self.round.stagger.is_none() || self.round.dials.len() < dial_count)
+                && self.start_dial(excluded_nodes)
+            {}
+            let completion = self.round.dials.join_next();
+            let completion = match self.round.stagger {
+                None => completion.await,
+                Some((endpoint, end)) => match timeout_at(end, completion).await {
+                    Ok(completion) => completion,
+                    Err(_) => {
+                        self.round.stagger = None;
+                        self.demote_node(endpoint.node);
+                        continue;
+                    }
+                },
+            };
+            let Some(completion) = completion else {
+                if let Some(rejection) = std::mem::take(&mut self.round).rejection {
+                    return Err(ClientError::Rejected(rejection));
+                }
+                sleep(RETRY_DELAY).await;
+                continue;
+            };
+            let (endpoint, result) = completion.map_err(|_| ClientError::Closed)?;
+            self.round.stagger.take_if(|(dialed, _)| *dialed == endpoint);
+            match result {
+                Ok(connection) => {
+                    self.rejections.record_connection(endpoint.node);
+                    self.round.rejection = None;
+                    if excluded_nodes.is_empty() {
+                        self.end_round();
+                    }
+                    return Ok((endpoint, connection));
+                }
+                Err(error) => {
+                    self.record_failure(endpoint, &describe_error(&error));
+                    if self.rejections.record_failure(endpoint.node, &error)
+                        || matches!(error, ConnectError::Suspended(_))
+                    {
+                        self.round.rejection = Some(self.latest_failure.clone());
+                    }
+                }
+            }
+        }
+    }
+
+    /// Dials the best node that this round has not dialed. Returns whether there was one.
+    fn start_dial(&mut self, excluded_nodes: &BTreeSet<NodeId>) -> bool {
+        let DialRound { dials, dialed_nodes, stagger, .. } = &mut self.round;
+        let is_due = |node| !excluded_nodes.contains(&node) && !dialed_nodes.contains(&node);
+        let candidate = self.nodes.iter().find(|(endpoint, _)| is_due(endpoint.node));
+        let Some(&(endpoint, round_trip)) = candidate else { return false };
+        let dial = Connection::open(self.connector.clone(), endpoint);
+        dials.spawn(async move { (endpoint, dial.await) });
+        dialed_nodes.insert(endpoint.node);
+        *stagger = Some((endpoint, Instant::now() + compute_dial_stagger(round_trip)));
+        true
+    }
+}

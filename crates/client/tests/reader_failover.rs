@@ -1,0 +1,177 @@
+//! A `Reader` among replicas that lack history, are paused, are slow or do not match the cluster file.
+
+mod mock_cluster;
+
+use std::time::Duration;
+
+use lanecast_client::*;
+use lanecast_ledger::{AccountId, StatementPage, StatementQuery};
+use lanecast_protocol::*;
+use lanecast_transport::ClientCredentials;
+use mock_cluster::{MockCluster, MockNode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{sleep, timeout};
+
+const POLL_DURATION: Duration = Duration::from_millis(100);
+
+/// Returns a cluster, and a copy of its configuration for a client to modify.
+fn create_cluster() -> (MockCluster, ClusterConfig) {
+    let cluster = MockCluster::new(0);
+    let config = (*cluster.config).clone();
+    (cluster, config)
+}
+
+fn load_operator(cluster: &MockCluster) -> ClientCredentials {
+    ClientCredentials::load(cluster.directory.get_client_path("operator")).unwrap()
+}
+
+fn open_reader(cluster: &MockCluster, config: ClusterConfig, deadline_s: u64) -> Reader {
+    let options = ClientOptions { deadline: Duration::from_secs(deadline_s), ..Default::default() };
+    Reader::new(config.into(), &load_operator(cluster), options).unwrap()
+}
+
+fn open_statement_reader(cluster: &MockCluster, deadline_s: u64) -> Reader {
+    let mut config = (*cluster.config).clone();
+    config.nodes.iter_mut().for_each(|node| node.statements = true);
+    open_reader(cluster, config, deadline_s)
+}
+
+fn find_node_mut(config: &mut ClusterConfig, role: Role, rank: usize) -> &mut NodeConfig {
+    let id = config.rank_endpoints(role, "east", 0)[rank].node;
+    config.nodes.iter_mut().find(|node| node.id == id).unwrap()
+}
+
+fn start_replica_with_history(cluster: &MockCluster, rank: usize, start: u64) -> MockNode {
+    cluster.start_node(Role::Replica, rank, move |_, request| {
+        let (start, end) = (Position(start), Position(100));
+        vec![match request {
+            _ if start > Position(0) => Response::Error {
+                kind: ErrorKind::HistoryUnavailable { earliest_position: start },
+                message: "discarded".into(),
+            },
+            Request::Tail { .. } => {
+                let (outcomes, times, batch) = Default::default();
+                Response::Transactions { outcomes, times, end, batch }
+            }
+            _ => {
+                let (statement_end, entries) = (end, Vec::new());
+                let page = StatementPage { start, end, statement_end, opening_balance: 0, entries };
+                Response::Query { position: end, response: page.encode() }
+            }
+        }]
+    })
+}
+
+/// Reads a tail and a statement from position 0.
+async fn read_history(mut reader: Reader) -> [Result<(), ClientError>; 2] {
+    let (mut tail, query) = (reader.tail(Position(0)), StatementQuery::new(AccountId(1)));
+    let (batch, page) =
+        tokio::join!(tail.receive(), reader.fetch_statement_page(Position(0), &query));
+    [batch.map(drop), page.map(drop)]
+}
+
+#[tokio::test]
+async fn history_is_unavailable_only_once_every_replica_has_said_so() {
+    let cluster = MockCluster::new(0);
+    let _incomplete = start_replica_with_history(&cluster, 0, 50);
+    for result in read_history(open_statement_reader(&cluster, 1)).await {
+        assert!(matches!(result, Err(ClientError::DeadlineExceeded { .. })), "{result:?}");
+    }
+
+    let reads = tokio::spawn(read_history(open_statement_reader(&cluster, 30)));
+    sleep(Duration::from_millis(300)).await;
+    let complete = start_replica_with_history(&cluster, 1, 0);
+    assert_eq!(reads.await.unwrap(), [Ok(()), Ok(())]);
+
+    drop(complete);
+    let _incomplete = start_replica_with_history(&cluster, 1, 40);
+    let (position, earliest_position, cause) = (Position(0), Position(40), "discarded".into());
+    let expected = Err(ClientError::HistoryUnavailable { position, earliest_position, cause });
+    assert_eq!(
+        read_history(open_statement_reader(&cluster, 30)).await,
+        [expected.clone(), expected]
+    );
+}
+
+#[tokio::test]
+async fn a_tail_with_short_waits_leaves_a_silent_replica_and_keeps_its_deadline() {
+    let cluster = MockCluster::new(0);
+    let _silent = cluster.start_node(Role::Replica, 0, |_, _| Vec::new());
+    let poll_tail = async |deadline_s| {
+        let mut tail =
+            open_reader(&cluster, (*cluster.config).clone(), deadline_s).tail(Position(0));
+        for _ in 0..100 {
+            if let Ok(result) = timeout(POLL_DURATION, tail.receive()).await {
+                return result;
+            }
+        }
+        panic!("the tail gave neither a batch nor an error");
+    };
+    assert!(matches!(poll_tail(1).await, Err(ClientError::DeadlineExceeded { .. })));
+    let _replica = start_replica_with_history(&cluster, 1, 0);
+    poll_tail(30).await.unwrap();
+}
+
+#[tokio::test]
+async fn queries_with_short_waits_leave_a_paused_replica() {
+    let (cluster, mut config) = create_cluster();
+    let _paused =
+        TcpListener::bind(&find_node_mut(&mut config, Role::Replica, 0).address).await.unwrap();
+    let _replica = start_replica_with_history(&cluster, 1, 0);
+    let mut reader = open_reader(&cluster, config, 30);
+    for _ in 0..100 {
+        if let Ok(answer) = timeout(POLL_DURATION, reader.query(Position(0), b"")).await {
+            return assert_eq!(answer.unwrap().position, Position(100));
+        }
+    }
+    panic!("no query was answered");
+}
+
+#[tokio::test]
+async fn a_frame_that_takes_longer_than_the_silence_timeout_arrives() {
+    let (cluster, mut config) = create_cluster();
+    let response = Response::Query { position: Position(0), response: vec![7; 150_000] };
+    let _replica = cluster.start_node(Role::Replica, 0, move |_, _| vec![response.clone()]);
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = find_node_mut(&mut config, Role::Replica, 0);
+    let address = std::mem::replace(&mut node.address, proxy.local_addr().unwrap().to_string());
+    // It forwards one connection, at 50 kB/s or less toward the client.
+    tokio::spawn(async move {
+        let (mut client_input, mut client_output) = proxy.accept().await?.0.into_split();
+        let (mut node_input, mut node_output) = TcpStream::connect(address).await?.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_input, &mut node_output).await });
+        let mut buffer = [0; 1000];
+        while let length @ 1.. = node_input.read(&mut buffer).await? {
+            client_output.write_all(&buffer[..length]).await?;
+            sleep(Duration::from_millis(20)).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let answer = open_reader(&cluster, config, 15).query(Position(0), b"").await.unwrap();
+    assert_eq!(answer.response.len(), 150_000);
+}
+
+#[tokio::test]
+async fn one_reused_address_beside_stopped_nodes_is_not_a_rejection() {
+    let (cluster, mut config) = create_cluster();
+    let (other_cluster, mut other_config) = create_cluster();
+    let _foreign_nodes = [Role::Gateway, Role::Replica].map(|role| {
+        let address = &find_node_mut(&mut other_config, role, 0).address;
+        find_node_mut(&mut config, role, 0).address.clone_from(address);
+        other_cluster.start_node(role, 0, |_, _| Vec::new())
+    });
+    let result = open_reader(&cluster, config.clone(), 1).query(Position(0), b"").await;
+    assert!(matches!(result, Err(ClientError::DeadlineExceeded { .. })), "{result:?}");
+
+    let options = ClientOptions { deadline: Duration::from_secs(1), ..Default::default() };
+    let (submitter, mut receiver) =
+        open_pipeline(config.into(), &load_operator(&cluster), options).unwrap();
+    submitter.try_submit(1, b"id", b"").unwrap();
+    let mut events = Vec::new();
+    receiver.receive(&mut events).await.unwrap();
+    assert_eq!(
+        events,
+        [Event::Status { tag: 1, status: SubmitStatus::Refused(Refusal::Unavailable) }]
+    );
+}

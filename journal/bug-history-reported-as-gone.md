@@ -1,0 +1,13 @@
+# History that a replica had was reported as gone for good
+
+**Found by** a model testing the clients and connectors.
+
+**How it showed.** While the one complete replica restarted, a statement got HTTP 410 after 0.14 s. A second later it got 200.
+
+**Cause.** Statements and tails each counted answers, not replicas, so the incomplete replica was counted twice. Both also stopped after six.
+
+**Fix.** `NodeLink` keeps the set of replicas that lack the history, dials only the others, up to 16 at a time, and gives the error when the set is complete. A replica whose status names another state machine joins the set.
+
+**Test.** `history_is_unavailable_only_once_every_replica_has_said_so`.
+
+**Cost.** While a replica is down, a read of history that is really gone ends at its deadline as unavailable. Its message names the earliest position of the others.
