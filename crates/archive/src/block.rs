@@ -68,13 +68,6 @@ pub struct BlockReference {
     pub hash: ObjectHash,
 }
 
-impl BlockReference {
-    /// Returns the block's path within the archive.
-    pub fn format_name(&self) -> String {
-        format!("blocks/{:020}-{}", self.first_position.0, hex::encode(&self.hash[..16]))
-    }
-}
-
 /// Encodes `batches`, which must be consecutive, and at least one.
 pub fn encode_block(cluster_id: ClusterId, batches: &[ArchivedBatch]) -> (BlockReference, Bytes) {
     let byte_count =

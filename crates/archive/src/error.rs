@@ -11,7 +11,7 @@ pub enum ArchiveError {
     #[error("cannot access the archive: {0}")]
     Store(object_store::Error),
     /// The segment, or a block that it lists, is missing or is not what the chain requires.
-    #[error("{} is invalid: {cause}", crate::segment::format_segment_name(*sequence))]
+    #[error("{} is invalid: {cause}", crate::names::format_segment_name(*sequence))]
     InvalidSegment { sequence: u64, cause: String },
     #[error("the archive ends at position={end}, and does not hold position={position}")]
     PositionNotArchived { position: Position, end: Position },
@@ -20,6 +20,12 @@ pub enum ArchiveError {
 impl ArchiveError {
     pub(crate) fn new_invalid_segment(sequence: u64, cause: impl ToString) -> ArchiveError {
         ArchiveError::InvalidSegment { sequence, cause: cause.to_string() }
+    }
+
+    pub(crate) fn new_store_failure(
+        cause: impl Into<Box<dyn std::error::Error + Send + Sync>>,
+    ) -> ArchiveError {
+        object_store::Error::Generic { store: "archive", source: cause.into() }.into()
     }
 }
 

@@ -10,19 +10,22 @@ mod codec;
 mod error;
 #[cfg(feature = "io")]
 mod location;
+mod names;
 mod request;
 mod restore;
 mod scan;
 mod segment;
 mod store;
+mod transfer;
 mod verify;
 #[cfg(feature = "io")]
 mod worker;
 
 pub use block::{ArchivedBatch, BlockReference, decode_block, encode_block};
 pub use error::{ArchiveError, FormatError};
+pub use object_store;
 pub use request::{ArchiveReply, ArchiveRequest, BlockContents};
-pub use scan::ScanItem;
+pub use scan::{ScanItem, SegmentCheck};
 pub use segment::{SEGMENT_BLOCK_COUNT_MAX, Segment, SegmentContents, SegmentEnd};
 pub use store::Archive;
 pub use verify::{Verification, VerifyOptions, check_sample, verify_archive};

@@ -8,13 +8,15 @@ use lanecast_storage::disk::{Disk, SystemDisk};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ClientOptions, ObjectStore, RetryConfig};
 
 use crate::ArchiveError;
 
-/// A request is retried briefly. After that, its caller starts again from the archive's head.
+/// A request is retried briefly. Its caller repeats it after that.
 const RETRY_COUNT_MAX: usize = 4;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The longest wait for a response, or for the next bytes of its body. A whole transfer has no limit.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Each set of variables selects a source of credentials. With none, `object_store` would ask the
 /// instance metadata service.
@@ -31,6 +33,8 @@ const CREDENTIAL_SOURCES: [&[AmazonS3ConfigKey]; 5] = {
 
 pub(crate) struct Location {
     pub store: Arc<dyn ObjectStore>,
+    /// The same store without `READ_TIMEOUT`, which would include the upload of a request's body.
+    pub upload_store: Arc<dyn ObjectStore>,
     /// The root of a store in the file system.
     pub directory: Option<PathBuf>,
 }
@@ -73,8 +77,8 @@ fn open_directory(path: &Path) -> Result<Location, ArchiveError> {
         return Err(ArchiveError::Setup(format!("{path:?} is not a directory")));
     }
     // By default this store syncs neither files nor directories.
-    let store = LocalFileSystem::new_with_prefix(path)?.with_fsync(true);
-    Ok(Location { store: Arc::new(store), directory: Some(path.to_owned()) })
+    let store = Arc::new(LocalFileSystem::new_with_prefix(path)?.with_fsync(true));
+    Ok(Location { upload_store: store.clone(), store, directory: Some(path.to_owned()) })
 }
 
 fn open_bucket(
@@ -86,9 +90,11 @@ fn open_bucket(
         let message = "archive_url must be s3://BUCKET/PREFIX, without credentials, port or query";
         return Err(ArchiveError::Setup(message.to_owned()));
     }
+    let builder =
+        AmazonS3Builder::new().with_client_options(ClientOptions::new().with_timeout_disabled());
     let builder = (variables.filter(|(name, _)| name.starts_with("AWS_")))
         .filter_map(|(name, value)| Some((name.to_ascii_lowercase().parse().ok()?, value)))
-        .fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value));
+        .fold(builder, |builder, (key, value)| builder.with_config(key, value));
     let is_set = |key| builder.get_config_value(key).is_some();
     if !CREDENTIAL_SOURCES.iter().any(|keys| keys.iter().all(is_set)) {
         let message = "the environment has no credentials for S3; set AWS_ACCESS_KEY_ID and \
@@ -100,6 +106,10 @@ fn open_bucket(
         retry_timeout: RETRY_TIMEOUT,
         ..RetryConfig::default()
     };
-    let store = builder.with_bucket_name(bucket).with_retry(retry).build()?;
-    Ok(Location { store: Arc::new(PrefixStore::new(store, prefix)), directory: None })
+    let builder = builder.with_bucket_name(bucket).with_retry(retry);
+    let upload_store = Arc::new(PrefixStore::new(builder.clone().build()?, prefix));
+    let key = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
+    let timeout = builder.get_config_value(&key).unwrap_or(format!("{READ_TIMEOUT:?}"));
+    let store = Arc::new(PrefixStore::new(builder.with_config(key, timeout).build()?, prefix));
+    Ok(Location { store, upload_store, directory: None })
 }

@@ -8,9 +8,10 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use lanecast_protocol::{ClusterId, Position};
+use lanecast_protocol::{ClusterId, LogIndex, Position};
 
-use crate::{Archive, ArchiveError, BlockContents, BlockReference, Segment};
+use crate::transfer::spawn_read;
+use crate::{Archive, ArchiveError, ArchivedBatch, BlockContents, BlockReference, Segment};
 
 /// The numbers of segments and of blocks that are read ahead.
 const SEGMENT_READ_COUNT: usize = 32;
@@ -22,25 +23,83 @@ pub enum ScanItem {
     Block(BlockContents),
 }
 
+/// The outcome of [`Archive::check_segments`].
+#[derive(Debug, Default)]
+pub struct SegmentCheck {
+    /// The last segment that is intact with all its blocks, as are those before it in the range.
+    pub last_intact: Option<Arc<Segment>>,
+    /// The size of the blocks that were read.
+    pub byte_count: usize,
+    /// Why the check has ended early.
+    pub error: Option<ArchiveError>,
+}
+
 impl Archive {
     /// Returns the first `segment_count` segments, each checked against its predecessor, and their
-    /// blocks.
+    /// blocks. A read that a server fails is repeated for some minutes.
     pub fn scan_segments(
         &self,
         cluster_id: ClusterId,
         segment_count: u64,
+    ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
+        self.scan_range(cluster_id, 0..segment_count, !self.is_directory())
+    }
+
+    /// Reads and checks the segments `sequences` and all their blocks.
+    pub async fn check_segments(&self, cluster_id: ClusterId, sequences: Range<u64>) -> SegmentCheck {
+        let (mut items, mut check) =
+            (pin!(self.scan_range(cluster_id, sequences, false)), SegmentCheck::default());
+        while let Some(item) = items.next().await {
+            let (segment, position) = match item {
+                Ok(ScanItem::Segment(segment)) => (segment.clone(), segment.first_position),
+                Ok(ScanItem::Block(BlockContents { segment, batches })) => {
+                    check.byte_count += batches.iter().map(ArchivedBatch::get_encoded_bytes).sum::<usize>();
+                    (segment, batches.last().map_or(Position(0), ArchivedBatch::get_end_position))
+                }
+                Err(error) => return SegmentCheck { error: Some(error), ..check },
+            };
+            if position == segment.get_end_position() {
+                check.last_intact = Some(segment);
+            }
+        }
+        check
+    }
+
+    /// Returns the first segment through `head` whose end in the first lane is at least `index`, or
+    /// else `head`. An invalid segment counts as such a one. The search starts at `head`.
+    pub async fn find_sequence(&self, index: LogIndex, head: &Segment) -> Result<u64, ArchiveError> {
+        let (mut low, mut high, mut step) = (0, head.sequence, 1u64);
+        while low < high {
+            let sequence = high.saturating_sub(step).max(low.midpoint(high));
+            step = step.saturating_mul(2);
+            match self.read_segment(Some(head.cluster_id), sequence).await {
+                Ok(segment) if segment.contents.end.entries.first().is_some_and(|end| end.index < index) => {
+                    low = sequence + 1;
+                }
+                Ok(_) | Err(ArchiveError::InvalidSegment { .. }) => high = sequence,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(low)
+    }
+
+    fn scan_range(
+        &self,
+        cluster_id: ClusterId,
+        sequences: Range<u64>,
+        is_retried: bool,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
         let list_parts = |segment: Arc<Segment>| {
             let references = Vec::from_iter(segment.contents.blocks.iter().copied().map(Some));
             let parts = [None].into_iter().chain(references);
             stream::iter(parts.map(move |block| Ok::<_, ArchiveError>((segment.clone(), block))))
         };
-        (self.read_chain(cluster_id, None, 0..segment_count).map_ok(list_parts).try_flatten())
+        (self.read_chain(cluster_id, None, sequences, is_retried).map_ok(list_parts).try_flatten())
             .map(move |part| async move {
                 match part? {
                     (segment, None) => Ok(ScanItem::Segment(segment)),
                     (segment, Some(block)) => {
-                        self.spawn_read(segment, block).await.map(ScanItem::Block)
+                        self.spawn_block_read(segment, block, is_retried).await.map(ScanItem::Block)
                     }
                 }
             })
@@ -58,7 +117,7 @@ impl Archive {
         let first = self.find_segment(position, head, hint).await?;
         let sequences =
             first.sequence + 1..(first.sequence + BLOCK_READ_COUNT as u64).min(head.sequence + 1);
-        let later = self.read_chain(head.cluster_id, Some(first.clone()), sequences);
+        let later = self.read_chain(head.cluster_id, Some(first.clone()), sequences, false);
         let list_blocks = |segment: Arc<Segment>| {
             let blocks =
                 segment.contents.blocks.iter().filter(|block| block.end_position > position);
@@ -68,7 +127,7 @@ impl Archive {
         let parts = stream::iter([Ok(first)]).chain(later).map_ok(list_blocks).try_flatten();
         let reads = parts.take(BLOCK_READ_COUNT).map(|part| async move {
             let (segment, reference) = part?;
-            self.spawn_read(segment, reference).await
+            self.spawn_block_read(segment, reference, false).await
         });
         let (mut reads, mut blocks) = (pin!(reads.buffered(BLOCK_READ_COUNT)), Vec::new());
         blocks.extend(reads.try_next().await?);
@@ -78,40 +137,47 @@ impl Archive {
         Ok(blocks)
     }
 
-    /// Returns the segments `sequences`, the first of which must follow `previous`.
+    /// Returns the segments `sequences`, the first of which must follow `previous` if that is given.
     fn read_chain(
         &self,
         cluster_id: ClusterId,
         mut previous: Option<Arc<Segment>>,
         sequences: Range<u64>,
+        is_retried: bool,
     ) -> impl Stream<Item = Result<Arc<Segment>, ArchiveError>> {
         let check_link = move |segment: Result<Segment, ArchiveError>| {
             let segment = Arc::new(segment?);
-            (segment.check_link(previous.replace(segment.clone()).as_deref()))
-                .map_err(|cause| ArchiveError::new_invalid_segment(segment.sequence, cause))?;
+            let previous = previous.replace(segment.clone());
+            if previous.is_some() || segment.sequence == 0 {
+                (segment.check_link(previous.as_deref()))
+                    .map_err(|cause| ArchiveError::new_invalid_segment(segment.sequence, cause))?;
+            }
             Ok(segment)
         };
-        stream::iter(sequences)
-            .map(move |sequence| self.read_segment(Some(cluster_id), sequence))
-            .buffered(SEGMENT_READ_COUNT)
-            .map(check_link)
+        let read_segment = move |sequence| {
+            let archive = self.clone();
+            spawn_read(is_retried, move || {
+                let archive = archive.clone();
+                async move { archive.read_segment(Some(cluster_id), sequence).await }
+            })
+        };
+        stream::iter(sequences).map(read_segment).buffered(SEGMENT_READ_COUNT).map(check_link)
     }
 
-    /// Reads and hashes a block on another thread of the runtime. A simulation has none.
-    async fn spawn_read(
+    async fn spawn_block_read(
         &self,
         segment: Arc<Segment>,
         reference: BlockReference,
+        is_retried: bool,
     ) -> Result<BlockContents, ArchiveError> {
         let archive = self.clone();
-        let read = async move {
-            let batches = archive.read_block(&segment, &reference).await?;
-            Ok(BlockContents { segment, batches })
+        let read_block = move || {
+            let (archive, segment) = (archive.clone(), segment.clone());
+            async move {
+                let batches = archive.read_block(&segment, &reference).await?;
+                Ok(BlockContents { segment, batches })
+            }
         };
-        #[cfg(feature = "io")]
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            return runtime.spawn(read).await.expect("reading a block does not panic");
-        }
-        read.await
+        spawn_read(is_retried, read_block).await
     }
 }

@@ -24,11 +24,6 @@ pub(crate) const SEGMENT_BYTES_MAX: u64 = 1 << 20;
 /// The most blocks that a writer lists in one segment.
 pub const SEGMENT_BLOCK_COUNT_MAX: usize = 1024;
 
-/// Returns the path of a segment within the archive.
-pub(crate) fn format_segment_name(sequence: u64) -> String {
-    format!("segments/{sequence:020}")
-}
-
 /// The round boundary at which a segment ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SegmentEnd {

@@ -1,8 +1,8 @@
 //! The operations on an archive.
 //!
 //! Invariants:
-//! - A segment is written only after its blocks are durable, only if its name is unused, and only
-//!   while its predecessor is in the store. Nothing is ever deleted, or replaced with other bytes.
+//! - A segment is written only after its blocks are durable, only if its number is unused, and only
+//!   while they and its predecessor are in the store. Nothing is ever deleted, or replaced with other bytes.
 //! - A segment that [`Archive::read_head`] returns is durable.
 
 #[cfg(feature = "io")]
@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use lanecast_protocol::{ClusterId, Position};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -20,7 +20,12 @@ use crate::block::BLOCK_BYTES_MAX;
 use crate::codec::{check_cluster, check_field};
 #[cfg(feature = "io")]
 use crate::location::{Location, create_directories, open_location};
-use crate::segment::{SEGMENT_BYTES_MAX, format_segment_name};
+use crate::names::{
+    SEGMENT_TREE, format_segment_name, format_segment_names, list_segment_names, parse_segment_name,
+};
+use crate::segment::SEGMENT_BYTES_MAX;
+#[cfg(feature = "io")]
+use crate::transfer::UploadTimeout;
 use crate::{
     ArchiveError, ArchivedBatch, BlockReference, FormatError, Segment, decode_block, encode_block,
 };
@@ -28,11 +33,16 @@ use crate::{
 /// An empty object, with which a writer tests that the store refuses to overwrite.
 #[cfg(feature = "io")]
 const PROBE_NAME: &str = "conditional-write-probe";
+/// The number of blocks whose presence is checked at once.
+const BLOCK_CHECK_COUNT: usize = 64;
 
 /// A handle to an archive. Clones share their connections.
 #[derive(Clone, Debug)]
 pub struct Archive {
     store: Arc<dyn ObjectStore>,
+    upload_store: Arc<dyn ObjectStore>,
+    #[cfg(feature = "io")]
+    upload_timeout: Arc<UploadTimeout>,
     #[cfg(feature = "io")]
     directory: Option<PathBuf>,
 }
@@ -45,8 +55,8 @@ impl Archive {
         url: &str,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, ArchiveError> {
-        let Location { store, directory } = open_location(url, variables.into_iter())?;
-        Ok(Archive { store, directory })
+        let Location { store, upload_store, directory } = open_location(url, variables.into_iter())?;
+        Ok(Archive { upload_store, directory, ..Archive::from_store(store) })
     }
 
     /// Does what [`Archive::open`] does, creates a missing directory, and checks that the store has
@@ -69,11 +79,26 @@ impl Archive {
 
     /// Returns an empty archive for simulations. Its operations complete at their first poll.
     pub fn new_in_memory() -> Archive {
+        Archive::from_store(Arc::new(InMemory::new()))
+    }
+
+    /// Returns the archive in `store`, whose writes must be durable when they return.
+    pub fn from_store(store: Arc<dyn ObjectStore>) -> Archive {
         Archive {
-            store: Arc::new(InMemory::new()),
+            upload_store: store.clone(),
+            store,
+            #[cfg(feature = "io")]
+            upload_timeout: Arc::default(),
             #[cfg(feature = "io")]
             directory: None,
         }
+    }
+
+    pub(crate) fn is_directory(&self) -> bool {
+        #[cfg(feature = "io")]
+        return self.directory.is_some();
+        #[cfg(not(feature = "io"))]
+        false
     }
 
     /// Stores `batches` durably. They join the archive when a segment lists the block.
@@ -84,11 +109,21 @@ impl Archive {
     ) -> Result<BlockReference, ArchiveError> {
         let (reference, bytes) = encode_block(cluster_id, &batches);
         drop(batches);
-        self.store.put(&Path::from(reference.format_name()), bytes.into()).await?;
-        Ok(reference)
+        let names = reference.list_names();
+        let Err(error) = self.upload_object(&names[0], bytes.clone()).await else {
+            return Ok(reference);
+        };
+        // A directory that is full of names refuses this one, and may accept another.
+        for name in names[1..].iter().filter(|_| self.is_directory()) {
+            if self.upload_object(name, bytes.clone()).await.is_ok() {
+                return Ok(reference);
+            }
+        }
+        Err(error)
     }
 
-    /// Stores `segment` unless another writer has taken its sequence number. Returns the head.
+    /// Stores `segment` unless its sequence number is taken. Returns the head, which has at least that
+    /// number. The call can be repeated after a failure.
     pub async fn append_segment(
         &self,
         segment: Arc<Segment>,
@@ -100,10 +135,33 @@ impl Archive {
         };
         (segment.check_link(previous.as_ref()))
             .map_err(|cause| ArchiveError::new_invalid_segment(sequence, cause))?;
-        if self.create_object(&format_segment_name(sequence), segment.encode()).await? {
+        self.check_block_presence(&segment).await?;
+        let names = list_segment_names(sequence);
+        if self.find_name(&names[1..]).await?.is_none()
+            && self.create_object(&names[0], segment.encode()).await?
+        {
+            self.sync_directories(&list_nested_names(names)).await?;
             return Ok(Some(segment));
         }
-        self.read_head(cluster_id, previous.as_ref()).await
+        let head = self.read_head(cluster_id, previous.as_ref()).await?;
+        if head.as_ref().is_none_or(|head| head.sequence < sequence) {
+            return Err(describe_conflict(&names[0]));
+        }
+        Ok(head)
+    }
+
+    /// A write to a directory that is briefly unmounted succeeds, but not in the archive.
+    async fn check_block_presence(&self, segment: &Segment) -> Result<(), ArchiveError> {
+        let find_block = async |reference: BlockReference| {
+            self.find_name(&reference.list_names()).await?.ok_or_else(|| {
+                let cause = format!("in {}, {}", reference.format_name(), FormatError::Missing);
+                ArchiveError::new_invalid_segment(segment.sequence, cause)
+            })
+        };
+        let checks = Vec::from_iter(segment.contents.blocks.iter().copied().map(find_block));
+        let names: Vec<String> =
+            stream::iter(checks).buffered(BLOCK_CHECK_COUNT).try_collect().await?;
+        self.sync_directories(&list_nested_names(names)).await
     }
 
     /// Returns the last segment. Fails if the earlier head `known` is no longer in the archive.
@@ -125,9 +183,8 @@ impl Archive {
             let cause = "the object has changed since it was last read";
             return Err(ArchiveError::new_invalid_segment(known.sequence, cause));
         }
-        #[cfg(feature = "io")]
         if known != Some(&head) {
-            self.sync_segment_directory().await?;
+            self.sync_directories(&[format_segment_name(sequence)]).await?;
         }
         Ok(Some(Arc::new(head)))
     }
@@ -173,7 +230,7 @@ impl Archive {
         reference: &BlockReference,
     ) -> Result<Vec<ArchivedBatch>, ArchiveError> {
         let name = reference.format_name();
-        (self.read_object(&name, BLOCK_BYTES_MAX).await?)
+        (self.read_first_object(&reference.list_names(), BLOCK_BYTES_MAX).await?)
             .and_then(|bytes| decode_block(segment.cluster_id, reference, bytes))
             .map_err(|cause| {
                 ArchiveError::new_invalid_segment(segment.sequence, format!("in {name}, {cause}"))
@@ -190,7 +247,7 @@ impl Archive {
             check_cluster(segment.cluster_id, cluster_id.unwrap_or(segment.cluster_id))?;
             check_field("sequence", segment.sequence, sequence).map(|()| segment)
         };
-        (self.read_object(&format_segment_name(sequence), SEGMENT_BYTES_MAX).await?)
+        (self.read_first_object(&list_segment_names(sequence), SEGMENT_BYTES_MAX).await?)
             .and_then(Segment::decode)
             .and_then(check_identity)
             .map_err(|cause| ArchiveError::new_invalid_segment(sequence, cause))
@@ -199,14 +256,12 @@ impl Archive {
     /// Returns the sequence number after the highest one in use, even if a lower one is missing.
     pub async fn count_segments(&self) -> Result<u64, ArchiveError> {
         let mut count = self.probe_segment_count(0).await?;
-        let offset = Path::from(format_segment_name(count));
-        let mut objects = self.store.list_with_offset(Some(&Path::from("segments")), &offset);
-        while let Some(object) = objects.try_next().await? {
-            let sequence = object.location.filename().and_then(|name| name.parse::<u64>().ok());
-            let is_segment =
-                |&sequence: &u64| format_segment_name(sequence) == object.location.as_ref();
-            count = count
-                .max(sequence.filter(is_segment).map_or(0, |sequence| sequence.saturating_add(1)));
+        for (prefix, offset) in ["segments", SEGMENT_TREE].into_iter().zip(format_segment_names(count)) {
+            let mut objects = self.store.list_with_offset(Some(&prefix.into()), &offset.into());
+            while let Some(object) = objects.try_next().await? {
+                let sequence = parse_segment_name(object.location.as_ref());
+                count = count.max(sequence.map_or(0, |sequence| sequence.saturating_add(1)));
+            }
         }
         Ok(count)
     }
@@ -216,6 +271,10 @@ impl Archive {
     async fn probe_segment_count(&self, mut low: u64) -> Result<u64, ArchiveError> {
         let (start, mut high) = (low, low);
         while self.has_segment(high).await? {
+            if high >= u64::MAX / 4 {
+                let cause = format!("the store reports a segment with sequence={high}");
+                return Err(ArchiveError::new_store_failure(cause));
+            }
             low = high + 1;
             high = low + (high - start);
         }
@@ -231,14 +290,43 @@ impl Archive {
     }
 
     async fn has_segment(&self, sequence: u64) -> Result<bool, ArchiveError> {
-        match self.store.head(&Path::from(format_segment_name(sequence))).await {
+        Ok(self.find_name(&list_segment_names(sequence)).await?.is_some())
+    }
+
+    pub(crate) async fn has_object(&self, name: &str) -> Result<bool, ArchiveError> {
+        match self.store.head(&Path::from(name)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(false),
             result => Ok(result.map(|_| true)?),
         }
     }
 
+    /// Returns the first of `names` that exists.
+    async fn find_name(&self, names: &[String]) -> Result<Option<String>, ArchiveError> {
+        for name in names {
+            if self.has_object(name).await? {
+                return Ok(Some(name.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the first of `names` that exists.
+    async fn read_first_object(
+        &self,
+        names: &[String],
+        bytes_max: u64,
+    ) -> Result<Result<Bytes, FormatError>, ArchiveError> {
+        for name in names {
+            match self.read_object(name, bytes_max).await? {
+                Err(FormatError::Missing) => {}
+                result => return Ok(result),
+            }
+        }
+        Ok(Err(FormatError::Missing))
+    }
+
     /// The outer error is a failure of the store, and the inner one a defect of the archive.
-    async fn read_object(
+    pub(crate) async fn read_object(
         &self,
         name: &str,
         bytes_max: u64,
@@ -253,25 +341,54 @@ impl Archive {
         Ok(Ok(object.bytes().await?))
     }
 
+    async fn upload_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+        let path = Path::from(name);
+        let upload = self.upload_store.put(&path, bytes.into());
+        #[cfg(feature = "io")]
+        let upload = self.upload_timeout.run_upload(name, upload);
+        upload.await?;
+        Ok(())
+    }
+
     /// Returns false, and writes nothing, if `name` exists.
-    async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
+    pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
         match self.store.put_opts(&Path::from(name), bytes.into(), PutMode::Create.into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            // S3 also gives this answer to concurrent writes of which it stores none.
+            Err(object_store::Error::AlreadyExists { .. }) => match self.has_object(name).await? {
+                true => Ok(false),
+                false => Err(describe_conflict(name)),
+            },
             result => Ok(result.map(|_| true)?),
         }
     }
 
-    /// A file is visible once its writer has linked it, but durable only after a sync of its
-    /// directory, which that writer may never reach.
-    #[cfg(feature = "io")]
-    async fn sync_segment_directory(&self) -> Result<(), ArchiveError> {
-        let Some(path) = self.directory.as_ref().map(|root| root.join("segments")) else {
-            return Ok(());
-        };
-        let result =
-            tokio::task::spawn_blocking(move || std::fs::File::open(path)?.sync_all()).await;
-        result.unwrap_or_else(|error| Err(error.into())).map_err(|error| {
-            object_store::Error::Generic { store: "LocalFileSystem", source: error.into() }.into()
-        })
+    /// Syncs the directories that lead to the files `names`. A file or directory is visible once its
+    /// writer has linked it, but durable only after a sync of its parent, which that writer may never reach.
+    #[cfg_attr(not(feature = "io"), expect(unused_variables))]
+    async fn sync_directories(&self, names: &[String]) -> Result<(), ArchiveError> {
+        #[cfg(feature = "io")]
+        if let Some(root) = self.directory.clone().filter(|_| !names.is_empty()) {
+            let parents = names.iter().flat_map(|name| name.match_indices('/').map(|(end, _)| &name[..end]));
+            let paths = std::collections::BTreeSet::from_iter(parents.map(|parent| root.join(parent)));
+            // The nested path of a segment that an earlier release wrote does not exist.
+            let sync_path = |path: &PathBuf| match std::fs::File::open(path) {
+                Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+                result => result?.sync_all(),
+            };
+            let sync_paths = move || paths.iter().try_for_each(sync_path);
+            let result = tokio::task::spawn_blocking(sync_paths).await;
+            result.unwrap_or_else(|error| Err(error.into())).map_err(ArchiveError::new_store_failure)?;
+        }
+        Ok(())
     }
+}
+
+/// A writer syncs the parent of its own file, but not directories that another one has created.
+fn list_nested_names(mut names: Vec<String>) -> Vec<String> {
+    names.retain(|name| name.matches('/').count() > 1);
+    names
+}
+
+fn describe_conflict(name: &str) -> ArchiveError {
+    ArchiveError::new_store_failure(format!("the store refuses to create {name}, but does not have it"))
 }

@@ -1,0 +1,59 @@
+//! The paths of segments and blocks within the archive.
+//!
+//! A directory holds a limited number of names, such as about 6 million on ext4. An object whose
+//! sequence number or first position is below `FLAT_NUMBER_END` is directly in `segments/` or
+//! `blocks/`, and any other in a subdirectory. Earlier releases wrote only flat names, so a reader
+//! tries each name of an object, in the order in which a writer does.
+
+use crate::BlockReference;
+
+/// It is also the count of numbers that share a subdirectory.
+const FLAT_NUMBER_END: u64 = 1_000_000;
+/// A `blocks/` that an earlier release has filled refuses some new names, also those of subdirectories.
+const BLOCK_TREE_COUNT: u8 = 8;
+/// Its paths sort before all flat names.
+pub(crate) const SEGMENT_TREE: &str = "segments/0";
+
+fn format_nested_name(tree: &str, number: u64, file_name: &str) -> String {
+    let digits = format!("{number:020}");
+    format!("{tree}/{}/{}/{}/{file_name}", &digits[..6], &digits[6..10], &digits[10..14])
+}
+
+/// Returns the flat and the nested path of a segment.
+pub(crate) fn format_segment_names(sequence: u64) -> [String; 2] {
+    let file_name = format!("{sequence:020}");
+    [format!("segments/{file_name}"), format_nested_name(SEGMENT_TREE, sequence, &file_name)]
+}
+
+/// Returns the paths that a segment can have. A writer uses the first.
+pub(crate) fn list_segment_names(sequence: u64) -> Vec<String> {
+    let [flat, nested] = format_segment_names(sequence);
+    if sequence < FLAT_NUMBER_END { vec![flat] } else { vec![nested, flat] }
+}
+
+pub(crate) fn format_segment_name(sequence: u64) -> String {
+    list_segment_names(sequence).remove(0)
+}
+
+/// Returns the sequence number of the segment that can have the path `name`.
+pub(crate) fn parse_segment_name(name: &str) -> Option<u64> {
+    let sequence = name.rsplit('/').next()?.parse().ok()?;
+    list_segment_names(sequence).iter().any(|candidate| candidate == name).then_some(sequence)
+}
+
+impl BlockReference {
+    /// Returns the block's usual path within the archive.
+    pub fn format_name(&self) -> String {
+        self.list_names().remove(0)
+    }
+
+    /// Returns the paths that the block can have. A writer uses the first that the store accepts.
+    pub(crate) fn list_names(&self) -> Vec<String> {
+        let position = self.first_position.0;
+        let file_name = format!("{position:020}-{}", hex::encode(&self.hash[..16]));
+        let format_name = |tree| format_nested_name(&format!("blocks/{tree}"), position, &file_name);
+        let mut names = Vec::from_iter((0..BLOCK_TREE_COUNT).map(format_name));
+        names.insert(usize::from(position >= FLAT_NUMBER_END), format!("blocks/{file_name}"));
+        names
+    }
+}
