@@ -51,7 +51,8 @@ impl BlockReference {
     pub(crate) fn list_names(&self) -> Vec<String> {
         let position = self.first_position.0;
         let file_name = format!("{position:020}-{}", hex::encode(&self.hash[..16]));
-        let format_name = |tree| format_nested_name(&format!("blocks/{tree}"), position, &file_name);
+        let format_name =
+            |tree| format_nested_name(&format!("blocks/{tree}"), position, &file_name);
         let mut names = Vec::from_iter((0..BLOCK_TREE_COUNT).map(format_name));
         names.insert(usize::from(position >= FLAT_NUMBER_END), format!("blocks/{file_name}"));
         names

@@ -1,10 +1,11 @@
 //! The operations of the archive as values, for logic without I/O.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use lanecast_protocol::{ClusterId, Position};
+use lanecast_protocol::{ClusterId, LogIndex, Position};
 
-use crate::{Archive, ArchiveError, ArchivedBatch, BlockReference, Segment};
+use crate::{Archive, ArchiveError, ArchivedBatch, BlockReference, Segment, SegmentCheck};
 
 /// Each request gets exactly one reply, after any delay and in any order.
 #[derive(Clone, Debug)]
@@ -19,6 +20,15 @@ pub enum ArchiveRequest {
     ReadBlock { request_id: u64, position: Position, head: Arc<Segment>, hint: Arc<Segment> },
     /// See [`Archive::read_blocks`].
     ReadBlocks { position: Position, head: Arc<Segment>, hint: Arc<Segment> },
+    /// See [`Archive::check_segments`]. The reply repeats `is_recheck`.
+    CheckSegments {
+        is_recheck: bool,
+        previous: Option<Arc<Segment>>,
+        sequences: Range<u64>,
+        bytes_max: usize,
+    },
+    /// See [`Archive::find_sequence`].
+    FindSequence { index: LogIndex, head: Arc<Segment> },
 }
 
 #[derive(Debug)]
@@ -44,6 +54,11 @@ pub enum ArchiveReply {
         position: Position,
         result: Result<Vec<BlockContents>, ArchiveError>,
     },
+    SegmentsChecked {
+        is_recheck: bool,
+        check: SegmentCheck,
+    },
+    SequenceFound(Result<u64, ArchiveError>),
 }
 
 impl ArchiveRequest {
@@ -62,6 +77,11 @@ impl ArchiveRequest {
             ArchiveRequest::ReadBlocks { position, .. } => {
                 ArchiveReply::BlocksRead { position, result: Err(error) }
             }
+            ArchiveRequest::CheckSegments { is_recheck, .. } => {
+                let check = SegmentCheck { error: Some(error), ..SegmentCheck::default() };
+                ArchiveReply::SegmentsChecked { is_recheck, check }
+            }
+            ArchiveRequest::FindSequence { .. } => ArchiveReply::SequenceFound(Err(error)),
         }
     }
 }
@@ -90,6 +110,13 @@ impl Archive {
             ArchiveRequest::ReadBlocks { position, head, hint } => {
                 let result = self.read_blocks(position, &head, hint).await;
                 ArchiveReply::BlocksRead { position, result }
+            }
+            ArchiveRequest::CheckSegments { is_recheck, previous, sequences, bytes_max } => {
+                let check = self.check_segments(cluster_id, previous, sequences, bytes_max).await;
+                ArchiveReply::SegmentsChecked { is_recheck, check }
+            }
+            ArchiveRequest::FindSequence { index, head } => {
+                ArchiveReply::SequenceFound(self.find_sequence(index, &head).await)
             }
         }
     }

@@ -42,24 +42,37 @@ impl Archive {
         cluster_id: ClusterId,
         segment_count: u64,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
-        self.scan_range(cluster_id, 0..segment_count, !self.is_directory())
+        self.scan_range(cluster_id, None, 0..segment_count, !self.is_directory())
     }
 
-    /// Reads and checks the segments `sequences` and all their blocks.
-    pub async fn check_segments(&self, cluster_id: ClusterId, sequences: Range<u64>) -> SegmentCheck {
-        let (mut items, mut check) =
-            (pin!(self.scan_range(cluster_id, sequences, false)), SegmentCheck::default());
+    /// Reads and checks the segments `sequences` and all their blocks. The first must follow `previous`
+    /// if that is given. It ends early after a segment that brings the blocks to `bytes_max`.
+    pub async fn check_segments(
+        &self,
+        cluster_id: ClusterId,
+        previous: Option<Arc<Segment>>,
+        sequences: Range<u64>,
+        bytes_max: usize,
+    ) -> SegmentCheck {
+        let (mut items, mut check) = (
+            pin!(self.scan_range(cluster_id, previous, sequences, false)),
+            SegmentCheck::default(),
+        );
         while let Some(item) = items.next().await {
             let (segment, position) = match item {
                 Ok(ScanItem::Segment(segment)) => (segment.clone(), segment.first_position),
                 Ok(ScanItem::Block(BlockContents { segment, batches })) => {
-                    check.byte_count += batches.iter().map(ArchivedBatch::get_encoded_bytes).sum::<usize>();
+                    check.byte_count +=
+                        batches.iter().map(ArchivedBatch::get_encoded_bytes).sum::<usize>();
                     (segment, batches.last().map_or(Position(0), ArchivedBatch::get_end_position))
                 }
                 Err(error) => return SegmentCheck { error: Some(error), ..check },
             };
             if position == segment.get_end_position() {
                 check.last_intact = Some(segment);
+                if check.byte_count >= bytes_max {
+                    break;
+                }
             }
         }
         check
@@ -67,13 +80,24 @@ impl Archive {
 
     /// Returns the first segment through `head` whose end in the first lane is at least `index`, or
     /// else `head`. An invalid segment counts as such a one. The search starts at `head`.
-    pub async fn find_sequence(&self, index: LogIndex, head: &Segment) -> Result<u64, ArchiveError> {
+    pub async fn find_sequence(
+        &self,
+        index: LogIndex,
+        head: &Segment,
+    ) -> Result<u64, ArchiveError> {
         let (mut low, mut high, mut step) = (0, head.sequence, 1u64);
         while low < high {
             let sequence = high.saturating_sub(step).max(low.midpoint(high));
             step = step.saturating_mul(2);
             match self.read_segment(Some(head.cluster_id), sequence).await {
-                Ok(segment) if segment.contents.end.entries.first().is_some_and(|end| end.index < index) => {
+                Ok(segment)
+                    if segment
+                        .contents
+                        .end
+                        .entries
+                        .first()
+                        .is_some_and(|end| end.index < index) =>
+                {
                     low = sequence + 1;
                 }
                 Ok(_) | Err(ArchiveError::InvalidSegment { .. }) => high = sequence,
@@ -86,6 +110,7 @@ impl Archive {
     fn scan_range(
         &self,
         cluster_id: ClusterId,
+        previous: Option<Arc<Segment>>,
         sequences: Range<u64>,
         is_retried: bool,
     ) -> impl Stream<Item = Result<ScanItem, ArchiveError>> {
@@ -94,16 +119,19 @@ impl Archive {
             let parts = [None].into_iter().chain(references);
             stream::iter(parts.map(move |block| Ok::<_, ArchiveError>((segment.clone(), block))))
         };
-        (self.read_chain(cluster_id, None, sequences, is_retried).map_ok(list_parts).try_flatten())
-            .map(move |part| async move {
-                match part? {
-                    (segment, None) => Ok(ScanItem::Segment(segment)),
-                    (segment, Some(block)) => {
-                        self.spawn_block_read(segment, block, is_retried).await.map(ScanItem::Block)
-                    }
+        (self
+            .read_chain(cluster_id, previous, sequences, is_retried)
+            .map_ok(list_parts)
+            .try_flatten())
+        .map(move |part| async move {
+            match part? {
+                (segment, None) => Ok(ScanItem::Segment(segment)),
+                (segment, Some(block)) => {
+                    self.spawn_block_read(segment, block, is_retried).await.map(ScanItem::Block)
                 }
-            })
-            .buffered(BLOCK_READ_COUNT)
+            }
+        })
+        .buffered(BLOCK_READ_COUNT)
     }
 
     /// Returns the block that holds `position`, and up to `BLOCK_READ_COUNT` in all, through `head`.

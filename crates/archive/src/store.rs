@@ -55,7 +55,8 @@ impl Archive {
         url: &str,
         variables: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Archive, ArchiveError> {
-        let Location { store, upload_store, directory } = open_location(url, variables.into_iter())?;
+        let Location { store, upload_store, directory } =
+            open_location(url, variables.into_iter())?;
         Ok(Archive { upload_store, directory, ..Archive::from_store(store) })
     }
 
@@ -256,7 +257,9 @@ impl Archive {
     /// Returns the sequence number after the highest one in use, even if a lower one is missing.
     pub async fn count_segments(&self) -> Result<u64, ArchiveError> {
         let mut count = self.probe_segment_count(0).await?;
-        for (prefix, offset) in ["segments", SEGMENT_TREE].into_iter().zip(format_segment_names(count)) {
+        for (prefix, offset) in
+            ["segments", SEGMENT_TREE].into_iter().zip(format_segment_names(count))
+        {
             let mut objects = self.store.list_with_offset(Some(&prefix.into()), &offset.into());
             while let Some(object) = objects.try_next().await? {
                 let sequence = parse_segment_name(object.location.as_ref());
@@ -351,7 +354,11 @@ impl Archive {
     }
 
     /// Returns false, and writes nothing, if `name` exists.
-    pub(crate) async fn create_object(&self, name: &str, bytes: Bytes) -> Result<bool, ArchiveError> {
+    pub(crate) async fn create_object(
+        &self,
+        name: &str,
+        bytes: Bytes,
+    ) -> Result<bool, ArchiveError> {
         match self.store.put_opts(&Path::from(name), bytes.into(), PutMode::Create.into()).await {
             // S3 also gives this answer to concurrent writes of which it stores none.
             Err(object_store::Error::AlreadyExists { .. }) => match self.has_object(name).await? {
@@ -368,8 +375,10 @@ impl Archive {
     async fn sync_directories(&self, names: &[String]) -> Result<(), ArchiveError> {
         #[cfg(feature = "io")]
         if let Some(root) = self.directory.clone().filter(|_| !names.is_empty()) {
-            let parents = names.iter().flat_map(|name| name.match_indices('/').map(|(end, _)| &name[..end]));
-            let paths = std::collections::BTreeSet::from_iter(parents.map(|parent| root.join(parent)));
+            let parents =
+                names.iter().flat_map(|name| name.match_indices('/').map(|(end, _)| &name[..end]));
+            let paths =
+                std::collections::BTreeSet::from_iter(parents.map(|parent| root.join(parent)));
             // The nested path of a segment that an earlier release wrote does not exist.
             let sync_path = |path: &PathBuf| match std::fs::File::open(path) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
@@ -377,7 +386,9 @@ impl Archive {
             };
             let sync_paths = move || paths.iter().try_for_each(sync_path);
             let result = tokio::task::spawn_blocking(sync_paths).await;
-            result.unwrap_or_else(|error| Err(error.into())).map_err(ArchiveError::new_store_failure)?;
+            result
+                .unwrap_or_else(|error| Err(error.into()))
+                .map_err(ArchiveError::new_store_failure)?;
         }
         Ok(())
     }
@@ -390,5 +401,7 @@ fn list_nested_names(mut names: Vec<String>) -> Vec<String> {
 }
 
 fn describe_conflict(name: &str) -> ArchiveError {
-    ArchiveError::new_store_failure(format!("the store refuses to create {name}, but does not have it"))
+    ArchiveError::new_store_failure(format!(
+        "the store refuses to create {name}, but does not have it"
+    ))
 }

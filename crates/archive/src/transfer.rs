@@ -22,9 +22,16 @@ mod timed {
     const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
     /// The progress of an upload is not observable, so its timeout doubles until uploads complete.
-    #[derive(Debug, Default)]
+    #[derive(Debug)]
     pub(crate) struct UploadTimeout {
+        timeout_min: Duration,
         doubling_count: AtomicU32,
+    }
+
+    impl Default for UploadTimeout {
+        fn default() -> UploadTimeout {
+            UploadTimeout { timeout_min: UPLOAD_TIMEOUT_MIN, doubling_count: AtomicU32::new(0) }
+        }
     }
 
     impl UploadTimeout {
@@ -37,7 +44,7 @@ mod timed {
                 return Ok(upload.await?);
             }
             let count = self.doubling_count.load(Ordering::Relaxed);
-            let (start, limit) = (Instant::now(), UPLOAD_TIMEOUT_MIN * (1 << count));
+            let (start, limit) = (Instant::now(), self.timeout_min * (1 << count));
             let Ok(result) = timeout(limit, upload).await else {
                 let next_count = UPLOAD_DOUBLING_COUNT_MAX.min(count + 1);
                 self.doubling_count.fetch_max(next_count, Ordering::Relaxed);
@@ -66,6 +73,17 @@ mod timed {
                 }
                 result => return result,
             }
+        }
+    }
+
+    #[cfg(test)]
+    #[tokio::test]
+    async fn upload_timeout_doubles_each_time_that_it_expires() {
+        let timeout = UploadTimeout { timeout_min: Duration::from_millis(1), ..Default::default() };
+        for expected in ["timeout=1ms", "timeout=2ms", "timeout=4ms"] {
+            let error =
+                timeout.run_upload::<()>("block", std::future::pending()).await.unwrap_err();
+            assert!(error.to_string().contains(expected), "{error}");
         }
     }
 }

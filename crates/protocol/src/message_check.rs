@@ -136,7 +136,7 @@ impl ReplicaMessage {
             Relay(message) => message.list_senders(),
             Summary(_) => &[Role::Aggregator],
             ResultsRequest | ResultLookup(_) => &[Role::Gateway],
-            SampleRequest { .. } | SampleReply { .. } | Snapshot(_) | ArchiveHead { .. } => {
+            SampleRequest { .. } | SampleReply { .. } | Snapshot(_) | Archive(_) => {
                 &[Role::Replica]
             }
             RecoveryProbe { .. } | ExpiryHorizon(_) => &[Role::Lane],

@@ -141,10 +141,23 @@ pub enum ReplicaMessage {
     Snapshot(SnapshotMessage),
     /// See [`LaneMessage::RecoveryProbe`].
     RecoveryProbe { nonce: u64 },
-    /// From a replica, about once a second: the last segment of its archive.
-    ArchiveHead { sequence: u64, hash: [u8; 32] },
+    /// From a replica.
+    Archive(ArchiveMessage),
     /// The reply to [`LaneMessage::RetentionReport`] of a node that has committed a horizon.
     ExpiryHorizon(IdTime),
+}
+
+/// What replicas tell each other about the archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ArchiveMessage {
+    /// About once a second: the last segment of the sender's archive.
+    Head { sequence: u64, hash: [u8; 32] },
+    /// From a writer to all replicas, once a second unless the store fails its requests.
+    Writing { applied_round: Round },
+    /// The sender has read the blocks of the segments through `sequence`.
+    Checked { sequence: u64 },
+    /// The sender has found this segment, or one of its blocks, missing or damaged.
+    Damaged { sequence: u64 },
 }
 
 /// A message to a relay. A *source* is a lane node, a relay or a replica that sends entries, and a

@@ -212,14 +212,14 @@ impl Comparator {
         }
     }
 
-    /// Returns the latest sample that most of the answering peers have reached, so that a replica
-    /// that runs ahead of the others is compared too.
+    /// Returns the latest sample that half of the answering replicas have reached, among them this
+    /// one and a peer. A replica that runs ahead is thus compared too, and laggards delay no comparison.
     fn select_sample(&self) -> Option<StateSample> {
         let latest = self.samples.get_latest_sample()?;
         let mut reached: Vec<StateSample> = (self.peers.iter())
             .filter_map(|peer| self.samples.find_sample(peer.latest_position?.min(latest.position)))
             .collect();
         reached.sort_by_key(|sample| std::cmp::Reverse(sample.position));
-        Some(reached.get(reached.len() / 2).copied().unwrap_or(latest))
+        Some(reached.get((reached.len() / 2).saturating_sub(1)).copied().unwrap_or(latest))
     }
 }

@@ -12,7 +12,7 @@ mod archive_replay;
 mod fan_out;
 mod history_service;
 mod messages;
-mod retention_reports;
+pub(crate) mod retention_reports;
 mod sessions;
 mod snapshot_service;
 

@@ -14,6 +14,10 @@ const PENDING_READ_COUNT_MAX: usize = 8;
 pub(crate) struct ArchiveLink {
     /// The last segment of the archive, as of the latest reply. It is durable.
     pub head: Option<Arc<Segment>>,
+    /// The last head that is known to be a prefix of this cluster's order.
+    pub verified_head: Option<Arc<Segment>>,
+    /// Whether a reader has needed the archive since the last pass.
+    pub is_verification_needed: bool,
     /// Whether any reply has reported the head, or that the archive is empty.
     pub is_head_known: bool,
     /// The number of replies that told the head or failed to.
@@ -42,6 +46,17 @@ impl ArchiveLink {
         self.head.as_deref().map_or_else(|| StreamCursor::new(lane_count), Into::into)
     }
 
+    /// Returns the cursor at the end of `verified_head`.
+    pub fn build_verified_cursor(&self, lane_count: usize) -> StreamCursor {
+        self.verified_head.as_deref().map_or_else(|| StreamCursor::new(lane_count), Into::into)
+    }
+
+    pub fn is_head_verified(&self) -> bool {
+        let [head, verified] =
+            [&self.head, &self.verified_head].map(|head| head.as_ref().map(|head| head.hash));
+        head == verified
+    }
+
     /// Returns the ID of a new request that writes `batches` as a block.
     pub fn request_write(&mut self, batches: Vec<ArchivedBatch>) -> u64 {
         self.last_request_id += 1;
@@ -54,6 +69,7 @@ impl ArchiveLink {
     /// Returns the ID of a new request for the block at `position`, unless too many are unanswered.
     /// `hint` is a segment near `position`.
     pub fn request_read(&mut self, position: Position, hint: Option<Arc<Segment>>) -> Option<u64> {
+        self.is_verification_needed = true;
         let head =
             self.head.clone().filter(|_| self.pending_read_count < PENDING_READ_COUNT_MAX)?;
         self.last_request_id += 1;
@@ -63,9 +79,10 @@ impl ArchiveLink {
         Some(request_id)
     }
 
-    /// Requests the blocks from `position`, if the head has any and no such request is unanswered.
+    /// Requests the blocks from `position`, if the verified head has any and no such request is unanswered.
     pub fn request_blocks(&mut self, position: Position, hint: Option<Arc<Segment>>) {
-        if let Some(head) = self.head.clone().filter(|head| position < head.get_end_position())
+        if let Some(head) =
+            self.verified_head.clone().filter(|head| position < head.get_end_position())
             && !std::mem::replace(&mut self.is_reading_blocks, true)
         {
             let hint = hint.unwrap_or_else(|| head.clone());

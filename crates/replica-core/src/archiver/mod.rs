@@ -2,43 +2,48 @@
 //!
 //! Timeouts only choose who writes. The store accepts one segment per sequence number, and a writer
 //! that finds another's segment at the head stops, so two writers waste uploads but nothing else.
-//! After any failure the writer is discarded, and a new one starts from the head.
+//! A writer starts only from a verified head, and repeats the requests that the store fails.
 
+mod block_checker;
+mod failover;
 mod link;
 mod peer_heads;
+mod probe;
 mod replay;
+mod uploads;
+mod verifier;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_archive::{ArchiveError, ArchiveRequest, BlockReference, ObjectHash, Segment};
 use lanecast_protocol::{
-    ArchiveStatus, ClusterConfig, Endpoint, IdTime, LogIndex, NodeConfig, NodeId, OrderPoint,
-    Outbox, ReplicaMessage, Role, StateMachine, Timestamp,
+    ArchiveMessage, ArchiveStatus, ClusterConfig, Endpoint, FeedEntries, IdTime, LaneId, LogIndex,
+    NodeConfig, NodeId, OrderPoint, Outbox, ReplicaMessage, Role, Round, StateMachine, Timestamp,
 };
+use lanecast_topology::FanOutPlan;
 
 use crate::applied_state::AppliedState;
 use crate::comparator::Comparator;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::OrderedStream;
+use block_checker::BlockChecker;
+use failover::{Failover, compute_rank};
 pub(crate) use link::ArchiveLink;
 use peer_heads::PeerHeads;
+use probe::{EntryRequester, describe_trimmed_log};
 pub(crate) use replay::ArchiveReplay;
+use verifier::HeadVerifier;
 use writer::Writer;
 
 /// The interval between segments, and between reads of the head, unless snapshots are more frequent.
 const SEGMENT_INTERVAL: Duration = Duration::from_secs(1);
-/// The replica of rank 0 replaces a writer that adds no segment for this long.
-const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
-/// Each further replica waits this much longer than the one before it.
-const FAILOVER_STAGGER: Duration = Duration::from_secs(2);
-/// The most times that the timeout doubles while another writer keeps appending first.
-const BACKOFF_COUNT_MAX: u32 = 4;
+/// A writer that has applied this much less than another replica is replaced, and yields to it.
+const WRITER_LAG_MAX: Duration = Duration::from_secs(1);
 const HISTORY_CREDIT_BYTES: usize = 64 << 20;
-/// Separates the writer's stream IDs from the replica's others.
+/// Separates the stream IDs of the writer and the probes from the replica's others.
 const STREAM_ID_OFFSET: u64 = 1 << 62;
 /// The shortest interval between two log lines about failures.
 const FAILURE_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -60,13 +65,18 @@ struct Schedule {
 impl Schedule {
     /// Returns whether the order from `start` to `end` justifies a segment.
     fn is_segment_needed(&self, start: OrderPoint, end: OrderPoint) -> bool {
-        end.position > start.position || end.round.0 >= start.round.0 + self.idle_round_count
+        end.position > start.position
+            || end.round.0.saturating_sub(start.round.0) >= self.idle_round_count
     }
 }
 
 pub(crate) struct Archiver {
     pub link: ArchiveLink,
     pub replay: Option<ArchiveReplay>,
+    pub checker: BlockChecker,
+    verifier: HeadVerifier,
+    failover: Failover,
+    node: NodeId,
     config: Arc<ClusterConfig>,
     schedule: Schedule,
     /// This replica's rank in a failover; `None` if its results are not the cluster's.
@@ -83,26 +93,18 @@ pub(crate) struct Archiver {
     next_head_request: Timestamp,
     /// Whether the head was read since the last pass.
     is_head_fresh: bool,
-    /// The time since which this replica has had work for the archive, without a change of the
-    /// head.
-    stalled_since: Option<Timestamp>,
-    lost_race_count: u32,
+    /// Whether this replica starts to write once the head is verified.
+    is_takeover_due: bool,
     next_failure_log: Timestamp,
 }
 
-/// Ranks the replicas so that consecutive ones are in different regions.
-fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> u32 {
-    let mut region_counts = BTreeMap::new();
-    let mut replicas: Vec<_> = (config
-        .nodes
-        .iter()
-        .filter(|replica| replica.roles.contains(&Role::Replica)))
-    .map(|replica| {
-        (*region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
-    })
-    .collect();
-    replicas.sort_unstable();
-    replicas.iter().position(|&(_, id)| id == node.id).expect("the node is a replica") as u32
+fn send_to_replica(node: NodeId, message: ArchiveMessage, outbox: &mut Outbox) {
+    outbox.send_message(Endpoint { node, role: Role::Replica }, ReplicaMessage::Archive(message));
+}
+
+fn list_end_indexes(segment: Option<&Segment>) -> Vec<LogIndex> {
+    let entries = segment.iter().flat_map(|segment| &segment.contents.end.entries);
+    entries.map(|entry| entry.index).collect()
 }
 
 impl Archiver {
@@ -115,7 +117,14 @@ impl Archiver {
     ) -> Archiver {
         let rank = is_primary.then(|| compute_rank(&config, node));
         let stream_id = first_stream_id.wrapping_add(STREAM_ID_OFFSET);
+        let routes = FanOutPlan::new(&config, &node.region).build_member_routes();
+        let [head_requester, trim_requester] = [0, 1]
+            .map(|offset| EntryRequester::new(stream_id.wrapping_sub(offset), routes.clone()));
         Archiver {
+            checker: BlockChecker::new(&config, node, trim_requester),
+            verifier: HeadVerifier::new(head_requester),
+            failover: Failover::default(),
+            node: node.id,
             link: ArchiveLink::default(),
             replay: None,
             schedule: Schedule {
@@ -137,8 +146,7 @@ impl Archiver {
             is_head_request_pending: false,
             next_head_request: now,
             is_head_fresh: false,
-            stalled_since: None,
-            lost_race_count: 0,
+            is_takeover_due: false,
             next_failure_log: now,
         }
     }
@@ -146,6 +154,10 @@ impl Archiver {
     pub fn update_config(&mut self, config: &Arc<ClusterConfig>, node: &NodeConfig) {
         self.rank = self.rank.map(|_| compute_rank(config, node));
         self.history_source.update_config(config.clone());
+        self.verifier.requester.routes =
+            FanOutPlan::new(config, &node.region).build_member_routes();
+        self.checker.requester.routes = self.verifier.requester.routes.clone();
+        self.checker.update_config(config, node);
         self.config = config.clone();
     }
 
@@ -153,7 +165,7 @@ impl Archiver {
         ArchiveStatus {
             end: self.link.head.as_ref().map(|head| head.contents.end.order_point),
             is_writing: self.is_writing(),
-            failure: self.get_failure().cloned(),
+            failure: self.get_failure().or(self.checker.get_failure()).cloned(),
             differing_peers: (self.peer_heads.iter_differing_peers())
                 .map(|peer| self.get_node_name(peer))
                 .collect(),
@@ -168,8 +180,75 @@ impl Archiver {
         self.peer_heads.iter_differing_peers().next().is_some()
     }
 
-    pub fn handle_peer_head(&mut self, peer: NodeId, sequence: u64, hash: ObjectHash) {
-        self.peer_heads.record_peer_head(peer, sequence, hash);
+    pub fn handle_message(
+        &mut self,
+        now: Timestamp,
+        peer: NodeId,
+        message: ArchiveMessage,
+        own_round: Round,
+        outbox: &mut Outbox,
+    ) {
+        match message {
+            ArchiveMessage::Head { sequence, hash } => {
+                self.peer_heads.record_peer_head(peer, sequence, hash);
+            }
+            ArchiveMessage::Checked { sequence } => self.checker.handle_peer_check(peer, sequence),
+            ArchiveMessage::Damaged { sequence } => self.checker.handle_peer_damage(sequence),
+            ArchiveMessage::Writing { applied_round } => {
+                let lag_round_count =
+                    WRITER_LAG_MAX.div_duration_f64(self.config.get_round_duration()) as u64;
+                let is_behind = |first: Round, second: Round| {
+                    second.0.saturating_sub(first.0) > lag_round_count
+                };
+                let is_peer_lagging = is_behind(applied_round, own_round);
+                let is_new = self.failover.handle_heartbeat(now, peer, is_peer_lagging);
+                self.is_takeover_due &= !is_new;
+                // Of writers that start together, one continues.
+                let is_inferior = |writer: &Writer| {
+                    let is_tied = now < writer.started_at + SEGMENT_INTERVAL && !is_peer_lagging;
+                    writer.is_failing
+                        || is_behind(own_round, applied_round)
+                        || (is_tied && peer < self.node)
+                };
+                if is_new && self.writer.as_ref().is_some_and(is_inferior) {
+                    tracing::info!("another replica writes the archive");
+                    self.own_head = None;
+                    self.stop_writer(outbox);
+                }
+            }
+        }
+    }
+
+    /// Takes a feed message that is for no ordered stream, and so may answer a probe.
+    pub fn handle_feed(
+        &mut self,
+        now: Timestamp,
+        member: NodeId,
+        feed: &FeedEntries,
+        outbox: &mut Outbox,
+    ) {
+        if feed.stream_id == self.checker.requester.stream_id {
+            self.checker.handle_trim_answer(now, member, LogIndex(1));
+        } else if feed.stream_id == self.verifier.requester.stream_id
+            && let Err(error) = self.verifier.handle_feed(feed, &mut self.link)
+        {
+            self.handle_failure(now, &error, outbox);
+        }
+    }
+
+    pub fn handle_trim(
+        &mut self,
+        now: Timestamp,
+        member: NodeId,
+        stream_id: u64,
+        lane: LaneId,
+        first_index: LogIndex,
+    ) {
+        if stream_id == self.checker.requester.stream_id {
+            self.checker.handle_trim_answer(now, member, first_index);
+        } else if stream_id == self.verifier.requester.stream_id {
+            self.verifier.handle_trim(lane, first_index);
+        }
     }
 
     pub fn raise_expiry_horizon(&mut self, horizon: IdTime) {
@@ -185,12 +264,17 @@ impl Archiver {
             .as_ref()
             .and_then(|replay| replay.failure.as_ref())
             .or(self.link.failure.as_ref())
+            .or(self.verifier.failure.as_ref())
     }
 
     /// Returns the last index of each lane that the archive durably holds, or nothing if unknown.
     pub fn list_archived_indexes(&self) -> Vec<LogIndex> {
-        let entries = self.link.head.iter().flat_map(|head| &head.contents.end.entries);
-        entries.map(|entry| entry.index).collect()
+        list_end_indexes(self.link.verified_head.as_deref())
+    }
+
+    /// Returns the last index of each lane that was read back from the archive, or nothing.
+    pub fn list_trimmable_indexes(&self) -> Vec<LogIndex> {
+        list_end_indexes(self.checker.get_trimmable_segment())
     }
 
     pub fn get_history_reader(&mut self) -> Option<&mut HistoryReader> {
@@ -206,8 +290,7 @@ impl Archiver {
         self.is_head_request_pending = false;
         self.link.head_reply_count += 1;
         self.next_head_request = now + self.schedule.segment_interval;
-        let check_head = |head: Arc<Segment>| self.check_head(&head).map(|()| head);
-        let head = match result.and_then(|head| head.map(check_head).transpose()) {
+        let head = match result.and_then(|head| self.check_head(head.as_deref()).map(|()| head)) {
             Ok(head) => head,
             Err(error) => return self.handle_failure(now, &error, outbox),
         };
@@ -221,15 +304,24 @@ impl Archiver {
         }
         let hash = head.as_ref().map(|head| head.hash);
         if head != self.link.head {
-            (self.stalled_since, self.link.failure) = (None, None);
-            if self.own_head == Some(hash) {
-                self.lost_race_count = 0;
-            } else if self.writer.is_some() {
-                tracing::info!("another replica writes the archive");
-                self.lost_race_count = BACKOFF_COUNT_MAX.min(self.lost_race_count + 1);
-                self.stop_writer(outbox);
+            let end = head.as_ref().map(|head| &head.contents.end);
+            self.link.failure = None;
+            self.failover
+                .handle_new_head(now, end.map(|end| end.order_point.position).unwrap_or_default());
+            let is_own = self.own_head == Some(hash);
+            if is_own || end == self.link.verified_head.as_ref().map(|head| &head.contents.end) {
+                self.link.verified_head.clone_from(&head);
             }
-        } else if self.stalled_since.is_none() {
+            match &mut self.writer {
+                Some(writer) if is_own => (writer.unconfirmed, writer.is_failing) = (None, false),
+                Some(_) => {
+                    tracing::info!("another replica writes the archive");
+                    self.failover.handle_lost_race(now);
+                    self.stop_writer(outbox);
+                }
+                None => {}
+            }
+        } else if !self.failover.is_stalled() {
             self.link.failure = None;
         }
         (self.link.head, self.link.is_head_known, self.is_head_fresh) = (head, true, true);
@@ -243,10 +335,12 @@ impl Archiver {
         outbox: &mut Outbox,
     ) {
         self.link.pending_write_count -= 1;
-        match (result, &mut self.writer) {
-            (Ok(reference), Some(writer)) => writer.handle_written_block(request_id, reference),
-            (Ok(_), None) => {}
-            (Err(error), _) => self.handle_failure(now, &error, outbox),
+        if let Some(writer) = &mut self.writer {
+            writer.is_failing = result.is_err();
+            writer.uploads.handle_reply(now, request_id, result.as_ref().ok().copied());
+        }
+        if let Err(error) = result {
+            self.handle_failure(now, &error, outbox);
         }
     }
 
@@ -257,36 +351,67 @@ impl Archiver {
         mut context: ArchiverContext<'_, impl StateMachine>,
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
+        self.poll_fence(context.comparator, outbox);
         self.poll_failover(now, context.stream.get_order_point());
-        let mut has_work = false;
-        if self.writer.as_ref().is_some_and(|writer| writer.lacks_results) {
+        let is_needed = std::mem::take(&mut self.link.is_verification_needed)
+            || self.is_takeover_due
+            || self.replay.is_some()
+            || self.checker.is_reporter();
+        self.verifier.poll_probe(now, is_needed, &mut self.link, outbox);
+        self.checker.poll_checks(now, &mut self.link, outbox);
+        if let Some(cause) = self.writer.as_mut().and_then(|writer| writer.failure.take()) {
             self.stop_writer(outbox);
-            self.record_failure(now, "the replica has not backfilled its results yet".to_owned());
+            self.record_failure(now, cause);
         }
-        if let Some(writer) = &mut self.writer {
-            has_work = writer.read_batches(now, &self.schedule, &mut context, &mut self.link)?;
-            let recent_start = context.state.get_recent_start();
-            writer.poll_history(now, recent_start, &mut self.history_source, outbox);
-            if !self.is_head_request_pending
-                && let Some(mut contents) = writer.take_segment(&context)
-            {
-                let previous = self.link.head.as_ref().map(|head| &head.contents);
-                contents.generation_id = previous.and_then(|previous| previous.generation_id);
-                contents.expiry_horizon = (previous.map(|previous| previous.expiry_horizon))
-                    .unwrap_or_default()
-                    .max(self.expiry_horizon);
-                let segment =
-                    Segment::new(self.config.cluster_id, self.link.head.as_deref(), contents);
-                (self.own_head, self.is_head_request_pending) = (Some(Some(segment.hash)), true);
-                self.link.requests.push(ArchiveRequest::AppendSegment(Arc::new(segment)));
-                self.exchange_heads(context.comparator, outbox);
+        let has_work = self.poll_writer(now, &mut context, outbox)?;
+        if !self.is_head_request_pending && now >= self.next_head_request {
+            let request = match self.writer.as_ref().and_then(|writer| writer.unconfirmed.clone()) {
+                Some(segment) => ArchiveRequest::AppendSegment(segment),
+                None => ArchiveRequest::ReadHead { known: self.link.head.clone() },
+            };
+            self.request_head(request, context.comparator, outbox);
+            self.check_history(now);
+        }
+        Ok(has_work)
+    }
+
+    fn poll_writer(
+        &mut self,
+        now: Timestamp,
+        context: &mut ArchiverContext<'_, impl StateMachine>,
+        outbox: &mut Outbox,
+    ) -> io::Result<bool> {
+        let Some(writer) = &mut self.writer else { return Ok(false) };
+        if now >= writer.next_heartbeat && !writer.is_failing {
+            writer.next_heartbeat = now + SEGMENT_INTERVAL;
+            let applied_round = context.stream.get_order_point().round;
+            let replicas =
+                self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
+            for peer in replicas.filter(|peer| peer.id != self.node) {
+                send_to_replica(peer.id, ArchiveMessage::Writing { applied_round }, outbox);
             }
         }
-        if !self.is_head_request_pending && now >= self.next_head_request {
-            self.is_head_request_pending = true;
-            self.link.requests.push(ArchiveRequest::ReadHead { known: self.link.head.clone() });
-            self.exchange_heads(context.comparator, outbox);
-            self.check_history(now);
+        let has_work = writer.read_batches(now, &self.schedule, context)?;
+        writer.uploads.poll_uploads(now, &mut self.link);
+        writer.poll_history(
+            now,
+            context.state.get_recent_start(),
+            &mut self.history_source,
+            outbox,
+        );
+        if !self.is_head_request_pending
+            && writer.unconfirmed.is_none()
+            && let Some(mut contents) = writer.take_segment(context)
+        {
+            let previous = self.link.head.as_ref().map(|head| &head.contents);
+            contents.generation_id = self.config.get_fence_id();
+            contents.expiry_horizon = (previous.map(|previous| previous.expiry_horizon))
+                .unwrap_or_default()
+                .max(self.expiry_horizon);
+            let segment =
+                Arc::new(Segment::new(self.config.cluster_id, self.link.head.as_deref(), contents));
+            (self.own_head, writer.unconfirmed) = (Some(Some(segment.hash)), Some(segment.clone()));
+            self.request_head(ArchiveRequest::AppendSegment(segment), context.comparator, outbox);
         }
         Ok(has_work)
     }
@@ -297,13 +422,34 @@ impl Archiver {
         }
     }
 
-    /// Tells the peers the known head, as a request for the next one is sent.
-    fn exchange_heads(&mut self, comparator: &Comparator, outbox: &mut Outbox) {
+    /// Sends `request`, whose reply is the head, and tells the peers the known one.
+    fn request_head(
+        &mut self,
+        request: ArchiveRequest,
+        comparator: &Comparator,
+        outbox: &mut Outbox,
+    ) {
+        self.is_head_request_pending = true;
+        self.link.requests.push(request);
         self.peer_heads.begin_read();
         let Some(&Segment { sequence, hash, .. }) = self.link.head.as_deref() else { return };
         for node in comparator.iter_peers() {
-            let message = ReplicaMessage::ArchiveHead { sequence, hash };
-            outbox.send_message(Endpoint { node, role: Role::Replica }, message);
+            send_to_replica(node, ArchiveMessage::Head { sequence, hash }, outbox);
+        }
+    }
+
+    /// Excludes the writers of earlier epochs, if the command that began this one has not.
+    fn poll_fence(&mut self, comparator: &Comparator, outbox: &mut Outbox) {
+        if let Some(head) = self.link.head.as_deref().filter(|_| self.is_head_fresh)
+            && self.rank.is_some()
+            && self.writer.as_ref().is_none_or(|writer| writer.unconfirmed.is_none())
+            && let Some(fence) = Segment::build_fence(&self.config, Some(head))
+        {
+            if self.own_head == Some(Some(head.hash)) {
+                self.own_head = Some(Some(fence.hash));
+            }
+            (self.is_head_fresh, self.is_takeover_due) = (false, false);
+            self.request_head(ArchiveRequest::AppendSegment(Arc::new(fence)), comparator, outbox);
         }
     }
 
@@ -312,19 +458,20 @@ impl Archiver {
         let head = self.link.head.as_deref();
         let end = head.map_or_else(OrderPoint::default, |head| head.contents.end.order_point);
         if !self.link.is_head_known || !self.schedule.is_segment_needed(end, applied) {
-            return;
+            self.is_takeover_due = false;
+            return self.failover.clear_work();
         }
-        let stalled_since = *self.stalled_since.get_or_insert(now);
-        let Some(rank) = self.rank.filter(|_| self.writer.is_none() && is_head_fresh) else {
-            return;
-        };
-        let timeout = (FAILOVER_TIMEOUT + FAILOVER_STAGGER * rank) * (1 << self.lost_race_count);
+        self.failover.record_work(now, applied.position);
         let own_head = Some(head.map(|head| head.hash));
-        // A second archive would have to be discarded, and would stop trimming until then.
-        if self.link.pending_write_count == 0
-            && !self.peer_heads.has_longer_archive()
-            && (self.own_head == own_head || now >= stalled_since + timeout)
-        {
+        if let Some(rank) = self.rank.filter(|_| is_head_fresh) {
+            // A second archive would have to be discarded, and would stop trimming until then.
+            self.is_takeover_due = self.writer.is_none()
+                && self.link.pending_write_count == 0
+                && !self.peer_heads.has_longer_archive()
+                && (self.own_head == own_head || self.failover.is_takeover_due(now, rank));
+        }
+        if self.is_takeover_due && self.link.is_head_verified() {
+            self.is_takeover_due = false;
             if self.link.failure.is_none() {
                 tracing::info!(position = %end.position, "this replica writes the archive");
             }
@@ -334,8 +481,12 @@ impl Archiver {
         }
     }
 
-    fn check_head(&self, head: &Segment) -> Result<(), ArchiveError> {
-        head.check_lane_count(&self.config).and_then(|()| head.check_generation(&self.config))
+    fn check_head(&mut self, head: Option<&Segment>) -> Result<(), ArchiveError> {
+        if let Some(head) = head {
+            head.check_lane_count(&self.config)?;
+            head.check_generation(&self.config)?;
+        }
+        self.verifier.check_head(head)
     }
 
     /// Reports a writer that cannot continue. The writer keeps requesting entries, because a member
@@ -344,16 +495,20 @@ impl Archiver {
         let trimmed_lanes =
             self.get_history_reader().map(|reader| reader.stream.list_trimmed_lanes(now));
         if let Some(&(lane, first_index)) = trimmed_lanes.unwrap_or_default().first() {
-            let cause = format!(
-                "the log of lane={lane} starts at index={first_index}, after the archive's end"
-            );
-            self.record_failure(now, cause);
+            self.record_failure(now, describe_trimmed_log(lane, first_index));
         }
     }
 
     fn handle_failure(&mut self, now: Timestamp, error: &ArchiveError, outbox: &mut Outbox) {
-        self.stop_writer(outbox);
-        self.is_head_fresh = false;
+        match (error, &mut self.writer) {
+            (ArchiveError::InvalidSegment { .. }, Some(_)) => {
+                self.own_head = Some(self.link.verified_head.as_ref().map(|head| head.hash));
+                self.stop_writer(outbox);
+            }
+            (_, Some(writer)) => writer.is_failing = true,
+            (_, None) => {}
+        }
+        (self.is_head_fresh, self.is_takeover_due) = (false, false);
         self.record_failure(now, error.to_string());
     }
 

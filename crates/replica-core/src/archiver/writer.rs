@@ -2,27 +2,26 @@
 //!
 //! Invariants:
 //! - A writer is a cursor, not a queue. It reads the replica's recent batches, or the lanes' logs
-//!   while it is behind them, and stops reading while `PENDING_WRITE_COUNT_MAX` blocks are unwritten.
-//! - `blocks` and then `open_batches` hold every position from the head's end and below `position`.
+//!   while it is behind them, and stops reading while `uploads` has no room.
+//! - `unconfirmed`, `uploads` and then `open_batches` hold every position from the head's end and below `position`.
 //! - Blocks are uploaded at once, but a segment lists them only after the replica's peers had the
 //!   opportunity to dispute their results.
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
 
 use lanecast_archive::{
-    ArchivedBatch, BlockReference, SEGMENT_BLOCK_COUNT_MAX, SegmentContents, SegmentEnd,
+    ArchivedBatch, SEGMENT_BLOCK_COUNT_MAX, Segment, SegmentContents, SegmentEnd,
 };
 use lanecast_protocol::{OrderPoint, Outbox, Position, StateMachine, Timestamp};
 
-use super::{ArchiveLink, ArchiverContext, Schedule};
+use super::uploads::{BLOCK_BYTES, Uploads};
+use super::{ArchiverContext, Schedule};
 use crate::history::{HistoryReader, HistorySource};
 use crate::result_log::BatchResults;
 use crate::stream::{OrderedBatch, StreamCursor};
 
-/// A block ends with the batch that brings it to this size.
-const BLOCK_BYTES: usize = 4 << 20;
-const PENDING_WRITE_COUNT_MAX: usize = 32;
 /// A boundary is due after this many blocks, even before the segment interval has passed.
 const BOUNDARY_BLOCK_COUNT: usize = 64;
 /// The most boundaries that wait for their blocks, their comparison or an earlier segment.
@@ -30,19 +29,18 @@ const BOUNDARY_COUNT_MAX: usize = 8;
 /// What one pass reads, plus at most one batch. It exceeds what a pass applies.
 const READ_BYTES_MAX: usize = 4 << 20;
 
-struct PendingBlock {
-    request_id: u64,
-    end_position: Position,
-    /// Present once the block is durable.
-    reference: Option<BlockReference>,
-}
-
 pub(super) struct Writer {
     position: Position,
     pub history: Option<HistoryReader>,
     open_batches: Vec<ArchivedBatch>,
     open_bytes: usize,
-    blocks: VecDeque<PendingBlock>,
+    pub uploads: Uploads,
+    /// The segment that was last taken, until it is the head. Its append is repeated.
+    pub unconfirmed: Option<Arc<Segment>>,
+    pub started_at: Timestamp,
+    pub next_heartbeat: Timestamp,
+    /// Whether the store has failed the last request.
+    pub is_failing: bool,
     /// The round boundaries through `position` at which a segment can end, ascending.
     boundaries: VecDeque<StreamCursor>,
     /// The latest of them, or the end of the head. A history stream starts there.
@@ -50,8 +48,8 @@ pub(super) struct Writer {
     /// A boundary that `position` has not reached yet.
     next_boundary: Option<StreamCursor>,
     next_boundary_at: Timestamp,
-    /// Whether the result log lacks the next batch, so that the writer must be discarded.
-    pub lacks_results: bool,
+    /// Why the next batch cannot be archived, so that the writer must be discarded.
+    pub failure: Option<String>,
 }
 
 impl Writer {
@@ -61,18 +59,16 @@ impl Writer {
             history: None,
             open_batches: Vec::new(),
             open_bytes: 0,
-            blocks: VecDeque::new(),
+            uploads: Uploads::new(),
+            unconfirmed: None,
+            started_at: now,
+            next_heartbeat: now,
+            is_failing: false,
             boundaries: VecDeque::new(),
             last_boundary: start,
             next_boundary: None,
             next_boundary_at: now,
-            lacks_results: false,
-        }
-    }
-
-    pub fn handle_written_block(&mut self, request_id: u64, reference: BlockReference) {
-        if let Some(block) = self.blocks.iter_mut().find(|block| block.request_id == request_id) {
-            block.reference = Some(reference);
+            failure: None,
         }
     }
 
@@ -97,20 +93,19 @@ impl Writer {
         }
     }
 
-    /// Reads batches and requests the writes of their blocks. Returns whether it ended at its limit
+    /// Reads batches and adds their blocks to `uploads`. Returns whether it ended at its limit
     /// of work.
     pub fn read_batches(
         &mut self,
         now: Timestamp,
         schedule: &Schedule,
         context: &mut ArchiverContext<'_, impl StateMachine>,
-        link: &mut ArchiveLink,
     ) -> io::Result<bool> {
         let mut read_bytes = 0;
-        while link.pending_write_count < PENDING_WRITE_COUNT_MAX
-            && !self.lacks_results
+        while self.uploads.has_room()
+            && self.failure.is_none()
             && self.boundaries.len() < BOUNDARY_COUNT_MAX
-            && self.blocks.len() < SEGMENT_BLOCK_COUNT_MAX
+            && self.uploads.count_blocks_after(Position(0)) < SEGMENT_BLOCK_COUNT_MAX
         {
             if self.next_boundary.is_none() {
                 self.select_boundary(now, schedule, context);
@@ -119,7 +114,7 @@ impl Writer {
             if let Some(boundary) =
                 self.next_boundary.take_if(|boundary| boundary.order_point.position == position)
             {
-                self.write_block(link);
+                self.write_block();
                 self.boundaries.push_back(boundary.clone());
                 self.last_boundary = boundary;
                 continue;
@@ -133,7 +128,7 @@ impl Writer {
                 self.push_batch(ordered, context)?;
             }
             if self.open_bytes >= BLOCK_BYTES {
-                self.write_block(link);
+                self.write_block();
             }
         }
         Ok(false)
@@ -145,19 +140,14 @@ impl Writer {
         &mut self,
         context: &ArchiverContext<'_, impl StateMachine>,
     ) -> Option<SegmentContents> {
-        let unwritten = self.blocks.iter().find(|block| block.reference.is_none());
         let is_ready = |boundary: &mut StreamCursor| {
             let position = boundary.order_point.position;
             position <= context.comparator.get_undisputed_position()
-                && unwritten.is_none_or(|block| position < block.end_position)
+                && self.uploads.is_durable_through(position)
         };
         let StreamCursor { order_point, entries } =
             std::iter::from_fn(|| self.boundaries.pop_front_if(is_ready)).last()?;
-        let take_block =
-            || self.blocks.pop_front_if(|block| block.end_position <= order_point.position);
-        let blocks: Vec<_> = std::iter::from_fn(take_block)
-            .map(|block| block.reference.expect("the block precedes the first unwritten one"))
-            .collect();
+        let blocks = self.uploads.take_blocks(order_point.position);
         let sample =
             (context.comparator.samples.find_last_sample(order_point.position)).filter(|sample| {
                 blocks.first().is_some_and(|block| sample.position > block.first_position)
@@ -181,9 +171,8 @@ impl Writer {
         };
         let (last, end): (OrderPoint, _) =
             (self.last_boundary.order_point, stream.get_order_point());
-        let block_index = self.blocks.partition_point(|block| block.end_position <= last.position);
-        let is_due =
-            now >= self.next_boundary_at || self.blocks.len() - block_index >= BOUNDARY_BLOCK_COUNT;
+        let is_due = now >= self.next_boundary_at
+            || self.uploads.count_blocks_after(last.position) >= BOUNDARY_BLOCK_COUNT;
         if is_due && end.position >= self.position && schedule.is_segment_needed(last, end) {
             self.next_boundary = Some(stream.build_cursor());
             self.next_boundary_at = now + schedule.segment_interval;
@@ -207,10 +196,14 @@ impl Writer {
         context: &mut ArchiverContext<'_, impl StateMachine>,
     ) -> io::Result<()> {
         let OrderedBatch { round, first_position, entry_hash, lane, batch, .. } = ordered;
-        assert_eq!(first_position, self.position, "gap in the archived order");
+        if first_position != self.position {
+            let position = self.position;
+            self.failure = Some(format!("the archive ends at position={position}, inside a batch"));
+            return Ok(());
+        }
         let (count, mut results) = (batch.get_count() as usize, BatchResults::default());
         if !context.state.result_log.read_results(first_position, count, &mut results)? {
-            self.lacks_results = true;
+            self.failure = Some("the replica has not backfilled its results yet".to_owned());
             return Ok(());
         }
         let BatchResults { codes: results, time } = results;
@@ -222,11 +215,9 @@ impl Writer {
         Ok(())
     }
 
-    fn write_block(&mut self, link: &mut ArchiveLink) {
+    fn write_block(&mut self) {
         if std::mem::take(&mut self.open_bytes) > 0 {
-            let request_id = link.request_write(std::mem::take(&mut self.open_batches));
-            let end_position = self.position;
-            self.blocks.push_back(PendingBlock { request_id, end_position, reference: None });
+            self.uploads.push_block(self.position, std::mem::take(&mut self.open_batches));
         }
     }
 }

@@ -26,7 +26,8 @@ impl<S: StateMachine> Replica<S> {
     /// Starts a replay if one is needed and possible. Returns whether there is one.
     pub(super) fn poll_replay_start(&mut self, now: Timestamp) -> bool {
         let Some(archiver) = &mut self.archiver else { return false };
-        let (start, head) = (self.stream.get_order_point(), archiver.link.head.as_ref());
+        archiver.link.is_verification_needed |= self.snapshots.fetcher.is_archive_needed();
+        let (start, head) = (self.stream.get_order_point(), archiver.link.verified_head.as_ref());
         if archiver.replay.is_none()
             && let Some(end) = head.map(|head| head.contents.end.order_point)
             && end.round > start.round
@@ -70,7 +71,7 @@ impl<S: StateMachine> Replica<S> {
             }
         }
         let archiver = self.archiver.as_mut().expect("a replay has an archive");
-        let end = archiver.link.build_end_cursor(self.config.lanes.len());
+        let end = archiver.link.build_verified_cursor(self.config.lanes.len());
         if self.state.get_position() == end.order_point.position {
             tracing::info!(position = %end.order_point.position, "replayed the archive");
             self.continue_from_cursor(now, end, outbox);

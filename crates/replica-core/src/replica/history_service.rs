@@ -41,6 +41,12 @@ impl<S: StateMachine> Replica<S> {
                     replay.handle_blocks(now, position, result);
                 }
             }
+            ArchiveReply::SegmentsChecked { is_recheck, check } => {
+                archiver.checker.handle_check(now, is_recheck, check, outbox);
+            }
+            ArchiveReply::SequenceFound(result) => {
+                archiver.checker.handle_retained_sequence(now, result);
+            }
         }
     }
 

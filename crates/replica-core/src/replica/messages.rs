@@ -68,9 +68,10 @@ impl<S: StateMachine> Replica<S> {
                     .iter_mut()
                     .for_each(|archiver| archiver.raise_expiry_horizon(horizon));
             }
-            ReplicaMessage::ArchiveHead { sequence, hash } => {
+            ReplicaMessage::Archive(message) => {
+                let applied_round = self.stream.get_order_point().round;
                 if let Some(archiver) = &mut self.archiver {
-                    archiver.handle_peer_head(source.node, sequence, hash);
+                    archiver.handle_message(now, source.node, message, applied_round, outbox);
                 }
             }
             ReplicaMessage::ResultsRequest
@@ -94,6 +95,8 @@ impl<S: StateMachine> Replica<S> {
             Some(RelayMessage::Feed(feed)) => {
                 if let Some(stream) = self.find_stream(feed.stream_id) {
                     stream.handle_feed(source, feed);
+                } else if let Some(archiver) = &mut self.archiver {
+                    archiver.handle_feed(now, source.node, &feed, outbox);
                 }
             }
             Some(RelayMessage::FeedHeartbeat { stream_id }) => {
@@ -104,6 +107,8 @@ impl<S: StateMachine> Replica<S> {
             Some(RelayMessage::FeedTrimmed { stream_id, lane, first_index }) => {
                 if let Some(stream) = self.find_stream(stream_id) {
                     stream.handle_trim(now, source, lane, first_index);
+                } else if let Some(archiver) = &mut self.archiver {
+                    archiver.handle_trim(now, source.node, stream_id, lane, first_index);
                 }
             }
             Some(RelayMessage::FeedRequest { .. }) | None => {}

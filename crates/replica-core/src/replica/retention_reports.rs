@@ -21,7 +21,7 @@ const REPORTER_COUNT: usize = 4;
 
 /// Returns whether fewer than [`REPORTER_COUNT`] replicas of its region precede `node` in the
 /// cluster file, not counting draining ones.
-fn is_reporter(config: &ClusterConfig, node: &NodeConfig) -> bool {
+pub(crate) fn is_reporter(config: &ClusterConfig, node: &NodeConfig) -> bool {
     let predecessors = config.nodes.iter().take_while(|peer| peer.id != node.id).filter(|peer| {
         peer.region == node.region && peer.roles.contains(&Role::Replica) && !peer.draining
     });
@@ -88,7 +88,7 @@ impl<S: StateMachine> Replica<S> {
                     .archiver
                     .iter()
                     .filter(|archiver| is_reporter && !archiver.has_differing_peers())
-                    .flat_map(Archiver::list_archived_indexes)
+                    .flat_map(Archiver::list_trimmable_indexes)
                     .collect(),
             };
             self.send_to_lanes(&report, outbox);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use lanecast_archive::object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use lanecast_archive::{
     Archive, ArchiveError, ArchiveReply, ArchiveRequest, ArchivedBatch, Segment,
 };
@@ -35,7 +36,13 @@ impl Default for ArchiveLink {
 }
 
 pub(super) struct SimulatedArchive {
+    objects: Arc<InMemory>,
     store: Archive,
+    /// Whether a test has changed objects, so that requests may find them invalid.
+    is_damaged: bool,
+    /// Whether appends report the old head, and store nothing.
+    is_ignoring_appends: bool,
+    written_block_count: u64,
     /// The last segment, which the oracle has checked.
     head: Option<Arc<Segment>>,
     pub links: BTreeMap<NodeId, ArchiveLink>,
@@ -45,8 +52,13 @@ pub(super) struct SimulatedArchive {
 
 impl Default for SimulatedArchive {
     fn default() -> SimulatedArchive {
+        let objects = Arc::new(InMemory::new());
         SimulatedArchive {
-            store: Archive::new_in_memory(),
+            store: Archive::from_store(objects.clone()),
+            objects,
+            is_damaged: false,
+            is_ignoring_appends: false,
+            written_block_count: 0,
             head: None,
             links: BTreeMap::new(),
             modify_batch: |_| {},
@@ -67,6 +79,45 @@ impl Cluster {
     /// Makes replays read what a writer with a bug would have stored.
     pub fn modify_replayed_batches(&mut self, modify_batch: fn(&mut ArchivedBatch)) {
         self.archive.modify_batch = modify_batch;
+    }
+
+    /// Replaces the block that holds `position`, or removes it. Returns its name and former bytes.
+    pub fn damage_archived_block(
+        &mut self,
+        position: Position,
+        bytes: Option<Vec<u8>>,
+    ) -> (String, Vec<u8>) {
+        let SimulatedArchive { store, objects, head, .. } = &self.archive;
+        let head = head.as_ref().expect("the archive has a segment");
+        let segment = complete_operation(store.find_segment(position, head, head.clone()));
+        let name = segment.unwrap().find_block(position).unwrap().format_name();
+        let object = complete_operation(objects.get(&Path::from(&*name))).unwrap();
+        let former_bytes = complete_operation(object.bytes()).unwrap();
+        self.replace_archive_object(&name, bytes);
+        (name, former_bytes.into())
+    }
+
+    pub fn replace_archive_object(&mut self, name: &str, bytes: Option<Vec<u8>>) {
+        let (objects, path) = (&self.archive.objects, Path::from(name));
+        match bytes {
+            Some(bytes) => _ = complete_operation(objects.put(&path, bytes.into())).unwrap(),
+            None => complete_operation(objects.delete(&path)).unwrap(),
+        }
+        self.archive.is_damaged = true;
+    }
+
+    /// Gives the replicas the archive of `other`. The oracle accepts no report of its segments.
+    pub fn take_over_archive(&mut self, other: Cluster) {
+        self.archive = other.archive;
+    }
+
+    pub fn set_ignoring_appends(&mut self, is_ignoring: bool) {
+        self.archive.is_ignoring_appends = is_ignoring;
+    }
+
+    /// Returns the number of uploads that have reached the store.
+    pub fn get_written_block_count(&self) -> u64 {
+        self.archive.written_block_count
     }
 
     /// Returns the end of the archive.
@@ -127,7 +178,10 @@ impl Cluster {
             ArchiveRequest::AppendSegment(segment) => Some(segment.clone()),
             _ => None,
         };
-        let SimulatedArchive { store, head, .. } = &mut self.archive;
+        let SimulatedArchive { store, head, is_ignoring_appends, .. } = &mut self.archive;
+        if appended.is_some() && *is_ignoring_appends {
+            return ArchiveReply::Head(Ok(head.clone()));
+        }
         let mut reply = complete_operation(store.execute_request(self.config.cluster_id, request));
         match &mut reply {
             ArchiveReply::Head(Ok(new_head)) if new_head != head => {
@@ -142,7 +196,11 @@ impl Cluster {
             ArchiveReply::Head(Ok(_)) => {
                 self.oracle.coverage.record_if(RareState::ArchiveRaceLost, appended.is_some());
             }
-            ArchiveReply::BlockWritten { result: Ok(_), .. } => {}
+            ArchiveReply::BlockWritten { result: Ok(_), .. } => {
+                self.archive.written_block_count += 1
+            }
+            ArchiveReply::SegmentsChecked { check, .. } if check.error.is_none() => {}
+            ArchiveReply::SequenceFound(Ok(_)) => {}
             ArchiveReply::BlockRead { result: Ok(_), .. } => {
                 self.oracle.coverage.record_if(RareState::ArchiveRead, true);
             }
@@ -151,7 +209,9 @@ impl Cluster {
                 batches.for_each(self.archive.modify_batch);
                 self.oracle.coverage.record_if(RareState::ArchiveReplayed, true);
             }
-            _ => panic!("a request to an intact archive fails: {reply:?}"),
+            _ => {
+                assert!(self.archive.is_damaged, "a request to an intact archive fails: {reply:?}")
+            }
         }
         reply
     }

@@ -38,7 +38,10 @@ impl Oracle {
         }
         if let Some((_, cursors)) = envelope.message.as_feed_request() {
             for cursor in cursors {
-                self.observe_commit(cursor.lane, cursor.committed);
+                // A probe of the archive's head has no frontier: it asks whether its entry is committed.
+                if cursor.frontier.index >= cursor.committed.index {
+                    self.observe_commit(cursor.lane, cursor.committed);
+                }
                 self.observe_commit(cursor.lane, cursor.frontier);
                 let is_bypass = cursor.priority == FeedPriority::Fallback
                     && envelope.destination.role == Role::Lane;

@@ -1,6 +1,8 @@
 //! The archive under faults, and tails across trimmed logs. The simulator checks each segment and
 //! each frame of a tail against the global order.
 
+mod faults;
+
 use std::time::Duration;
 
 use lanecast_archive::ArchivedBatch;
@@ -16,14 +18,18 @@ use crate::support::*;
 const HISTORY_DURATION: Duration = Duration::from_secs(12);
 const UNREACHABLE: ArchiveLink = ArchiveLink { delay_max: Duration::ZERO, failure_ratio: 1.0 };
 
-fn start_loaded_cluster(history: HistoryPolicy) -> (Cluster, Vec<NodeId>) {
-    let retention = RetentionConfig {
+fn build_retention(history: HistoryPolicy) -> RetentionConfig {
+    RetentionConfig {
         history,
         archive_url: Some("memory".to_owned()),
         log_retention_s: 0.0,
         snapshot_interval_s: 0.5,
         checkpoint_interval_s: 0.2,
-    };
+    }
+}
+
+fn start_loaded_cluster(history: HistoryPolicy) -> (Cluster, Vec<NodeId>) {
+    let retention = build_retention(history);
     let topology = Topology { retention, wal_segment_bytes: 16 << 10, ..Topology::default() };
     let mut cluster = Cluster::start(topology, 1);
     cluster.start_load(Load::default());

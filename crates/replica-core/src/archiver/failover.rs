@@ -1,0 +1,125 @@
+//! Decides when a replica replaces the archive's writer.
+//!
+//! A writer is replaced if the archive does not reach what this replica has applied, whether the writer
+//! is dead, lags, or has a slow link to the store. The store itself may be the slow part, so each new
+//! writer restarts and doubles that timeout on all replicas, until the archive keeps up again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Position, Role, Timestamp};
+
+/// The replica of rank 0 replaces a writer that leaves a position unarchived for this long.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
+/// Each further replica waits this much longer than the one before it.
+const FAILOVER_STAGGER: Duration = Duration::from_secs(2);
+/// The most times that the timeout doubles.
+const BACKOFF_COUNT_MAX: u32 = 4;
+
+/// Ranks the replicas so that consecutive ones are in different regions.
+pub(super) fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> u32 {
+    let mut region_counts = BTreeMap::new();
+    let mut replicas: Vec<_> = (config
+        .nodes
+        .iter()
+        .filter(|replica| replica.roles.contains(&Role::Replica)))
+    .map(|replica| {
+        (*region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
+    })
+    .collect();
+    replicas.sort_unstable();
+    replicas.iter().position(|&(_, id)| id == node.id).expect("the node is a replica") as u32
+}
+
+struct Heartbeat {
+    received_at: Timestamp,
+    /// Whether its sender's state was well behind this replica's.
+    is_lagging: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Failover {
+    /// The time since which this replica has had work for the archive, without a change of the head.
+    stalled_since: Option<Timestamp>,
+    /// An applied position that the archive has not reached, and since when it is awaited.
+    backlog: Option<(Position, Timestamp)>,
+    backoff_count: u32,
+    /// The other writers since the head last changed.
+    heartbeats: BTreeMap<NodeId, Heartbeat>,
+}
+
+impl Failover {
+    pub fn is_stalled(&self) -> bool {
+        self.stalled_since.is_some()
+    }
+
+    /// Records that the order through `applied` justifies a segment.
+    pub fn record_work(&mut self, now: Timestamp, applied: Position) {
+        self.stalled_since.get_or_insert(now);
+        self.backlog.get_or_insert((applied, now));
+    }
+
+    /// Records that this replica has nothing to add to the archive.
+    pub fn clear_work(&mut self) {
+        (self.stalled_since, self.backlog, self.backoff_count) = (None, None, 0);
+    }
+
+    pub fn handle_new_head(&mut self, now: Timestamp, end: Position) {
+        self.stalled_since = None;
+        let latest = self.get_latest_heartbeat();
+        self.heartbeats.retain(|_, heartbeat| {
+            Some(heartbeat.received_at) == latest || now < heartbeat.received_at + FAILOVER_TIMEOUT
+        });
+        if !self.is_writer_lagging(now)
+            && let Some((_, since)) = self.backlog.take_if(|(position, _)| end >= *position)
+            && now < since + FAILOVER_TIMEOUT
+        {
+            self.backoff_count = 0;
+        }
+    }
+
+    /// Returns whether `writer` has only just begun.
+    pub fn handle_heartbeat(&mut self, now: Timestamp, writer: NodeId, is_lagging: bool) -> bool {
+        let is_new =
+            self.heartbeats.insert(writer, Heartbeat { received_at: now, is_lagging }).is_none();
+        if is_new {
+            self.restart_timeout(now);
+        }
+        is_new
+    }
+
+    /// Records that another replica has appended while this one was writing.
+    pub fn handle_lost_race(&mut self, now: Timestamp) {
+        if !self.is_writer_lagging(now) {
+            self.restart_timeout(now);
+        }
+    }
+
+    pub fn is_takeover_due(&self, now: Timestamp, rank: u32) -> bool {
+        let timeout = FAILOVER_TIMEOUT + FAILOVER_STAGGER * rank;
+        let silent_since =
+            self.stalled_since.and(self.stalled_since.max(self.get_latest_heartbeat()));
+        silent_since.is_some_and(|since| now >= since + timeout)
+            || self
+                .backlog
+                .is_some_and(|(_, since)| now >= since + timeout * (1 << self.backoff_count))
+    }
+
+    fn restart_timeout(&mut self, now: Timestamp) {
+        self.backlog.iter_mut().for_each(|(_, since)| *since = now);
+        self.backoff_count = BACKOFF_COUNT_MAX.min(self.backoff_count + 1);
+    }
+
+    fn get_latest_heartbeat(&self) -> Option<Timestamp> {
+        self.heartbeats.values().map(|heartbeat| heartbeat.received_at).max()
+    }
+
+    /// Returns whether there are other writers, and all of them lag.
+    fn is_writer_lagging(&self, now: Timestamp) -> bool {
+        let recent = self
+            .heartbeats
+            .values()
+            .filter(|heartbeat| now < heartbeat.received_at + FAILOVER_TIMEOUT);
+        recent.map(|heartbeat| heartbeat.is_lagging).min().unwrap_or(false)
+    }
+}

@@ -1,0 +1,95 @@
+//! Decides which heads of the archive are prefixes of this cluster's order.
+//!
+//! Only such a head is continued, replayed, or reported to the lanes. Segments are hash-chained, so
+//! a verdict covers all predecessors of a verified head, and all successors of a foreign one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanecast_archive::{ArchiveError, Segment};
+use lanecast_protocol::{FeedEntries, LaneId, LogIndex, Outbox, Timestamp};
+
+use super::ArchiveLink;
+use super::probe::{EntryRequester, HeadProbe};
+
+/// A doubt about a head that stays the last one for this long is reported.
+const DOUBT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A probe without an answer continues with a later head after this time.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct HeadVerifier {
+    pub requester: EntryRequester,
+    probe: Option<HeadProbe>,
+    /// The sequence number of a segment that contradicts the lanes, and how it does.
+    foreign: Option<(u64, String)>,
+    /// Why the lanes neither confirm nor contradict the head.
+    pub failure: Option<String>,
+}
+
+impl HeadVerifier {
+    pub fn new(requester: EntryRequester) -> HeadVerifier {
+        HeadVerifier { requester, probe: None, foreign: None, failure: None }
+    }
+
+    /// Fails if `head` is or follows a foreign segment. A shorter archive no longer has that segment.
+    pub fn check_head(&mut self, head: Option<&Segment>) -> Result<(), ArchiveError> {
+        self.foreign.take_if(|(sequence, _)| head.is_none_or(|head| head.sequence < *sequence));
+        self.foreign.clone().map_or(Ok(()), |(sequence, cause)| {
+            let cause = format!("it is not of this cluster's order: {cause}");
+            Err(ArchiveError::InvalidSegment { sequence, cause })
+        })
+    }
+
+    /// Probes the head if `is_needed`.
+    pub fn poll_probe(
+        &mut self,
+        now: Timestamp,
+        is_needed: bool,
+        link: &mut ArchiveLink,
+        outbox: &mut Outbox,
+    ) {
+        if link.is_head_verified() {
+            (self.probe, self.failure) = (None, None);
+            return;
+        }
+        let is_outdated = |probe: &mut HeadProbe| {
+            Some(probe.head.hash) != link.head.as_ref().map(|head| head.hash)
+                && (probe.doubt.is_some() || now >= probe.started_at + PROBE_TIMEOUT)
+        };
+        self.probe.take_if(is_outdated);
+        if self.probe.is_none() && is_needed {
+            self.probe = link.head.clone().map(|head| HeadProbe::new(now, head));
+        }
+        self.failure = self.probe.as_mut().and_then(|probe| {
+            probe.poll_requests(now, &mut self.requester, outbox);
+            let doubt = probe.doubt.as_ref().filter(|_| now >= probe.started_at + DOUBT_TIMEOUT);
+            doubt.map(|(_, cause)| cause.clone())
+        });
+    }
+
+    /// Fails if the answer shows a foreign segment, which `link` then forgets.
+    pub fn handle_feed(
+        &mut self,
+        feed: &FeedEntries,
+        link: &mut ArchiveLink,
+    ) -> Result<(), ArchiveError> {
+        let Some(probe) = &mut self.probe else { return Ok(()) };
+        let (result, head) = (probe.handle_feed(feed), Arc::clone(&probe.head));
+        if let Err(cause) = result {
+            (self.probe, self.foreign) = (None, Some((head.sequence, cause)));
+            link.head.clone_from(&link.verified_head);
+            return self.check_head(Some(&head));
+        }
+        if probe.is_confirmed() {
+            self.probe = None;
+            if link.verified_head.as_ref().is_none_or(|known| known.sequence < head.sequence) {
+                link.verified_head = Some(head);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_trim(&mut self, lane: LaneId, first_index: LogIndex) {
+        self.probe.iter_mut().for_each(|probe| probe.handle_trim(lane, first_index));
+    }
+}
