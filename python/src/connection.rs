@@ -19,7 +19,7 @@ use lanecast_transport::{ClientCredentials, ClusterDirectory, load_cluster_confi
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use tokio::runtime::{Handle, Runtime};
-use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::call::{Call, lock_mutex};
 use crate::convert::{
@@ -60,8 +60,9 @@ struct Session {
     config: Arc<ClusterConfig>,
     credentials: ClientCredentials,
     options: ClientOptions,
-    /// Connected by the first submission, so that reads need no pipeline.
-    client: OnceCell<Client>,
+    /// Connected by the first submission, so that reads need no pipeline, and again after it has
+    /// stopped, so that replaced credentials are read.
+    client: tokio::sync::Mutex<Option<Client>>,
     idle_readers: Mutex<Vec<Reader>>,
     reader_permits: Semaphore,
 }
@@ -98,16 +99,18 @@ impl Session {
         })
     }
 
-    async fn connect_client(&self) -> Result<&Client, ClientError> {
+    async fn connect_client(&self) -> Result<Client, ClientError> {
         let (start, deadline) = (Instant::now(), self.options.deadline);
+        let mut slot = self.client.lock().await;
+        if let Some(client) = slot.as_ref().filter(|client| !client.is_stopped()) {
+            return Ok(client.clone());
+        }
         // Callers take turns, so one that has waited for a failed attempt has no time left.
-        let connect = async || {
-            if start.elapsed() >= deadline / 2 {
-                return Err(ClientError::Unreachable("no gateway has answered".to_owned()));
-            }
-            Client::connect(self.config.clone(), &self.credentials, self.options.clone()).await
-        };
-        self.client.get_or_try_init(connect).await
+        if start.elapsed() >= deadline / 2 {
+            return Err(ClientError::Unreachable("no gateway has answered".to_owned()));
+        }
+        let client = Client::connect(self.config.clone(), &self.credentials, self.options.clone());
+        Ok(slot.insert(client.await?).clone())
     }
 
     async fn submit_postings(&self, postings: Vec<Posting>) -> Result<Vec<Outcome>, ClientError> {
@@ -189,7 +192,7 @@ impl Connection {
             config,
             credentials,
             options: ClientOptions { deadline, gateway_region: region, ..ClientOptions::default() },
-            client: OnceCell::new(),
+            client: tokio::sync::Mutex::default(),
             idle_readers: Mutex::default(),
             reader_permits: Semaphore::new(READER_COUNT_MAX),
         };

@@ -114,6 +114,11 @@ impl Client {
         Ok(submission)
     }
 
+    /// Returns whether the pipeline has stopped, as after a rejection. Only a new client can submit.
+    pub fn is_stopped(&self) -> bool {
+        self.submitter.get_pipeline().lock_state().stop_reason.is_some()
+    }
+
     /// See [`Submitter::has_credit`].
     pub fn has_credit(&self) -> bool {
         self.submitter.has_credit()

@@ -279,6 +279,40 @@ fn submit_finds_a_conflict_between_distant_rows() {
 }
 
 #[test]
+fn submit_refuses_the_rows_of_another_client_in_a_json_export() {
+    let fixture = Fixture::start();
+    assert_eq!(fixture.submit_rows("-", &format_transfer("a", 1), 0, "status"), ["ordered"]);
+    let output = fixture.run_command("export --from 1 --format jsonl", "");
+    let export = read_stdout(&output, 0);
+    assert_eq!(fixture.submit_rows("--ignore-unknown-fields", export, 0, "status"), ["duplicate"]);
+    for arguments in ["submit --ignore-unknown-fields", "lookup"] {
+        let output =
+            fixture.run_command(&format!("{arguments} --client bank-2 --format jsonl"), export);
+        assert_eq!(read_objects(&output, 1)[0]["error"], "the row has client_id \"1\", not 2");
+    }
+}
+
+#[test]
+fn export_fails_if_its_output_is_closed() {
+    let fixture = Fixture::start();
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    read_stdout(&fixture.build_command("export").stdout(writer).output().unwrap(), 2);
+}
+
+#[test]
+fn export_to_a_file_descriptor_keeps_the_earlier_content() {
+    let fixture = Fixture::start();
+    let path = fixture.get_path("appended.jsonl");
+    for name in ["/dev/stdout", "/dev/fd/1"] {
+        let file = std::fs::File::options().create(true).append(true).open(&path).unwrap();
+        let mut command = fixture.build_command(&format!("export --format jsonl -o {name}"));
+        read_stdout(&command.stdout(file).output().unwrap(), 0);
+    }
+    assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 2);
+}
+
+#[test]
 fn submit_refuses_an_unknown_column() {
     let fixture = Fixture::start_with_inputs();
     let output = fixture.run_command("submit --client bank-1 currency-code-value-date.csv", "");

@@ -15,11 +15,14 @@ const UNKNOWN_COLUMN_ADVICE: &str =
     "remove what is not part of the postings, or pass --ignore-unknown-fields";
 const ALTERED_VALUE_ADVICE: &str = "restore it from its source with the column formatted as text, or pass --trust-ids if it is right";
 
-/// Compares names without regard to letter case, spaces and punctuation.
+/// Compares names without regard to letter case, spaces and punctuation. A currency symbol counts.
 fn is_same_name(cell: &str, name: &str) -> bool {
     fn normalize_name(name: &str) -> impl Iterator<Item = char> {
         name.chars()
-            .filter(|character| character.is_alphanumeric())
+            .filter(|character| {
+                character.is_alphanumeric()
+                    || matches!(character, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}')
+            })
             .map(|character| character.to_ascii_lowercase())
     }
     normalize_name(cell).eq(normalize_name(name))
@@ -33,6 +36,13 @@ fn find_column(cells: &Cells, name: &str) -> Option<usize> {
 pub(crate) fn is_header(cells: &Cells) -> bool {
     !cells.iter().any(|cell| cell.trim().parse::<u64>().is_ok())
         && find_column(cells, Field::TransactionId.get_name()).is_some()
+}
+
+/// Returns whether `line` may be the start of a posting with any columns and separator, valid or not:
+/// it has two integer cells, as two accounts are, or the legs of a transfer.
+pub(crate) fn resembles_posting(line: &str) -> bool {
+    let is_integer = |cell: &&str| cell.trim().trim_matches('"').parse::<u64>().is_ok();
+    line.split(SEPARATORS).filter(is_integer).count() >= 2 || line.contains("[{")
 }
 
 #[derive(Clone)]
@@ -221,15 +231,9 @@ impl Header {
         Ok(())
     }
 
-    /// Refuses another client's row of an export: IDs are unique only per client.
     fn check_client_id(&self, cells: &Cells, options: &ReadOptions) -> Result<(), String> {
         let cell = self.client_id_index.map(|index| cells.get_cell(index).trim());
-        match cell.zip(options.client_id) {
-            Some((cell, expected)) if cell.parse() != Ok(expected.0) => {
-                Err(format!("the row has client_id {}, not {expected}", quote_excerpt(cell)))
-            }
-            _ => Ok(()),
-        }
+        cell.map_or(Ok(()), |cell| options.check_client_id(cell))
     }
 }
 

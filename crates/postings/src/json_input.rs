@@ -7,6 +7,7 @@ use serde::Deserializer;
 use serde::de::{MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use crate::ReadOptions;
 use crate::field::Field;
 use crate::posting::{Fields, InvalidPosting, Posting};
 use crate::text::{quote_excerpt, truncate_text};
@@ -29,7 +30,7 @@ pub fn parse_portable_json_posting(json: &str) -> Result<Posting, InvalidPosting
 fn parse_object(json: &str, requires_safe_numbers: bool) -> Result<Posting, InvalidPosting> {
     let mut fields = Fields::default();
     fields.requires_safe_numbers = requires_safe_numbers;
-    match read_json_fields(json, false, &mut fields) {
+    match read_json_fields(json, &ReadOptions::default(), &mut fields) {
         Ok(()) => fields.into_posting(),
         Err(error) => Err(fields.attach_id(error)),
     }
@@ -38,11 +39,12 @@ fn parse_object(json: &str, requires_safe_numbers: bool) -> Result<Posting, Inva
 /// Sets the `fields` of the object `json`. After an error, `fields` has those that were readable.
 pub(crate) fn read_json_fields<'a>(
     json: &'a str,
-    ignores_unknown_fields: bool,
+    options: &ReadOptions,
     fields: &mut Fields<'a>,
 ) -> Result<(), InvalidPosting> {
     let mut deserializer = serde_json::Deserializer::from_str(json);
-    let visitor = FieldVisitor { ignores_unknown_fields, fields, is_seen: [false; _] };
+    let visitor =
+        FieldVisitor { options, fields, is_seen: [false; _], has_position: false, client_id: None };
     (deserializer.deserialize_map(visitor))
         .and_then(|outcome| deserializer.end().map(|()| outcome))
         .map_err(|error| describe_json_error(&error))?
@@ -53,9 +55,12 @@ pub(crate) fn describe_json_error(error: &serde_json::Error) -> String {
 }
 
 struct FieldVisitor<'a, 'b> {
-    ignores_unknown_fields: bool,
+    options: &'b ReadOptions,
     fields: &'b mut Fields<'a>,
     is_seen: [bool; Field::NAMES.len()],
+    /// An object with `position` and `client_id` is a row of an export.
+    has_position: bool,
+    client_id: Option<&'a str>,
 }
 
 impl<'a> Visitor<'a> for FieldVisitor<'a, '_> {
@@ -71,6 +76,10 @@ impl<'a> Visitor<'a> for FieldVisitor<'a, '_> {
         while let Some((key, value)) = map.next_entry::<&RawValue, &RawValue>()? {
             outcome = outcome.and(self.read_entry(key.get(), value.get()));
         }
+        if let Some(client_id) = self.client_id.filter(|_| self.has_position) {
+            outcome = outcome
+                .and_then(|()| Ok(self.options.check_client_id(client_id.trim_matches('"'))?));
+        }
         Ok(outcome)
     }
 }
@@ -80,7 +89,11 @@ impl<'a> FieldVisitor<'a, '_> {
         let key = unquote_string(key_json)?;
         let field = match Field::from_name(&key) {
             Some(field) => field,
-            None if self.ignores_unknown_fields => return Ok(()),
+            None if self.options.ignores_unknown_fields => {
+                self.has_position |= key == "position";
+                self.client_id = self.client_id.or((key == "client_id").then_some(value_json));
+                return Ok(());
+            }
             None => return Err(format!("unknown field {}", quote_excerpt(&key)).into()),
         };
         if std::mem::replace(&mut self.is_seen[field as usize], true) {

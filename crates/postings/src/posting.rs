@@ -238,7 +238,7 @@ impl<'a> Fields<'a> {
         let Fields { requires_safe_numbers, major_units, .. } = *self;
         let parse_leg = |object: &RawValue| {
             let mut fields = Fields { requires_safe_numbers, major_units, ..Fields::default() };
-            read_json_fields(object.get(), false, &mut fields)?;
+            read_json_fields(object.get(), &crate::ReadOptions::default(), &mut fields)?;
             let leg = fields.take_leg()?;
             fields.require_all_used("a leg").map(|()| leg)
         };

@@ -9,7 +9,7 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use lanecast_protocol::ClientId;
 
 use crate::csv_cells::Cells;
-use crate::csv_input::{Header, SEPARATORS, is_header};
+use crate::csv_input::{Header, SEPARATORS, is_header, resembles_posting};
 use crate::json_input::read_json_fields;
 use crate::line_reader::{LINE_BYTES_MAX, Line, LineError, LineReader};
 use crate::posting::Fields;
@@ -31,8 +31,20 @@ pub struct ReadOptions {
     pub trusts_ids: bool,
     /// Accept a last CSV row that ends in a number or an ID without a line break.
     pub trusts_last_row: bool,
-    /// The client whose rows of an exported CSV file are valid.
+    /// The client whose rows of an export are valid.
     pub client_id: Option<ClientId>,
+}
+
+impl ReadOptions {
+    /// Refuses another client's row of an export: IDs are unique only per client.
+    pub(crate) fn check_client_id(&self, text: &str) -> Result<(), String> {
+        match self.client_id {
+            Some(expected) if text.parse() != Ok(expected.0) => {
+                Err(format!("the row has client_id {}, not {expected}", quote_excerpt(text)))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 /// The reason why no further row can be read.
@@ -187,7 +199,7 @@ impl<R: Read, T> RowReader<R, T> {
         candidates.max_by_key(|&(_, cell_count)| cell_count).map(|(separator, _)| separator)
     }
 
-    /// Adopts the header in `line`, and discards the lines above it unless one is a posting.
+    /// Adopts the header in `line`, and discards the lines above it unless one may be a row.
     fn start_table(&mut self, line: &Line, separator: char) -> Result<(), InputError> {
         self.cells.start_row(&line.text, separator).expect("this separator has split the line");
         let mut header = self.parse_header(line, separator)?;
@@ -196,8 +208,15 @@ impl<R: Read, T> RowReader<R, T> {
             let is_posting = self.cells.start_row(&title.text, separator).is_ok()
                 && header.read_fields(&self.cells, false, &self.options, &mut fields).is_ok()
                 && fields.into_posting().is_ok();
-            if is_posting {
-                let message = format!("a posting is above the header on line {}", line.number);
+            let is_id = self.is_id_only
+                && !line.text.contains(separator)
+                && !title.text.trim().contains(char::is_whitespace);
+            if is_posting || is_id || resembles_posting(&title.text) {
+                let kind = if is_id { "an ID" } else { "a posting" };
+                let message = format!(
+                    "{kind} is above the header on line {}; if it is a title, remove it",
+                    line.number
+                );
                 return Err(build_error(&title, message));
             }
             let text = quote_excerpt(&title.text);
@@ -245,7 +264,7 @@ impl<R: Read, T> RowReader<R, T> {
             return Err(error.to_string().into());
         }
         let mut fields = Fields::with_units(self.options.major_units);
-        match read_json_fields(&line.text, self.options.ignores_unknown_fields, &mut fields) {
+        match read_json_fields(&line.text, &self.options, &mut fields) {
             Ok(()) => (self.convert_fields)(fields),
             Err(error) => Err(fields.attach_id(error)),
         }

@@ -12,7 +12,6 @@ use lanecast_protocol::{Epoch, Position};
 use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
 
 use super::client_flags::ClientFlags;
-use super::output::ignore_closed_pipe;
 use super::row_output::{RowFormat, RowWriter, start_progress_bar};
 use super::tail::{StartFlags, write_transactions};
 
@@ -65,18 +64,21 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             export_to_path(&arguments, path).with_context(|| format!("cannot export to {path:?}"))
         }
     };
-    ignore_closed_pipe(end.map(|RangeEnd { position, epoch }| {
+    end.map(|RangeEnd { position, epoch }| {
         let epoch_flag =
             if epoch == Epoch(0) { String::new() } else { format!(" --epoch {epoch}") };
         eprintln!("exported from position {from}; continue with --from {position}{epoch_flag}");
         ExitCode::SUCCESS
-    }))
+    })
 }
 
 fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd> {
-    // A rename would replace a device or a pipe, instead of writing to it.
-    if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
-        return export_to_stream(arguments, File::options().write(true).open(path)?);
+    // A rename would replace a device, a pipe or the file behind a descriptor, instead of writing to it.
+    let is_descriptor = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
+        .iter()
+        .any(|prefix| path.starts_with(prefix));
+    if is_descriptor || fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
+        return export_to_stream(arguments, File::options().append(true).open(path)?);
     }
     let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
     let directory = path.parent().context("the path has no parent directory")?;

@@ -12,7 +12,6 @@ use lanecast_postings::{QuotedBytes, Record, Row, RowReader, parse_id};
 use lanecast_protocol::{ClientId, IdStatus};
 
 use super::client_flags::{ClientFlags, build_runtime};
-use super::output::ignore_closed_pipe;
 use super::posting_input::{Input, InputFlags, RowReceiver};
 use super::row_output::{AnswerPrinter, RowFormat, print_message};
 
@@ -51,7 +50,7 @@ pub struct Arguments {
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    ignore_closed_pipe(build_runtime()?.block_on(print_statuses(arguments)))
+    build_runtime()?.block_on(print_statuses(arguments))
 }
 
 async fn print_statuses(arguments: Arguments) -> anyhow::Result<ExitCode> {

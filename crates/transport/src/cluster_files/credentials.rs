@@ -134,7 +134,10 @@ impl ClientCredentials {
         let tls_config =
             files.build_client_config().map_err(|error| SetupError::for_file(directory, error))?;
         let loaded = Mutex::new((files, tls_config));
-        let key = ClientKey::Own(Arc::new(ClientDirectory { path: directory.to_owned(), loaded }));
+        // The files are read again later, possibly from another working directory.
+        let path = std::path::absolute(directory)
+            .map_err(|error| SetupError::for_file(directory, error))?;
+        let key = ClientKey::Own(Arc::new(ClientDirectory { path, loaded }));
         Ok(ClientCredentials { identity, cluster_id, key })
     }
 
