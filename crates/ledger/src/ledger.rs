@@ -315,6 +315,10 @@ impl StateMachine for Ledger {
         Ok(())
     }
 
+    fn create_initial_state(&self) -> Option<Box<dyn StateMachine>> {
+        Some(Box::new(Ledger::default()))
+    }
+
     fn answer_query(&self, client_id: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
         match request.split_first() {
             Some((&ACCOUNT_LIST_TAG, fields)) => {

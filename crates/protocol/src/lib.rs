@@ -15,6 +15,7 @@ mod entry;
 mod feed;
 mod generation;
 mod health;
+mod history_index;
 mod id_key;
 mod id_query;
 mod id_time;
@@ -58,6 +59,7 @@ pub use generation::{Generation, GenerationState};
 pub use health::{
     Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth, count_elections,
 };
+pub use history_index::{BackfillRequest, HistoryBatch, HistoryIndex};
 pub use id_key::{IdHasher, IdKey, IdLookup, IdRecord, PayloadHash};
 pub use id_query::*;
 pub use id_time::{IdHour, IdTime};

@@ -144,7 +144,9 @@ impl NodeMessage {
             NodeMessage::Replica(message) => matches!(
                 message,
                 ReplicaMessage::Snapshot(
-                    SnapshotMessage::Chunk { .. } | SnapshotMessage::ResultBlocks { .. }
+                    SnapshotMessage::Chunk { .. }
+                        | SnapshotMessage::ResultBlocks { .. }
+                        | SnapshotMessage::IndexReply { .. }
                 )
             ),
         }

@@ -65,9 +65,21 @@ pub enum SnapshotMessage {
         state_machine: String,
         first_block: u64,
     },
-    /// Consecutive blocks as they are stored; none if the sender lacks the first one.
+    /// Consecutive blocks as they are stored, from the first one at or after the requested one that the
+    /// sender has; none if it has no such block.
     ResultBlocks {
         first_block: u64,
+        bytes: Bytes,
+    },
+    /// A request to the receiver's [`crate::HistoryIndex`].
+    IndexRequest {
+        state_machine: String,
+        request_id: u64,
+        request: Vec<u8>,
+    },
+    /// Empty if the sender has no index.
+    IndexReply {
+        request_id: u64,
         bytes: Bytes,
     },
 }
@@ -93,7 +105,7 @@ pub struct SnapshotStatus {
     pub transfer: Option<TransferStatus>,
     /// The snapshots of other replicas that this process has restored.
     pub transfer_count: u64,
-    /// The blocks of the result log that are still to be copied from a peer.
+    /// The blocks of the result log that are still to be copied from a peer or recomputed.
     pub missing_result_block_count: u64,
 }
 

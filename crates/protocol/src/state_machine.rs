@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::mpsc::Receiver;
 
-use crate::{Batch, ClientId, CommitTime, Position, ResultCode, Transaction};
+use crate::{Batch, ClientId, CommitTime, HistoryIndex, Position, ResultCode, Transaction};
 
 /// A hash of a state machine's whole state.
 pub type StateDigest = [u8; 32];
@@ -79,6 +79,17 @@ pub trait StateMachine: Send + 'static {
 
     /// Replaces the state with one that `write_snapshot` wrote.
     fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()>;
+
+    /// Returns a new state at position 0, with which the replica recomputes results that no replica
+    /// has. By default it returns `None`, and only a replica that replays the order regains them.
+    fn create_initial_state(&self) -> Option<Box<dyn StateMachine>> {
+        None
+    }
+
+    /// Returns what this state machine derives from history outside its snapshots, if anything.
+    fn get_history_index(&mut self) -> Option<&mut dyn HistoryIndex> {
+        None
+    }
 
     /// Answers a read-only `request` from `client_id`.
     fn answer_query(&self, _client_id: ClientId, _request: &[u8]) -> Result<Vec<u8>, QueryError> {

@@ -120,24 +120,40 @@ impl<S: StateMachine> AppliedState<S> {
     ) -> io::Result<AppliedBatch<'_>> {
         let first_position = ordered.first_position;
         assert_eq!(first_position, self.position, "gap in the applied order");
-        let time = self.result_log.advance_time(first_position, ordered.time)?;
-        time.into_iter().for_each(|time| self.state_machine.set_commit_time(time));
-        self.results.clear();
-        self.state_machine.apply_batch(first_position, &ordered.batch, &mut self.results);
-        assert_eq!(
-            self.results.len(),
-            ordered.batch.get_count() as usize,
-            "apply_batch at position={first_position} must append one result per transaction"
-        );
-        for (position, &result) in (first_position.0..).map(Position).zip(&self.results) {
-            if result != ResultCode::SUCCESS {
-                self.result_log.append_rejection(position, result)?;
-                rejections.push((position, result));
-            }
-        }
+        let (state_machine, results) = (&mut self.state_machine, &mut self.results);
+        let input = (first_position, ordered.time, &ordered.batch);
+        let time =
+            apply_and_log_batch(state_machine, &mut self.result_log, input, results, rejections)?;
         self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
         let batch = &self.recent.push_batch(ordered).batch;
         Ok(AppliedBatch { first_position, time, batch, results: &self.results })
     }
+}
+
+/// Applies `batch`, whose round has `time`, and appends its results to `result_log`. Replaces `results`,
+/// appends to `rejections`, and returns the commit time.
+pub(crate) fn apply_and_log_batch(
+    state_machine: &mut (impl StateMachine + ?Sized),
+    result_log: &mut ResultLog,
+    (first_position, time, batch): (Position, Option<CommitTime>, &Batch),
+    results: &mut Vec<ResultCode>,
+    rejections: &mut Vec<(Position, ResultCode)>,
+) -> io::Result<Option<CommitTime>> {
+    let time = result_log.advance_time(first_position, time)?;
+    time.into_iter().for_each(|time| state_machine.set_commit_time(time));
+    results.clear();
+    state_machine.apply_batch(first_position, batch, results);
+    assert_eq!(
+        results.len(),
+        batch.get_count() as usize,
+        "apply_batch at position={first_position} must append one result per transaction"
+    );
+    for (position, &result) in (first_position.0..).map(Position).zip(&*results) {
+        if result != ResultCode::SUCCESS {
+            result_log.append_rejection(position, result)?;
+            rejections.push((position, result));
+        }
+    }
+    Ok(time)
 }

@@ -11,7 +11,9 @@ mod apply;
 mod archive_replay;
 mod fan_out;
 mod history_service;
+mod index_service;
 mod messages;
+mod result_repair;
 pub(crate) mod retention_reports;
 mod sessions;
 mod snapshot_service;
@@ -37,6 +39,8 @@ use crate::snapshot::SnapshotStore;
 use crate::snapshot::catalog::Catalog;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
+use index_service::IndexService;
+use result_repair::ResultRepair;
 use sessions::Session;
 use snapshot_service::Snapshots;
 
@@ -90,6 +94,8 @@ pub struct Replica<S> {
     /// Present if the cluster has an archive.
     archiver: Option<Archiver>,
     snapshots: Snapshots,
+    result_repair: ResultRepair,
+    index_service: IndexService,
     /// Whether the last entries that were applied together were small.
     is_lightly_loaded: bool,
     /// A buffer that is reused for each pass.
@@ -135,7 +141,9 @@ impl<S: StateMachine> Replica<S> {
         let mut comparator = Comparator::new(now, &config, node.id);
         comparator.restart_at(start.order_point.round);
         let forwarder_id = first_stream_id.wrapping_add(FORWARDER_STREAM_ID_OFFSET);
-        Ok(Replica {
+        let mut replica = Replica {
+            result_repair: ResultRepair::default(),
+            index_service: IndexService::new(first_stream_id),
             forwarder: Forwarder::new(now, &config, node, Role::Replica, forwarder_id),
             stream: open_applied_stream(now, &config, node, &start, first_stream_id),
             snapshots: Snapshots::new(&config, node, name, catalog, store.options),
@@ -162,7 +170,9 @@ impl<S: StateMachine> Replica<S> {
             batches: VecDeque::new(),
             node: node.clone(),
             config,
-        })
+        };
+        replica.open_history_index(false);
+        Ok(replica)
     }
 
     /// Makes the CPU time of queries count against their limits. `read_cpu_time` returns that of the
@@ -281,7 +291,8 @@ impl<S: StateMachine> Replica<S> {
         }
         self.poll_queries(now, host, outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
-        Ok(has_new_entries || has_history_work || has_apply_work)
+        let has_repair_work = self.poll_repairs(now, outbox)?;
+        Ok(has_new_entries || has_repair_work || has_history_work || has_apply_work)
     }
 }
 

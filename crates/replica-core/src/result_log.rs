@@ -6,8 +6,8 @@
 //! from any replica. The file is synced before each snapshot, whose manifest holds the unwritten
 //! last block.
 //!
-//! One range of blocks may be *missing*: skipped by a snapshot, or damaged. A result that could be
-//! in that range is unknown; it is never reported as a success.
+//! Blocks may be *missing*: skipped by a snapshot, or damaged. A result that could be in such a
+//! block is unknown; it is never reported as a success.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -41,13 +41,16 @@ pub(crate) struct ResultLog {
     unwritten: Vec<Record>,
     /// The commit time of the last applied position.
     time: Option<CommitTime>,
-    missing_blocks: Range<u64>,
+    /// Ascending, and neither empty nor adjacent.
+    missing_blocks: Vec<Range<u64>>,
     /// No missing block has a record at or after this position.
     missing_end: Position,
     /// The first position of the blocks that searches have read.
     index: BTreeMap<u64, Position>,
     cached_block_index: Option<u64>,
     cached_block: Vec<Record>,
+    /// If present, receives each full block with its index, instead of `file`.
+    recomputed_blocks: Option<Vec<(u64, Vec<u8>)>>,
 }
 
 impl ResultLog {
@@ -58,12 +61,38 @@ impl ResultLog {
             block_count: 0,
             unwritten: Vec::with_capacity(BLOCK_RECORD_COUNT),
             time: None,
-            missing_blocks: 0..0,
+            missing_blocks: Vec::new(),
             missing_end: Position(0),
             index: BTreeMap::new(),
             cached_block_index: None,
             cached_block: vec![Record::default(); BLOCK_RECORD_COUNT],
+            recomputed_blocks: None,
         }
+    }
+
+    /// Creates an empty log that writes nothing, and whose blocks are for `store_recomputed_blocks`.
+    pub fn create_recomputed_log(&self) -> ResultLog {
+        ResultLog { recomputed_blocks: Some(Vec::new()), ..ResultLog::new(self.file.clone()) }
+    }
+
+    /// Takes the new blocks of `recomputed`, and stores those that are missing or damaged here. Returns
+    /// the index of a block that is intact here and differs, if there is one.
+    pub fn store_recomputed_blocks(
+        &mut self,
+        recomputed: &mut ResultLog,
+    ) -> io::Result<Option<u64>> {
+        for (index, block) in recomputed.recomputed_blocks.iter_mut().flat_map(std::mem::take) {
+            if index >= self.block_count {
+                break;
+            }
+            match read_valid_block(&*self.file, index)? {
+                Some(own) if own[..] != block => return Ok(Some(index)),
+                Some(_) => {}
+                None => self.file.write_at(&block, index * BLOCK_BYTES as u64)?,
+            }
+            self.record_filled_blocks(index..index + 1);
+        }
+        Ok(None)
     }
 
     /// Continues at `position`, where the log has `last_records` after `blocks.end` blocks. The
@@ -76,7 +105,8 @@ impl ResultLog {
     ) {
         self.unwritten = last_records.iter().copied().map(join_fields).collect();
         self.time = find_last_time(&self.unwritten);
-        (self.block_count, self.missing_blocks, self.missing_end) = (blocks.end, blocks, position);
+        (self.block_count, self.missing_end) = (blocks.end, position);
+        self.missing_blocks = Vec::from_iter(Some(blocks).filter(|blocks| !blocks.is_empty()));
     }
 
     pub fn get_block_count(&self) -> u64 {
@@ -87,20 +117,61 @@ impl ResultLog {
         self.unwritten.iter().map(split_fields).collect()
     }
 
+    /// Returns the first range of missing blocks, which is empty if there is none.
     pub fn get_missing_blocks(&self) -> Range<u64> {
-        self.missing_blocks.clone()
+        self.find_missing_blocks(0).unwrap_or(self.block_count..self.block_count)
+    }
+
+    pub fn count_missing_blocks(&self) -> u64 {
+        self.missing_blocks.iter().map(|blocks| blocks.end - blocks.start).sum()
+    }
+
+    /// Returns the first consecutive missing blocks at or after `start`.
+    pub fn find_missing_blocks(&self, start: u64) -> Option<Range<u64>> {
+        let index = self.missing_blocks.partition_point(|blocks| blocks.end <= start);
+        self.missing_blocks.get(index).map(|blocks| blocks.start.max(start)..blocks.end)
+    }
+
+    /// Returns the first consecutive written blocks at or after `start` that are not missing.
+    pub fn find_stored_blocks(&self, start: u64) -> Range<u64> {
+        let skipped = self.find_missing_blocks(start).filter(|blocks| blocks.start == start);
+        let start = skipped.map_or(start, |blocks| blocks.end).min(self.block_count);
+        start..self.find_missing_blocks(start).map_or(self.block_count, |blocks| blocks.start)
     }
 
     /// Returns the number of blocks before the first missing one.
     pub fn get_complete_block_count(&self) -> u64 {
-        if self.missing_blocks.is_empty() { self.block_count } else { self.missing_blocks.start }
+        self.get_missing_blocks().start
     }
 
-    /// Records that the file now holds `blocks`.
-    pub fn record_filled_blocks(&mut self, blocks: Range<u64>) {
-        if blocks.contains(&self.missing_blocks.start) {
-            self.missing_blocks.start = blocks.end.min(self.missing_blocks.end);
+    /// Records that the file now holds `filled`.
+    pub fn record_filled_blocks(&mut self, filled: Range<u64>) {
+        if self.find_missing_blocks(filled.start).is_some_and(|blocks| blocks.start < filled.end) {
+            let parts = self.missing_blocks.iter().flat_map(|blocks| {
+                [
+                    blocks.start..blocks.end.min(filled.start),
+                    blocks.start.max(filled.end)..blocks.end,
+                ]
+            });
+            self.missing_blocks = parts.filter(|blocks| !blocks.is_empty()).collect();
         }
+    }
+
+    /// Records that the written block at `block_index` cannot be read.
+    pub fn record_damage(&mut self, block_index: u64) {
+        tracing::error!(block_index, "a block of the result log is damaged");
+        if self.find_missing_blocks(block_index).is_none() {
+            self.missing_end = Position(u64::MAX);
+        }
+        let index = self.missing_blocks.partition_point(|blocks| blocks.start <= block_index);
+        self.missing_blocks.insert(index, block_index..block_index + 1);
+        self.missing_blocks.dedup_by(|next, previous| {
+            let is_joined = next.start <= previous.end;
+            if is_joined {
+                previous.end = previous.end.max(next.end);
+            }
+            is_joined
+        });
     }
 
     /// Records a rejection. Requires `position` to exceed that of the previous one.
@@ -130,7 +201,10 @@ impl ResultLog {
         if self.unwritten.len() == BLOCK_RECORD_COUNT {
             let records = self.unwritten.as_flattened();
             let block = [records, &compute_checksum(records, self.block_count)].concat();
-            self.file.write_at(&block, self.block_count * BLOCK_BYTES as u64)?;
+            match &mut self.recomputed_blocks {
+                Some(blocks) => blocks.push((self.block_count, block)),
+                None => self.file.write_at(&block, self.block_count * BLOCK_BYTES as u64)?,
+            }
             self.block_count += 1;
             self.unwritten.clear();
             self.unwritten
@@ -185,14 +259,14 @@ impl ResultLog {
         if self.starts_at_or_before(self.block_count, position)? {
             return Ok(self.block_count);
         }
-        let Range { start, end } = self.missing_blocks;
-        let blocks = if start >= end {
-            0..self.block_count
-        } else if position >= self.missing_end || self.starts_at_or_before(end, position)? {
-            end..self.block_count
-        } else {
-            0..start
-        };
+        let mut blocks = 0..self.block_count;
+        for missing in self.missing_blocks.clone().into_iter().rev() {
+            if position >= self.missing_end || self.starts_at_or_before(missing.end, position)? {
+                blocks.start = missing.end;
+                break;
+            }
+            blocks.end = missing.start;
+        }
         // Steps of powers of two read the same blocks while the log grows, so the index helps.
         let mut found = blocks.start;
         for step in (0..u64::BITS - blocks.end.leading_zeros()).rev().map(|bit| 1 << bit) {
@@ -222,29 +296,19 @@ impl ResultLog {
         if block_index == self.block_count {
             return Ok(&self.unwritten);
         }
-        if self.missing_blocks.contains(&block_index) {
+        if self.find_missing_blocks(block_index).is_some_and(|blocks| blocks.start == block_index) {
             return Err(ReadError::MissingBlock);
         }
         if self.cached_block_index != Some(block_index) {
             let block = read_valid_block(&*self.file, block_index).map_err(ReadError::Io)?;
-            let block = block.ok_or_else(|| self.record_damage(block_index))?;
+            let block = block
+                .ok_or(ReadError::MissingBlock)
+                .inspect_err(|_| self.record_damage(block_index))?;
             let records = &block[..BLOCK_BYTES - CHECKSUM_BYTES];
             self.cached_block.as_flattened_mut().copy_from_slice(records);
             self.cached_block_index = Some(block_index);
         }
         Ok(&self.cached_block)
-    }
-
-    fn record_damage(&mut self, block_index: u64) -> ReadError {
-        tracing::error!(block_index, "a block of the result log is damaged");
-        if self.missing_blocks.is_empty() {
-            self.missing_blocks = block_index..block_index;
-        }
-        self.missing_blocks.start = self.missing_blocks.start.min(block_index);
-        if block_index >= self.missing_blocks.end {
-            (self.missing_blocks.end, self.missing_end) = (block_index + 1, Position(u64::MAX));
-        }
-        ReadError::MissingBlock
     }
 }
 
@@ -429,6 +493,31 @@ mod tests {
             assert_eq!(log.get_missing_blocks(), block_index..block_index + 1);
             assert!(list_unknown_positions(&mut log).len() < 1220);
         }
+    }
+
+    #[test]
+    fn results_between_damaged_blocks_stay_known_and_recomputed_blocks_replace_those() {
+        let mut log = build_log(POSITION_COUNT);
+        for block_index in [3, 20, 21, 38] {
+            log.file.write_at(&[0xff], block_index * BLOCK_BYTES as u64 + 9).unwrap();
+        }
+        list_unknown_positions(&mut log);
+        assert_eq!(log.missing_blocks, [3..4, 20..22, 38..39]);
+        assert_eq!(
+            [0, 3, 21, 99].map(|start| log.find_stored_blocks(start).start),
+            [0, 4, 22, log.block_count]
+        );
+        assert!((4 * 1100..4 * 1220).contains(&list_unknown_positions(&mut log).len()));
+
+        let mut diverged = log.create_recomputed_log();
+        (0..400).for_each(|position| {
+            diverged.append_rejection(Position(position), ResultCode(1)).unwrap()
+        });
+        assert_eq!(log.store_recomputed_blocks(&mut diverged).unwrap(), Some(0));
+        let mut recomputed = log.create_recomputed_log();
+        append_results(&mut recomputed, 0..POSITION_COUNT);
+        assert_eq!(log.store_recomputed_blocks(&mut recomputed).unwrap(), None);
+        assert_eq!(list_unknown_positions(&mut log), [0; 0]);
     }
 
     #[test]

@@ -19,8 +19,8 @@ impl SnapshotWorker {
             (mpsc::channel(), unbounded_channel());
         thread::Builder::new().name("snapshots".to_owned()).spawn(move || {
             let mut completions = task_receiver.iter().filter_map(|task| store.execute_task(task));
-            // An error means that the replica has stopped.
-            let _ = completions.try_for_each(|completion| sender.send(completion));
+            // A send fails once the replica has stopped.
+            let _ = completions.try_for_each(|completion| sender.send(completion).ok());
         })?;
         Ok(SnapshotWorker { tasks, completions })
     }

@@ -1,123 +1,439 @@
-//! The segment files of one directory.
+//! The segment files of one directory, which the indexer, the reader and the backfill share.
 //!
-//! A *full* segment has a record for every account, and a *delta* only for those with entries. A
-//! segment holds until the next one starts, even if its file has later positions: the replica has
-//! then restarted within it. If it ends before the next one starts, the positions between are a *gap*.
+//! Invariant: once the directory is loaded, no file holds a position of a discarded order or of a
+//! diverged state. Only the size limit and other segments that cover it remove any other file.
 
-use std::io;
+use std::collections::BTreeSet;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanecast_protocol::{ClusterId, Position};
-use lanecast_storage::disk::{Disk, OpenMode};
+use lanecast_protocol::{ClusterConfig, ClusterId, Position};
+use lanecast_storage::disk::{Disk, DiskFile, OpenMode, is_media_error};
 
-use crate::format::{SegmentFile, SegmentWriter};
+use crate::confirmation::Confirmation;
+use crate::coverage::{Coverage, FileState, SegmentName, StoredSegment};
+use crate::format::SegmentFile;
 
-const TEMPORARY_NAME: &str = "segment.tmp";
+/// Each thread that writes segments has a temporary file.
+pub(crate) const INDEXER_TEMPORARY_NAME: &str = "segment.tmp";
+pub(crate) const BACKFILL_TEMPORARY_NAME: &str = "backfill.tmp";
 /// Statements leave this much to the results and snapshots, without which the replica stops.
 const FREE_BYTES_MIN: u64 = 1 << 30;
 
-#[derive(Clone, Copy)]
-pub(crate) struct SegmentName {
-    pub first_position: Position,
-    pub is_full: bool,
+/// Returns whether `error` shows that a file's content is lost.
+pub(crate) fn is_damage(error: &io::Error) -> bool {
+    is_media_error(error)
+        || matches!(
+            error.kind(),
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::NotFound
+        )
 }
 
-impl SegmentName {
-    fn parse(text: &str) -> Option<SegmentName> {
-        let (number, extension) = text.split_once('.')?;
-        let first_position = Position(number.parse().ok()?);
-        let name = SegmentName { first_position, is_full: extension == "full" };
-        (name.format_name() == text).then_some(name)
+#[derive(Default)]
+struct CatalogState {
+    /// Sorted by name.
+    segments: Arc<Vec<StoredSegment>>,
+    coverage: Coverage,
+    file_count: u64,
+    /// The first position of the indexer's open segment.
+    open_position: Position,
+    confirmation: Confirmation,
+    stored_confirmation: Option<Confirmation>,
+    /// The starts of the gaps for which the backfill has found no source. Absent without a backfill.
+    failed_gap_starts: Option<BTreeSet<Position>>,
+}
+
+impl CatalogState {
+    fn get_stored_end(&self) -> Position {
+        self.segments.iter().map(|segment| segment.end_position).max().unwrap_or_default()
     }
 
-    pub fn format_name(self) -> String {
-        format!("{:020}.{}", self.first_position.0, if self.is_full { "full" } else { "delta" })
+    fn find_segment(&mut self, file_id: u64) -> Option<&mut StoredSegment> {
+        Arc::make_mut(&mut self.segments).iter_mut().find(|segment| segment.file_id == file_id)
     }
 }
 
-/// A clone is a cheap view of the segments at that moment.
-#[derive(Clone)]
 pub(crate) struct Catalog {
     disk: Arc<dyn Disk>,
     directory: PathBuf,
-    cluster_id: ClusterId,
-    /// Ascending, each with the size of its file.
-    pub segments: Arc<Vec<(SegmentName, u64)>>,
-    total_bytes: u64,
+    pub cluster_id: ClusterId,
+    bytes_max: u64,
+    state: Mutex<CatalogState>,
 }
 
 impl Catalog {
     /// Creates an empty catalog, and does no I/O.
-    pub fn new(disk: Arc<dyn Disk>, directory: PathBuf, cluster_id: ClusterId) -> Catalog {
-        Catalog { disk, directory, cluster_id, segments: Arc::default(), total_bytes: 0 }
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        directory: PathBuf,
+        cluster_id: ClusterId,
+        bytes_max: u64,
+    ) -> Catalog {
+        Catalog { disk, directory, cluster_id, bytes_max, state: Mutex::default() }
     }
 
-    /// Lists the directory, and removes the segments that start at or after `end`, the last one first.
-    pub fn load_segments(&mut self, end: Position) -> io::Result<()> {
-        let Catalog { disk, directory, .. } = &*self;
+    /// Lists the directory for a replica that starts at `position`. Later positions remain only if
+    /// they are confirmed, and no restore in `config` has assigned them again.
+    pub fn load_segments(
+        &self,
+        position: Position,
+        config: Option<&ClusterConfig>,
+    ) -> io::Result<()> {
+        let Catalog { disk, directory, .. } = self;
         disk.create_directory(directory)?;
+        let stored_confirmation = match Confirmation::read_file(&**disk, directory, self.cluster_id)
+        {
+            Err(error) if !is_damage(&error) && error.kind() != ErrorKind::FileTooLarge => {
+                return Err(error);
+            }
+            outcome => outcome.ok(),
+        };
+        let confirmation = stored_confirmation.unwrap_or_default();
+        let confirmation =
+            config.map_or(confirmation, |config| confirmation.convert_to_epoch(config));
+        let mut names = Vec::from_iter(
+            disk.list_directory(directory)?.iter().filter_map(|text| SegmentName::parse(text)),
+        );
+        names.sort_by_key(|name| name.get_sort_key());
         let mut segments = Vec::new();
-        for text in disk.list_directory(directory)? {
-            if let Some(name) = SegmentName::parse(&text) {
-                segments.push((
-                    name,
-                    disk.open_file(&directory.join(text), OpenMode::Read)?.get_length()?,
-                ));
+        for (index, &name) in names.iter().enumerate() {
+            segments.push(StoredSegment {
+                name,
+                end_position: names
+                    .get(index + 1)
+                    .map_or(Position(u64::MAX), |next| next.first_position),
+                file_bytes: self.open_file(name)?.get_length()?,
+                file_id: index as u64,
+                state: FileState::Unchecked,
+            });
+        }
+        if stored_confirmation.is_none() {
+            // Version 0.2.0 wrote no confirmation, and left discarded positions in overlapping files.
+            for segment in &mut segments {
+                self.truncate_segment(segment, segment.end_position)?;
             }
         }
-        segments.sort_by_key(|(name, _)| name.first_position);
-        while let Some((name, _)) = segments.pop_if(|(name, _)| name.first_position >= end) {
-            disk.remove_file(&directory.join(name.format_name()))?;
-        }
-        disk.sync_directory(directory)?;
-        self.total_bytes = segments.iter().map(|(_, bytes)| bytes).sum();
-        self.segments = Arc::new(segments);
-        Ok(())
+        let mut state = self.lock_state();
+        *state = CatalogState {
+            segments: Arc::new(segments),
+            file_count: names.len() as u64,
+            open_position: position,
+            confirmation,
+            stored_confirmation,
+            failed_gap_starts: config.map(|_| BTreeSet::new()),
+            coverage: Coverage::default(),
+        };
+        let outcome =
+            self.discard_positions(&mut state, position, position.max(confirmation.confirmed_end));
+        outcome.inspect_err(|_| *state = CatalogState::default())
+    }
+
+    /// Removes all positions that are not confirmed.
+    pub fn discard_unconfirmed_positions(&self) -> io::Result<()> {
+        let mut state = self.lock_state();
+        let end = state.confirmation.confirmed_end;
+        self.discard_positions(&mut state, end, end)
+    }
+
+    pub fn confirm_positions(&self, end: Position) {
+        let mut state = self.lock_state();
+        state.confirmation.confirmed_end = state.confirmation.confirmed_end.max(end);
+        self.store_confirmation(&mut state);
+    }
+
+    pub fn get_confirmed_end(&self) -> Position {
+        self.lock_state().confirmation.confirmed_end
+    }
+
+    pub fn set_open_position(&self, position: Position) {
+        self.lock_state().open_position = position;
+    }
+
+    /// Returns the segments of this moment, sorted by name.
+    pub fn list_segments(&self) -> Arc<Vec<StoredSegment>> {
+        self.lock_state().segments.clone()
+    }
+
+    /// Returns the gaps before the open segment, except the one that the size limit has caused.
+    pub fn list_gaps(&self) -> Vec<Range<Position>> {
+        let state = self.lock_state();
+        let start =
+            if self.bytes_max == u64::MAX { Position(0) } else { state.confirmation.trimmed_end };
+        state.coverage.list_gaps(start..state.open_position)
+    }
+
+    pub fn record_failed_gaps(&self, starts: &BTreeSet<Position>) {
+        self.lock_state().failed_gap_starts.iter_mut().for_each(|old| old.clone_from(starts));
+    }
+
+    /// Returns whether the backfill may yet fill the last gap before `position`, or has stored a
+    /// segment there since a reader listed `known_segments`.
+    pub fn is_backfill_pending(
+        &self,
+        position: Position,
+        known_segments: &[StoredSegment],
+    ) -> bool {
+        let gap = self.list_gaps().into_iter().rfind(|gap| gap.start < position);
+        let last_known_id = known_segments.iter().map(|segment| segment.file_id).max();
+        let is_pending = |segment: &StoredSegment| match segment.state {
+            FileState::Unchecked => true,
+            FileState::Intact => {
+                segment.name.first_position < position && Some(segment.file_id) > last_known_id
+            }
+            FileState::Damaged => false,
+        };
+        let state = self.lock_state();
+        state.failed_gap_starts.as_ref().is_some_and(|starts| {
+            gap.is_some_and(|gap| !starts.contains(&gap.start))
+                || state.segments.iter().any(is_pending)
+        })
+    }
+
+    pub fn open_file(&self, name: SegmentName) -> io::Result<Box<dyn DiskFile>> {
+        self.disk.open_file(&self.build_path(name), OpenMode::Read)
+    }
+
+    pub fn open_temporary_file(&self, temporary_name: &str) -> io::Result<Box<dyn DiskFile>> {
+        self.disk.open_file(&self.directory.join(temporary_name), OpenMode::Read)
     }
 
     pub fn open_segment(&self, name: SegmentName) -> io::Result<SegmentFile> {
-        let file = self.disk.open_file(&self.directory.join(name.format_name()), OpenMode::Read)?;
-        SegmentFile::open(file, self.cluster_id, name.first_position)
+        SegmentFile::open(self.open_file(name)?, self.cluster_id, name.first_position)
     }
 
-    /// Adds the segment that `write` writes, or replaces the last one if it has that `name`.
-    pub fn store_segment(
-        &mut self,
-        name: SegmentName,
-        write: impl FnOnce(SegmentWriter<'_>) -> io::Result<u64>,
-    ) -> io::Result<()> {
+    /// Reads the footers of the unchecked segments until `is_cancelled`, so that all gaps are known.
+    pub fn check_segments(&self, is_cancelled: impl Fn() -> bool) {
+        let segments = self.list_segments();
+        let unchecked = segments.iter().filter(|segment| segment.state == FileState::Unchecked);
+        let mut checked = Vec::from_iter(unchecked.copied());
+        checked.retain_mut(|segment| !is_cancelled() && self.check_segment(segment).is_ok());
+        if checked.is_empty() {
+            return;
+        }
+        let mut state = self.lock_state();
+        for segment in Arc::make_mut(&mut state.segments)
+            .iter_mut()
+            .filter(|segment| segment.state == FileState::Unchecked)
+        {
+            if let Ok(index) = checked.binary_search_by_key(&segment.file_id, |other| other.file_id)
+            {
+                *segment = checked[index];
+            }
+        }
+        self.update_coverage(&mut state);
+    }
+
+    /// Records that a read of `segment` has failed with `error`, so that the backfill replaces it.
+    pub fn record_read_error(&self, segment: &StoredSegment, error: &io::Error) {
+        let mut state = self.lock_state();
+        let Some(segment) = state.find_segment(segment.file_id) else { return };
+        if segment.state != FileState::Damaged {
+            tracing::error!(file = segment.name.format_name(), %error, "cannot read statements");
+            if is_damage(error) {
+                segment.state = FileState::Damaged;
+                self.update_coverage(&mut state);
+            }
+        }
+    }
+
+    pub fn check_free_space(&self) -> io::Result<()> {
         let free_bytes = self.disk.get_free_bytes(&self.directory)?;
         if free_bytes < FREE_BYTES_MIN {
             let message = format!("the disk has free_bytes={free_bytes}, below {FREE_BYTES_MIN}");
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+            return Err(io::Error::new(ErrorKind::StorageFull, message));
         }
-        let temporary_path = self.directory.join(TEMPORARY_NAME);
+        Ok(())
+    }
+
+    /// Adds the segment that `write` writes and syncs, unless the others cover it. It replaces a
+    /// shorter or damaged one of that `name`.
+    pub fn store_segment(
+        &self,
+        temporary_name: &str,
+        (name, end_position): (SegmentName, Position),
+        write: impl FnOnce(&dyn DiskFile) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let is_stored = |state: &CatalogState| {
+            state.coverage.covers_segment(name, end_position)
+                || state.segments.iter().any(|other| {
+                    other.name == name
+                        && other.state == FileState::Intact
+                        && other.end_position >= end_position
+                })
+        };
+        if is_stored(&self.lock_state()) {
+            return Ok(());
+        }
+        self.check_free_space()?;
+        let temporary_path = self.directory.join(temporary_name);
         let file = self.disk.open_file(&temporary_path, OpenMode::Create)?;
-        let file_bytes = write(SegmentWriter::new(&*file, self.cluster_id, name.first_position))?;
-        self.disk.rename_file(&temporary_path, &self.directory.join(name.format_name()))?;
-        let segments = Arc::make_mut(&mut self.segments);
-        let replaced = segments.pop_if(|(last, _)| last.first_position == name.first_position);
-        segments.push((name, file_bytes));
-        self.total_bytes += file_bytes;
-        self.total_bytes -= replaced.map_or(0, |(_, bytes)| bytes);
-        self.disk.sync_directory(&self.directory)
+        let file_bytes = write(&*file).and_then(|()| file.get_length());
+        let mut state = self.lock_state();
+        if file_bytes.is_err() || is_stored(&state) {
+            return file_bytes.and(self.disk.remove_file(&temporary_path));
+        }
+        self.disk.rename_file(&temporary_path, &self.build_path(name))?;
+        // The new file must be durable before those that it covers are removed.
+        self.disk.sync_directory(&self.directory)?;
+        let (file_id, file_bytes) = (state.file_count, file_bytes?);
+        state.file_count += 1;
+        let segment =
+            StoredSegment { name, end_position, file_bytes, file_id, state: FileState::Intact };
+        let segments = Arc::make_mut(&mut state.segments);
+        match segments.binary_search_by_key(&name.get_sort_key(), |other| other.name.get_sort_key())
+        {
+            Ok(index) => segments[index] = segment,
+            Err(index) => segments.insert(index, segment),
+        }
+        self.update_coverage(&mut state);
+        self.trim_segments(&mut state);
+        self.store_confirmation(&mut state);
+        Ok(())
+    }
+
+    fn lock_state(&self) -> MutexGuard<'_, CatalogState> {
+        self.state.lock().expect("a thread of the statements has panicked")
+    }
+
+    fn build_path(&self, name: SegmentName) -> PathBuf {
+        self.directory.join(name.format_name())
+    }
+
+    /// Reads the footer of `segment`. Returns the file, unless it is damaged.
+    fn check_segment(&self, segment: &mut StoredSegment) -> io::Result<Option<SegmentFile>> {
+        match self.open_segment(segment.name) {
+            Ok(file) => {
+                segment.end_position = file.footer.extent.end_position;
+                if segment.state == FileState::Unchecked {
+                    segment.state = FileState::Intact;
+                }
+                Ok(Some(file))
+            }
+            Err(error) if is_damage(&error) => {
+                tracing::error!(file = segment.name.format_name(), %error, "cannot read statements");
+                segment.state = FileState::Damaged;
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Checks `segment`, and replaces its file by one that ends at `end_position` if it ends later.
+    fn truncate_segment(
+        &self,
+        segment: &mut StoredSegment,
+        end_position: Position,
+    ) -> io::Result<()> {
+        let file = self.check_segment(segment)?;
+        let Some(file) = file.filter(|_| segment.end_position > end_position) else {
+            return Ok(());
+        };
+        let temporary_path = self.directory.join(INDEXER_TEMPORARY_NAME);
+        let copy = self.disk.open_file(&temporary_path, OpenMode::Create)?;
+        match file.write_truncated_copy(&*copy, end_position) {
+            Err(error) if is_damage(&error) => segment.state = FileState::Damaged,
+            outcome => {
+                outcome?;
+                self.disk.rename_file(&temporary_path, &self.build_path(segment.name))?;
+                (segment.end_position, segment.file_bytes) = (end_position, copy.get_length()?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the positions from `end` on, and checks the segments that `position` and later ones need.
+    fn discard_positions(
+        &self,
+        state: &mut CatalogState,
+        position: Position,
+        end: Position,
+    ) -> io::Result<()> {
+        let segments = Arc::make_mut(&mut state.segments);
+        while let Some(last) = segments.pop_if(|last| last.name.first_position >= end) {
+            self.remove_segment(last.name)?;
+        }
+        let is_base = |segment: &StoredSegment| {
+            segment.name.is_full && segment.name.first_position < position
+        };
+        let base_index = segments.iter().rposition(is_base).unwrap_or(0);
+        for (index, segment) in segments.iter_mut().enumerate().rev() {
+            self.truncate_segment(segment, end)?;
+            if index < base_index && segment.end_position < end {
+                break;
+            }
+        }
+        // These are damaged, and could not be truncated.
+        for segment in segments.extract_if(.., |segment| segment.end_position > end) {
+            let path = self.build_path(segment.name);
+            self.disk
+                .rename_file(&path, &path.with_added_extension("rejected"))
+                .or_else(ignore_missing_file)?;
+        }
+        self.disk.sync_directory(&self.directory)?;
+        self.update_coverage(state);
+        // The replica computes the later positions again, and may diverge in them.
+        state.confirmation.confirmed_end =
+            state.confirmation.confirmed_end.min(state.get_stored_end());
+        self.store_confirmation(state);
+        Ok(())
+    }
+
+    fn remove_segment(&self, name: SegmentName) -> io::Result<()> {
+        self.disk.remove_file(&self.build_path(name)).or_else(ignore_missing_file)
+    }
+
+    fn remove_unused_segments(&self, segments: Vec<StoredSegment>) {
+        for StoredSegment { name, .. } in segments {
+            if let Err(error) = self.remove_segment(name) {
+                tracing::error!(file = name.format_name(), %error, "cannot remove statements");
+            }
+        }
+    }
+
+    fn update_coverage(&self, state: &mut CatalogState) {
+        let (coverage, redundant) =
+            Coverage::extract_redundant_segments(Arc::make_mut(&mut state.segments));
+        state.coverage = coverage;
+        self.remove_unused_segments(redundant);
     }
 
     /// Removes the oldest full segment and its deltas, unless it is the last, while all segments take
     /// more than `bytes_max`.
-    pub fn trim_segments(&mut self, bytes_max: u64) -> io::Result<()> {
-        while self.total_bytes > bytes_max
-            && let Some(index) = self.segments.iter().skip(1).position(|(name, _)| name.is_full)
+    fn trim_segments(&self, state: &mut CatalogState) {
+        while state.segments.iter().map(|segment| segment.file_bytes).sum::<u64>() > self.bytes_max
+            && let Some(index) =
+                state.segments.iter().skip(1).position(|segment| segment.name.is_full)
         {
-            let removed: Vec<_> = Arc::make_mut(&mut self.segments).drain(..=index).collect();
-            self.total_bytes -= removed.iter().map(|(_, bytes)| bytes).sum::<u64>();
-            let earliest_position = self.segments[0].0.first_position;
+            let removed = Arc::make_mut(&mut state.segments).drain(..=index).collect();
+            let earliest_position = state.segments[0].name.first_position;
             tracing::info!(%earliest_position, "removing the oldest statements");
-            for (name, _) in removed {
-                self.disk.remove_file(&self.directory.join(name.format_name()))?;
+            state.confirmation.trimmed_end = state.confirmation.trimmed_end.max(earliest_position);
+            self.remove_unused_segments(removed);
+            self.update_coverage(state);
+        }
+    }
+
+    /// Writes the confirmation, unless it differs from the file only in positions that no segment has.
+    fn store_confirmation(&self, state: &mut CatalogState) {
+        let current = state.confirmation;
+        let is_stored = state.stored_confirmation.is_some_and(|stored| {
+            stored == Confirmation { confirmed_end: stored.confirmed_end, ..current }
+                && (current.confirmed_end.min(state.get_stored_end())..=current.confirmed_end)
+                    .contains(&stored.confirmed_end)
+        });
+        if !is_stored {
+            match current.write_file(&*self.disk, &self.directory, self.cluster_id) {
+                Ok(()) => state.stored_confirmation = Some(current),
+                Err(error) => {
+                    tracing::error!(%error, "cannot store the confirmed position of the statements")
+                }
             }
         }
-        Ok(())
     }
+}
+
+fn ignore_missing_file(error: io::Error) -> io::Result<()> {
+    if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }
 }

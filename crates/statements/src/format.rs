@@ -4,6 +4,7 @@
 //! and the checksum of each block. Records are in the postcard format.
 
 use std::io;
+use std::ops::ControlFlow;
 
 use lanecast_ledger::{AccountId, Change};
 use lanecast_protocol::{ClientId, ClusterId, CommitTime, Position};
@@ -36,6 +37,13 @@ pub(crate) struct AccountRecord {
     /// The balance before the segment's first position.
     pub opening_balance: i64,
     pub changes: Vec<(Position, Change)>,
+}
+
+impl AccountRecord {
+    pub fn compute_balance_before(&self, end: Position) -> i64 {
+        let earlier = self.changes.iter().take_while(|&&(position, _)| position < end);
+        earlier.map(|(_, change)| change.get_amount()).fold(self.opening_balance, i64::wrapping_add)
+    }
 }
 
 /// Consecutive transactions, each as its differences from the previous one.
@@ -135,6 +143,17 @@ pub(crate) struct Footer {
     pub transaction_blocks: Vec<BlockReference<TransactionKey>>,
 }
 
+impl Footer {
+    fn append_with_trailer(&self, output: &mut Vec<u8>) {
+        let footer = postcard::to_vec(self).expect("a footer is serializable");
+        let (length, checksum) =
+            ((footer.len() as u32).to_le_bytes(), xxh3_64(&footer).to_le_bytes());
+        output.extend(
+            [&footer[..], &length, &checksum, &FORMAT_VERSION.to_le_bytes(), &MAGIC].concat(),
+        );
+    }
+}
+
 pub(crate) struct SegmentWriter<'a> {
     file: &'a dyn DiskFile,
     footer: Footer,
@@ -183,12 +202,12 @@ impl<'a> SegmentWriter<'a> {
         Ok(())
     }
 
-    /// Writes the rest of the file, syncs it, and returns its size.
+    /// Writes the rest of the file, and syncs it.
     pub fn finish_file<'b>(
         mut self,
         transactions: impl Iterator<Item = &'b TransactionBlock>,
         extent: Extent,
-    ) -> io::Result<u64> {
+    ) -> io::Result<()> {
         self.finish_account_block()?;
         for block in transactions {
             let start = self.unwritten.len();
@@ -196,16 +215,9 @@ impl<'a> SegmentWriter<'a> {
             let reference = self.finish_block(block.key, start)?;
             self.footer.transaction_blocks.push(reference);
         }
-        let footer = Footer { extent, ..self.footer };
-        let footer = postcard::to_vec(&footer).expect("a footer is serializable");
-        let (length, checksum) =
-            ((footer.len() as u32).to_le_bytes(), xxh3_64(&footer).to_le_bytes());
-        self.unwritten.extend(
-            [&footer[..], &length, &checksum, &FORMAT_VERSION.to_le_bytes(), &MAGIC].concat(),
-        );
+        Footer { extent, ..self.footer }.append_with_trailer(&mut self.unwritten);
         self.file.write_at(&self.unwritten, self.written_bytes)?;
-        self.file.sync()?;
-        Ok(self.written_bytes + self.unwritten.len() as u64)
+        self.file.sync()
     }
 
     fn finish_account_block(&mut self) -> io::Result<()> {
@@ -234,6 +246,7 @@ impl<'a> SegmentWriter<'a> {
 pub(crate) struct SegmentFile {
     file: Box<dyn DiskFile>,
     pub footer: Footer,
+    footer_offset: u64,
 }
 
 impl SegmentFile {
@@ -258,7 +271,7 @@ impl SegmentFile {
         if (footer.cluster_id, footer.first_position) != (cluster_id, first_position) {
             return Err(build_error("it has another cluster_id or first_position"));
         }
-        Ok(SegmentFile { file, footer })
+        Ok(SegmentFile { file, footer, footer_offset: offset })
     }
 
     pub fn read_account(&self, account: AccountId) -> io::Result<Option<AccountRecord>> {
@@ -267,28 +280,84 @@ impl SegmentFile {
         else {
             return Ok(None);
         };
-        let (mut input, mut next_account) =
-            (&read_block(&*self.file, reference)?[..], reference.key);
-        let mut changes = Vec::new();
+        let mut found = None;
+        self.visit_block_accounts(reference, |other, record| {
+            if other < account {
+                return ControlFlow::Continue(());
+            }
+            found = (other == account).then(|| std::mem::take(record));
+            ControlFlow::Break(())
+        })?;
+        Ok(found)
+    }
+
+    /// Visits the record of each account, in ascending order.
+    pub fn visit_accounts(
+        &self,
+        mut visit: impl FnMut(AccountId, &AccountRecord),
+    ) -> io::Result<()> {
+        self.footer.account_blocks.iter().try_for_each(|reference| {
+            self.visit_block_accounts(reference, |account, record| {
+                visit(account, record);
+                ControlFlow::Continue(())
+            })
+        })
+    }
+
+    fn visit_block_accounts(
+        &self,
+        reference: &BlockReference<AccountId>,
+        mut visit: impl FnMut(AccountId, &mut AccountRecord) -> ControlFlow<()>,
+    ) -> io::Result<()> {
+        let (mut input, mut account) = (&read_block(&*self.file, reference)?[..], reference.key);
+        let mut record = AccountRecord::default();
         while !input.is_empty() {
             let (account_step, opening_balance, count): (u64, i64, usize) =
                 take_fields(&mut input)?;
-            next_account.0 = next_account.0.wrapping_add(account_step);
-            if next_account > account {
-                break;
-            }
-            changes.clear();
+            account.0 = account.0.wrapping_add(account_step);
+            record.opening_balance = opening_balance;
+            record.changes.clear();
             let mut position = self.footer.first_position;
             for _ in 0..count {
                 let (position_step, change): (u64, Change) = take_fields(&mut input)?;
                 position.0 = position.0.wrapping_add(position_step);
-                changes.push((position, change));
+                record.changes.push((position, change));
             }
-            if next_account == account {
-                return Ok(Some(AccountRecord { opening_balance, changes }));
+            if visit(account, &mut record).is_break() {
+                break;
             }
         }
-        Ok(None)
+        Ok(())
+    }
+
+    /// Checks the checksum of every block.
+    pub fn verify_blocks(&self) -> io::Result<()> {
+        let Footer { account_blocks, transaction_blocks, .. } = &self.footer;
+        account_blocks.iter().try_for_each(|block| read_block(&*self.file, block).map(drop))?;
+        transaction_blocks.iter().try_for_each(|block| read_block(&*self.file, block).map(drop))
+    }
+
+    /// Writes and syncs a copy whose footer ends at `end_position`. Readers ignore its later records.
+    pub fn write_truncated_copy(
+        mut self,
+        copy: &dyn DiskFile,
+        end_position: Position,
+    ) -> io::Result<()> {
+        let mut buffer = Vec::new();
+        for offset in (0..self.footer_offset).step_by(WRITE_BYTES) {
+            buffer.resize(WRITE_BYTES.min((self.footer_offset - offset) as usize), 0);
+            self.file.read_at(&mut buffer, offset)?;
+            copy.write_at(&buffer, offset)?;
+        }
+        let Footer { extent, transaction_blocks, .. } = &mut self.footer;
+        let last_block = transaction_blocks.iter().rfind(|block| block.key.0 < end_position);
+        // A `last_time` that is too low only makes a following gap start earlier for a search by time.
+        let last_time = last_block.map_or(extent.first_time, |block| block.key.1);
+        *extent = Extent { end_position, last_time, ..*extent };
+        buffer.clear();
+        self.footer.append_with_trailer(&mut buffer);
+        copy.write_at(&buffer, self.footer_offset)?;
+        copy.sync()
     }
 
     /// Starts to load a block from the disk, and does not wait for it.

@@ -7,13 +7,15 @@
 //! - A failed write loses only that segment, which becomes a gap.
 
 use std::io;
+use std::sync::Arc;
 
 use lanecast_ledger::{AccountId, Change, InterestRate, Leg, Operation};
-use lanecast_protocol::{Batch, CommitTime, Position, QueryError, ResultCode};
+use lanecast_protocol::{ClusterConfig, CommitTime, Position, QueryError, ResultCode, Transaction};
 
 use crate::StatementOptions;
 use crate::balances::Balances;
-use crate::catalog::{Catalog, SegmentName};
+use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog, INDEXER_TEMPORARY_NAME};
+use crate::coverage::SegmentName;
 use crate::format::{SegmentWriter, TransactionRecord};
 use crate::open_segment::{EntryBuffer, SegmentHead};
 use crate::page_reader::AccountView;
@@ -23,8 +25,13 @@ use crate::page_reader::AccountView;
 const FULL_SEGMENT_INTERVAL: usize = 8;
 
 pub(crate) struct Indexer {
-    catalog: Catalog,
+    catalog: Arc<Catalog>,
     options: StatementOptions,
+    /// Whether this indexer fills a gap, instead of following the replica.
+    is_backfill: bool,
+    is_loaded: bool,
+    /// The cluster file at the replica's start.
+    config: Option<Arc<ClusterConfig>>,
     balances: Balances,
     /// Absent until the position of `balances` is known.
     head: Option<SegmentHead>,
@@ -38,16 +45,49 @@ pub(crate) struct Indexer {
 }
 
 impl Indexer {
-    pub fn new(catalog: Catalog, options: StatementOptions) -> Indexer {
+    pub fn new(catalog: Arc<Catalog>, options: StatementOptions) -> Indexer {
         Indexer {
             catalog,
             options,
+            is_backfill: false,
+            is_loaded: false,
+            config: None,
             balances: Balances::default(),
             head: None,
             entries: EntryBuffer::default(),
             delta_entry_count: 0,
             stored_end: Position(0),
             failure: None,
+        }
+    }
+
+    /// Creates an indexer that starts with `balances` in a gap of the loaded `catalog`.
+    pub fn new_backfill(
+        catalog: Arc<Catalog>,
+        options: StatementOptions,
+        balances: Balances,
+    ) -> Indexer {
+        Indexer { is_backfill: true, is_loaded: true, balances, ..Indexer::new(catalog, options) }
+    }
+
+    /// Records that the next batch is at `position`.
+    pub fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
+        self.config = Some(config);
+        self.head = self.take_head(position).ok();
+    }
+
+    pub fn confirm_positions(&self, end: Position) {
+        if self.is_loaded {
+            self.catalog.confirm_positions(end);
+        }
+    }
+
+    /// Requires a call of `replace_balances` since the last batch.
+    pub fn discard_unconfirmed_positions(&mut self) {
+        if self.is_loaded
+            && let Err(error) = self.catalog.discard_unconfirmed_positions()
+        {
+            self.record_failure(&error);
         }
     }
 
@@ -58,15 +98,14 @@ impl Indexer {
         self.failure = None;
     }
 
-    pub fn index_batch(
+    pub fn index_transactions<'a>(
         &mut self,
         first_position: Position,
         time: Option<CommitTime>,
-        batch: &Batch,
-        results: &[ResultCode],
+        transactions: impl Iterator<Item = (Transaction<'a>, &'a ResultCode)>,
     ) {
         let Ok(mut head) = self.take_head(first_position) else { return };
-        for (transaction, &result) in batch.iter().zip(results) {
+        for (transaction, &result) in transactions {
             let (position, client_id, id) =
                 (head.extent.end_position, transaction.client_id, transaction.id);
             let record = TransactionRecord { position, time, client_id, id };
@@ -108,27 +147,20 @@ impl Indexer {
         let head = self.take_head(position)?;
         self.head = Some(head.clone());
         let record = self.entries.build_record(account, &self.balances);
-        Ok(AccountView { catalog: self.catalog.clone(), head, record })
+        Ok(AccountView::new(self.catalog.clone(), head, record))
     }
 
-    /// Files from `position` on are from before a restart. Their positions are indexed again, since a
-    /// restore of the cluster may have changed them.
+    /// Opens a full segment at `position` if none is open, and loads the directory if necessary.
     fn take_head(&mut self, position: Position) -> Result<SegmentHead, QueryError> {
-        if self.head.is_none() && self.failure.is_none() {
-            match self.catalog.load_segments(position) {
-                Ok(()) => {
-                    self.stored_end = position;
-                    return Ok(SegmentHead::new(SegmentName {
-                        first_position: position,
-                        is_full: true,
-                    }));
-                }
-                Err(error) => {
-                    let message = format!("cannot open the directory of the statements: {error}");
-                    tracing::error!("{message}");
-                    self.failure = Some(QueryError::Unavailable(message));
-                }
+        if !self.is_loaded && self.failure.is_none() {
+            match self.catalog.load_segments(position, self.config.as_deref()) {
+                Ok(()) => self.is_loaded = true,
+                Err(error) => self.record_failure(&error),
             }
+        }
+        if self.head.is_none() && self.failure.is_none() {
+            self.stored_end = position;
+            return Ok(self.open_segment(position, true));
         }
         let head =
             self.head.take().ok_or_else(|| self.failure.clone().expect("loading has failed"))?;
@@ -144,7 +176,7 @@ impl Indexer {
         self.entries.drain_into(&mut self.balances);
         let is_full = !is_stored
             || self.delta_entry_count >= FULL_SEGMENT_INTERVAL * self.balances.rows.len();
-        SegmentHead::new(SegmentName { first_position: head.extent.end_position, is_full })
+        self.open_segment(head.extent.end_position, is_full)
     }
 
     /// Sorts the entries. Returns whether they are durable.
@@ -154,12 +186,13 @@ impl Indexer {
         }
         self.balances.sort_accounts();
         self.entries.sort_entries(&self.balances);
-        let Indexer { catalog, entries, balances, .. } = self;
-        let outcome = catalog.store_segment(head.name, |mut writer| {
-            entries.write_accounts(balances, head.name.is_full, &mut writer)?;
-            head.finish_file(writer)
+        let is_stored = self.store_segment(head, |writer| {
+            self.entries.write_accounts(&self.balances, head.name.is_full, writer)
         });
-        self.finish_store(head, outcome)
+        if is_stored {
+            self.stored_end = head.extent.end_position;
+        }
+        is_stored
     }
 
     /// Stores the segment of an interest run, and returns the head of the next one.
@@ -183,38 +216,56 @@ impl Indexer {
         let mut head = SegmentHead::new(SegmentName { first_position: position, is_full: true });
         head.push_transaction(record);
         head.push_position(record.time);
-        let write_segment = |mut writer: SegmentWriter<'_>| {
-            for (account, row_index) in self.balances.iter_accounts() {
+        let is_stored = self.store_segment(&head, |writer| {
+            self.balances.iter_accounts().try_for_each(|(account, row_index)| {
                 let balance = self.balances.rows[row_index];
                 let amount = compute_amount(row_index, balance);
                 let change = (amount != 0).then_some((position, Change::Interest { amount }));
-                writer.push_account(account, balance, change.as_slice())?;
-            }
-            head.finish_file(writer)
-        };
-        let outcome = self.catalog.store_segment(head.name, write_segment);
+                writer.push_account(account, balance, change.as_slice())
+            })
+        });
         for (row_index, balance) in self.balances.rows.iter_mut().enumerate() {
             *balance = balance.wrapping_add(compute_amount(row_index, *balance));
         }
-        let is_stored = self.finish_store(&head, outcome);
         self.delta_entry_count = 0;
-        SegmentHead::new(SegmentName {
-            first_position: head.extent.end_position,
-            is_full: !is_stored,
-        })
+        self.open_segment(head.extent.end_position, !is_stored)
     }
 
-    fn finish_store(&mut self, head: &SegmentHead, outcome: io::Result<()>) -> bool {
-        match &outcome {
-            Ok(()) => self.stored_end = head.extent.end_position,
-            Err(error) => {
-                tracing::error!(file = head.name.format_name(), %error, "cannot store statements")
-            }
+    fn open_segment(&self, first_position: Position, is_full: bool) -> SegmentHead {
+        if !self.is_backfill {
+            self.catalog.set_open_position(first_position);
         }
-        if let Err(error) = self.catalog.trim_segments(self.options.bytes_max) {
-            tracing::error!(%error, "cannot remove the oldest statements");
+        SegmentHead::new(SegmentName { first_position, is_full })
+    }
+
+    /// Stores the segment of `head`, whose accounts `write_accounts` writes. Returns whether it is durable.
+    fn store_segment(
+        &self,
+        head: &SegmentHead,
+        write_accounts: impl FnOnce(&mut SegmentWriter<'_>) -> io::Result<()>,
+    ) -> bool {
+        let temporary_name =
+            if self.is_backfill { BACKFILL_TEMPORARY_NAME } else { INDEXER_TEMPORARY_NAME };
+        let outcome = self.catalog.store_segment(
+            temporary_name,
+            (head.name, head.extent.end_position),
+            |file| {
+                let mut writer =
+                    SegmentWriter::new(file, self.catalog.cluster_id, head.name.first_position);
+                write_accounts(&mut writer)?;
+                head.finish_file(writer)
+            },
+        );
+        if let Err(error) = &outcome {
+            tracing::error!(file = head.name.format_name(), %error, "cannot store statements");
         }
         outcome.is_ok()
+    }
+
+    fn record_failure(&mut self, error: &io::Error) {
+        let message = format!("cannot open the directory of the statements: {error}");
+        tracing::error!("{message}");
+        self.failure = Some(QueryError::Unavailable(message));
     }
 }
 

@@ -6,15 +6,20 @@
 //! ```
 //!
 //! The apply thread only passes on each batch and its results. The indexer derives the entries, keeps
-//! its own balances, and sorts them by account into *segments*, each for a range of positions.
+//! its own balances, and sorts them by account into *segments*, each for a range of positions. A
+//! backfill thread rebuilds those that are missing or damaged, and a donor thread serves other replicas.
 
+mod backfill;
 mod balances;
 mod catalog;
+mod confirmation;
+mod coverage;
 mod format;
 mod indexer;
 mod open_segment;
 mod page_reader;
 mod state_machine;
+mod transfer;
 mod workers;
 
 pub use state_machine::{StatementLedger, StatementOptions};

@@ -7,7 +7,7 @@ use lanecast_ledger::{AccountId, Change};
 use lanecast_protocol::{CommitTime, Position};
 
 use crate::balances::Balances;
-use crate::catalog::SegmentName;
+use crate::coverage::SegmentName;
 use crate::format::{AccountRecord, Extent, SegmentWriter, TransactionBlock, TransactionRecord};
 
 /// The positions and the transactions of a segment that is in memory. A clone shares the full blocks.
@@ -50,7 +50,7 @@ impl SegmentHead {
         self.full_blocks.iter().map(|block| &**block).chain(&self.open_block)
     }
 
-    pub fn finish_file(&self, writer: SegmentWriter<'_>) -> io::Result<u64> {
+    pub fn finish_file(&self, writer: SegmentWriter<'_>) -> io::Result<()> {
         writer.finish_file(self.iter_blocks(), self.extent)
     }
 }

@@ -3,12 +3,15 @@
 //! Segments are numbered as in the catalog, and the open one is the last. A page never spans a gap,
 //! and no balance is derived across one.
 
+use std::cell::Cell;
 use std::io;
+use std::sync::Arc;
 
 use lanecast_ledger::{AccountId, Change, StatementEntry, StatementPage, StatementQuery};
 use lanecast_protocol::{CommitTime, Position, QueryError};
 
-use crate::catalog::{Catalog, SegmentName};
+use crate::catalog::{Catalog, is_damage};
+use crate::coverage::{SegmentName, StoredSegment};
 use crate::format::{
     AccountRecord, Extent, SegmentFile, TransactionKey, TransactionRecord, build_error,
     decode_transactions,
@@ -20,13 +23,17 @@ const PAGE_SEGMENT_COUNT_MAX: usize = 256;
 
 /// The stored segments, and what the open one has of one account.
 pub(crate) struct AccountView {
-    pub catalog: Catalog,
-    pub head: SegmentHead,
-    pub record: AccountRecord,
+    catalog: Arc<Catalog>,
+    segments: Arc<Vec<StoredSegment>>,
+    head: SegmentHead,
+    record: AccountRecord,
+    /// The `file_id` of the segment that the last read has found damaged or removed.
+    unreadable_file_id: Cell<Option<u64>>,
 }
 
 struct Segment<'a> {
     view: &'a AccountView,
+    index: usize,
     name: SegmentName,
     /// It ends at the start of the next segment if that is lower than its own end.
     extent: Extent,
@@ -35,18 +42,12 @@ struct Segment<'a> {
     file: Option<SegmentFile>,
 }
 
-fn describe_read_error(name: SegmentName) -> impl Fn(io::Error) -> QueryError {
-    move |error| {
-        let message = format!("cannot read the statements in {}: {error}", name.format_name());
-        tracing::error!("{message}");
-        QueryError::Unavailable(message)
-    }
-}
-
 impl Segment<'_> {
     fn read_account(&self, account: AccountId) -> Result<Option<AccountRecord>, QueryError> {
         let Some(file) = &self.file else { return Ok(Some(self.view.record.clone())) };
-        let record = file.read_account(account).map_err(describe_read_error(self.name))?;
+        let record = file
+            .read_account(account)
+            .map_err(|error| self.view.handle_read_error(self.index, &error))?;
         // An account that a full segment lacks is opened later.
         Ok(record.or_else(|| self.name.is_full.then(AccountRecord::default)))
     }
@@ -72,7 +73,7 @@ impl Segment<'_> {
             .and_then(|block| {
                 visit(&decode_transactions(self.block_keys[block_index], last_position, &block)?)
             })
-            .map_err(describe_read_error(self.name))
+            .map_err(|error| self.view.handle_read_error(self.index, &error))
     }
 
     /// Appends the entries of `changes`, which follow the last one of `page`.
@@ -133,15 +134,56 @@ impl Segment<'_> {
 }
 
 impl AccountView {
-    pub fn read_page(&self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
+    pub fn new(catalog: Arc<Catalog>, head: SegmentHead, record: AccountRecord) -> AccountView {
+        AccountView {
+            catalog,
+            segments: Arc::default(),
+            head,
+            record,
+            unreadable_file_id: Cell::new(None),
+        }
+    }
+
+    /// A segment of which `query` needs a damaged part counts as a gap.
+    pub fn read_page(&mut self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
+        let mut excluded_file_ids = Vec::new();
+        loop {
+            self.segments = self.catalog.list_segments();
+            if !excluded_file_ids.is_empty() {
+                Arc::make_mut(&mut self.segments)
+                    .retain(|segment| !excluded_file_ids.contains(&segment.file_id));
+            }
+            let outcome = self.read_listed_segments(query);
+            match (outcome, self.unreadable_file_id.take()) {
+                (_, Some(file_id)) => excluded_file_ids.push(file_id),
+                (Err(QueryError::HistoryUnavailable { earliest_position, .. }), None)
+                    if self.catalog.is_backfill_pending(earliest_position, &self.segments) =>
+                {
+                    return Err(QueryError::Unavailable(format!(
+                        "the replica is rebuilding its statements before position={earliest_position}"
+                    )));
+                }
+                (outcome, None) => return outcome,
+            }
+        }
+    }
+
+    fn handle_read_error(&self, index: usize, error: &io::Error) -> QueryError {
+        if let Some(segment) = self.segments[..self.get_open_index()].get(index) {
+            self.catalog.record_read_error(segment, error);
+            self.unreadable_file_id.set(is_damage(error).then_some(segment.file_id));
+        }
+        let name = self.get_name(index).format_name();
+        QueryError::Unavailable(format!("cannot read the statements in {name}: {error}"))
+    }
+
+    fn read_listed_segments(&self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
         let find_position = |time: Option<_>| time.map(|time| self.find_position(time)).transpose();
         let start = query.from.max(find_position(query.since)?).unwrap_or_default();
         let ends = [query.to.map(|to| Position(to.0 + 1)), find_position(query.until)?];
-        let statement_end = ends
-            .into_iter()
-            .flatten()
-            .fold(self.head.extent.end_position, Position::min)
-            .max(start);
+        let statement_end =
+            ends.into_iter().flatten().fold(self.head.extent.end_position, Position::min);
+        let start = start.min(statement_end);
         let (first_index, opening_balance) = self.find_opening_balance(query.account, start)?;
         let mut page = StatementPage {
             start,
@@ -175,24 +217,34 @@ impl AccountView {
     /// A stored copy of the open segment does not count.
     fn get_open_index(&self) -> usize {
         let first_position = self.head.name.first_position;
-        self.catalog.segments.partition_point(|(name, _)| name.first_position < first_position)
+        self.segments.partition_point(|segment| segment.name.first_position < first_position)
     }
 
     fn get_name(&self, index: usize) -> SegmentName {
-        if index < self.get_open_index() { self.catalog.segments[index].0 } else { self.head.name }
+        if index < self.get_open_index() { self.segments[index].name } else { self.head.name }
     }
 
     fn open_segment(&self, index: usize) -> Result<Segment<'_>, QueryError> {
         let (view, name) = (self, self.get_name(index));
         if index == self.get_open_index() {
             let block_keys = self.head.iter_blocks().map(|block| block.key).collect();
-            return Ok(Segment { view, name, extent: self.head.extent, block_keys, file: None });
+            return Ok(Segment {
+                view,
+                index,
+                name,
+                extent: self.head.extent,
+                block_keys,
+                file: None,
+            });
         }
-        let file = self.catalog.open_segment(name).map_err(describe_read_error(name))?;
+        let file = self
+            .catalog
+            .open_segment(name)
+            .map_err(|error| self.handle_read_error(index, &error))?;
         let mut extent = file.footer.extent;
         extent.end_position = extent.end_position.min(self.get_name(index + 1).first_position);
         let block_keys = file.footer.transaction_blocks.iter().map(|block| block.key).collect();
-        Ok(Segment { view, name, extent, block_keys, file: Some(file) })
+        Ok(Segment { view, index, name, extent, block_keys, file: Some(file) })
     }
 
     /// Describes that this replica can serve statements only from the first full segment at or after `index`.
@@ -201,7 +253,7 @@ impl AccountView {
         let earliest_position =
             names.find(|name| name.is_full).unwrap_or(self.head.name).first_position;
         let message = format!(
-            "the replica has no statements {subject}: it has removed them, or has started from a later snapshot"
+            "the replica has no statements {subject}: they were removed, skipped or damaged, and cannot be rebuilt"
         );
         QueryError::HistoryUnavailable { earliest_position, message }
     }
@@ -212,8 +264,8 @@ impl AccountView {
         account: AccountId,
         position: Position,
     ) -> Result<(usize, i64), QueryError> {
-        let stored = &self.catalog.segments[..self.get_open_index()];
-        let count = stored.partition_point(|(name, _)| name.first_position <= position)
+        let stored = &self.segments[..self.get_open_index()];
+        let count = stored.partition_point(|segment| segment.name.first_position <= position)
             + usize::from(self.head.name.first_position <= position);
         let mut required_end = Position(position.0 + 1).min(self.head.extent.end_position);
         for index in (0..count).rev() {
@@ -221,13 +273,9 @@ impl AccountView {
             if segment.extent.end_position < required_end {
                 break;
             }
-            if let Some(AccountRecord { opening_balance, changes }) =
-                segment.read_account(account)?
-            {
+            if let Some(record) = segment.read_account(account)? {
                 let end = position.min(segment.extent.end_position);
-                let earlier = changes.iter().take_while(|&&(other, _)| other < end);
-                let amounts = earlier.map(|(_, change)| change.get_amount());
-                return Ok((count - 1, amounts.fold(opening_balance, i64::wrapping_add)));
+                return Ok((count - 1, record.compute_balance_before(end)));
             }
             required_end = segment.name.first_position;
         }

@@ -11,14 +11,14 @@ use std::sync::{Arc, Weak};
 
 use lanecast_ledger::{Ledger, StatementQuery};
 use lanecast_protocol::{
-    Batch, ClientId, ClusterId, CommitTime, DeferredAnswer, Position, QueryError, ResultCode,
-    StateDigest, StateMachine, Transaction,
+    BackfillRequest, Batch, ClientId, ClusterConfig, ClusterId, CommitTime, DeferredAnswer,
+    HistoryBatch, HistoryIndex, Position, QueryError, ResultCode, StateDigest, StateMachine,
+    Transaction,
 };
 use lanecast_storage::disk::Disk;
 
 use crate::balances::Balances;
 use crate::catalog::Catalog;
-use crate::indexer::Indexer;
 use crate::workers::{PageRequest, Task, Workers};
 
 /// The most pages that are being read, in all and for one client.
@@ -50,19 +50,19 @@ pub struct StatementLedger {
 }
 
 impl StatementLedger {
-    /// Creates an empty ledger whose statements are in `directory`. No file is used before the first
-    /// batch or statement query, by when the caller must hold the lock on the data directory.
+    /// Creates an empty ledger whose statements are in `directory`. No file is used before
+    /// `open_index`, the first batch or a statement query, by when the caller must hold the lock on the data directory.
     pub fn open(
         disk: Arc<dyn Disk>,
         directory: PathBuf,
         cluster_id: ClusterId,
         options: StatementOptions,
     ) -> io::Result<StatementLedger> {
-        let indexer = Indexer::new(Catalog::new(disk, directory, cluster_id), options);
+        let catalog = Arc::new(Catalog::new(disk, directory, cluster_id, options.bytes_max));
         Ok(StatementLedger {
             ledger: Ledger::default(),
             time: None,
-            workers: RefCell::new(Workers::spawn(indexer)?),
+            workers: RefCell::new(Workers::spawn(catalog, options)?),
             requests: RefCell::default(),
             pending_store: None,
         })
@@ -81,6 +81,28 @@ impl StatementLedger {
         let permit = Arc::new(());
         requests.push((client_id, Arc::downgrade(&permit)));
         Ok(permit)
+    }
+}
+
+impl HistoryIndex for StatementLedger {
+    fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
+        self.workers.get_mut().submit_task(Task::OpenIndex(position, config));
+    }
+
+    fn confirm_positions(&mut self, end: Position) {
+        self.workers.get_mut().submit_task(Task::ConfirmPositions(end));
+    }
+
+    fn discard_unconfirmed_positions(&mut self) {
+        self.workers.get_mut().submit_task(Task::DiscardUnconfirmedPositions);
+    }
+
+    fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
+        self.workers.get_mut().backfill_requests.try_recv().ok()
+    }
+
+    fn answer_peer(&mut self, request: Vec<u8>) -> Option<DeferredAnswer> {
+        self.workers.get_mut().submit_peer_request(request)
     }
 }
 
@@ -103,12 +125,12 @@ impl StateMachine for StatementLedger {
         let start = results.len();
         self.ledger.apply_batch(first_position, batch, results);
         let (time, batch, results) = (self.time, batch.clone(), results[start..].to_vec());
-        self.workers.get_mut().submit_task(Task::IndexBatch {
+        self.workers.get_mut().submit_task(Task::IndexBatch(HistoryBatch {
             first_position,
             time,
             batch,
             results,
-        });
+        }));
     }
 
     fn compute_digest(&self) -> StateDigest {
@@ -143,6 +165,14 @@ impl StateMachine for StatementLedger {
         balances.sort_accounts();
         self.workers.get_mut().submit_task(Task::ReplaceBalances(balances));
         Ok(())
+    }
+
+    fn create_initial_state(&self) -> Option<Box<dyn StateMachine>> {
+        self.ledger.create_initial_state()
+    }
+
+    fn get_history_index(&mut self) -> Option<&mut dyn HistoryIndex> {
+        Some(self)
     }
 
     fn answer_query(&self, client_id: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {

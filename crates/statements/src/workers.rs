@@ -1,16 +1,23 @@
-//! The indexer's and the reader's thread, and the bounded queue to them.
+//! The threads of the statements, and the bounded queues to them.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
 
 use lanecast_ledger::StatementQuery;
-use lanecast_protocol::{Batch, CommitTime, Position, QueryError, ResultCode};
+use lanecast_protocol::{
+    BackfillRequest, ClusterConfig, DeferredAnswer, HistoryBatch, Position, QueryError,
+};
 
+use crate::StatementOptions;
+use crate::backfill::Backfill;
 use crate::balances::Balances;
+use crate::catalog::Catalog;
 use crate::indexer::Indexer;
 use crate::page_reader::AccountView;
+use crate::transfer::build_reply;
 
 /// Apply waits for the indexer beyond this. It holds a second of the peak rate, for which the segment
 /// of an interest run can occupy the indexer.
@@ -22,20 +29,23 @@ const GROUP_BYTES: usize = 1 << 20;
 /// A small batch keeps the receive buffer that it arrived in, so groups are limited by count too.
 const GROUP_TASK_COUNT: usize = 256;
 
+/// Further requests of peers are dropped.
+const PEER_REQUEST_COUNT_MAX: usize = 8;
+
+type AnswerSender = Sender<Result<Vec<u8>, QueryError>>;
+
 pub(crate) struct PageRequest {
     pub query: StatementQuery,
-    pub answer: Sender<Result<Vec<u8>, QueryError>>,
+    pub answer: AnswerSender,
     /// The request counts against the limits while this exists.
     pub permit: Arc<()>,
 }
 
 pub(crate) enum Task {
-    IndexBatch {
-        first_position: Position,
-        time: Option<CommitTime>,
-        batch: Batch,
-        results: Vec<ResultCode>,
-    },
+    OpenIndex(Position, Arc<ClusterConfig>),
+    IndexBatch(HistoryBatch),
+    ConfirmPositions(Position),
+    DiscardUnconfirmedPositions,
     ReplaceBalances(Balances),
     /// Drops the sender once all earlier batches are durable, or their write has failed.
     StoreOpenSegment(Sender<()>),
@@ -49,11 +59,29 @@ pub(crate) struct Workers {
     queued_bytes: usize,
     group: Vec<Task>,
     group_bytes: usize,
+    peer_requests: Option<SyncSender<(Vec<u8>, AnswerSender)>>,
+    pub backfill_requests: Receiver<BackfillRequest>,
+    is_stopped: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
 
 impl Workers {
-    pub fn spawn(mut indexer: Indexer) -> io::Result<Workers> {
+    pub fn spawn(catalog: Arc<Catalog>, options: StatementOptions) -> io::Result<Workers> {
+        let mut indexer = Indexer::new(catalog.clone(), options);
+        let ((requests, backfill_requests), is_stopped) = (channel(), Arc::<AtomicBool>::default());
+        let backfill = Backfill {
+            catalog: catalog.clone(),
+            options,
+            requests,
+            is_stopped: is_stopped.clone(),
+        };
+        let (peer_requests, peer_receiver) =
+            sync_channel::<(Vec<u8>, AnswerSender)>(PEER_REQUEST_COUNT_MAX);
+        let run_donor = move || {
+            for (request, answer) in peer_receiver {
+                answer.send(Ok(build_reply(&catalog, &request))).ok();
+            }
+        };
         let (groups, group_receiver) = channel::<(Vec<Task>, usize)>();
         let (size_sender, finished_sizes) = channel();
         let (reads, read_receiver) = channel::<(AccountView, PageRequest)>();
@@ -64,7 +92,7 @@ impl Workers {
             }
         };
         let run_reader = move || {
-            for (view, request) in read_receiver {
+            for (mut view, request) in read_receiver {
                 let PageRequest { query, answer, permit } = request;
                 let response = view.read_page(&query).map(|page| page.encode());
                 drop(permit);
@@ -75,6 +103,10 @@ impl Workers {
         let threads = vec![
             thread::Builder::new().name("statement-index".to_owned()).spawn(run_indexer)?,
             thread::Builder::new().name("statement-read".to_owned()).spawn(run_reader)?,
+            thread::Builder::new().name("statement-donor".to_owned()).spawn(run_donor)?,
+            thread::Builder::new()
+                .name("statement-fill".to_owned())
+                .spawn(|| backfill.run_until_stopped())?,
         ];
         Ok(Workers {
             groups: Some(groups),
@@ -82,17 +114,28 @@ impl Workers {
             queued_bytes: 0,
             group: Vec::new(),
             group_bytes: 0,
+            peer_requests: Some(peer_requests),
+            backfill_requests,
+            is_stopped,
             threads,
         })
+    }
+
+    /// Returns `None` if too many requests wait.
+    pub fn submit_peer_request(&self, request: Vec<u8>) -> Option<DeferredAnswer> {
+        let (answer, receiver) = channel();
+        self.peer_requests.as_ref()?.try_send((request, answer)).ok().map(|()| receiver)
     }
 
     /// Tasks run in order. Only a batch may wait for later tasks.
     pub fn submit_task(&mut self, task: Task) {
         self.group_bytes += match &task {
-            Task::IndexBatch { batch, .. } => batch.as_bytes().len() + BATCH_OVERHEAD_BYTES,
+            Task::IndexBatch(HistoryBatch { batch, .. }) => {
+                batch.as_bytes().len() + BATCH_OVERHEAD_BYTES
+            }
             _ => 0,
         };
-        let is_batch = matches!(task, Task::IndexBatch { .. });
+        let is_batch = matches!(task, Task::IndexBatch(_));
         self.group.push(task);
         if is_batch && self.group_bytes < GROUP_BYTES && self.group.len() < GROUP_TASK_COUNT {
             return;
@@ -114,16 +157,21 @@ impl Workers {
 impl Drop for Workers {
     /// Waits for the threads, so that the directory can be opened again.
     fn drop(&mut self) {
-        self.groups = None;
+        (self.groups, self.peer_requests) = (None, None);
+        self.is_stopped.store(true, Ordering::Relaxed);
+        self.threads.iter().for_each(|thread| thread.thread().unpark());
         self.threads.drain(..).for_each(|thread| _ = thread.join());
     }
 }
 
 fn run_task(task: Task, indexer: &mut Indexer, reads: &Sender<(AccountView, PageRequest)>) {
     match task {
-        Task::IndexBatch { first_position, time, batch, results } => {
-            indexer.index_batch(first_position, time, &batch, &results);
+        Task::OpenIndex(position, config) => indexer.open_index(position, config),
+        Task::IndexBatch(HistoryBatch { first_position, time, batch, results }) => {
+            indexer.index_transactions(first_position, time, batch.iter().zip(&results));
         }
+        Task::ConfirmPositions(end) => indexer.confirm_positions(end),
+        Task::DiscardUnconfirmedPositions => indexer.discard_unconfirmed_positions(),
         Task::ReplaceBalances(balances) => indexer.replace_balances(balances),
         Task::StoreOpenSegment(_completion) => indexer.store_open_segment(),
         Task::ReadPage(position, request) => {

@@ -1,8 +1,10 @@
 //! Statements add up to balances in Rust, on the command line and over HTTP.
 
 use lanecast_client::{ClientError, Reader};
-use lanecast_ledger::{AccountId, BusinessDate, Change, Operation, Rejection, StatementQuery};
-use lanecast_protocol::{ClusterConfig, Position, ResultCode};
+use lanecast_ledger::{
+    AccountId, BusinessDate, Change, Operation, Rejection, StatementPage, StatementQuery,
+};
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, ResultCode};
 use serde_json::Value;
 
 use crate::archive::{build_retention, trim_first_positions};
@@ -177,9 +179,9 @@ async fn check_refusals(cluster: &TestCluster) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn replica_that_restored_a_snapshot_serves_the_later_range_and_its_peers_the_rest() {
+async fn replica_that_restored_a_snapshot_copies_the_skipped_statements_from_a_peer() {
     let mut cluster = TestCluster::start_with_options(|options| {
-        options.retention = build_retention(lanecast_protocol::HistoryPolicy::Discard, "");
+        options.retention = build_retention(HistoryPolicy::Discard, "");
         options.retention.archive_url = None;
         options.http_node_count = 1;
     })
@@ -196,22 +198,40 @@ async fn replica_that_restored_a_snapshot_serves_the_later_range_and_its_peers_t
 
     let [mut restored, mut peer] =
         [REPLICAS[0], REPLICAS[1]].map(|name| open_reader_at(&cluster, name));
-    let outcome = read_with_rust(&mut restored, StatementQuery::new(AccountId(10))).await;
-    let Err(ClientError::HistoryUnavailable { earliest_position, .. }) = outcome else {
-        panic!("{outcome:?}")
-    };
-    assert!((Position(1)..=head).contains(&earliest_position));
-    let (end, mut has_interest) = (peer.query_head_position().await.unwrap(), false);
-    for account in (0..20).map(AccountId) {
-        let query =
-            StatementQuery { from: Some(earliest_position), ..StatementQuery::new(account) };
-        let page = restored.fetch_statement_page(end, &query).await.unwrap();
-        assert_eq!(
-            (&page, page.end),
-            (&peer.fetch_statement_page(end, &query).await.unwrap(), end)
-        );
-        has_interest |=
-            page.entries.iter().any(|entry| matches!(entry.change, Change::Interest { .. }));
+    assert!(cluster.read_log(REPLICAS[0]).contains("restored a peer's snapshot"));
+    let expected = read_first_pages(&mut peer).await;
+    assert_eq!(read_first_pages(&mut restored).await, expected);
+}
+
+/// Returns the statements of 20 accounts, each of which must fit in one page.
+async fn read_first_pages(reader: &mut Reader) -> Vec<StatementPage> {
+    let (end, mut pages) = (reader.query_head_position().await.unwrap(), Vec::new());
+    for query in (0..20).map(AccountId).map(StatementQuery::new) {
+        pages.push(reader.fetch_statement_page(end, &query).await.unwrap());
     }
-    assert!(has_interest);
+    assert!(pages.iter().all(|page| page.end == end));
+    let mut entries = pages.iter().flat_map(|page| &page.entries);
+    assert!(entries.any(|entry| matches!(entry.change, Change::Interest { .. })));
+    pages
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_statement_replica_rebuilds_its_statements_from_the_logs() {
+    let mut cluster = TestCluster::start_with_options(|_| {}).await;
+    run_business_day(&cluster, 1).await;
+    run_business_day(&cluster, 2).await;
+    let expected = read_first_pages(&mut open_reader_at(&cluster, REPLICAS[0])).await;
+    cluster.run_operation("snapshot").await;
+    for name in REPLICAS {
+        cluster.kill_node(name).unwrap();
+        let directory = cluster.get_directory().get_node_data_path(name).join("replica/statements");
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+    cluster.restart_node(REPLICAS[0]).unwrap();
+    let mut reader = open_reader_at(&cluster, REPLICAS[0]);
+    wait_until("the statements are rebuilt", async || {
+        read_with_rust(&mut reader, StatementQuery::new(AccountId(10))).await.is_ok()
+    })
+    .await;
+    assert_eq!(read_first_pages(&mut reader).await, expected);
 }

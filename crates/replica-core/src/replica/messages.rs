@@ -58,6 +58,7 @@ impl<S: StateMachine> Replica<S> {
                     .send_message(source, ReplicaMessage::SampleReply { sample, latest_position });
             }
             ReplicaMessage::SampleReply { sample, latest_position } if is_serving => {
+                sample.into_iter().for_each(|sample| self.confirm_indexed_positions(sample));
                 self.comparator.handle_reply(source.node, sample, latest_position);
             }
             ReplicaMessage::Snapshot(message) if is_serving => {

@@ -30,7 +30,7 @@ pub(super) struct Snapshots {
     pub producer: Producer,
     pub fetcher: Fetcher,
     donor: Donor,
-    backfill: Backfill,
+    pub backfill: Backfill,
     pub tasks: Vec<DiskTask>,
     /// The argument of the last [`DiskTask::Retain`].
     retained_rounds: Vec<Round>,
@@ -106,7 +106,10 @@ impl<S: StateMachine> Replica<S> {
                 producer.handle_write_failure(now, round, &error, outbox);
                 fetcher.handle_write_failure(now, round, &error);
             }
-            DiskCompletion::Read { peer, message } => {
+            DiskCompletion::Read { peer, message, damaged_block } => {
+                damaged_block
+                    .into_iter()
+                    .for_each(|index| self.state.result_log.record_damage(index));
                 donor.handle_finished_read();
                 if self.halt_reason.is_none() {
                     send_to_peer(peer, message, outbox);
@@ -119,8 +122,7 @@ impl<S: StateMachine> Replica<S> {
                 }
             }
             DiskCompletion::ResultsFilled(blocks) => {
-                backfill.handle_filled_blocks(now);
-                self.state.result_log.record_filled_blocks(blocks);
+                backfill.handle_filled_blocks(now, blocks, &mut self.state.result_log);
             }
             DiskCompletion::ResultLogFailed(error) => return Err(error),
         }
@@ -129,7 +131,6 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn build_snapshot_status(&self) -> SnapshotStatus {
         let Snapshots { producer, fetcher, transfer_count, .. } = &self.snapshots;
-        let missing_blocks = self.state.result_log.get_missing_blocks();
         let transfer = match fetcher.build_status() {
             None | Some(TransferStatus::WaitingForOffer) if self.get_replay().is_some() => {
                 Some(TransferStatus::ReplayingArchive)
@@ -140,7 +141,7 @@ impl<S: StateMachine> Replica<S> {
             latest: producer.catalog.get_latest().map(|manifest| manifest.order_point),
             transfer,
             transfer_count: *transfer_count,
-            missing_result_block_count: missing_blocks.end - missing_blocks.start,
+            missing_result_block_count: self.state.result_log.count_missing_blocks(),
         }
     }
 
@@ -176,10 +177,9 @@ impl<S: StateMachine> Replica<S> {
         producer.poll_snapshot(now, lag.applied.round, &mut self.state, tasks, outbox);
         fetcher.poll_search(now, &lag, is_trimmed, tasks, outbox);
         donor.poll_reads(now, tasks);
-        let missing_blocks = self.state.result_log.get_missing_blocks();
         backfill.poll_blocks(
             now,
-            missing_blocks,
+            &self.state.result_log,
             self.state.state_machine.get_name(),
             tasks,
             outbox,
@@ -228,7 +228,10 @@ impl<S: StateMachine> Replica<S> {
         // The archive gives a peer the state with all results, and as fast as it gives it to this one.
         let is_archive_better = self.get_replay().is_some()
             || (self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty());
-        let has_offers = is_donor && !is_archive_better;
+        // So do the lanes, if they keep the whole order.
+        let is_log_better =
+            self.config.retention.history == HistoryPolicy::Keep && self.has_lost_results(now);
+        let has_offers = is_donor && !is_archive_better && !is_log_better;
         let lag = (has_offers && self.head.is_some()).then(|| self.measure_lag());
         let Snapshots { producer, fetcher, donor, backfill, tasks, .. } = &mut self.snapshots;
         match message {
@@ -268,8 +271,20 @@ impl<S: StateMachine> Replica<S> {
                 donor.queue_result_blocks(peer, first_block, &self.state.result_log);
             }
             SnapshotMessage::ResultBlocks { first_block, bytes } => {
-                let missing_blocks = self.state.result_log.get_missing_blocks();
-                backfill.handle_blocks(now, first_block, bytes, missing_blocks, tasks);
+                backfill.handle_blocks(
+                    now,
+                    (peer, first_block, bytes),
+                    &self.state.result_log,
+                    tasks,
+                );
+            }
+            SnapshotMessage::IndexRequest { state_machine, request_id, request } => {
+                let is_served = is_donor && state_machine == name;
+                let index = self.state.state_machine.get_history_index().filter(|_| is_served);
+                self.index_service.handle_request((peer, request_id, request), index, outbox);
+            }
+            SnapshotMessage::IndexReply { request_id, bytes } => {
+                self.index_service.handle_reply(peer, request_id, bytes);
             }
             SnapshotMessage::OfferRequest { .. }
             | SnapshotMessage::ChunkRequest { .. }
@@ -326,6 +341,7 @@ impl<S: StateMachine> Replica<S> {
         }
         tracing::info!(position = %order_point.position, "restored a peer's snapshot");
         host.record_restore(order_point.position);
+        self.open_history_index(self.comparator.is_disputed());
         self.continue_from_cursor(now, StreamCursor::from(&snapshot.manifest), outbox);
         self.snapshots.producer.commit_snapshot(snapshot, &mut self.snapshots.tasks);
         self.snapshots.transfer_count += 1;

@@ -1,80 +1,168 @@
 //! Fills the missing blocks of the result log, from its own file where they are valid there, and
-//! otherwise from the nearest peer that has them.
+//! otherwise from peers.
+//!
+//! A *cycle* takes from each peer, nearest first, all missing blocks that it has.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanecast_protocol::{NodeId, Outbox, SnapshotMessage, Timestamp};
-use lanecast_timing::ChunkFetcher;
 
 use super::{DiskTask, send_to_peer};
+use crate::result_log::{BLOCK_BYTES, ResultLog};
 
-/// Also the time after which the own file is checked again.
+/// Also the time between two cycles, and between two checks of the own file that find nothing.
 const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// With one reply in flight, this limits the rate to 32 MB/s.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(8);
+/// After this time without a block, silent peers count as lacking the missing ones.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most blocks that one task checks.
-const CHECKED_BLOCK_COUNT_MAX: u64 = 4096;
+const CHECKED_BLOCK_COUNT_MAX: u64 = 1024;
+const PENDING_TASK_COUNT_MAX: usize = 2;
 
+#[derive(Default)]
 pub(crate) struct Backfill {
     /// The other replicas, nearest first.
     pub peers: Vec<NodeId>,
-    fetcher: ChunkFetcher<u64>,
-    /// When the last task ended, unless one is running.
-    filled_time: Option<Timestamp>,
+    pending_task_count: usize,
+    /// Absent while no block is missing.
+    search: Option<BlockSearch>,
+}
+
+#[derive(Default)]
+struct BlockSearch {
+    progress_time: Timestamp,
+    /// The own file is checked from this block at this time.
+    next_check: (u64, Timestamp),
+    is_checking: bool,
+    peer_index: usize,
+    /// The peer has been asked for the missing blocks below this one.
+    next_block: u64,
+    next_request: Timestamp,
+    reply_deadline: Option<Timestamp>,
+    /// Whether a block has arrived in this cycle, or a peer has been silent.
+    is_cycle_inconclusive: bool,
+    /// Whether all peers have answered in a whole cycle, and no block has arrived since its start.
+    is_refused: bool,
+}
+
+impl BlockSearch {
+    fn select_next_peer(&mut self) {
+        (self.peer_index, self.next_block, self.reply_deadline) = (self.peer_index + 1, 0, None);
+    }
 }
 
 impl Backfill {
     pub fn new(peers: Vec<NodeId>) -> Backfill {
-        let fetcher = ChunkFetcher::new(Timestamp(0), None, REPLY_TIMEOUT);
-        Backfill { peers, fetcher, filled_time: Some(Timestamp(0)) }
+        Backfill { peers, ..Backfill::default() }
+    }
+
+    /// Returns whether blocks are missing that no peer gives.
+    pub fn is_exhausted(&self, now: Timestamp) -> bool {
+        (self.search.as_ref()).is_some_and(|search| {
+            search.is_refused || now >= search.progress_time + PROGRESS_TIMEOUT
+        })
     }
 
     pub fn poll_blocks(
         &mut self,
         now: Timestamp,
-        missing: Range<u64>,
+        log: &ResultLog,
         state_machine: &str,
         tasks: &mut Vec<DiskTask>,
         outbox: &mut Outbox,
     ) {
-        let Some(filled_time) = self.filled_time.filter(|_| !missing.is_empty()) else { return };
-        if now >= filled_time + REPLY_TIMEOUT {
-            self.fill_blocks(missing, Bytes::new(), tasks);
-        } else if now >= filled_time + REQUEST_INTERVAL
-            && let Some(peer) = self.fetcher.poll_request(now, &self.peers, missing.start)
-        {
-            let (state_machine, first_block) = (state_machine.to_owned(), missing.start);
-            send_to_peer(
-                peer,
-                SnapshotMessage::ResultBlockRequest { state_machine, first_block },
-                outbox,
-            );
+        let Some(first_missing) = log.find_missing_blocks(0) else {
+            self.search = None;
+            return;
+        };
+        let search = self
+            .search
+            .get_or_insert_with(|| BlockSearch { progress_time: now, ..BlockSearch::default() });
+        if self.pending_task_count > 0 {
+            return;
+        }
+        if search.reply_deadline.is_some_and(|deadline| now >= deadline) {
+            search.is_cycle_inconclusive = true;
+            search.select_next_peer();
+        }
+        search.is_checking = now >= search.next_check.1;
+        if search.is_checking {
+            let Range { start, end } =
+                log.find_missing_blocks(search.next_check.0).unwrap_or(first_missing);
+            let blocks = start..end.min(start + CHECKED_BLOCK_COUNT_MAX);
+            search.next_check = (blocks.end, now + REPLY_TIMEOUT);
+            self.pending_task_count += 1;
+            tasks.push(DiskTask::FillResults { blocks, bytes: Bytes::new() });
+        } else if search.reply_deadline.is_none() && now >= search.next_request {
+            match (self.peers.get(search.peer_index), log.find_missing_blocks(search.next_block)) {
+                (Some(&peer), Some(Range { start: first_block, .. })) => {
+                    search.reply_deadline = Some(now + REPLY_TIMEOUT);
+                    let state_machine = state_machine.to_owned();
+                    send_to_peer(
+                        peer,
+                        SnapshotMessage::ResultBlockRequest { state_machine, first_block },
+                        outbox,
+                    );
+                }
+                (Some(_), None) => search.select_next_peer(),
+                (None, _) => {
+                    search.is_refused |= !std::mem::take(&mut search.is_cycle_inconclusive);
+                    (search.peer_index, search.next_request) = (0, now + REPLY_TIMEOUT);
+                }
+            }
         }
     }
 
+    /// A late reply counts too, so a slow link still makes progress.
     pub fn handle_blocks(
         &mut self,
         now: Timestamp,
-        first_block: u64,
-        bytes: Bytes,
-        missing: Range<u64>,
+        (peer, first_block, bytes): (NodeId, u64, Bytes),
+        log: &ResultLog,
         tasks: &mut Vec<DiskTask>,
     ) {
-        let is_useful = first_block == missing.start && !missing.is_empty() && !bytes.is_empty();
-        if is_useful && self.filled_time.is_some() && self.fetcher.accept_chunk(now, first_block) {
-            self.fill_blocks(missing, bytes, tasks);
+        let Some(search) =
+            self.search.as_mut().filter(|_| self.pending_task_count < PENDING_TASK_COUNT_MAX)
+        else {
+            return;
+        };
+        let reply_end = first_block.saturating_add((bytes.len() / BLOCK_BYTES) as u64);
+        let blocks = (log.find_missing_blocks(first_block))
+            .map(|missing| missing.start..missing.end.min(reply_end))
+            .filter(|blocks| !blocks.is_empty());
+        if self.peers.get(search.peer_index) == Some(&peer)
+            && search.reply_deadline.take().is_some()
+        {
+            search.next_block = blocks.as_ref().map_or(reply_end, |blocks| blocks.end);
+            search.next_request = now + REQUEST_INTERVAL;
+            if bytes.is_empty() {
+                search.select_next_peer();
+            }
+        }
+        if let Some(blocks) = blocks {
+            self.pending_task_count += 1;
+            let bytes = bytes.slice((blocks.start - first_block) as usize * BLOCK_BYTES..);
+            tasks.push(DiskTask::FillResults { blocks, bytes });
         }
     }
 
-    pub fn handle_filled_blocks(&mut self, now: Timestamp) {
-        self.filled_time = Some(now);
-    }
-
-    fn fill_blocks(&mut self, missing: Range<u64>, bytes: Bytes, tasks: &mut Vec<DiskTask>) {
-        self.filled_time = None;
-        let blocks = missing.start..missing.end.min(missing.start + CHECKED_BLOCK_COUNT_MAX);
-        tasks.push(DiskTask::FillResults { blocks, bytes });
+    pub fn handle_filled_blocks(
+        &mut self,
+        now: Timestamp,
+        filled: Vec<Range<u64>>,
+        log: &mut ResultLog,
+    ) {
+        self.pending_task_count -= 1;
+        if let Some(search) = self.search.as_mut().filter(|_| !filled.is_empty()) {
+            (search.progress_time, search.is_cycle_inconclusive, search.is_refused) =
+                (now, true, false);
+            if search.is_checking {
+                search.next_check.1 = now;
+            }
+        }
+        filled.into_iter().for_each(|blocks| log.record_filled_blocks(blocks));
     }
 }

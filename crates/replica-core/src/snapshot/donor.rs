@@ -36,13 +36,9 @@ impl Donor {
     }
 
     pub fn queue_result_blocks(&mut self, peer: NodeId, first_block: u64, log: &ResultLog) {
-        let missing = log.get_missing_blocks();
-        let end = match first_block < missing.end {
-            true => log.get_complete_block_count(),
-            false => log.get_block_count(),
-        };
-        let block_count = end.saturating_sub(first_block).min(REPLY_BLOCK_COUNT_MAX);
-        let blocks = first_block..first_block + block_count;
+        let stored = log.find_stored_blocks(first_block);
+        let block_count = (stored.end - stored.start).min(REPLY_BLOCK_COUNT_MAX);
+        let blocks = stored.start..stored.start + block_count;
         self.queue_read(DiskTask::ReadResults { peer, blocks }, block_count as usize * BLOCK_BYTES);
     }
 

@@ -55,7 +55,8 @@ pub enum DiskTask {
         peer: NodeId,
         blocks: Range<u64>,
     },
-    /// Stores the valid blocks in `bytes` from `blocks.start`, then checks the rest of `blocks`.
+    /// Stores the valid blocks in `bytes` from `blocks.start`, and finds the others of `blocks` that the
+    /// file holds.
     FillResults {
         blocks: Range<u64>,
         bytes: Bytes,
@@ -75,14 +76,16 @@ pub enum DiskCompletion {
     Committed(Box<StoredSnapshot>),
     /// The snapshot cannot be written, and its later tasks fail too.
     WriteFailed(Round, io::Error),
-    /// What `ReadChunk` or `ReadResults` has read for `peer`.
+    /// What `ReadChunk` or `ReadResults` has read for `peer`, and the block of the result log at which
+    /// damage has ended the read.
     Read {
         peer: NodeId,
         message: SnapshotMessage,
+        damaged_block: Option<u64>,
     },
     ReadFailed(Round, io::Error),
     /// The result log holds these blocks.
-    ResultsFilled(Range<u64>),
+    ResultsFilled(Vec<Range<u64>>),
     /// The result log cannot be relied on, so the replica must stop.
     ResultLogFailed(io::Error),
 }
@@ -151,7 +154,7 @@ impl SnapshotStore {
                 Some(match file.and_then(|file| read_chunk(&*file, round, index, range)) {
                     Ok((bytes, _)) => {
                         let message = SnapshotMessage::Chunk { round, index, bytes };
-                        DiskCompletion::Read { peer, message }
+                        DiskCompletion::Read { peer, message, damaged_block: None }
                     }
                     Err(error) => DiskCompletion::ReadFailed(round, error),
                 })
@@ -279,12 +282,16 @@ impl SnapshotStore {
 
     fn read_results(&self, peer: NodeId, blocks: Range<u64>) -> io::Result<DiskCompletion> {
         let (first_block, mut bytes) = (blocks.start, Vec::new());
+        let mut damaged_block = None;
         for index in blocks {
-            let Some(block) = read_valid_block(&*self.result_file, index)? else { break };
+            let Some(block) = read_valid_block(&*self.result_file, index)? else {
+                damaged_block = Some(index);
+                break;
+            };
             bytes.extend_from_slice(&block);
         }
         let message = SnapshotMessage::ResultBlocks { first_block, bytes: bytes.into() };
-        Ok(DiskCompletion::Read { peer, message })
+        Ok(DiskCompletion::Read { peer, message, damaged_block })
     }
 
     fn fill_results(&self, blocks: Range<u64>, bytes: &[u8]) -> io::Result<DiskCompletion> {
@@ -296,11 +303,17 @@ impl SnapshotStore {
             self.result_file.write_at(&bytes[..length], offset)?;
             self.result_file.start_writeback(offset, length as u64)?;
         }
-        let mut end = blocks.start + valid_count as u64;
-        while end < blocks.end && read_valid_block(&*self.result_file, end)?.is_some() {
-            end += 1;
+        let mut filled = Vec::<Range<u64>>::new();
+        for index in blocks.clone() {
+            if index < blocks.start + valid_count as u64
+                || read_valid_block(&*self.result_file, index)?.is_some()
+            {
+                let start =
+                    filled.pop_if(|last| last.end == index).map_or(index, |last| last.start);
+                filled.push(start..index + 1);
+            }
         }
-        Ok(DiskCompletion::ResultsFilled(blocks.start..end))
+        Ok(DiskCompletion::ResultsFilled(filled))
     }
 }
 

@@ -8,6 +8,7 @@ mod flow_control;
 mod frame_pacer;
 mod live_chunks;
 mod reader_index;
+mod repair_scan;
 mod scan;
 mod scan_scheduler;
 mod scan_source;
@@ -33,8 +34,9 @@ use crate::stream::StreamCursor;
 use flow_control::LIVE_PING_INTERVAL;
 use frame_pacer::{FrameDecision, FramePacer, LARGE_FRAME_BYTES};
 use live_chunks::LiveChunks;
+pub(crate) use repair_scan::RepairScan;
 use scan_scheduler::ScanScheduler;
-use scan_source::HistoryContext;
+use scan_source::{HistoryContext, ScanSource};
 use tail::{Tail, TailFailure};
 
 const TAIL_COUNT_MAX: usize = 1024;
@@ -70,6 +72,9 @@ pub(crate) struct TailContext<'a, S> {
 pub(crate) struct TailSet {
     pub history_source: HistorySource,
     pub cursor_table: CursorTable,
+    /// The scans with which the replica rebuilds its results and its history index.
+    pub result_scan: Option<RepairScan>,
+    pub index_scan: Option<RepairScan>,
     lane_count: usize,
     tails: BTreeMap<SessionId, Tail>,
     live_chunks: LiveChunks,
@@ -91,6 +96,8 @@ impl TailSet {
         TailSet {
             history_source: HistorySource::new(config, node, last_stream_id, HISTORY_CREDIT_BYTES),
             cursor_table: CursorTable::new(StreamCursor::new(lane_count)),
+            result_scan: None,
+            index_scan: None,
             lane_count,
             tails: BTreeMap::new(),
             live_chunks: LiveChunks::default(),
@@ -151,6 +158,7 @@ impl TailSet {
     /// Ends every tail with `Unavailable` and `message`, without its unsent frame.
     pub fn end_all_tails(&mut self, message: &str, outbox: &mut Outbox) {
         self.scans.close_scans(outbox);
+        self.iter_sources().for_each(|source| source.close_source(outbox));
         for session in std::mem::take(&mut self.tails).into_keys() {
             let (kind, message) = (ErrorKind::Unavailable, message.to_owned());
             outbox.send_response(session, Response::Error { kind, message });
@@ -174,12 +182,46 @@ impl TailSet {
     }
 
     pub fn iter_history_readers(&mut self) -> impl Iterator<Item = &mut HistoryReader> {
-        self.scans.iter_scans().filter_map(|scan| scan.source.get_lane_reader())
+        self.iter_sources().filter_map(ScanSource::get_lane_reader)
+    }
+
+    fn iter_sources(&mut self) -> impl Iterator<Item = &mut ScanSource> {
+        let repair_scans = self.result_scan.iter_mut().chain(&mut self.index_scan);
+        let sources = self.scans.iter_scans().map(|scan| &mut scan.source);
+        sources.chain(repair_scans.map(|scan| &mut scan.source))
+    }
+
+    /// Advances `result_scan` and `index_scan`. Returns whether one has advanced.
+    pub fn poll_repair_scans(
+        &mut self,
+        now: Timestamp,
+        (state, applied_round): (&AppliedState<impl StateMachine>, Round),
+        archive: Option<&mut ArchiveLink>,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let mut context = HistoryContext {
+            source: &mut self.history_source,
+            cursor_table: &mut self.cursor_table,
+            archive,
+            recent_start: state.get_position(),
+            lane_count: self.lane_count,
+        };
+        let mut has_advanced = false;
+        for scan in self.result_scan.iter_mut().chain(&mut self.index_scan) {
+            has_advanced |= scan.poll_batches(
+                now,
+                (state.state_machine.get_name(), applied_round),
+                &mut context,
+                outbox,
+            );
+        }
+        has_advanced
     }
 
     pub fn handle_block(&mut self, request_id: u64, result: Result<BlockContents, ArchiveError>) {
-        let mut scans = self.scans.iter_scans();
-        if let Some(reader) = scans.find_map(|scan| scan.source.find_archive_reader(request_id)) {
+        if let Some(reader) =
+            self.iter_sources().find_map(|source| source.find_archive_reader(request_id))
+        {
             reader.handle_block(result);
         }
     }

@@ -112,7 +112,7 @@ impl Scan {
         let (mut chunk, mut read_bytes, mut results) =
             (Chunk::default(), 0, BatchResults::default());
         chunk.cursor = self.cursor.clone();
-        for SourceBatch { first_position, batch, results: archived_results } in read.batches {
+        for SourceBatch { first_position, batch, results: archived_results, .. } in read.batches {
             let count = batch.get_count();
             let end = Position(first_position.0 + u64::from(count));
             read_bytes += batch.as_bytes().len();

@@ -8,7 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use lanecast_archive::{ArchiveError, ArchivedBatch, BlockContents, Segment};
-use lanecast_protocol::{Batch, ErrorKind, OrderPoint, Outbox, Position, Round, Timestamp};
+use lanecast_protocol::{
+    Batch, CommitTime, ErrorKind, OrderPoint, Outbox, Position, Round, Timestamp,
+};
 
 use super::tail::TailFailure;
 use crate::archiver::ArchiveLink;
@@ -26,8 +28,10 @@ pub(super) struct HistoryContext<'a> {
     pub lane_count: usize,
 }
 
-pub(super) struct SourceBatch {
+pub(crate) struct SourceBatch {
     pub first_position: Position,
+    /// The commit time is the highest of these so far.
+    pub time: Option<CommitTime>,
     pub batch: Batch,
     /// Present if the batch is from a segment that the reader's own state machine has written.
     pub results: Option<BatchResults>,
@@ -92,6 +96,7 @@ impl ScanSource {
                 stream.take_rounds(bytes_max, Some(last_round), &mut batches);
                 let batches = batches.into_iter().map(|next| SourceBatch {
                     first_position: next.first_position,
+                    time: next.time,
                     batch: next.batch,
                     results: None,
                 });
@@ -106,7 +111,7 @@ impl ScanSource {
                 let batches = (reader.batches.drain(..)).map(|next| {
                     let ArchivedBatch { first_position, batch, results: codes, time, .. } = next;
                     let results = has_own_results.then_some(BatchResults { codes, time });
-                    SourceBatch { first_position, batch, results }
+                    SourceBatch { first_position, time, batch, results }
                 });
                 Some(SourceRead { batches: batches.collect(), end_cursor: None })
             }

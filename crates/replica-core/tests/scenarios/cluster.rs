@@ -44,6 +44,7 @@ pub struct Faults {
     pub digest_offset: u8,
     pub is_next_result_wrong: bool,
     pub is_damaged: bool,
+    pub lacks_initial_state: bool,
 }
 
 /// Rejects every third position, and echoes queries. Clones share their faults.
@@ -106,6 +107,11 @@ impl StateMachine for Counter {
     ) -> bool {
         readers.extend([row.client_id, ClientId(2), row.client_id]);
         result == ResultCode::SUCCESS
+    }
+
+    fn create_initial_state(&self) -> Option<Box<dyn StateMachine>> {
+        let is_supported = !self.faults.lock().unwrap().lacks_initial_state;
+        is_supported.then(|| Box::new(Counter::new(self.name)) as _)
     }
 
     fn answer_query(&self, _: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {

@@ -6,17 +6,17 @@ use lanecast_protocol::{RelayMessage, ReplicaMessage};
 use crate::cluster::{Cluster, Counter, FIRST_REPLICA_ID, GATEWAY, ROUND_MS};
 
 /// The rounds of one second.
-const SECOND: u64 = 1000 / ROUND_MS;
+pub const SECOND: u64 = 1000 / ROUND_MS;
 
 /// Each replica has its own copy of the lanes, so that it can lag without the others.
-struct Replicas {
-    clusters: Vec<Cluster>,
+pub struct Replicas {
+    pub clusters: Vec<Cluster>,
     round_count: u64,
     request_count: usize,
 }
 
 impl Replicas {
-    fn new(replica_count: usize) -> Replicas {
+    pub fn new(replica_count: usize) -> Replicas {
         Replicas::from_names(&vec!["counter"; replica_count])
     }
 
@@ -27,7 +27,7 @@ impl Replicas {
         Replicas { clusters, round_count: 0, request_count: 0 }
     }
 
-    fn run_rounds(&mut self, round_count: u64) {
+    pub fn run_rounds(&mut self, round_count: u64) {
         for _ in 0..round_count {
             self.round_count += 1;
             // Rounds arrive in bursts of different lengths, so that passes divide the order differently.

@@ -6,6 +6,7 @@ mod failover;
 mod ordering;
 mod query_limits;
 mod recovery_probe;
+mod result_repair;
 mod sessions;
 mod shared_history;
 mod source;

@@ -1,5 +1,6 @@
 //! Statements against a reference, across restarts, gaps and disk faults.
 
+mod backfill;
 mod support;
 
 use std::io::ErrorKind;
@@ -159,11 +160,45 @@ fn any_flipped_byte_or_truncation_gives_an_error() {
             replica.disk.modify_file(path, |bytes| *bytes = damaged).unwrap();
             let outcome = replica.check_statement(&order, build_query(Position(0)));
             assert!(
-                matches!(outcome, Err(QueryError::Unavailable(_))),
+                matches!(outcome, Err(QueryError::HistoryUnavailable { .. })),
                 "offset={offset}: {outcome:?}"
             );
         }
     }
+}
+
+#[test]
+fn damaged_file_is_a_gap_and_other_ranges_stay_readable_by_time() {
+    let order = Order::generate(13, BATCH_COUNT);
+    let mut replica = TestReplica::open(&MemoryDisk::default(), OPTIONS);
+    replica.apply_until(&order, BATCH_COUNT);
+    replica.take_snapshot();
+    let paths = replica.list_files();
+    let flip_footer = |bytes: &mut Vec<u8>| *bytes.iter_mut().nth_back(30).unwrap() ^= 1;
+    replica.disk.modify_file(&paths[paths.len() / 2], flip_footer).unwrap();
+    let query = StatementQuery::new(AccountId(12));
+    replica
+        .check_statement(&order, StatementQuery { since: Order::get_time(380), ..query })
+        .unwrap();
+    replica
+        .check_statement(&order, StatementQuery { until: Order::get_time(50), ..query })
+        .unwrap();
+    let earliest = get_earliest_position(replica.check_statement(&order, query));
+    replica.check_statement(&order, build_query(earliest)).unwrap();
+    assert!((1..400).contains(&count_refused_statements(&replica, &order)));
+}
+
+#[test]
+fn lower_bound_does_not_move_the_end_of_a_statement() {
+    let order = Order::generate(14, 100);
+    let mut replica = TestReplica::open(&MemoryDisk::default(), OPTIONS);
+    replica.apply_until(&order, 100);
+    let query = StatementQuery { to: Some(Position(200)), ..build_query(Position(200)) };
+    let expected = replica.read_page(0, &query).unwrap().get_closing_balance();
+    let page =
+        replica.read_page(0, &StatementQuery { since: Order::get_time(90), ..query }).unwrap();
+    assert_eq!([page.start, page.end, page.statement_end], [Position(201); 3]);
+    assert_eq!((page.opening_balance, page.entries.len()), (expected, 0));
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub const OPTIONS: StatementOptions =
 
 pub struct Order {
     pub batches: Vec<(Option<CommitTime>, Batch)>,
+    /// By position.
+    pub results: Vec<ResultCode>,
     pub entries: BTreeMap<AccountId, Vec<StatementEntry>>,
 }
 
@@ -92,7 +94,8 @@ fn list_changes(operation: Operation, before: &Ledger, after: &Ledger) -> Vec<(A
 
 impl Order {
     pub fn generate(seed: u64, batch_count: usize) -> Order {
-        let mut order = Order { batches: Vec::new(), entries: BTreeMap::new() };
+        let mut order =
+            Order { batches: Vec::new(), results: Vec::new(), entries: BTreeMap::new() };
         let (mut random, mut ledger) = (StdRng::seed_from_u64(seed), Ledger::default());
         for batch_index in 0..batch_count {
             let (time, mut batch) = (Order::get_time(batch_index), BatchBuilder::default());
@@ -107,6 +110,7 @@ impl Order {
                 batch.push(transaction);
                 let (before, mut results) = (ledger.clone(), Vec::new());
                 ledger.apply_batch(position, &Batch::from_iter([transaction]), &mut results);
+                order.results.push(results[0]);
                 if results != [ResultCode::SUCCESS] {
                     continue;
                 }
@@ -190,6 +194,7 @@ impl TestReplica {
 
     pub fn list_files(&self) -> Vec<PathBuf> {
         let mut names = self.disk.list_directory(Path::new(DIRECTORY)).unwrap();
+        names.retain(|name| name != "confirmed");
         names.sort();
         names.iter().map(|name| Path::new(DIRECTORY).join(name)).collect()
     }

@@ -1,0 +1,46 @@
+//! The interface between a replica and what a state machine derives from history outside its snapshots.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, SyncSender};
+
+use bytes::Bytes;
+
+use crate::{Batch, ClusterConfig, CommitTime, DeferredAnswer, NodeId, Position, ResultCode};
+
+/// An applied batch.
+pub struct HistoryBatch {
+    pub first_position: Position,
+    pub time: Option<CommitTime>,
+    pub batch: Batch,
+    /// One element per transaction of `batch`.
+    pub results: Vec<ResultCode>,
+}
+
+/// What an index needs to fill its gaps. A request cancels the previous one of its kind.
+pub enum BackfillRequest {
+    /// Asks for the other replicas that keep statements, nearest first.
+    ListPeers { reply: Sender<Vec<NodeId>> },
+    /// Asks for the result of [`HistoryIndex::answer_peer`] on `peer`. There may be no reply.
+    AskPeer { peer: NodeId, request: Vec<u8>, reply: Sender<Bytes> },
+    /// Asks for the batches that hold the applied `positions`, in groups. The replica drops `groups`
+    /// after the last one, or once it lacks the next batch or its results.
+    ReadHistory { positions: Range<Position>, groups: SyncSender<Vec<HistoryBatch>> },
+}
+
+/// An index of applied positions, such as the ledger's statements. No method waits for I/O.
+pub trait HistoryIndex {
+    /// Gives the position of the next batch, at the replica's start and after each peer's snapshot.
+    fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
+
+    /// Reports that another replica has this one's hashes at `end`.
+    fn confirm_positions(&mut self, end: Position);
+
+    /// Reports that a peer's snapshot has just replaced a state that may have diverged.
+    fn discard_unconfirmed_positions(&mut self);
+
+    fn take_backfill_request(&mut self) -> Option<BackfillRequest>;
+
+    /// Starts to answer a peer's `request`, unless too many are unanswered.
+    fn answer_peer(&mut self, request: Vec<u8>) -> Option<DeferredAnswer>;
+}

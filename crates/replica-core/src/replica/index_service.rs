@@ -1,0 +1,207 @@
+//! Serves the state machine's [`HistoryIndex`]: it confirms positions, passes messages between the
+//! indexes of two replicas, and reads history for a gap.
+
+use std::io;
+use std::sync::mpsc::{Sender, SyncSender, TryRecvError, TrySendError};
+
+use bytes::Bytes;
+use lanecast_protocol::{
+    BackfillRequest, DeferredAnswer, HistoryBatch, HistoryIndex, NodeId, Outbox, Position,
+    SnapshotMessage, StateMachine, StateSample, Timestamp,
+};
+
+use super::Replica;
+use crate::result_log::BatchResults;
+use crate::snapshot::send_to_peer;
+use crate::tails::RepairScan;
+
+/// The receiver of `TailSet::index_scan`.
+struct HistoryFeed {
+    end: Position,
+    groups: SyncSender<Vec<HistoryBatch>>,
+    unsent_group: Vec<HistoryBatch>,
+    is_at_end: bool,
+}
+
+#[derive(Default)]
+pub(super) struct IndexService {
+    confirmed_end: Position,
+    /// The ID of the last request to a peer.
+    request_id: u64,
+    awaited_reply: Option<(NodeId, Sender<Bytes>)>,
+    /// Each with its peer and request ID. The index bounds their number.
+    pending_answers: Vec<(NodeId, u64, DeferredAnswer)>,
+    feed: Option<HistoryFeed>,
+}
+
+impl IndexService {
+    /// The IDs of its requests follow `last_request_id`.
+    pub fn new(last_request_id: u64) -> IndexService {
+        IndexService { request_id: last_request_id, ..IndexService::default() }
+    }
+
+    pub fn handle_request(
+        &mut self,
+        (peer, request_id, request): (NodeId, u64, Vec<u8>),
+        index: Option<&mut dyn HistoryIndex>,
+        outbox: &mut Outbox,
+    ) {
+        match index {
+            Some(index) => self
+                .pending_answers
+                .extend(index.answer_peer(request).map(|answer| (peer, request_id, answer))),
+            None => send_to_peer(
+                peer,
+                SnapshotMessage::IndexReply { request_id, bytes: Bytes::new() },
+                outbox,
+            ),
+        }
+    }
+
+    pub fn handle_reply(&mut self, source: NodeId, request_id: u64, bytes: Bytes) {
+        if let Some((_, reply)) =
+            self.awaited_reply.take_if(|(peer, _)| (*peer, self.request_id) == (source, request_id))
+        {
+            reply.send(bytes).ok();
+        }
+    }
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Tells the index the position of the next batch. If `is_state_suspect`, a peer's snapshot has
+    /// replaced a state whose hashes differed from a peer's.
+    pub(super) fn open_history_index(&mut self, is_state_suspect: bool) {
+        let position = self.state.get_position();
+        if let Some(index) = self.state.state_machine.get_history_index() {
+            if is_state_suspect {
+                index.discard_unconfirmed_positions();
+            }
+            index.open_index(position, self.config.clone());
+        }
+    }
+
+    pub(super) fn confirm_indexed_positions(&mut self, peer_sample: StateSample) {
+        if peer_sample.position > self.index_service.confirmed_end
+            && self.comparator.samples.find_sample(peer_sample.position) == Some(peer_sample)
+            && let Some(index) = self.state.state_machine.get_history_index()
+        {
+            self.index_service.confirmed_end = peer_sample.position;
+            index.confirm_positions(peer_sample.position);
+        }
+    }
+
+    /// Rebuilds results and serves the index. Returns whether work remains.
+    pub(super) fn poll_repairs(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<bool> {
+        self.poll_index_requests(outbox);
+        // Apply has priority.
+        if !self.measure_lag().is_current() {
+            return Ok(false);
+        }
+        let applied_round = self.get_applied_order_point().round;
+        let archive = self.archiver.as_mut().map(|archiver| &mut archiver.link);
+        let has_advanced =
+            self.tails.poll_repair_scans(now, (&self.state, applied_round), archive, outbox);
+        self.poll_result_repair(now, outbox)?;
+        if !self.poll_history_feed(now)? {
+            self.close_history_feed(outbox);
+        }
+        Ok(has_advanced)
+    }
+
+    fn poll_index_requests(&mut self, outbox: &mut Outbox) {
+        self.index_service.pending_answers.retain(|&(peer, request_id, ref answer)| {
+            let answer = answer.try_recv();
+            let is_pending = answer == Err(TryRecvError::Empty);
+            if let Ok(answer) = answer {
+                let bytes = answer.unwrap_or_default().into();
+                send_to_peer(peer, SnapshotMessage::IndexReply { request_id, bytes }, outbox);
+            }
+            is_pending
+        });
+        let index = self.state.state_machine.get_history_index();
+        match index.and_then(HistoryIndex::take_backfill_request) {
+            Some(BackfillRequest::ListPeers { reply }) => {
+                let peers = self.snapshots.backfill.peers.iter().copied();
+                let has_index = |&peer: &NodeId| {
+                    self.config.find_node(peer).is_some_and(|node| node.statements)
+                };
+                reply.send(peers.filter(has_index).collect()).ok();
+                // The index no longer reads an earlier feed.
+                self.close_history_feed(outbox);
+            }
+            Some(BackfillRequest::AskPeer { peer, request, reply }) => {
+                let service = &mut self.index_service;
+                (service.request_id, service.awaited_reply) =
+                    (service.request_id.wrapping_add(1), Some((peer, reply)));
+                let (state_machine, request_id) =
+                    (self.state.state_machine.get_name().to_owned(), service.request_id);
+                send_to_peer(
+                    peer,
+                    SnapshotMessage::IndexRequest { state_machine, request_id, request },
+                    outbox,
+                );
+            }
+            Some(BackfillRequest::ReadHistory { positions, groups }) => {
+                self.close_history_feed(outbox);
+                self.tails.index_scan = Some(RepairScan::new(positions.start));
+                self.index_service.feed = Some(HistoryFeed {
+                    end: positions.end,
+                    groups,
+                    unsent_group: Vec::new(),
+                    is_at_end: false,
+                });
+            }
+            None => {}
+        }
+    }
+
+    /// Passes on the batches that the scan has read. Returns whether the feed continues.
+    fn poll_history_feed(&mut self, now: Timestamp) -> io::Result<bool> {
+        let has_lost_results = self.has_lost_results(now);
+        let (Some(feed), Some(scan)) = (&mut self.index_service.feed, &mut self.tails.index_scan)
+        else {
+            return Ok(false);
+        };
+        let has_space = feed.unsent_group.is_empty();
+        while has_space
+            && !feed.is_at_end
+            && let Some(mut next) = scan.batches.pop_front()
+        {
+            let (first_position, count) = (next.first_position, next.batch.get_count());
+            let mut results = BatchResults::default();
+            if let Some(archived_results) = next.results.take() {
+                results = archived_results;
+            } else if !self.state.result_log.read_results(
+                first_position,
+                count as usize,
+                &mut results,
+            )? {
+                feed.is_at_end = has_lost_results;
+                scan.batches.push_front(next);
+                break;
+            }
+            let BatchResults { codes: results, time } = results;
+            feed.unsent_group.push(HistoryBatch {
+                first_position,
+                time,
+                batch: next.batch,
+                results,
+            });
+            feed.is_at_end = first_position.0 + u64::from(count) >= feed.end.0;
+        }
+        if !feed.unsent_group.is_empty() {
+            match feed.groups.try_send(std::mem::take(&mut feed.unsent_group)) {
+                Ok(()) => {}
+                Err(TrySendError::Full(group)) => feed.unsent_group = group,
+                Err(TrySendError::Disconnected(_)) => return Ok(false),
+            }
+        }
+        feed.is_at_end |= scan.batches.is_empty() && scan.failure.is_some();
+        Ok(!feed.is_at_end || !feed.unsent_group.is_empty())
+    }
+
+    fn close_history_feed(&mut self, outbox: &mut Outbox) {
+        self.index_service.feed = None;
+        self.tails.index_scan.take().into_iter().for_each(|scan| scan.close(outbox));
+    }
+}

@@ -1,0 +1,80 @@
+//! Damaged blocks of the result log come back from peers, or are recomputed.
+
+use std::path::Path;
+
+use lanecast_protocol::*;
+
+use crate::cluster::{Cluster, FIRST_REPLICA_ID, GATEWAY, compute_expected_result};
+use crate::divergence::{Replicas, SECOND};
+
+const BLOCK_BYTES: usize = 4008;
+
+fn damage_blocks(cluster: &Cluster, indexes: &[usize]) {
+    let flip_bits =
+        |bytes: &mut Vec<u8>| indexes.iter().for_each(|index| bytes[index * BLOCK_BYTES + 9] ^= 1);
+    cluster.disk.modify_file(Path::new("/replica/results"), flip_bits).unwrap();
+}
+
+/// Looks up every applied position, checks the answers, and returns the number of missing blocks.
+fn check_results(cluster: &mut Cluster) -> u64 {
+    let message =
+        ReplicaMessage::ResultLookup((0..cluster.get_applied().0).map(Position).collect());
+    cluster.deliver_input(Input::Message { source: GATEWAY, message });
+    let Some(NodeMessage::Gateway(GatewayMessage::ResultLookupReply(results))) =
+        cluster.gateway_messages.pop()
+    else {
+        panic!("expected ResultLookupReply")
+    };
+    assert!(
+        results.iter().all(|&(position, result, _)| result == compute_expected_result(position))
+    );
+    let block_count = cluster.replica.build_status().snapshots.missing_result_block_count;
+    assert_eq!(results.len() as u64 == cluster.get_applied().0, block_count == 0);
+    block_count
+}
+
+#[test]
+fn block_that_no_replica_has_is_recomputed_from_the_logs() {
+    let mut replicas = Replicas::new(2);
+    replicas.run_rounds(15 * SECOND);
+    replicas.clusters.iter().for_each(|cluster| damage_blocks(cluster, &[1, 5]));
+    assert_eq!(check_results(&mut replicas.clusters[0]), 2);
+    replicas.run_rounds(5 * SECOND);
+    // The donor has repaired the block that it read for its peer, and finds the other one only now.
+    assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(check_results)), [0, 1]);
+    replicas.run_rounds(SECOND);
+    assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(check_results)), [0, 0]);
+}
+
+#[test]
+fn lost_block_costs_no_later_one_and_an_empty_replica_gets_no_snapshot_without_it() {
+    let mut replicas = Replicas::new(2);
+    for cluster in &mut replicas.clusters {
+        cluster.counter.faults.lock().unwrap().lacks_initial_state = true;
+        cluster.set_snapshot_interval(10 * SECOND);
+    }
+    replicas.run_rounds(15 * SECOND);
+    let count_offered_snapshots = |cluster: &mut Cluster| {
+        let source = Endpoint { node: NodeId(FIRST_REPLICA_ID), role: Role::Replica };
+        let request = SnapshotMessage::OfferRequest {
+            state_machine: "counter".to_owned(),
+            selected: None,
+            requested_round: None,
+        };
+        cluster
+            .deliver_input(Input::Message { source, message: ReplicaMessage::Snapshot(request) });
+        match cluster.peer_messages.pop() {
+            Some((_, ReplicaMessage::Snapshot(SnapshotMessage::Offer(offer)))) => {
+                offer.manifests.len()
+            }
+            message => panic!("{message:?}"),
+        }
+    };
+    assert_eq!(count_offered_snapshots(&mut replicas.clusters[1]), 1);
+    damage_blocks(&replicas.clusters[0], &[1, 2, 3, 5]);
+    damage_blocks(&replicas.clusters[1], &[1]);
+    assert_eq!(check_results(&mut replicas.clusters[0]), 4);
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!(count_offered_snapshots(&mut replicas.clusters[1]), 0);
+    assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(check_results)), [1, 1]);
+}

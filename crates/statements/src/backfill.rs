@@ -1,0 +1,238 @@
+//! The thread that fills gaps: it copies the segments of peers, and indexes the rest from the order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel, sync_channel};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use lanecast_ledger::Change;
+use lanecast_protocol::{BackfillRequest, HistoryBatch, NodeId, Position};
+
+use crate::StatementOptions;
+use crate::balances::Balances;
+use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog};
+use crate::coverage::FileState;
+use crate::format::{SegmentFile, build_error};
+use crate::indexer::Indexer;
+use crate::transfer::{ChunkHeader, ChunkRequest};
+
+/// The interval at which the thread looks for gaps, and for the request to stop.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The time after which a gap that no source could reduce is tried again.
+const RETRY_INTERVAL: Duration = Duration::from_secs(3);
+const PEER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The groups of batches, of about 1 MiB each, that wait for this thread.
+const QUEUED_GROUP_COUNT: usize = 8;
+
+pub(crate) struct Backfill {
+    pub catalog: Arc<Catalog>,
+    pub options: StatementOptions,
+    pub requests: Sender<BackfillRequest>,
+    pub is_stopped: Arc<AtomicBool>,
+}
+
+impl Backfill {
+    /// Returns once `is_stopped` is set.
+    pub fn run_until_stopped(self) {
+        // The next attempt for each gap that has failed, by its start.
+        let mut retry_times = BTreeMap::<Position, Instant>::new();
+        // Those of them that no source has, unlike those that this disk cannot store yet.
+        let mut failed_starts = BTreeSet::new();
+        while !self.is_stopped() {
+            self.catalog.check_segments(|| self.is_stopped());
+            let gaps = self.catalog.list_gaps();
+            retry_times.retain(|&start, _| gaps.iter().any(|gap| gap.start == start));
+            failed_starts.retain(|start| retry_times.contains_key(start));
+            self.catalog.record_failed_gaps(&failed_starts);
+            let due_gaps = gaps.iter().map(|gap| (retry_times.get(&gap.start).copied(), gap));
+            let due_gaps = due_gaps.filter(|&(time, _)| time <= Some(Instant::now()));
+            let Some((retry_time, gap)) = due_gaps.min_by_key(|&(time, _)| time) else {
+                thread::park_timeout(POLL_INTERVAL);
+                continue;
+            };
+            let outcome = self.reduce_gap(gap);
+            if self.is_unchanged(gap) {
+                retry_times.insert(gap.start, Instant::now() + RETRY_INTERVAL);
+                if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                    failed_starts.insert(gap.start);
+                }
+                if let (Err(error), None) = (outcome, retry_time) {
+                    tracing::error!(start = %gap.start, end = %gap.end, %error, "cannot rebuild statements");
+                }
+            } else {
+                retry_times.remove(&gap.start);
+                tracing::info!(start = %gap.start, end = %gap.end, "rebuilt statements in a gap");
+            }
+        }
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    fn is_unchanged(&self, gap: &Range<Position>) -> bool {
+        self.catalog
+            .list_gaps()
+            .iter()
+            .any(|other| other.start <= gap.start && gap.end <= other.end)
+    }
+
+    /// Fails with [`ErrorKind::NotFound`] if no source has the start of `gap`.
+    fn reduce_gap(&self, gap: &Range<Position>) -> io::Result<()> {
+        self.catalog.check_free_space()?;
+        let (reply, peers) = channel();
+        self.requests.send(BackfillRequest::ListPeers { reply }).ok();
+        for peer in self.receive_reply(&peers, Duration::MAX)? {
+            if let Err(error) = self.copy_segments(peer, gap) {
+                tracing::debug!(%peer, %error, "cannot copy statements");
+            }
+            if !self.is_unchanged(gap) {
+                return Ok(());
+            }
+        }
+        self.index_history(gap)
+    }
+
+    fn receive_reply<T>(&self, receiver: &Receiver<T>, timeout: Duration) -> io::Result<T> {
+        let start_time = Instant::now();
+        while !self.is_stopped() && start_time.elapsed() < timeout {
+            match receiver.recv_timeout(POLL_INTERVAL) {
+                Ok(reply) => return Ok(reply),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => {
+                    return Err(io::Error::new(
+                        ErrorKind::NotFound,
+                        "no peer has them, and the order or its results cannot be read",
+                    ));
+                }
+            }
+        }
+        Err(ErrorKind::TimedOut.into())
+    }
+
+    fn fetch_chunk(
+        &self,
+        peer: NodeId,
+        request: ChunkRequest,
+    ) -> io::Result<(ChunkHeader, Vec<u8>)> {
+        let request = postcard::to_vec(&request).expect("a request is serializable");
+        let (reply, receiver) = channel();
+        self.requests.send(BackfillRequest::AskPeer { peer, request, reply }).ok();
+        let reply = self.receive_reply(&receiver, PEER_TIMEOUT)?;
+        let fields =
+            postcard::take_from_bytes(&reply).map(|(header, chunk)| (header, chunk.to_vec()));
+        fields.map_err(|_| io::Error::other("the peer has no further segment"))
+    }
+
+    fn copy_segments(&self, peer: NodeId, gap: &Range<Position>) -> io::Result<()> {
+        let mut position = gap.start;
+        while position < gap.end {
+            let (header, mut chunk) =
+                self.fetch_chunk(peer, ChunkRequest { position, offset: 0 })?;
+            let ChunkHeader { name, end_position, file_bytes } = header;
+            if name.first_position >= gap.end || end_position <= position {
+                break;
+            }
+            self.catalog.store_segment(BACKFILL_TEMPORARY_NAME, (name, end_position), |file| {
+                let mut offset = 0;
+                loop {
+                    file.write_at(&chunk, offset)?;
+                    file.start_writeback(offset, chunk.len() as u64)?;
+                    offset += chunk.len() as u64;
+                    if offset >= file_bytes {
+                        break;
+                    }
+                    let next_header;
+                    (next_header, chunk) =
+                        self.fetch_chunk(peer, ChunkRequest { position, offset })?;
+                    if next_header != header || chunk.is_empty() {
+                        return Err(io::Error::other("the peer has replaced the segment"));
+                    }
+                }
+                let copy = self.catalog.open_temporary_file(BACKFILL_TEMPORARY_NAME)?;
+                let copy = SegmentFile::open(copy, self.catalog.cluster_id, name.first_position)?;
+                if copy.footer.extent.end_position != end_position {
+                    return Err(build_error("the footer has another end_position"));
+                }
+                copy.verify_blocks()?;
+                file.sync()
+            })?;
+            position = end_position;
+        }
+        Ok(())
+    }
+
+    /// Indexes the order from the start of `gap`, as far as the replica can read it.
+    fn index_history(&self, gap: &Range<Position>) -> io::Result<()> {
+        let (groups, receiver) = sync_channel(QUEUED_GROUP_COUNT);
+        self.requests.send(BackfillRequest::ReadHistory { positions: gap.clone(), groups }).ok();
+        let mut group = self.receive_reply(&receiver, Duration::MAX)?;
+        let balances = self.load_balances(gap.start)?;
+        let mut indexer = Indexer::new_backfill(self.catalog.clone(), self.options, balances);
+        let mut position = gap.start;
+        let outcome = loop {
+            for HistoryBatch { first_position, time, batch, results } in group {
+                let transactions =
+                    batch.iter().zip(&results).take((gap.end.0 - first_position.0) as usize);
+                let transactions = transactions.skip((position.0 - first_position.0) as usize);
+                indexer.index_transactions(position, time, transactions);
+                position = gap.end.min(Position(first_position.0 + results.len() as u64));
+            }
+            if position == gap.end {
+                break Ok(());
+            }
+            match self
+                .catalog
+                .check_free_space()
+                .and_then(|()| self.receive_reply(&receiver, Duration::MAX))
+            {
+                Ok(next_group) => group = next_group,
+                Err(error) => break Err(error),
+            }
+        };
+        indexer.store_open_segment();
+        outcome
+    }
+
+    /// Returns the balances before `position`, from the last full segment and the deltas after it.
+    fn load_balances(&self, position: Position) -> io::Result<Balances> {
+        let (segments, mut needed, mut end) = (self.catalog.list_segments(), Vec::new(), position);
+        let mut intact =
+            segments.iter().rev().filter(|segment| segment.state != FileState::Damaged);
+        while end > Position(0) {
+            let segment = (intact.find(|segment| {
+                segment.name.first_position < end
+                    || (end < position && segment.name.first_position == end)
+            }))
+            .filter(|segment| segment.end_position >= end)
+            .ok_or_else(|| {
+                io::Error::new(
+                    ErrorKind::NotFound,
+                    format!("no segment has the balances at position={end}"),
+                )
+            })?;
+            needed.push((segment, end));
+            end = if segment.name.is_full { Position(0) } else { segment.name.first_position };
+        }
+        let mut balances = Balances::default();
+        for (segment, end) in needed.into_iter().rev() {
+            let outcome = self.catalog.open_segment(segment.name).and_then(|file| {
+                file.visit_accounts(|account, record| {
+                    let balance = record.compute_balance_before(end);
+                    match (balances.find_row(account), record.changes.first()) {
+                        (Some(row_index), _) => balances.rows[row_index] = balance,
+                        (None, Some(&(opened_at, Change::Opened { .. }))) if opened_at >= end => {}
+                        (None, _) => balances.add_account(account, balance),
+                    }
+                })
+            });
+            outcome.inspect_err(|error| self.catalog.record_read_error(segment, error))?;
+            balances.sort_accounts();
+        }
+        Ok(balances)
+    }
+}

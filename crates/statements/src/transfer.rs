@@ -1,0 +1,62 @@
+//! The request and the reply with which a replica copies a peer's segment files, in the postcard format.
+
+use std::io;
+
+use lanecast_protocol::Position;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::{Catalog, is_damage};
+use crate::coverage::{FileState, SegmentName, StoredSegment};
+
+const CHUNK_BYTES: u64 = 2 << 20;
+
+/// Asks for a chunk of the first confirmed segment that ends after `position`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChunkRequest {
+    pub position: Position,
+    pub offset: u64,
+}
+
+/// A reply is this header and the chunk, or empty if the peer has no such segment.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ChunkHeader {
+    pub name: SegmentName,
+    pub end_position: Position,
+    pub file_bytes: u64,
+}
+
+pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
+    let Ok(ChunkRequest { position, offset }) = postcard::from_bytes(request) else {
+        return Vec::new();
+    };
+    let confirmed_end = catalog.get_confirmed_end();
+    for segment in catalog.list_segments().iter().filter(|segment| {
+        segment.state == FileState::Intact
+            && position < segment.end_position
+            && segment.end_position <= confirmed_end
+    }) {
+        match read_chunk(catalog, segment, offset) {
+            Ok(reply) => return reply,
+            Err(error) => {
+                catalog.record_read_error(segment, &error);
+                if !is_damage(&error) {
+                    break;
+                }
+            }
+        }
+    }
+    Vec::new()
+}
+
+fn read_chunk(catalog: &Catalog, segment: &StoredSegment, offset: u64) -> io::Result<Vec<u8>> {
+    let StoredSegment { name, end_position, file_bytes, .. } = *segment;
+    if offset == 0 {
+        catalog.open_segment(name)?.verify_blocks()?;
+    }
+    let header = ChunkHeader { name, end_position, file_bytes };
+    let mut reply = postcard::to_vec(&header).expect("a header is serializable");
+    let header_bytes = reply.len();
+    reply.resize(header_bytes + file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize, 0);
+    catalog.open_file(name)?.read_at(&mut reply[header_bytes..], offset.min(file_bytes))?;
+    Ok(reply)
+}

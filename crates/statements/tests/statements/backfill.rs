@@ -1,0 +1,291 @@
+//! Which statements survive a restart, and how gaps are filled. The tests act as the replica.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use lanecast_ledger::{AccountId, StatementQuery};
+use lanecast_protocol::*;
+use lanecast_statements::StatementOptions;
+use lanecast_storage::disk::MemoryDisk;
+
+use crate::support::*;
+use crate::{BATCH_COUNT, build_query, count_refused_statements, get_earliest_position};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+fn build_config(restores: Vec<Restore>) -> Arc<ClusterConfig> {
+    let text = "format_version = 1
+        cluster_id = '00000000000000000000000000000000'
+        regions = ['east']
+        lanes = [{ home_region = 'east', members = [0] }]
+        nodes = [{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator', 'replica'] }]";
+    Arc::new(ClusterConfig { restores, ..ClusterConfig::from_toml(text).unwrap() })
+}
+
+fn open_index(replica: &mut TestReplica) {
+    replica.ledger.open_index(Order::get_position(replica.batch_count), build_config(Vec::new()));
+}
+
+fn start_replica(disk: &MemoryDisk, options: StatementOptions) -> TestReplica {
+    let mut replica = TestReplica::open(disk, options);
+    open_index(&mut replica);
+    replica
+}
+
+fn restore_snapshot(replica: &mut TestReplica, snapshot: &Snapshot) {
+    replica.restore_snapshot(snapshot);
+    open_index(replica);
+}
+
+/// Returns a replica that has stored and confirmed `batch_count` batches, and its snapshot.
+fn build_peer(
+    order: &Order,
+    batch_count: usize,
+    segment_entry_count: usize,
+) -> (TestReplica, Snapshot) {
+    let mut peer =
+        start_replica(&MemoryDisk::default(), StatementOptions { segment_entry_count, ..OPTIONS });
+    peer.apply_until(order, batch_count);
+    peer.ledger.confirm_positions(Order::get_position(batch_count));
+    let snapshot = peer.take_snapshot();
+    (peer, snapshot)
+}
+
+/// What the backfill can read.
+struct Sources<'a> {
+    order: &'a Order,
+    has_log: bool,
+    peer: Option<&'a mut TestReplica>,
+}
+
+impl Sources<'_> {
+    fn serve_request(&mut self, request: BackfillRequest) {
+        match request {
+            BackfillRequest::ListPeers { reply } => {
+                reply.send(Vec::from_iter(self.peer.iter().map(|_| NodeId(1)))).unwrap()
+            }
+            BackfillRequest::AskPeer { request, reply, .. } => {
+                let answer = self.peer.as_mut().unwrap().ledger.answer_peer(request).unwrap();
+                reply.send(answer.recv().unwrap().unwrap().into()).ok();
+            }
+            BackfillRequest::ReadHistory { positions, groups } => {
+                for (index, (time, batch)) in
+                    self.order.batches.iter().enumerate().filter(|_| self.has_log)
+                {
+                    let [first_position, end] = [index, index + 1].map(Order::get_position);
+                    if first_position < positions.end && positions.start < end {
+                        let results =
+                            self.order.results[first_position.0 as usize..end.0 as usize].to_vec();
+                        groups
+                            .send(vec![HistoryBatch {
+                                first_position,
+                                time: *time,
+                                batch: batch.clone(),
+                                results,
+                            }])
+                            .ok();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Serves the backfill until `replica` has a final answer to `query`.
+    fn wait_for_statement(
+        &mut self,
+        replica: &mut TestReplica,
+        query: StatementQuery,
+    ) -> Result<(), QueryError> {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            match replica.check_statement(self.order, query) {
+                Err(QueryError::Unavailable(message)) => {
+                    assert!(Instant::now() < deadline, "{message}")
+                }
+                outcome => return outcome,
+            }
+            match replica.ledger.take_backfill_request() {
+                Some(request) => self.serve_request(request),
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+
+    fn wait_until_complete(&mut self, replica: &mut TestReplica) {
+        for account in (0..ACCOUNT_COUNT).map(AccountId) {
+            self.wait_for_statement(replica, StatementQuery::new(account)).unwrap();
+        }
+        replica.check_all_statements(self.order);
+    }
+}
+
+#[test]
+fn confirmed_statements_survive_a_restart_that_a_peers_snapshot_follows() {
+    let order = Order::generate(20, BATCH_COUNT);
+    for replayed_count in [0, 1, 40] {
+        let disk = MemoryDisk::default();
+        let mut replica = start_replica(&disk, OPTIONS);
+        replica.apply_until(&order, 100);
+        let old_snapshot = replica.take_snapshot();
+        replica.apply_until(&order, 300);
+        let peer_snapshot = replica.take_snapshot();
+        replica.ledger.confirm_positions(Order::get_position(300));
+        drop(replica);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &old_snapshot);
+        replica.apply_until(&order, 100 + replayed_count);
+        restore_snapshot(&mut replica, &peer_snapshot);
+        replica.apply_until(&order, BATCH_COUNT);
+        replica.check_all_statements(&order);
+    }
+}
+
+#[test]
+fn unconfirmed_or_reassigned_statements_do_not_survive_a_peers_snapshot() {
+    let order = Order::generate(21, BATCH_COUNT);
+    let mut discarded_order = Order::generate(21, BATCH_COUNT);
+    discarded_order.batches[153..]
+        .iter_mut()
+        .for_each(|(_, batch)| *batch = order.batches[152].1.clone());
+    let (end, (_, peer_snapshot)) = (Order::get_position(153), build_peer(&order, 350, 60));
+    for cause in ["outvoted", "restored", "disputed"] {
+        let disk = MemoryDisk::default();
+        let mut replica = start_replica(&disk, OPTIONS);
+        replica.apply_until(&discarded_order, 300);
+        replica.take_snapshot();
+        replica.ledger.confirm_positions(if cause == "restored" {
+            Order::get_position(300)
+        } else {
+            end
+        });
+        if cause != "disputed" {
+            drop(replica);
+            replica = TestReplica::open(&disk, OPTIONS);
+            let restore = Restore {
+                epoch: 5,
+                first_position: end,
+                generation_id: None,
+                archive_segment: None,
+            };
+            replica.ledger.open_index(
+                Position(0),
+                build_config(Vec::from_iter((cause == "restored").then_some(restore))),
+            );
+        }
+        replica.restore_snapshot(&peer_snapshot);
+        if cause == "disputed" {
+            replica.ledger.discard_unconfirmed_positions();
+        }
+        open_index(&mut replica);
+        assert_eq!(
+            replica.read_page(0, &build_query(Position(0))).unwrap().end,
+            end,
+            "cause={cause}"
+        );
+        assert!(count_refused_statements(&replica, &order) > 0);
+        Sources { order: &order, has_log: true, peer: None }.wait_until_complete(&mut replica);
+    }
+}
+
+#[test]
+fn skipped_positions_come_back_from_the_log_or_a_peer_and_stay_after_a_restart() {
+    let order = Order::generate(22, BATCH_COUNT);
+    // The last accounts are opened in the batch 60.
+    for (applied_count, has_log) in
+        [0, 58, 150].into_iter().flat_map(|count| [(count, false), (count, true)])
+    {
+        let ((mut peer, snapshot), disk) = (build_peer(&order, 250, 97), MemoryDisk::default());
+        let mut replica = start_replica(&disk, OPTIONS);
+        replica.apply_until(&order, applied_count);
+        restore_snapshot(&mut replica, &snapshot);
+        replica.apply_until(&order, BATCH_COUNT);
+        Sources { order: &order, has_log, peer: (!has_log).then_some(&mut peer) }
+            .wait_until_complete(&mut replica);
+        let snapshot = replica.take_snapshot();
+        drop(replica);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &snapshot);
+        replica.check_all_statements(&order);
+    }
+}
+
+#[test]
+fn gap_is_final_only_after_every_source_has_failed_and_is_retried() {
+    let order = Order::generate(23, BATCH_COUNT);
+    let ((_, snapshot), (mut peer, _)) = (build_peer(&order, 250, 60), build_peer(&order, 100, 60));
+    // The peer does not give away what nobody has confirmed.
+    peer.apply_until(&order, 250);
+    peer.take_snapshot();
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    let query = build_query(Position(0));
+    assert!(matches!(replica.check_statement(&order, query), Err(QueryError::Unavailable(_))));
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    assert_eq!(
+        get_earliest_position(sources.wait_for_statement(&mut replica, query)),
+        Order::get_position(250)
+    );
+    assert!(
+        (Position(1)..=Order::get_position(100))
+            .contains(&replica.read_page(0, &query).unwrap().end)
+    );
+    sources.has_log = true;
+    let deadline = Instant::now() + TIMEOUT;
+    while replica.check_statement(&order, query).is_err() {
+        assert!(Instant::now() < deadline);
+        replica
+            .ledger
+            .take_backfill_request()
+            .into_iter()
+            .for_each(|request| sources.serve_request(request));
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    replica.check_all_statements(&order);
+}
+
+#[test]
+fn damaged_files_and_failed_writes_are_repaired() {
+    let order = Order::generate(24, BATCH_COUNT);
+    for has_log in [false, true] {
+        let ((mut peer, _), disk) = (build_peer(&order, BATCH_COUNT, 97), MemoryDisk::default());
+        let mut replica = start_replica(&disk, OPTIONS);
+        replica.apply_until(&order, 300);
+        replica.take_snapshot();
+        for (index, path) in replica.list_files().iter().enumerate() {
+            let damage_file = |bytes: &mut Vec<u8>| match index % 9 {
+                0 | 1 => bytes[5] ^= 1,
+                4 => bytes.truncate(40),
+                _ => {}
+            };
+            disk.modify_file(path, damage_file).unwrap();
+        }
+        disk.inject_failure(0, ErrorKind::StorageFull);
+        replica.apply_until(&order, 350);
+        replica.take_snapshot();
+        disk.clear_failure();
+        replica.apply_until(&order, BATCH_COUNT);
+        Sources { order: &order, has_log, peer: (!has_log).then_some(&mut peer) }
+            .wait_until_complete(&mut replica);
+    }
+}
+
+#[test]
+fn statements_that_the_size_limit_has_removed_are_not_rebuilt_after_a_restart() {
+    let (order, disk) = (Order::generate(25, BATCH_COUNT), MemoryDisk::default());
+    let options = StatementOptions { bytes_max: 40_000, ..OPTIONS };
+    let mut replica = start_replica(&disk, options);
+    replica.apply_until(&order, BATCH_COUNT);
+    let (snapshot, paths) = (replica.take_snapshot(), replica.list_files());
+    drop(replica);
+    let mut replica = TestReplica::open(&disk, options);
+    restore_snapshot(&mut replica, &snapshot);
+    let deadline = Instant::now() + TIMEOUT;
+    while !matches!(
+        replica.read_page(0, &build_query(Position(0))),
+        Err(QueryError::HistoryUnavailable { .. })
+    ) {
+        assert!(Instant::now() < deadline && replica.ledger.take_backfill_request().is_none());
+    }
+    assert_eq!(replica.list_files(), paths);
+}
