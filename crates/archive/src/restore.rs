@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use lanecast_protocol::{
     ChainHash, ClusterConfig, EntryId, LaneConfig, LogIndex, OrderPoint, Position, Round,
 };
@@ -107,6 +107,16 @@ impl Segment {
 }
 
 impl Archive {
+    /// Returns whether [`Archive::create_marker`] has stored `name`.
+    pub async fn has_marker(&self, name: &str) -> Result<bool, ArchiveError> {
+        self.has_object(name).await
+    }
+
+    /// Stores an empty object durably. Returns `false` if `name` exists.
+    pub async fn create_marker(&self, name: &str) -> Result<bool, ArchiveError> {
+        self.create_object(name, Bytes::new()).await
+    }
+
     /// Returns the position below which the archive through `head` holds the order of the last epoch of
     /// `config`.
     pub async fn find_first_lost_position(

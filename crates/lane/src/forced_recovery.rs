@@ -21,6 +21,17 @@ fn skip_elections(term: Term, owner: NodeId) -> Term {
     (0..SKIPPED_ELECTION_COUNT).fold(term, |term, _| term.advance_to_owner(owner))
 }
 
+/// A leader records its commit index with an order point, so at least every 200 complete rounds.
+const UNCONFIRMED_ROUND_COUNT_MAX: u64 = 400;
+
+/// Returns whether `log` holds the committed entry `id`.
+fn has_entry(log: &Log, id: EntryId) -> bool {
+    match log.get_point(id.index) {
+        Some(point) => point.id == id,
+        None => id.index <= log.get_commit_index(),
+    }
+}
+
 /// The terms, voters and committed entries that the nodes of a cluster report, apart from the
 /// remaining member's own log.
 #[derive(Debug, Default)]
@@ -28,7 +39,7 @@ pub struct ClusterLogState {
     members: Vec<(NodeId, MemberStatus)>,
     /// Each has one committed entry per lane, or is empty.
     frontiers: Vec<(NodeId, Vec<LogEnd>)>,
-    /// The committed entries that relays know, which they would go on serving.
+    /// The committed entries that relays, gateways and lane nodes know.
     commit_ids: Vec<(NodeId, LaneId, EntryId)>,
     complete_rounds: Vec<(NodeId, Round)>,
 }
@@ -56,6 +67,11 @@ impl ClusterLogState {
 
     pub fn add_frontiers(&mut self, node: NodeId, frontiers: Vec<LogEnd>) {
         self.frontiers.push((node, frontiers));
+    }
+
+    /// `entries` has one committed entry per lane, or is empty.
+    pub fn add_commit_ids(&mut self, node: NodeId, entries: Vec<EntryId>) {
+        self.commit_ids.extend((0..).map(LaneId).zip(entries).map(|(lane, id)| (node, lane, id)));
     }
 
     fn iter_peers(&self, lane: LaneId) -> impl Iterator<Item = &(NodeId, MemberStatus)> + Clone {
@@ -90,28 +106,30 @@ impl ClusterLogState {
         let frontiers = (self.frontiers.iter())
             .filter_map(|(node, frontiers)| Some((*node, *frontiers.get(lane.to_index())?)))
             .chain(peers.map(|(node, peer)| (*node, peer.membership.commit)));
-        let is_id_held = |id: EntryId| match log.get_point(id.index) {
-            Some(point) => point.id == id,
-            None => id.index <= log.get_commit_index(),
-        };
-        let missing_ids =
-            self.commit_ids.iter().filter(|&&(_, id_lane, id)| id_lane == lane && !is_id_held(id));
-        let missing_indexes = (frontiers.filter(|(_, end)| !is_held(*end)))
+        let missing_ids = self
+            .commit_ids
+            .iter()
+            .filter(|&&(_, id_lane, id)| id_lane == lane && !has_entry(log, id));
+        let missing_indexes = (frontiers.clone().filter(|(_, end)| !is_held(*end)))
             .map(|(node, end)| (node, end.index))
             .chain(missing_ids.map(|&(node, _, id)| (node, id.index)));
         if let Some((node, index)) = missing_indexes.max_by_key(|&(_, index)| index) {
             return Err((node, Conflict::CommittedEntry { index, last_index: last.id.index }));
         }
-        match self
-            .complete_rounds
-            .iter()
-            .max_by_key(|&(_, index)| index)
-            .filter(|(_, round)| *round > last.round)
-        {
-            Some(&(node, round)) => {
+        // A deposed leader may have closed any round with entries that never commit.
+        let lane_ids = self.commit_ids.iter().filter(|&&(_, id_lane, _)| id_lane == lane);
+        let indexes =
+            frontiers.map(|(_, end)| end.index).chain(lane_ids.map(|(_, _, id)| id.index));
+        let commit_point = log.get_point(indexes.fold(log.get_commit_index(), Ord::max));
+        let committed_round = commit_point.expect("the log holds each committed entry").round;
+        match self.complete_rounds.iter().max_by_key(|&(_, round)| round) {
+            Some(&(node, round)) if round > last.round => {
                 Err((node, Conflict::CompleteRound { round, closed_round: last.round }))
             }
-            None => Ok(last),
+            Some(&(node, round)) if round.0 > committed_round.0 + UNCONFIRMED_ROUND_COUNT_MAX => {
+                Err((node, Conflict::UncommittedRound { round, committed_round }))
+            }
+            _ => Ok(last),
         }
     }
 }
@@ -125,6 +143,9 @@ pub enum Conflict {
     CommittedEntry { index: LogIndex, last_index: LogIndex },
     /// Positions are fixed through `round`, and the remaining member's log ends at `closed_round`.
     CompleteRound { round: Round, closed_round: Round },
+    /// Positions are fixed through `round`, and the remaining member's log is committed only through the
+    /// much earlier `committed_round`. Another leader has closed the rounds in between.
+    UncommittedRound { round: Round, committed_round: Round },
 }
 
 #[derive(Debug, Default)]
@@ -137,6 +158,18 @@ pub struct RecoveryPlan {
     pub is_copy: bool,
     /// Append these to the write-ahead log in one sync.
     pub records: Vec<WalRecord>,
+    /// The remaining member's logs of `lanes`.
+    logs: Vec<(LaneId, Log)>,
+}
+
+impl RecoveryPlan {
+    /// Returns one of `entries`, which has a committed entry per lane, that a continuing log lacks.
+    pub fn find_missing_entry(&self, entries: &[EntryId]) -> Option<(LaneId, EntryId)> {
+        self.logs.iter().find_map(|(lane, log)| {
+            let id = *entries.get(lane.to_index())?;
+            (!has_entry(log, id)).then_some((*lane, id))
+        })
+    }
 }
 
 impl LaneRecovery {
@@ -174,6 +207,7 @@ impl LaneRecovery {
                     plan.records.push(WalRecord::Term { lane, term });
                     plan.records.push(WalRecord::Entry(entry.with_voters(vec![id])));
                     plan.lanes.push((lane, last));
+                    plan.logs.push((lane, member.get_log().clone()));
                 }
             }
         }

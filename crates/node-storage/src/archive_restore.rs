@@ -193,11 +193,11 @@ impl<'a> LaneRestore<'a> {
         Ok(())
     }
 
-    /// Makes the directory durable and complete. Requires that every archived batch was inserted.
+    /// Makes the logs and the ID index durable. Requires that every archived batch was inserted.
     ///
     /// The voters are the present members. An initial member that has moved away gets the checkpoint
     /// too, since its empty log would name it as a voter.
-    pub fn finish_restore(mut self) -> Result<(), StorageError> {
+    pub fn write_logs(&mut self) -> Result<(), StorageError> {
         let RestoreTarget { config, node, .. } = self.target;
         let LaneStorage { wal, id_store, .. } = &mut self.storage;
         let nonce = get_generation_id(self.segment);
@@ -213,7 +213,11 @@ impl<'a> LaneRestore<'a> {
             wal.append(WalRecord::Checkpoint(checkpoint.into()));
         }
         id_store.flush_batches()?;
-        wal.sync()?;
+        Ok(wal.sync()?)
+    }
+
+    /// Lets the node start, and vote. Requires [`LaneRestore::write_logs`].
+    pub fn finish_restore(self) -> Result<(), StorageError> {
         self.target.finish_directory(self.segment)
     }
 }

@@ -45,6 +45,10 @@ pub enum StorageError {
          lacks; move it aside"
     )]
     UsedDirectory(PathBuf),
+    #[error(
+        "the node has never run in data directory {0}, so that is no backup; extract one, or empty it"
+    )]
+    UnusedBackup(PathBuf),
     #[error(transparent)]
     DataDirectory(#[from] DataDirectoryError),
     #[error(transparent)]

@@ -21,4 +21,4 @@ pub use id_store::{DiskIdStore, DiskTransferStore};
 pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
 pub use replica_error::ReplicaError;
-pub use restore::BackupDirectory;
+pub use restore::{BackupDirectory, StoredEpochs};

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lanecast_lane::LaneRecovery;
-use lanecast_protocol::{ClusterConfig, Generation, NodeConfig, Position, Role};
+use lanecast_protocol::{ClusterConfig, Generation, NodeConfig, Position, Restore, Role};
 use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_storage::{
     DataDirectory, GenerationFile, GenerationRecord, NodeIdentity, StoredGeneration,
@@ -13,11 +13,42 @@ use lanecast_storage::{
 use crate::lane_recovery::replay_directory;
 use crate::{LaneStorage, StorageError, StorageOptions};
 
+/// What a data directory records about the epochs that its order has passed through.
+pub struct StoredEpochs {
+    /// `None` unless the directory is of a generation that a restore has started.
+    restored_generation_id: Option<u64>,
+    /// Those of the last cluster file with which the node has followed a leader.
+    restores: Vec<Restore>,
+}
+
+impl StoredEpochs {
+    pub fn load(generation_file: &GenerationFile) -> Result<StoredEpochs, StorageError> {
+        let restored_generation_id = match generation_file.load_generation()? {
+            StoredGeneration::Intact(GenerationRecord {
+                generation: Some(Generation::Restored { id }),
+                ..
+            }) => Some(id),
+            _ => None,
+        };
+        Ok(StoredEpochs { restored_generation_id, restores: generation_file.load_epochs()? })
+    }
+
+    /// Returns the position below which the directory's order, which ends at `end`, is that of the last
+    /// epoch of `config`.
+    pub fn find_first_lost_position(&self, config: &ClusterConfig, end: Position) -> Position {
+        let generation_id = self.restores.iter().rev().find_map(|restore| restore.generation_id);
+        let restores = match generation_id == self.restored_generation_id {
+            true => Some(&self.restores[..]),
+            false => config.find_restores_through(self.restored_generation_id),
+        };
+        restores.map_or(Position(0), |restores| config.find_first_lost_position(restores, end))
+    }
+}
+
 /// Holds the directory's lock, so the node cannot start meanwhile.
 pub struct BackupDirectory {
     generation_file: GenerationFile,
-    /// `None` unless the backup is of a generation that a restore has started.
-    restored_generation_id: Option<u64>,
+    epochs: StoredEpochs,
     lanes: Option<(LaneStorage, LaneRecovery)>,
     _replica_directory: Option<DataDirectory>,
 }
@@ -40,6 +71,10 @@ impl BackupDirectory {
         }
         let options = StorageOptions::for_system_disk(path, id_hash_key)?;
         let lanes = replay_directory(config, node.id, &options, false)?;
+        // Its members would vote with empty logs.
+        if lanes.1.get_recorded_fingerprint().is_none() && lanes.1.iter_members().next().is_some() {
+            return Err(StorageError::UnusedBackup(path.to_owned()));
+        }
         BackupDirectory::new(generation_file, Some(lanes))
     }
 }
@@ -49,14 +84,12 @@ impl BackupDirectory {
         generation_file: GenerationFile,
         lanes: Option<(LaneStorage, LaneRecovery)>,
     ) -> Result<Self, StorageError> {
-        let restored_generation_id = match generation_file.load_generation()? {
-            StoredGeneration::Intact(GenerationRecord {
-                generation: Some(Generation::Restored { id }),
-                ..
-            }) => Some(id),
-            _ => None,
-        };
-        Ok(Self { generation_file, restored_generation_id, lanes, _replica_directory: None })
+        let epochs = StoredEpochs::load(&generation_file)?;
+        Ok(Self { generation_file, epochs, lanes, _replica_directory: None })
+    }
+
+    pub fn is_in_generation(&self, generation_id: u64) -> bool {
+        self.epochs.restored_generation_id == Some(generation_id)
     }
 
     /// Returns the position below which this backup has the order of the last epoch of `config`.
@@ -64,19 +97,14 @@ impl BackupDirectory {
     pub fn find_first_lost_position(&self, config: &ClusterConfig) -> Option<Position> {
         let members = self.lanes.as_ref()?.1.iter_members();
         let end = members.map(|member| member.get_log().find_last_order_point().position).max()?;
-        // The generations after that of the backup have each replaced a part of its order.
-        let generation_id = self.restored_generation_id;
-        let later_restores = (config.restores.iter().rev())
-            .filter(|restore| restore.generation_id.is_some())
-            .take_while(|restore| restore.generation_id != generation_id);
-        Some(later_restores.map(|restore| restore.first_position).fold(end, Ord::min))
+        Some(self.epochs.find_first_lost_position(config, end))
     }
 
     /// Moves the directory to the generation `generation_id`, in which its members vote as they did
     /// in the backup. Returns `false`, and changes nothing, if it is of that generation already: a
     /// copy of it may then lack votes and entries.
     pub fn join_generation(mut self, generation_id: u64) -> Result<bool, StorageError> {
-        if self.restored_generation_id == Some(generation_id) {
+        if self.is_in_generation(generation_id) {
             return Ok(false);
         }
         if let Some((storage, recovery)) = &mut self.lanes {

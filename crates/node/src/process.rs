@@ -1,5 +1,6 @@
 //! Starts the threads of a node's roles, and stops the node when any of them fails.
 
+mod epoch_recorder;
 mod ignored_signals;
 mod lane_start;
 mod shutdown;
@@ -149,6 +150,10 @@ pub fn run_roles(
     if let Some(((storage, recovery), hasher)) = lane_state {
         let confirmation = confirm_id_hash_key(config.clone(), node.id, credentials.clone());
         threads.spawn_thread("key-check", move || Ok(run_future(confirmation)?.map(drop)?))?;
+        let file = GenerationFile::new(Arc::new(SystemDisk), &options.data_directory);
+        let recorder =
+            epoch_recorder::record_epochs(network.watch_view(), network.create_probes(), file);
+        threads.spawn_thread("epochs", move || Ok(run_future(recorder)?))?;
         let (config, node, bus) =
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
         let workers = LaneWorkers::spawn(storage, hasher, &threads, monitor.clone())?;

@@ -27,7 +27,13 @@ pub const RESTORE_MARKER_NAME: &str = "incomplete-restore";
 const DAMAGED_PREFIX: &str = "damaged-";
 const LANE_NAMES: [&str; 4] =
     [IDENTITY_FILE_NAME, "identity.tmp", wal::DIRECTORY_NAME, ID_INDEX_DIRECTORY_NAME];
-const NODE_NAMES: [&str; 3] = ["replica", generation_file::FILE_NAME, "generation.tmp"];
+const NODE_NAMES: [&str; 5] = [
+    "replica",
+    generation_file::FILE_NAME,
+    "generation.tmp",
+    generation_file::EPOCHS_FILE_NAME,
+    "epochs.tmp",
+];
 const IDENTITY_FILE_BYTES_MAX: usize = 4096;
 
 /// The node that a data directory belongs to.

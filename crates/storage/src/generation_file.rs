@@ -1,18 +1,20 @@
-//! The file that records the generation of a data directory: the format version and the record
-//! in the postcard format, and then their CRC-32C.
+//! The files that record the generation and the epochs of a data directory. Each has the format version
+//! and its record in the postcard format, and then their CRC-32C.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc_fast::crc32_iscsi;
-use lanecast_protocol::Generation;
+use lanecast_protocol::{Generation, Restore};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::DataDirectoryError;
 use crate::disk::{Disk, is_media_error, read_file, write_file_atomically};
 
 pub(crate) const FILE_NAME: &str = "generation";
+pub(crate) const EPOCHS_FILE_NAME: &str = "epochs";
 const FORMAT_VERSION: u32 = 1;
 const FILE_BYTES_MAX: usize = 1 << 20;
 
@@ -43,30 +45,53 @@ impl GenerationFile {
     }
 
     pub fn load_generation(&self) -> Result<StoredGeneration, DataDirectoryError> {
-        let path = self.path.clone();
+        Ok(self.load_record(&self.path)?.map_or_else(|state| state, StoredGeneration::Intact))
+    }
+
+    pub fn store_generation(&self, record: &GenerationRecord) -> Result<(), DataDirectoryError> {
+        self.store_record(&self.path, record)
+    }
+
+    /// Returns the restores that the lanes' order is known to have passed through: none if their file
+    /// is missing or damaged.
+    pub fn load_epochs(&self) -> Result<Vec<Restore>, DataDirectoryError> {
+        Ok(self.load_record(&self.path.with_file_name(EPOCHS_FILE_NAME))?.unwrap_or_default())
+    }
+
+    pub fn store_epochs(&self, restores: &[Restore]) -> Result<(), DataDirectoryError> {
+        self.store_record(&self.path.with_file_name(EPOCHS_FILE_NAME), restores)
+    }
+
+    /// The inner error is `Missing` or `Damaged`.
+    fn load_record<T: DeserializeOwned>(
+        &self,
+        path: &Path,
+    ) -> Result<Result<T, StoredGeneration>, DataDirectoryError> {
+        let path = path.to_owned();
         let bytes = match read_file(&*self.disk, &path, FILE_BYTES_MAX) {
             Ok(bytes) => bytes,
             Err(error) if error.kind() == ErrorKind::NotFound => {
-                return Ok(StoredGeneration::Missing);
+                return Ok(Err(StoredGeneration::Missing));
             }
-            Err(error) if is_media_error(&error) => return Ok(StoredGeneration::Damaged),
+            Err(error) if is_media_error(&error) => return Ok(Err(StoredGeneration::Damaged)),
             Err(error) => return Err(DataDirectoryError::Io { path, error }),
         };
         let body = (bytes.split_last_chunk())
             .filter(|(body, checksum)| crc32_iscsi(body).to_le_bytes() == **checksum);
         match body.and_then(|(body, _)| postcard::take_from_bytes::<u32>(body).ok()) {
-            Some((FORMAT_VERSION, fields)) => Ok(postcard::from_bytes(fields)
-                .map_or(StoredGeneration::Damaged, StoredGeneration::Intact)),
+            Some((FORMAT_VERSION, fields)) => {
+                Ok(postcard::from_bytes(fields).map_err(|_| StoredGeneration::Damaged))
+            }
             Some((actual, _)) => Err(DataDirectoryError::UnsupportedVersion { path, actual }),
-            None => Ok(StoredGeneration::Damaged),
+            None => Ok(Err(StoredGeneration::Damaged)),
         }
     }
 
-    pub fn store_generation(&self, record: &GenerationRecord) -> Result<(), DataDirectoryError> {
+    fn store_record(&self, path: &Path, record: impl Serialize) -> Result<(), DataDirectoryError> {
         let mut bytes =
             postcard::to_vec(&(FORMAT_VERSION, record)).expect("a record is serializable");
         bytes.extend(crc32_iscsi(&bytes).to_le_bytes());
-        write_file_atomically(&*self.disk, &self.path, &bytes)
-            .map_err(|error| DataDirectoryError::Io { path: self.path.clone(), error })
+        write_file_atomically(&*self.disk, path, &bytes)
+            .map_err(|error| DataDirectoryError::Io { path: path.to_owned(), error })
     }
 }

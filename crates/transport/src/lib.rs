@@ -20,6 +20,7 @@ mod listener;
 mod process_local;
 mod reload;
 mod revocations;
+mod running_nodes;
 mod view;
 mod wire;
 
@@ -37,6 +38,7 @@ pub use error::{ConnectError, ReadError, SetupError};
 pub use key_comparison::confirm_id_hash_key;
 pub use listener::{NodeNetwork, accept_connections};
 pub use reload::{ClusterFileState, Reloader};
+pub use running_nodes::list_running_lane_nodes;
 pub use view::{NodeView, NodeWatch};
 pub use wire::{
     bind_listener, connect_socket, get_open_file_limit, raise_open_file_limit, set_user_timeout,

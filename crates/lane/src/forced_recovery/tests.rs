@@ -91,3 +91,29 @@ fn remaining_member_must_hold_each_entry_that_a_relay_has_committed() {
         assert_eq!(plan_recovery(log_state), if is_held { Ok(true) } else { Err(conflict) });
     }
 }
+
+#[test]
+fn uncommitted_entries_close_no_round_far_beyond_the_commit() {
+    let conflict = Conflict::UncommittedRound { round: Round(450), committed_round: Round(10) };
+    for (commit_index, expected) in [(10, Some(conflict)), (450, None)] {
+        let complete_rounds = vec![(REPORTER, Round(450))];
+        let mut log_state = ClusterLogState { complete_rounds, ..Default::default() };
+        let frontier = LogEnd { term: Term(1), index: LogIndex(commit_index) };
+        log_state.add_frontiers(REPORTER, vec![frontier]);
+        let plan = replay_node(0, 500).plan_forced_recovery(log_state, Incarnation(7));
+        assert_eq!(plan.conflicts.first().map(|conflict| conflict.2), expected);
+    }
+}
+
+#[test]
+fn entries_of_the_archive_and_of_summaries_are_compared_by_index_and_hash() {
+    let build_id = |count| replay_node(1, count).lanes[0].0.get_log().get_last().id;
+    let other_id = EntryId { index: LogIndex(5), ..build_id(4) };
+    let plan = replay_node(0, 5).plan_forced_recovery(ClusterLogState::default(), Incarnation(7));
+    for (id, is_held) in [(build_id(5), true), (build_id(6), false), (other_id, false)] {
+        assert_eq!(plan.find_missing_entry(&[id]), (!is_held).then_some((LANE, id)));
+        let mut log_state = ClusterLogState::default();
+        log_state.add_commit_ids(REPORTER, vec![id]);
+        assert_eq!(plan_recovery(log_state).is_ok(), is_held);
+    }
+}

@@ -1,6 +1,7 @@
 //! `lanecast restore --from-archive`, after the loss of every data directory.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lanecast_client::{ClientError, ClientOptions};
@@ -23,6 +24,11 @@ async fn start_cluster() -> TestCluster {
     TestCluster::start_with_options(|options| options.retention = retention).await
 }
 
+pub fn find_last_block(cluster: &TestCluster) -> PathBuf {
+    let blocks = fs::read_dir(cluster.get_directory().get_path().join("archive/blocks")).unwrap();
+    blocks.map(|entry| entry.unwrap().path()).max().unwrap()
+}
+
 pub fn wipe_all_nodes(cluster: &mut TestCluster) {
     let names = Vec::from_iter(cluster.get_config().nodes.iter().map(|node| node.name.clone()));
     cluster.kill_nodes(&names).unwrap();
@@ -37,7 +43,7 @@ pub async fn start_stopped_nodes(cluster: &mut TestCluster) {
     wait_until_all_ready(cluster).await;
 }
 
-fn load_last_restore(cluster: &TestCluster) -> Restore {
+pub fn load_last_restore(cluster: &TestCluster) -> Restore {
     *load_cluster_config(cluster.get_directory().get_config_path())
         .unwrap()
         .restores
@@ -45,7 +51,7 @@ fn load_last_restore(cluster: &TestCluster) -> Restore {
         .unwrap()
 }
 
-async fn archive_whole_order(cluster: &TestCluster) -> Position {
+pub async fn archive_whole_order(cluster: &TestCluster) -> Position {
     let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
     wait_until_archived(cluster, end).await;
     end
@@ -172,16 +178,18 @@ async fn restore_refuses_a_live_cluster_names_damage_and_can_be_repeated() {
     cluster.assert_refused_operation("restore --from-archive", "add --new-epoch").await;
 
     // Each failure leaves incomplete directories, in which no node starts.
-    let blocks = fs::read_dir(directory.get_path().join("archive/blocks")).unwrap();
-    let block_path = blocks.map(|entry| entry.unwrap().path()).max().unwrap();
+    let block_path = find_last_block(&cluster);
     let segment_path = directory.get_path().join(format!("archive/segments/{:020}", 1));
     for (path, command) in [(&block_path, NEW_EPOCH), (&segment_path, "restore")] {
+        if command != NEW_EPOCH {
+            cluster.run_operation(&format!("{NEW_EPOCH} replica-east-1")).await;
+        }
         let (bytes, name) = (fs::read(path).unwrap(), path.file_name().unwrap().to_str().unwrap());
         fs::write(path, &bytes[..bytes.len() - 1]).unwrap();
         let (_, message) = run_command(&mut cluster.build_command(command), 2).await;
         assert!(message.contains(name) && message.contains("do not match its hash"), "{message}");
         fs::remove_file(path).unwrap();
-        cluster.assert_refused_operation("restore", "the object is missing").await;
+        cluster.assert_refused_operation(command, "the object is missing").await;
         cluster.assert_refused_operation("node --name lane-east-1", "is incomplete").await;
         fs::write(path, bytes).unwrap();
     }

@@ -36,6 +36,7 @@ mod permissions;
 #[allow(dead_code)]
 mod reference;
 mod restart;
+mod restore_guards;
 mod snapshots;
 mod state_machine;
 mod statements;

@@ -1,5 +1,6 @@
 //! The operator moves lane members, and recovers lanes that have lost their majority.
 
+use lanecast_archive::Archive;
 use lanecast_client::ClientError;
 use lanecast_protocol::{Epoch, HistoryPolicy, Position, Refusal, SubmitStatus};
 use lanecast_testbed::cluster::{PortReservation, RestoreMode};
@@ -170,4 +171,26 @@ async fn remaining_member_does_not_continue_behind_the_archive() {
     })
     .await;
     assert!(message.contains("the archive holds the order through round"), "{message}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn recovery_fences_an_archive_that_no_replica_fences() {
+    let retention = build_retention(HistoryPolicy::Archive, "archive");
+    let mut cluster =
+        TestCluster::start_with_options(|options| options.retention = retention).await;
+    lose_majority(&mut cluster, "first").await;
+    cluster.kill_node(REMAINING_MEMBER).unwrap();
+    for name in LOST_NODES {
+        start_node(&mut cluster, name).await;
+    }
+    let path = cluster.get_directory().get_path().join("other-archive");
+    std::fs::create_dir(&path).unwrap();
+    let command = format!("{RECOVER} --archive {}", path.display());
+    let (_, message) = run_command(&mut cluster.build_command(&command), 2).await;
+    let round = message.split_whitespace().last().unwrap();
+    cluster.run_operation(&format!("{command} --accept-loss-after-round {round}")).await;
+    let archive = Archive::open(path.to_str().unwrap(), []).unwrap();
+    let head = archive.read_head(cluster.get_config().cluster_id, None).await.unwrap().unwrap();
+    assert_eq!(head.contents.generation_id, Some(1));
+    assert!(head.check_generation(cluster.get_config()).is_err());
 }

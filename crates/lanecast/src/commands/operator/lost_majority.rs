@@ -1,17 +1,20 @@
 //! `lanecast lane recover`: continues the lanes that have lost their majority from one stopped node.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use lanecast_archive::{Archive, list_variables};
+use anyhow::{Context, Result, bail, ensure};
+use lanecast_archive::{Archive, Segment, list_variables};
 use lanecast_lane::{ClusterLogState, Conflict, RecoveryPlan};
 use lanecast_node::StoppedNode;
-use lanecast_protocol::{
-    ClusterConfig, HistoryPolicy, NodeConfig, Position, Restore, Role, RoleStatus, Round,
-};
+use lanecast_node_storage::StoredEpochs;
+use lanecast_protocol::{ClusterConfig, NodeConfig, Position, Restore, Role, RoleStatus};
 use lanecast_replica::load_stored_frontiers;
+use lanecast_storage::GenerationFile;
+use lanecast_storage::disk::SystemDisk;
 use lanecast_transport::NodeCredentials;
 
 use super::OperatorFlags;
@@ -36,7 +39,7 @@ pub struct Arguments {
     /// The node's data [default: nodes/NAME/data beside the cluster file].
     #[arg(long, value_name = "DIR")]
     data_directory: Option<PathBuf>,
-    /// Where this machine reads the archive [default: the cluster file's archive_url].
+    /// Where this machine finds the archive [default: the cluster file's archive_url].
     #[arg(long, value_name = "URL")]
     archive: Option<String>,
     /// How long to wait until all other nodes have the cluster file with the new epoch.
@@ -69,7 +72,11 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
     let mut other_nodes = config.nodes.clone();
     other_nodes.retain(|other_node| other_node.id != node.id);
     let known_end = collect_log_state(&prober, &other_nodes, &mut stopped_node.log_state)?;
-    let archived_round = read_archived_round(config, archive)
+    let epochs = StoredEpochs::load(&GenerationFile::new(Arc::new(SystemDisk), &path))?;
+    let first_position = epochs.find_first_lost_position(config, known_end);
+    let archive = (archive.as_deref().or(config.retention.get_archive_url()))
+        .map(|url| open_archive(config, url))
+        .transpose()
         .context("nothing was changed: cannot read the archive; see --archive")?;
 
     let plan = stopped_node.force_recovery(|plan| {
@@ -80,16 +87,19 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
         );
         let round = (plan.lanes.iter().map(|(_, last)| last.round.0).min())
             .with_context(|| format!("nothing was changed: no lane can continue from {name}"))?;
-        ensure!(
-            archived_round.0 <= round,
-            "nothing was changed: the archive holds the order through round {archived_round}, and a \
-             log of {name} ends at round {round}"
-        );
+        if let Some((_, head)) = &archive {
+            check_archive_end(head.as_deref(), &name, plan).context("nothing was changed")?;
+        }
         ensure!(
             accept_loss_after_round == Some(round),
             "nothing was changed: to accept this, add --accept-loss-after-round {round}"
         );
-        start_epoch(&prober, &flags, &other_nodes, known_end, timeout)
+        let config = start_epoch(&prober, &flags, &other_nodes, first_position, timeout)?;
+        let Some((archive, _)) = &archive else { return Ok(()) };
+        // A lost replica may have appended a segment since the first check.
+        fence_archive(&config, archive, timeout)
+            .and_then(|head| check_archive_end(head.as_deref(), &name, plan))
+            .context("no lane was recovered")
     })?;
     println!(
         "{name} is now the only voter of {} lanes. Start it and run `lanecast lane wait`. They refuse \
@@ -107,7 +117,7 @@ fn start_epoch(
     other_nodes: &[NodeConfig],
     first_position: Position,
     timeout: Duration,
-) -> Result<()> {
+) -> Result<ClusterConfig> {
     let mut editor = flags.open_editor()?;
     let epoch = editor.config.get_epoch() + 1;
     editor.config.restores.push(Restore {
@@ -130,7 +140,7 @@ fn start_epoch(
         wait_until_unblocked(timeout, list_blockers) == ExitCode::SUCCESS,
         "no lane was recovered: copy the cluster file to every node, and run this command again"
     );
-    Ok(())
+    Ok(config)
 }
 
 /// Returns the end of the rounds that the recovery checks against this role, and therefore keeps.
@@ -146,15 +156,49 @@ fn find_known_end(status: &RoleStatus) -> Option<Position> {
     }
 }
 
-/// Returns the last round of the archive, which outlives the replicas that wrote it, or 0.
-fn read_archived_round(config: &ClusterConfig, url: Option<String>) -> Result<Round> {
-    let is_archived = config.retention.history == HistoryPolicy::Archive;
-    let Some(url) = url.or(config.retention.archive_url.clone().filter(|_| is_archived)) else {
-        return Ok(Round(0));
-    };
-    let archive = Archive::open(&url, list_variables())?;
+/// Returns the archive, which outlives the replicas that wrote it, and its head.
+fn open_archive(config: &ClusterConfig, url: &str) -> Result<(Archive, Option<Arc<Segment>>)> {
+    let archive = Archive::open(url, list_variables())?;
     let head = build_runtime()?.block_on(archive.read_head(config.cluster_id, None))?;
-    Ok(head.map_or(Round(0), |head| head.contents.end.order_point.round))
+    if let Some(head) = &head {
+        head.check_lane_count(config).and_then(|()| head.check_generation(config))?;
+    }
+    Ok((archive, head))
+}
+
+/// Fails if a log of the node `name` that `plan` continues lacks an entry of the archive through `head`.
+fn check_archive_end(head: Option<&Segment>, name: &str, plan: &RecoveryPlan) -> Result<()> {
+    let Some(end) = head.map(|head| &head.contents.end) else { return Ok(()) };
+    if let Some((lane, id)) = plan.find_missing_entry(&end.entries) {
+        bail!(
+            "the archive holds the order through round {}, and the log of lane {lane} on {name} lacks \
+             its entry at index {}",
+            end.order_point.round,
+            id.index
+        );
+    }
+    Ok(())
+}
+
+/// Returns the head once it is of the last epoch of `config`, so that no lost replica appends to it.
+/// If this machine may not write, a running replica appends the fence.
+fn fence_archive(
+    config: &ClusterConfig,
+    archive: &Archive,
+    timeout: Duration,
+) -> Result<Option<Arc<Segment>>> {
+    let (runtime, head) = (build_runtime()?, Cell::new(None));
+    let append_fence = async || {
+        let last = archive.read_head(config.cluster_id, None).await?;
+        archive.append_fence(config, last).await.map(|fence| head.set(fence))
+    };
+    let list_blockers =
+        || Vec::from_iter(runtime.block_on(append_fence()).err().map(|error| error.to_string()));
+    ensure!(
+        wait_until_unblocked(timeout, list_blockers) == ExitCode::SUCCESS,
+        "cannot append the new epoch to the archive; remove the cause, and run this command again"
+    );
+    Ok(head.take())
 }
 
 /// A silent node may be a voter that returns, or know of later entries. One with another revision may
@@ -200,6 +244,10 @@ fn print_plan(config: &ClusterConfig, name: &str, plan: &RecoveryPlan) {
             ),
             Conflict::CompleteRound { round, closed_round } => format!(
                 "knows the order through round {round}, and this log ends at round {closed_round}"
+            ),
+            Conflict::UncommittedRound { round, committed_round } => format!(
+                "knows the order through round {round}, and this log is committed only through \
+                 round {committed_round}"
             ),
         };
         println!("Lane {lane} cannot continue from {name}: {reporter} {cause}.");

@@ -1,44 +1,99 @@
 //! The restore of data directories that were copied while all nodes were stopped.
 
 use anyhow::{Context, Result, ensure};
+use lanecast_archive::{Archive, ArchiveError, Segment, list_variables};
 use lanecast_node_storage::BackupDirectory;
-use lanecast_protocol::ClusterConfig;
+use lanecast_protocol::{ClusterConfig, Restore, Role};
 use lanecast_setup::ClusterEditor;
 
-use super::{Arguments, NodePaths, commit_epoch, draw_generation_id, print_outcome};
+use super::voter_markers::VoterMarkers;
+use super::{
+    Arguments, NodePaths, append_first_segment, build_restore, check_cluster_stopped, commit_epoch,
+    draw_generation_id, print_line, print_outcome,
+};
 
 /// Starts a new epoch if there is an `editor`.
-pub fn restore_nodes(
+pub async fn restore_nodes(
     config: &ClusterConfig,
     editor: Option<ClusterEditor>,
     arguments: &Arguments,
 ) -> Result<()> {
     let backups = open_backups(config, arguments).context("nothing was changed")?;
+    let lane_paths =
+        backups.iter().map(|(paths, _)| paths).find(|paths| paths.node.roles.contains(&Role::Lane));
+    let archive = lane_paths.map(|_| open_archive(config)).transpose()?.flatten();
     let generation_id = match editor {
         Some(editor) => {
             let positions = backups.iter().map(|(_, backup)| backup.find_first_lost_position(config));
-            let first_position = (positions.max().flatten())
+            let (first_position, lane_paths) = (positions.max().flatten().zip(lane_paths))
                 .context("nothing was changed: --new-epoch needs the directory of a lane member")?;
             let generation_id = draw_generation_id();
-            commit_epoch(editor, first_position, generation_id, None)?;
+            let restore = build_restore(config, first_position, generation_id, None)?;
+            if let Some(archive) = &archive {
+                let fence = fence_archive(config, restore, archive, lane_paths);
+                fence.await.context("nothing was changed")?;
+            }
+            commit_epoch(editor, restore)?;
             generation_id
         }
         None => config.get_restored_generation_id().context(
             "nothing was changed: the cluster file lists no restore; add --new-epoch on the first node",
         )?,
     };
-    for (name, backup) in backups {
-        let has_joined = (backup.join_generation(generation_id))
-            .with_context(|| format!("cannot restore {name}; repeat this without --new-epoch"))?;
+    let markers = VoterMarkers { generation_id, archive: archive.as_ref() };
+    for (paths, _) in backups.iter().filter(|(_, backup)| !backup.is_in_generation(generation_id)) {
+        markers.check_no_marker(paths).await.context("nothing was changed")?;
+    }
+    for (paths, backup) in backups {
+        let name = &paths.node.name;
+        if !backup.is_in_generation(generation_id) {
+            (markers.create_marker(&paths).await).with_context(|| {
+                format!("cannot restore {name}; repeat this without --new-epoch")
+            })?;
+        }
+        let has_joined = (backup.join_generation(generation_id)).with_context(|| {
+            format!(
+                "cannot restore {name}; start it empty, and restore the others without --new-epoch"
+            )
+        })?;
         print_outcome(name, has_joined);
     }
     Ok(())
 }
 
+/// Returns the cluster's archive, unless this machine lacks its directory or the credentials for it.
+fn open_archive(config: &ClusterConfig) -> Result<Option<Archive>> {
+    let Some(url) = config.retention.get_archive_url() else { return Ok(None) };
+    match Archive::open(url, list_variables()) {
+        Err(ArchiveError::Setup(cause)) => {
+            print_line(&format!(
+                "This machine has no access to the archive: {cause}. The first restored replica will \
+                 exclude earlier writers from it."
+            ));
+            Ok(None)
+        }
+        result => Ok(Some(result?)),
+    }
+}
+
+async fn fence_archive(
+    config: &ClusterConfig,
+    restore: Restore,
+    archive: &Archive,
+    paths: &NodePaths<'_>,
+) -> Result<()> {
+    check_cluster_stopped(config, paths).await?;
+    let head = archive.read_head(config.cluster_id, None).await?;
+    head.iter().try_for_each(|head| head.check_lane_count(config))?;
+    let next_config = ClusterConfig { restores: vec![restore], ..config.clone() };
+    let fence = Segment::build_fence(&next_config, head.as_deref()).expect("the epoch is new");
+    append_first_segment(archive, &fence).await
+}
+
 fn open_backups<'a>(
     config: &'a ClusterConfig,
     arguments: &Arguments,
-) -> Result<Vec<(&'a str, BackupDirectory)>> {
+) -> Result<Vec<(NodePaths<'a>, BackupDirectory)>> {
     let has_data = |paths: &NodePaths| {
         paths.data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some())
     };
@@ -48,10 +103,10 @@ fn open_backups<'a>(
         "no node has data beside the cluster file; see --data-directory and --from-archive"
     );
     let backups = nodes.into_iter().map(|paths| {
-        let (name, id_hash_key) = (paths.node.name.as_str(), paths.load_id_hash_key()?);
+        let (name, id_hash_key) = (paths.node.name.as_str(), paths.load_id_hash_key(config)?);
         let backup = BackupDirectory::open(config, paths.node, id_hash_key, &paths.data_directory)
             .with_context(|| format!("{name} must be stopped, with an intact data directory"))?;
-        Ok((name, backup))
+        Ok((paths, backup))
     });
     backups.collect()
 }

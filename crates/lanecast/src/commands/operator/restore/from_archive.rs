@@ -1,6 +1,7 @@
 //! The restore of empty data directories from the archive.
 //!
-//! The new epoch is written before the archive is read, so that all machines can read it at once.
+//! The command that starts the epoch first reads the whole archive, so a defect changes neither the
+//! archive nor the cluster file.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -10,42 +11,96 @@ use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use lanecast_archive::{Archive, ScanItem, Segment, list_variables};
 use lanecast_node_storage::{LaneRestore, RestoreTarget, list_batch_lanes};
-use lanecast_protocol::ClusterConfig;
+use lanecast_protocol::{ClusterConfig, Role};
 use lanecast_setup::ClusterEditor;
 
-use super::{Arguments, NodePaths, commit_epoch, draw_generation_id, print_outcome};
-use crate::commands::archive_progress::{build_progress_bar, build_reader_runtime};
+use super::voter_markers::VoterMarkers;
+use super::{
+    Arguments, NodePaths, append_first_segment, build_restore, check_cluster_stopped,
+    check_no_writer, commit_epoch, draw_generation_id, print_outcome,
+};
+use crate::commands::archive_progress::build_progress_bar;
 
 /// A cluster that orders transactions adds a segment every second.
 const QUIET_DURATION: Duration = Duration::from_secs(3);
+const REPEAT_ADVICE: &str =
+    "the restore is incomplete; remove the cause, and repeat it without --new-epoch";
+
+/// The directories that are still to be restored.
+#[derive(Default)]
+struct Targets<'a> {
+    lane_nodes: Vec<RestoreTarget<'a>>,
+    replicas: Vec<RestoreTarget<'a>>,
+}
 
 /// Starts a new epoch if there is an `editor`.
-pub fn restore_nodes(
+pub async fn restore_nodes(
     config: &ClusterConfig,
     editor: Option<ClusterEditor>,
     arguments: &Arguments,
 ) -> Result<()> {
-    let runtime = build_reader_runtime()?;
-    let (archive, targets) =
+    let (archive, nodes, Targets { lane_nodes, replicas }) =
         open_targets(config, editor.is_some(), arguments).context("nothing was changed")?;
-    if targets.is_empty() {
+    if nodes.is_empty() {
         return Ok(());
     }
     let segment = match editor {
-        Some(editor) => runtime.block_on(start_epoch(config, editor, &archive))?,
-        None => (runtime.block_on(read_restore_segment(config, &archive)))
-            .context("nothing was changed")?,
+        Some(_) => plan_restore_segment(config, &archive, &nodes[0]).await,
+        None => read_restore_segment(config, &archive).await,
     };
-    (runtime.block_on(fill_directories(config, &archive, &segment, targets)))
-        .context("the restore is incomplete; remove the cause, and repeat it without --new-epoch")
+    let segment = segment.context("nothing was changed")?;
+    let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
+    let markers = VoterMarkers { generation_id, archive: Some(&archive) };
+    for paths in &nodes {
+        markers.check_no_marker(paths).await.context("nothing was changed")?;
+    }
+
+    let is_scan_needed = editor.is_some() || !lane_nodes.is_empty();
+    let fill_directories = async {
+        let mut restores = Vec::new();
+        for target in lane_nodes {
+            restores.extend(target.begin_restore(&segment)?);
+        }
+        if is_scan_needed {
+            insert_archived_ids(config, &archive, &segment, &mut restores).await?;
+        }
+        restores.iter_mut().try_for_each(LaneRestore::write_logs)?;
+        anyhow::Ok(restores)
+    };
+    let restores = match editor {
+        Some(editor) => {
+            let start = async {
+                let restores = fill_directories.await?;
+                start_epoch(config, editor, &archive, &segment, &nodes[0]).await.map(|()| restores)
+            };
+            start
+                .await
+                .context("no epoch was started; remove the cause, and repeat this command")?
+        }
+        None => fill_directories.await.context(REPEAT_ADVICE)?,
+    };
+    for restore in restores {
+        let node = restore.get_node();
+        let paths =
+            nodes.iter().find(|paths| paths.node.id == node.id).expect("the node is listed");
+        markers.create_marker(paths).await.context(REPEAT_ADVICE)?;
+        restore.finish_restore().context(REPEAT_ADVICE)?;
+        print_outcome(&node.name, true);
+    }
+    for target in replicas {
+        let node = target.get_node();
+        target.begin_restore(&segment).context(REPEAT_ADVICE)?;
+        print_outcome(&node.name, true);
+    }
+    Ok(())
 }
 
-/// Returns the archive, and the directories that are still to be restored.
+/// Returns the archive, and the nodes that are still to be restored.
 fn open_targets<'a>(
     config: &'a ClusterConfig,
     is_new_epoch: bool,
     arguments: &Arguments,
-) -> Result<(Archive, Vec<RestoreTarget<'a>>)> {
+) -> Result<(Archive, Vec<NodePaths<'a>>, Targets<'a>)> {
     let url = (config.retention.get_archive_url())
         .context("the cluster file does not have retention.history=\"archive\"")?;
     let restore = config.get_archive_restore().filter(|_| !is_new_epoch);
@@ -58,19 +113,25 @@ fn open_targets<'a>(
         !nodes.is_empty(),
         "no node has credentials beside the cluster file; see --credentials"
     );
-    let mut targets = Vec::new();
+    let (mut needed_nodes, mut targets) = (Vec::new(), Targets::default());
     for paths in nodes {
-        let (name, id_hash_key) = (&paths.node.name, paths.load_id_hash_key()?);
-        let target = RestoreTarget::new(config, paths.node, id_hash_key, paths.data_directory);
+        let (name, id_hash_key) = (&paths.node.name, paths.load_id_hash_key(config)?);
+        let target =
+            RestoreTarget::new(config, paths.node, id_hash_key, paths.data_directory.clone());
         let is_needed = (target
             .check_restore_needed(restore.and_then(|restore| restore.generation_id)))
         .with_context(|| format!("{name} must be stopped, with an empty data directory"))?;
-        match is_needed {
-            true => targets.push(target),
-            false => print_outcome(name, false),
+        if !is_needed {
+            print_outcome(name, false);
+            continue;
         }
+        match paths.node.roles.contains(&Role::Lane) {
+            true => targets.lane_nodes.push(target),
+            false => targets.replicas.push(target),
+        }
+        needed_nodes.push(paths);
     }
-    Ok((Archive::open(url, list_variables())?, targets))
+    Ok((Archive::open(url, list_variables())?, needed_nodes, targets))
 }
 
 async fn read_head(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segment>> {
@@ -80,28 +141,37 @@ async fn read_head(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segm
     Ok(head)
 }
 
+/// Returns the segment that will start a new epoch.
+async fn plan_restore_segment(
+    config: &ClusterConfig,
+    archive: &Archive,
+    paths: &NodePaths<'_>,
+) -> Result<Arc<Segment>> {
+    let head = read_head(config, archive).await?;
+    tokio::time::sleep(QUIET_DURATION).await;
+    check_no_writer(archive.read_head(config.cluster_id, Some(&head)).await?, &head)?;
+    check_cluster_stopped(config, paths).await?;
+    Ok(Arc::new(head.build_restore_segment(config, draw_generation_id())))
+}
+
 async fn start_epoch(
     config: &ClusterConfig,
     editor: ClusterEditor,
     archive: &Archive,
-) -> Result<Arc<Segment>> {
-    let generation_id = draw_generation_id();
-    let head = read_head(config, archive).await.context("nothing was changed")?;
-    let segment = Arc::new(head.build_restore_segment(config, generation_id));
-    tokio::time::sleep(QUIET_DURATION).await;
-    let new_head = archive.append_segment(segment.clone()).await?;
-    ensure!(
-        new_head.as_ref() == Some(&segment),
-        "nothing was changed: the archive has grown beyond position={} within {QUIET_DURATION:?}, so \
-         a replica still writes it; stop every node, and repeat this",
-        head.get_end_position()
-    );
-    commit_epoch(editor, segment.get_end_position(), generation_id, Some(segment.sequence))?;
-    Ok(segment)
+    segment: &Segment,
+    paths: &NodePaths<'_>,
+) -> Result<()> {
+    let head = archive.read_segment(Some(config.cluster_id), segment.sequence - 1).await?;
+    let first_position = archive.find_first_lost_position(config, &head).await?;
+    let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
+    let restore = build_restore(config, first_position, generation_id, Some(segment.sequence))?;
+    // The scan may have taken hours.
+    check_cluster_stopped(config, paths).await?;
+    append_first_segment(archive, segment).await?;
+    commit_epoch(editor, restore)
 }
 
-/// A member that has voted must not start from the beginning of the generation again, so this fails
-/// once the restored cluster has written to the archive.
+/// Fails once the restored cluster has written to the archive.
 async fn read_restore_segment(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segment>> {
     let head = read_head(config, archive).await?;
     head.check_generation(config)?;
@@ -121,40 +191,16 @@ async fn read_restore_segment(config: &ClusterConfig, archive: &Archive) -> Resu
     Ok(head)
 }
 
-async fn fill_directories<'a>(
-    config: &ClusterConfig,
-    archive: &Archive,
-    segment: &'a Segment,
-    targets: Vec<RestoreTarget<'a>>,
-) -> Result<()> {
-    let mut restores = Vec::new();
-    for target in targets {
-        let node = target.get_node();
-        match target.begin_restore(segment)? {
-            Some(restore) => restores.push(restore),
-            None => print_outcome(&node.name, true),
-        }
-    }
-    if !restores.is_empty() {
-        insert_archived_ids(config, archive, segment, &mut restores).await?;
-    }
-    for restore in restores {
-        let node = restore.get_node();
-        restore.finish_restore()?;
-        print_outcome(&node.name, true);
-    }
-    Ok(())
-}
-
+/// Reads and checks all that precedes `restore_segment`.
 async fn insert_archived_ids(
     config: &ClusterConfig,
     archive: &Archive,
-    last_segment: &Segment,
+    restore_segment: &Segment,
     restores: &mut [LaneRestore<'_>],
 ) -> Result<()> {
     let bar = build_progress_bar();
-    bar.set_length(last_segment.get_end_position().0);
-    let mut items = pin!(archive.scan_segments(config.cluster_id, last_segment.sequence + 1));
+    bar.set_length(restore_segment.get_end_position().0);
+    let mut items = pin!(archive.scan_segments(config.cluster_id, restore_segment.sequence));
     while let Some(item) = items.try_next().await? {
         let ScanItem::Block(block) = item else { continue };
         for archived in &block.batches {

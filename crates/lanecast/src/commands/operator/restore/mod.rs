@@ -2,18 +2,24 @@
 
 mod cold_backup;
 mod from_archive;
+mod voter_markers;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::{Result, bail, ensure};
+use lanecast_archive::{Archive, Segment};
 use lanecast_protocol::{ClusterConfig, NodeConfig, Position, Restore, Role};
 use lanecast_setup::ClusterEditor;
-use lanecast_transport::{NodeCredentials, load_cluster_config};
+use lanecast_transport::{
+    NodeCredentials, list_running_lane_nodes, load_cluster_config, raise_open_file_limit,
+};
 
 use super::OperatorFlags;
+use crate::commands::archive_progress::build_reader_runtime;
 
 #[derive(clap::Args)]
 #[command(
@@ -45,18 +51,22 @@ pub struct Arguments {
 
 struct NodePaths<'a> {
     node: &'a NodeConfig,
+    cluster_file: PathBuf,
     credentials: PathBuf,
     data_directory: PathBuf,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
+    // An ID index keeps each of its run files open.
+    raise_open_file_limit();
     let editor = arguments.new_epoch.then(|| arguments.flags.open_editor()).transpose()?;
     let config = load_cluster_config(&arguments.flags.cluster)?;
+    let runtime = build_reader_runtime()?;
     // A disk that has survived must not join a generation that the archive has started.
     if arguments.from_archive || (editor.is_none() && config.get_archive_restore().is_some()) {
-        from_archive::restore_nodes(&config, editor, &arguments)?;
+        runtime.block_on(from_archive::restore_nodes(&config, editor, &arguments))?;
     } else {
-        cold_backup::restore_nodes(&config, editor, &arguments)?;
+        runtime.block_on(cold_backup::restore_nodes(&config, editor, &arguments))?;
     }
     Ok(ExitCode::SUCCESS)
 }
@@ -83,6 +93,7 @@ impl Arguments {
         let directory = flags.get_directory();
         let paths = nodes.map(|node| NodePaths {
             node,
+            cluster_file: flags.cluster.clone(),
             credentials: (credentials.clone())
                 .unwrap_or_else(|| directory.get_node_credentials_path(&node.name)),
             data_directory: (data_directory.clone())
@@ -102,9 +113,11 @@ impl Arguments {
 
 impl NodePaths<'_> {
     /// Only a lane node has the key.
-    fn load_id_hash_key(&self) -> Result<Option<[u8; 16]>> {
+    fn load_id_hash_key(&self, config: &ClusterConfig) -> Result<Option<[u8; 16]>> {
         Ok(match self.node.roles.contains(&Role::Lane) {
-            true => NodeCredentials::load(&self.credentials)?.get_id_hash_key(),
+            true => {
+                NodeCredentials::load(&self.credentials)?.verify_id_hash_key(config.cluster_id)?
+            }
             false => None,
         })
     }
@@ -115,16 +128,52 @@ fn draw_generation_id() -> u64 {
     rand::random_range(1..1 << 63)
 }
 
-fn commit_epoch(
-    mut editor: ClusterEditor,
+fn build_restore(
+    config: &ClusterConfig,
     first_position: Position,
     generation_id: u64,
     archive_segment: Option<u64>,
-) -> Result<()> {
+) -> Result<Restore> {
     // The cluster file may itself be from a backup, and lack the last epochs.
-    let epoch = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().max(editor.config.get_epoch() + 1);
-    let generation_id = Some(generation_id);
-    editor.commit_restore(Restore { epoch, first_position, generation_id, archive_segment })?;
+    let epoch = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().max(config.get_epoch() + 1);
+    Ok(Restore { epoch, first_position, generation_id: Some(generation_id), archive_segment })
+}
+
+/// Fails if a majority of every lane answers the node of `paths`. Such a cluster still orders, and a
+/// segment of a new epoch would end its archiving.
+async fn check_cluster_stopped(config: &ClusterConfig, paths: &NodePaths<'_>) -> Result<()> {
+    let credentials = NodeCredentials::load(&paths.credentials)?;
+    let nodes =
+        list_running_lane_nodes(Arc::new(config.clone()), paths.node.id, credentials).await?;
+    let has_majority = |members: &[_]| {
+        members.iter().filter(|node| nodes.contains(node)).count() > members.len() / 2
+    };
+    ensure!(
+        !config.lanes.iter().all(|lane| has_majority(&lane.members)),
+        "the cluster still runs: a majority of each lane answers; stop every node, and repeat this"
+    );
+    Ok(())
+}
+
+/// Fails unless `head` is `expected`.
+fn check_no_writer(head: Option<Arc<Segment>>, expected: &Segment) -> Result<()> {
+    ensure!(
+        head.as_deref() == Some(expected),
+        "the archive has grown beyond position={}, so a replica still writes it; stop every node, and \
+         repeat this",
+        expected.get_end_position()
+    );
+    Ok(())
+}
+
+/// Appends the first segment of an epoch, after which no earlier process appends one.
+async fn append_first_segment(archive: &Archive, segment: &Segment) -> Result<()> {
+    check_no_writer(archive.append_segment(Arc::new(segment.clone())).await?, segment)
+}
+
+fn commit_epoch(mut editor: ClusterEditor, restore: Restore) -> Result<()> {
+    let Restore { epoch, first_position, .. } = restore;
+    editor.commit_restore(restore)?;
     print_line(&format!(
         "Epoch {epoch} keeps the order below position {first_position}. Wrote revision {} of the \
          cluster file. Copy it to every node and bank.",

@@ -1,0 +1,155 @@
+//! What a restore refuses, whom it excludes from the archive, and which position it states.
+
+use std::fs;
+use std::path::Path;
+
+use lanecast_archive::Archive;
+use lanecast_protocol::{HistoryPolicy, Position, Restore};
+use lanecast_setup::ClusterEditor;
+use lanecast_storage::{DataDirectory, NodeIdentity};
+use lanecast_testbed::cluster::RestoreMode;
+use lanecast_transport::load_cluster_config;
+use tokio::process::Command;
+
+use crate::archive_restore::{
+    archive_whole_order, find_last_block, load_last_restore, start_stopped_nodes, wipe_all_nodes,
+};
+use crate::monitoring::wait_until_all_ready;
+use crate::support::*;
+
+const NODE: &str = "lane-east-1";
+const REPEAT_REFUSAL: &str = "lane-east-1 was restored in this epoch before";
+
+/// With the default intervals, an idle order adds no segment.
+async fn start_archiving_cluster() -> TestCluster {
+    TestCluster::start_with_options(|options| {
+        options.retention.history = HistoryPolicy::Archive;
+        options.retention.archive_url = Some("archive".to_owned());
+    })
+    .await
+}
+
+/// Returns the epochs of the cluster file, and the `generation_id` of the archive's head.
+async fn read_epoch_state(cluster: &TestCluster) -> (Vec<Restore>, Option<u64>) {
+    let config = load_cluster_config(cluster.get_directory().get_config_path()).unwrap();
+    let archive = Archive::open(config.retention.get_archive_url().unwrap(), []).unwrap();
+    let head = archive.read_head(config.cluster_id, None).await.unwrap().unwrap();
+    (config.restores.clone(), head.contents.generation_id)
+}
+
+fn kill_all_nodes(cluster: &mut TestCluster) {
+    let names = Vec::from_iter(cluster.get_config().nodes.iter().map(|node| node.name.clone()));
+    cluster.kill_nodes(&names).unwrap();
+}
+
+async fn copy_directory(source: &Path, target: &Path) {
+    run_command(Command::new("cp").arg("-r").arg(source).arg(target), 0).await;
+}
+
+/// Leaves what a new machine has: the cluster file, the credentials and the archive.
+fn remove_local_markers(cluster: &TestCluster) {
+    fs::remove_dir_all(cluster.get_directory().get_path().join("restored-voters")).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_restore_spares_an_idle_cluster_starts_no_epoch_on_damage_and_gives_one_vote() {
+    let mut cluster = start_archiving_cluster().await;
+    archive_whole_order(&cluster).await;
+    let new_epoch = format!("restore --from-archive --new-epoch {NODE}");
+    let spare_path = cluster.get_directory().get_path().join("spare");
+    let command = format!("{new_epoch} --data-directory {}", spare_path.display());
+    cluster.assert_refused_operation(&command, "the cluster still runs").await;
+
+    wipe_all_nodes(&mut cluster);
+    let block_path = find_last_block(&cluster);
+    fs::rename(&block_path, &spare_path).unwrap();
+    cluster.assert_refused_operation(&new_epoch, "the object is missing").await;
+    assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
+    fs::rename(&spare_path, &block_path).unwrap();
+
+    cluster.run_operation(&new_epoch).await;
+    cluster.wipe_node(NODE).unwrap();
+    remove_local_markers(&cluster);
+    cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
+    cluster.run_operation("restore lane-central-1 lane-west-1").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_fences_the_archive_of_a_stopped_cluster_and_gives_one_vote() {
+    let mut cluster = start_archiving_cluster().await;
+    let (directory, end) = (cluster.get_directory().clone(), archive_whole_order(&cluster).await);
+    cluster.back_up_node(NODE).unwrap();
+    cluster.kill_node(NODE).unwrap();
+    let new_epoch = format!("restore --new-epoch {NODE}");
+    cluster.assert_refused_operation(&new_epoch, "the cluster still runs").await;
+    assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
+
+    kill_all_nodes(&mut cluster);
+    cluster.run_operation(&new_epoch).await;
+    let restore = load_last_restore(&cluster);
+    assert_eq!(read_epoch_state(&cluster).await, (vec![restore], restore.generation_id));
+    cluster.run_operation(&format!("verify --to {}", end.0 - 1)).await;
+
+    let unused_path = directory.get_path().join("unused");
+    let node = cluster.get_config().find_node_by_name("lane-west-1").unwrap().id;
+    DataDirectory::initialize(&unused_path, NodeIdentity::new(cluster.get_config(), node)).unwrap();
+    let command = format!("restore lane-west-1 --data-directory {}", unused_path.display());
+    cluster.assert_refused_operation(&command, "so that is no backup").await;
+
+    // Either marker suffices.
+    cluster.restore_node(NODE, RestoreMode::Copy).unwrap();
+    let (archive_path, moved_path) =
+        (directory.get_path().join("archive"), directory.get_path().join("moved"));
+    fs::rename(&archive_path, &moved_path).unwrap();
+    cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
+    fs::rename(&moved_path, &archive_path).unwrap();
+    remove_local_markers(&cluster);
+    cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_states_the_position_of_a_forced_recovery_that_the_backup_precedes() {
+    let mut cluster = TestCluster::start().await;
+    let directory = cluster.get_directory().clone();
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 20)).await);
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    wait_until("the log states the end of the order", async || {
+        let members = cluster.fetch_members(NODE).await;
+        members.iter().any(|member| member.membership.order_point.position == end)
+    })
+    .await;
+    wait_until_all_ready(&cluster).await;
+    kill_all_nodes(&mut cluster);
+    let (data_path, earlier_path) =
+        (directory.get_node_data_path(NODE), directory.get_path().join("earlier"));
+    copy_directory(&data_path, &earlier_path).await;
+
+    // The entry that `lane recover` adds.
+    let mut editor = ClusterEditor::open(directory.get_config_path()).unwrap();
+    let first_position = Position(5);
+    let recovery = Restore { epoch: 1, first_position, generation_id: None, archive_segment: None };
+    editor.commit_restore(recovery).unwrap();
+    drop(editor);
+    start_stopped_nodes(&mut cluster).await;
+    wait_until("the node records the epoch", async || data_path.join("epochs").exists()).await;
+    kill_all_nodes(&mut cluster);
+
+    let recovered_file = fs::read(directory.get_config_path()).unwrap();
+    for (path, expected) in [(earlier_path, first_position), (data_path, end)] {
+        fs::write(directory.get_config_path(), &recovered_file).unwrap();
+        let command = format!("restore --new-epoch {NODE} --data-directory {}", path.display());
+        cluster.run_operation(&command).await;
+        assert_eq!(load_last_restore(&cluster).first_position, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_raises_the_soft_open_file_limit() {
+    let mut cluster = TestCluster::start().await;
+    kill_all_nodes(&mut cluster);
+    let mut command = Command::new("sh");
+    command.args(["-c", "ulimit -Sn 12 && exec \"$0\" restore --new-epoch --cluster \"$1\""]);
+    command.arg(env!("CARGO_BIN_EXE_lanecast")).arg(cluster.get_directory().get_config_path());
+    let (output, _) = run_command(&mut command, 0).await;
+    assert_eq!(output.matches("is restored").count(), cluster.get_config().nodes.len(), "{output}");
+}
