@@ -139,7 +139,12 @@ pub fn check_cold_files(input: &[u8]) -> bool {
         }
         let _ = reader.read_entries(LaneId(0), LogIndex(1), LogIndex(u64::MAX), 1 << 16);
         let last_indexes = vec![LogIndex(u64::MAX); 2];
-        let limits = TrimLimits { last_indexes, last_round: Round(99), retained_round_count: 0 };
+        let limits = TrimLimits {
+            last_indexes,
+            last_round: Round(99),
+            retained_round_count: 0,
+            retained_unix_ms: 0..0,
+        };
         let mut maintainer = wal.take_maintainer();
         maintainer.scrub_segments(1 << 20).is_ok() && maintainer.trim_segments(&limits).is_ok()
     })

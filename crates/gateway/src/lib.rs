@@ -28,9 +28,9 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    AnswerCounters, ClusterConfig, Endpoint, GatewayMessage, GatewayStatus, Input, LogIndex,
-    NodeConfig, NodeId, Outbox, Position, Request, Role, RoleStatus, SUBSCRIPTION_RENEWAL,
-    SessionId, Term, Timestamp,
+    AnswerCounters, ClusterConfig, Endpoint, GatewayMessage, GatewayStatus, Input, LaneMessage,
+    LogIndex, NodeConfig, NodeId, Outbox, Position, Request, Role, RoleStatus,
+    SUBSCRIPTION_RENEWAL, SessionId, Term, Timestamp,
 };
 use lanecast_timing::{CalibratedClock, RoundCutoff};
 
@@ -142,7 +142,9 @@ impl Gateway {
     ) {
         let now = self.clock.read_time(raw_now);
         match input {
-            Input::Message { source, message } => self.handle_message(raw_now, source, message),
+            Input::Message { source, message } => {
+                self.handle_message(raw_now, source, message, outbox)
+            }
             Input::SessionOpened { session, identity } => {
                 self.sessions.open_session(session, &identity, &self.config);
             }
@@ -224,7 +226,13 @@ impl Gateway {
     }
 
     #[deny(clippy::wildcard_enum_match_arm)]
-    fn handle_message(&mut self, raw_now: Timestamp, source: Endpoint, message: GatewayMessage) {
+    fn handle_message(
+        &mut self,
+        raw_now: Timestamp,
+        source: Endpoint,
+        message: GatewayMessage,
+        outbox: &mut Outbox,
+    ) {
         let now = self.clock.read_time(raw_now);
         match message {
             GatewayMessage::AdmissionResults { request_id, admission_results, slack_us } => {
@@ -273,6 +281,7 @@ impl Gateway {
                 self.lookups.handle_results(&results);
             }
             GatewayMessage::IdQueryReply(reply) => self.lookups.handle_reply(&reply, &self.order),
+            GatewayMessage::LinkProbe => outbox.send_message(source, LaneMessage::LinkReply),
             GatewayMessage::RateReply { sent_at, time } => {
                 self.clock.handle_reply(raw_now, source, sent_at, time);
             }

@@ -2,9 +2,9 @@
 //!
 //! A node is late while any of its work waits longer than the threshold, which rises with the
 //! lateness of the other nodes. It becomes degraded once that has cost about as much as a change of
-//! leader would, or by losing a lane to a failover. It is healthy again after a hold-off, which
-//! grows with each recurrence and which lateness extends. A pause of the process counts like any
-//! other lateness.
+//! leader would, by losing a lane to a failover, or while it is disconnected. It is healthy again
+//! after a hold-off, which grows with each recurrence and which lateness extends. A pause of the
+//! process counts like any other lateness.
 
 use std::time::Duration;
 
@@ -70,6 +70,7 @@ impl Health {
         now: Timestamp,
         samples: &[(Duration, DegradationCause)],
         was_deposed: bool,
+        is_disconnected: bool,
         peers: &PeerMonitor,
     ) -> bool {
         let elapsed = now.duration_since(std::mem::replace(&mut self.updated_at, now));
@@ -89,11 +90,11 @@ impl Health {
         if was_deposed {
             self.transfer_window_end = now + TRANSFER_WINDOW;
         }
-        if !was_degraded && (was_deposed || self.excess_sum == EXCESS_SUM_MAX) {
+        if !was_degraded && (was_deposed || is_disconnected || self.excess_sum == EXCESS_SUM_MAX) {
             self.start_degradation(now, peers);
         }
         if let Some((_, started_at)) = self.degradation {
-            if lateness > peers.get_lateness_threshold(true) {
+            if is_disconnected || lateness > peers.get_lateness_threshold(true) {
                 self.healthy_since = self.healthy_since + HOLD_OFF_EXTENSION;
             }
             let index = if peers.is_fleet_slow() { 0 } else { self.recent_degradation_count - 1 };

@@ -112,6 +112,7 @@ impl LaneHost {
                 ticks: TickSchedule::new(&config, now),
                 peers: PeerMonitor::new(&config, now),
                 health: Health::new(now),
+                links: Default::default(),
                 limits: recovery.limits,
                 hasher,
                 order: OrderView::new(&config, node, now),

@@ -17,6 +17,7 @@ use crate::effects::{LaneWrite, WalWrite, WriteToken};
 use crate::group_commit::GroupCommit;
 use crate::health::Health;
 use crate::limits::LaneLimits;
+use crate::link_monitor::LinkMonitor;
 use crate::peer_monitor::PeerMonitor;
 use crate::tick_schedule::TickSchedule;
 use crate::wall_clock::WallClock;
@@ -28,6 +29,7 @@ pub struct HostContext {
     pub ticks: TickSchedule,
     pub peers: PeerMonitor,
     pub health: Health,
+    pub links: LinkMonitor,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
     pub compression_budget: CompressionBudget,

@@ -27,6 +27,7 @@ mod id_quorum;
 mod id_tracker;
 mod lane;
 mod limits;
+mod link_monitor;
 mod liveness;
 mod maintenance;
 mod order_lag;

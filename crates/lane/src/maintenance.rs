@@ -81,6 +81,7 @@ impl MaintenanceScheduler {
     pub fn poll<'a>(
         &mut self,
         now: Timestamp,
+        unix_ms: u64,
         node: NodeState,
         lanes: impl Iterator<Item = &'a Lane> + Clone,
         effects: &mut Effects,
@@ -96,7 +97,7 @@ impl MaintenanceScheduler {
                 members.clone().map(|member| member.get_log().get_totals().low_watermark.round);
             self.retention.remove_expired_holds(now);
             let mut trim_limits =
-                self.retention.compute_limits(low_watermarks.max().unwrap_or_default());
+                self.retention.compute_limits(low_watermarks.max().unwrap_or_default(), unix_ms);
             if let Some(limits) = &mut trim_limits {
                 self.id_quorum.publish_report(&self.build_id_report(lanes), &mut effects.outbox);
                 members.clone().for_each(|member| self.id_quorum.lower_limit(member, limits));

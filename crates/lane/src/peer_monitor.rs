@@ -368,6 +368,17 @@ impl PeerMonitor {
         self.find_report(node).filter(|_| self.find_suspicion(node) != Some(Suspicion::Silent))
     }
 
+    /// Iterates over the last reports of the peers that are not silent, each with when it was sent at the
+    /// earliest.
+    pub fn iter_live_reports(&self) -> impl Iterator<Item = (Timestamp, &HealthReport)> {
+        let peers = self.peers.values().filter(|peer| peer.suspicion != Some(Suspicion::Silent));
+        peers.filter_map(|peer| {
+            let sent_at_us =
+                peer.reported_at.0.saturating_sub(peer.report_delay.as_micros() as u64);
+            Some((Timestamp(sent_at_us), peer.report.as_ref()?))
+        })
+    }
+
     /// Returns whether most peers are late here, so that this node's suspicions say nothing about them.
     fn is_isolated(&self) -> bool {
         2 * self.peers.values().filter(|peer| peer.suspicion.is_some()).count() > self.peers.len()

@@ -27,6 +27,7 @@ struct Report {
 pub struct Retention {
     history: HistoryPolicy,
     retained_round_count: u64,
+    retention_ms: u64,
     lane_count: usize,
     /// For each region with replicas, the latest report of each.
     reports: Vec<BTreeMap<NodeId, Report>>,
@@ -45,6 +46,7 @@ impl Retention {
         Retention {
             history: config.retention.history,
             retained_round_count: retention_us.div_ceil(round_us) as u64,
+            retention_ms: retention_us.div_ceil(1000) as u64,
             lane_count: config.lanes.len(),
             reports: regions.into_values().collect(),
             holds: BTreeMap::new(),
@@ -90,8 +92,8 @@ impl Retention {
     }
 
     /// Returns the limits, unless nothing may ever be trimmed. Every lane must have committed an
-    /// order point at or after `low_watermark_round`.
-    pub fn compute_limits(&self, low_watermark_round: Round) -> Option<TrimLimits> {
+    /// order point at or after `low_watermark_round`. `unix_ms` is the wall-clock time.
+    pub fn compute_limits(&self, low_watermark_round: Round, unix_ms: u64) -> Option<TrimLimits> {
         if self.history == HistoryPolicy::Keep || self.reports.is_empty() {
             return None;
         }
@@ -102,10 +104,14 @@ impl Retention {
             let covered = self.find_covered_index(|report| report.snapshot_indexes.get(lane));
             held.chain(archived).fold(covered, LogIndex::min)
         });
+        // A commit time further ahead is from wrong clocks, and must not keep the log until then.
+        let retained_unix_ms =
+            unix_ms.saturating_sub(self.retention_ms)..unix_ms.saturating_add(self.retention_ms);
         Some(TrimLimits {
             last_indexes: last_indexes.collect(),
             last_round: low_watermark_round,
             retained_round_count: self.retained_round_count,
+            retained_unix_ms,
         })
     }
 
@@ -132,6 +138,7 @@ mod tests {
         Retention {
             history,
             retained_round_count: 0,
+            retention_ms: 0,
             lane_count: 1,
             reports: (0..region_count).map(build_region).collect(),
             holds: BTreeMap::new(),
@@ -150,7 +157,7 @@ mod tests {
             snapshot_indexes,
             Vec::from_iter(archived.map(LogIndex)),
         );
-        retention.compute_limits(Round(0)).map(|limits| limits.last_indexes[0].0)
+        retention.compute_limits(Round(0), 0).map(|limits| limits.last_indexes[0].0)
     }
 
     #[test]

@@ -44,6 +44,11 @@ impl WallClock {
         CommitTime::from_unix_ms(self.estimate?.unix_ms)
     }
 
+    /// Returns the time at the last `update_estimate`, or this machine's if there was none.
+    pub fn get_unix_ms(&self) -> u64 {
+        self.estimate.map_or(self.local_unix_ms, |estimate| estimate.unix_ms)
+    }
+
     /// Records that the clock of `peer` showed `unix_ms` about `delay` ago.
     pub fn record_reading(&mut self, now: Timestamp, peer: NodeId, unix_ms: u64, delay: Duration) {
         let unix_ms = unix_ms.saturating_add(delay.as_millis() as u64);

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LaneId, MemberStatus, NodeId};
+use crate::{LaneId, MemberStatus, NodeId, Round};
 
 /// Lane to lane. It follows the sender's appends on their connection, so it is as late as they are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,12 @@ pub struct HealthReport {
     /// The failure timeout that the sender derives from the gaps that it has seen.
     pub timeout_us: u32,
     pub is_degraded: bool,
+    /// The last round of the sender's summaries.
+    pub complete_round: Round,
+    /// The number of gateways that answer the sender.
+    pub gateway_count: u32,
+    /// Whether the sender lacks the summaries or the gateways that another lane node has.
+    pub is_disconnected: bool,
     /// The time since the sender's hold-off ended, if it has. A new process starts with one.
     pub healthy_ms: Option<u32>,
     /// The lane nodes that the sender finds silent or late.
@@ -38,7 +44,8 @@ pub struct HealthReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DegradationCause {
-    /// Its followers have left it, although none of its work was late.
+    /// Its followers have left it, or it is disconnected from the aggregators or gateways, although none
+    /// of its work was late.
     #[default]
     Network,
     /// Its entries reach the followers late.

@@ -95,7 +95,7 @@ impl LaneMessage {
             | RecoveryProbe { .. }
             | RateReply { .. } => &[Role::Lane],
             RecoveryProbeReply { .. } => &[Role::Lane, Role::Aggregator, Role::Replica],
-            Forward { .. } | IdQuery(_) => &[Role::Gateway],
+            Forward { .. } | IdQuery(_) | LinkReply => &[Role::Gateway],
             ClockReply(_) | MarkRequest { .. } | Summary(_) => &[Role::Aggregator],
             FeedRequest { .. } => &[Role::Replica, Role::Relay],
             RetentionReport { .. } | RetentionHold { .. } => &[Role::Replica],
@@ -108,9 +108,11 @@ impl GatewayMessage {
     fn list_senders(&self) -> &'static [Role] {
         use GatewayMessage::*;
         match self {
-            Leaderships { .. } | AdmissionResults { .. } | IdQueryReply(_) | RateReply { .. } => {
-                &[Role::Lane]
-            }
+            Leaderships { .. }
+            | AdmissionResults { .. }
+            | IdQueryReply(_)
+            | RateReply { .. }
+            | LinkProbe => &[Role::Lane],
             Summary(_) => &[Role::Aggregator],
             Results { .. } | ResultLookupReply(_) => &[Role::Replica],
         }

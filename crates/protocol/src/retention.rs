@@ -1,5 +1,6 @@
 //! The `[retention]` table of cluster and workload files, and the limits that follow from it.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
@@ -119,4 +120,7 @@ pub struct TrimLimits {
     /// The number of rounds whose entries are retained behind the point that the other fields
     /// allow.
     pub retained_round_count: u64,
+    /// No batch whose commit time is in this range may be removed. The round clock can jump ahead, so
+    /// rounds alone do not prove a batch's age.
+    pub retained_unix_ms: Range<u64>,
 }

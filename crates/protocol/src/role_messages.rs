@@ -75,6 +75,8 @@ pub enum LaneMessage {
     RateProbe { sent_at: Timestamp },
     /// The reply. `sent_at` echoes the probe.
     RateReply { sent_at: Timestamp, time: Timestamp },
+    /// The reply to [`GatewayMessage::LinkProbe`].
+    LinkReply,
 }
 
 /// A message to a gateway.
@@ -100,6 +102,8 @@ pub enum GatewayMessage {
     ResultLookupReply(Vec<(Position, ResultCode, Option<CommitTime>)>),
     /// The reply to [`LaneMessage::RateProbe`].
     RateReply { sent_at: Timestamp, time: Timestamp },
+    /// From each lane node, periodically: tests both directions of the link between them.
+    LinkProbe,
 }
 
 /// A message to an aggregator.

@@ -150,6 +150,9 @@ impl LaneHost {
             LaneMessage::Consensus { .. }
             | LaneMessage::MarkRequest { .. }
             | LaneMessage::Voters { .. } => {}
+            LaneMessage::LinkReply => {
+                self.context.links.record_reply(self.context.peers.get_time(), source.node);
+            }
             LaneMessage::RateProbe { sent_at } => {
                 effects.outbox.send_rate_reply(source, sent_at, raw_now)
             }

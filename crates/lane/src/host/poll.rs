@@ -90,6 +90,7 @@ impl LaneHost {
         ticks.finish_tick(now, order.get_end(), clock_sync);
         clock_sync.poll(now, &mut effects.outbox);
         order.poll(now, &mut effects.outbox);
+        self.poll_links(&mut effects.outbox);
         self.poll_maintenance(now, effects);
         self.id_queries.start_lookup(now, &mut self.context, effects);
         effects.outbox.messages.append(&mut self.context.deferred_messages);
@@ -185,7 +186,13 @@ impl LaneHost {
             let HostContext { synced_records, record_count, .. } = self.context;
             let directory_fingerprint = self.directory_fingerprint;
             let node = NodeState { synced_records, record_count, directory_fingerprint };
-            self.maintenance.poll(now, node, self.lanes.iter(), effects);
+            self.maintenance.poll(
+                now,
+                self.context.wall_clock.get_unix_ms(),
+                node,
+                self.lanes.iter(),
+                effects,
+            );
         }
     }
 

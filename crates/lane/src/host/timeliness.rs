@@ -57,6 +57,13 @@ impl LaneHost {
         }
     }
 
+    /// Probes the gateways, and compares this node's links with those of its peers.
+    pub(super) fn poll_links(&mut self, outbox: &mut Outbox) {
+        let HostContext { links, peers, order, config, .. } = &mut self.context;
+        links.send_probes(peers.get_time(), &self.gateways, outbox);
+        links.update_state(order.get_end().round, config.get_round_duration(), peers);
+    }
+
     /// Records the lateness of the tick at `now`. Returns whether the node's health has changed.
     pub(super) fn update_health(&mut self, now: Timestamp) -> bool {
         let (context, timers) = (&self.context, &mut self.worker_timers);
@@ -76,7 +83,8 @@ impl LaneHost {
         ];
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
-        self.context.health.record_tick(now, &samples, was_deposed, &self.context.peers)
+        let HostContext { health, links, peers, .. } = &mut self.context;
+        health.record_tick(now, &samples, was_deposed, links.is_disconnected(), peers)
     }
 
     /// A node that may not vote yet reports nothing, so that its peers treat it as absent.
@@ -104,7 +112,8 @@ impl LaneHost {
             })
         };
         let sync_wait_us = convert_to_us(self.context.last_sync_wait);
-        let HostContext { peers, health, ticks, clock_sync, wall_clock, .. } = &mut self.context;
+        let HostContext { peers, health, ticks, clock_sync, wall_clock, links, order, .. } =
+            &mut self.context;
         let led_members = members.clone().filter(|member| member.is_leader());
         let report = HealthReport {
             clock_us: clock_sync.read_clock_us(now),
@@ -112,6 +121,9 @@ impl LaneHost {
             lateness_us: convert_to_us(health.get_lateness()),
             sync_wait_us,
             is_degraded: health.is_degraded(),
+            complete_round: order.get_end().round,
+            gateway_count: links.count_gateways(),
+            is_disconnected: links.is_disconnected(),
             healthy_ms: health.get_healthy_time().map(|time| convert_to_us(time) / 1000),
             led_lanes: led_members.map(|member| member.get_lane()).collect(),
             unix_ms: wall_clock.local_unix_ms,

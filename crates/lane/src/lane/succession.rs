@@ -64,19 +64,29 @@ impl Lane {
             }
             readiness => readiness,
         };
-        let cause = classify_transfer(readiness, context.health.is_shedding_lanes(peers));
+        let is_disconnected = context.links.is_disconnected();
+        let cause = classify_transfer(
+            readiness,
+            is_disconnected || context.health.is_shedding_lanes(peers),
+        );
         let is_ready = |node| {
             members.contains(&node)
                 && !member.is_draining(node)
                 && replication.get_readiness(node) == Readiness::Ready
         };
-        let can_lead =
-            |node| replication.can_lead(member, node) && peers.find_suspicion(node).is_none();
+        let can_lead = |node| {
+            replication.can_lead(member, node)
+                && peers.find_suspicion(node).is_none()
+                && peers.find_report(node).is_some_and(|report| !report.is_disconnected)
+        };
         let home_region = context.get_region_index(members[0]);
         let rank_by_location =
             |node| (node != members[0], context.get_region_index(node) != home_region);
         let is_eligible = |node| match cause {
-            ElectionCause::MissingIds => replication.get_readiness(node) > Readiness::CopyingIds,
+            // This leader serves no transaction, so a successor that is slow or draining is better.
+            _ if is_disconnected || cause == ElectionCause::MissingIds => {
+                replication.get_readiness(node) > Readiness::CopyingIds
+            }
             ElectionCause::Drain => is_ready(node),
             // Any other successor would compete with a failover that may already be under way.
             ElectionCause::Degraded => {

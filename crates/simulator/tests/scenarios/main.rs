@@ -37,3 +37,4 @@ mod slow_node;
 mod snapshots;
 mod sources;
 mod support;
+mod unreachable_leader;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanecast_protocol::{
     HistoryPolicy, LaneMessage, LogIndex, NodeId, NodeMessage, RetentionConfig, Role,
 };
-use lanecast_simulator::{Cluster, Delivery, Load, Topology};
+use lanecast_simulator::{Cluster, Delivery, Load, Topology, WALL_CLOCK_ORIGIN};
 
 use crate::support::*;
 
@@ -117,4 +117,38 @@ fn second_data_fault_during_a_scrub_moves_nothing_acknowledged() {
         cluster.wipe_disk(members[damaged_index]);
         assert_positions_are_stable(&mut cluster);
     }
+}
+
+#[test]
+fn jump_of_the_round_clock_trims_no_batch_early_even_after_a_restart() {
+    let mut cluster = start_cluster(HistoryPolicy::Discard, 12.0);
+    let members = get_members(&cluster);
+    cluster.run_for(3 * SECOND);
+    let first_batch =
+        cluster.get_committed_entries(LANE).iter().find(|entry| !entry.batch.is_empty());
+    let index = first_batch.unwrap().index;
+    cluster.step_clock(members[1], Duration::from_hours(24));
+    cluster.run_for(3 * SECOND);
+    members.into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.run_for(5 * SECOND);
+    for node in members {
+        assert!(get_first_index(&cluster, node) <= index, "node={node}");
+    }
+    cluster.wait_until(TIMEOUT, "all members trim the first batch", |cluster| {
+        members.iter().all(|&node| get_first_index(cluster, node) > index)
+    });
+}
+
+#[test]
+fn commit_times_far_ahead_do_not_stop_trimming() {
+    let mut cluster = start_cluster(HistoryPolicy::Discard, 2.0);
+    let members = get_members(&cluster);
+    for origin in [WALL_CLOCK_ORIGIN + Duration::from_hours(24), WALL_CLOCK_ORIGIN] {
+        members.into_iter().for_each(|node| cluster.set_wall_clock_origin(node, origin));
+        cluster.run_for(2 * SECOND);
+    }
+    let index = cluster.get_committed_entries(LANE).last().unwrap().index;
+    cluster.wait_until(TIMEOUT, "the leader trims", |cluster| {
+        get_first_index(cluster, members[0]) > index
+    });
 }

@@ -17,6 +17,7 @@ use super::error::WalError;
 use super::framed_file::FramedFile;
 use super::locations::{LocationIndex, ResidentSegment};
 use super::manifest::Manifest;
+use super::reader::WalReader;
 use super::scrubber::Scrubber;
 use super::segment::{FileKind, SegmentDirectory};
 use crate::disk::OpenMode;
@@ -159,25 +160,55 @@ impl WalMaintainer {
                 .map(|lane_checkpoint| lane_checkpoint.point.round);
             rounds.max().unwrap_or_default()
         };
-        let Some((_, covered)) = self.find_last_trim_point(is_covered)? else { return Ok(None) };
+        let Some((_, covered)) =
+            self.find_last_trim_point(|checkpoint| Ok(is_covered(checkpoint)))?
+        else {
+            return Ok(None);
+        };
         let last_round = find_round(&covered).0.checked_sub(limits.retained_round_count).map(Round);
         self.find_last_trim_point(|checkpoint| {
-            is_covered(checkpoint) && Some(find_round(checkpoint)) <= last_round
+            Ok(is_covered(checkpoint)
+                && Some(find_round(checkpoint)) <= last_round
+                && !self.covers_recent_batch(checkpoint, limits)?)
         })
+    }
+
+    /// Returns whether the last batch of any lane in `checkpoint` has a commit time that `limits` retain.
+    fn covers_recent_batch(
+        &self,
+        checkpoint: &NodeCheckpoint,
+        limits: &TrimLimits,
+    ) -> Result<bool, WalError> {
+        let reader =
+            WalReader { directory: self.directory.clone(), locations: self.locations.clone() };
+        for LaneCheckpoint { lane, totals, .. } in checkpoint.iter_lane_checkpoints() {
+            let index = totals.last_batch_index;
+            if index == LogIndex(0) || limits.retained_unix_ms.is_empty() {
+                continue;
+            }
+            let time = match reader.read_entries(*lane, index, index, 0) {
+                Err(WalError::Trimmed { .. }) => None,
+                result => result?[0].time,
+            };
+            if time.is_some_and(|time| limits.retained_unix_ms.contains(&time.to_unix_ms())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Searches for the last trim point that `is_allowed`, assuming that all earlier ones are too.
     /// One that is damaged is skipped.
     fn find_last_trim_point(
         &self,
-        is_allowed: impl Fn(&NodeCheckpoint) -> bool,
+        is_allowed: impl Fn(&NodeCheckpoint) -> Result<bool, WalError>,
     ) -> Result<Option<(u64, NodeCheckpoint)>, WalError> {
         let (mut sequences, mut found) = (Vec::from_iter(self.trim_points.iter().copied()), None);
         while let Some(&sequence) = sequences.get(sequences.len() / 2) {
             let (middle, directory) = (sequences.len() / 2, &*self.directory);
             let path = directory.get_file_path(sequence, FileKind::TrimPoint);
             match FramedFile::open(directory, &path, sequence) {
-                Ok(FramedFile { head, .. }) if is_allowed(&head) => {
+                Ok(FramedFile { head, .. }) if is_allowed(&head)? => {
                     found = Some((sequence, head));
                     sequences.drain(..=middle);
                 }

@@ -47,7 +47,12 @@ fn build_checkpoint(
 
 fn build_limits(last_indexes: [u64; 3], last_round: u64, retained_round_count: u64) -> TrimLimits {
     let last_indexes = last_indexes.map(LogIndex).into();
-    TrimLimits { last_indexes, last_round: Round(last_round), retained_round_count }
+    TrimLimits {
+        last_indexes,
+        last_round: Round(last_round),
+        retained_round_count,
+        retained_unix_ms: 0..0,
+    }
 }
 
 fn get_first_index(reader: &WalReader, lane: LaneId) -> u64 {

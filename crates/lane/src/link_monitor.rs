@@ -1,0 +1,119 @@
+//! Whether a lane node is disconnected from the aggregators or the gateways.
+//!
+//! Such a node still commits entries, so its followers find nothing wrong. As a leader, it learns no
+//! positions or receives no transactions. It compares itself with the other lane nodes, so a failure of
+//! the aggregators or gateways themselves disconnects nobody. Times are on the clock of the peer monitor.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanecast_protocol::{Endpoint, GatewayMessage, NodeId, Outbox, Round, Timestamp};
+
+use crate::peer_monitor::PeerMonitor;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// A gateway counts as connected for this long after its reply.
+const GATEWAY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Two nodes notice the same start or failure of a gateway up to this far apart.
+const GATEWAY_SKEW_MAX: Duration = Duration::from_millis(500);
+/// Summaries reach two healthy nodes up to this far apart.
+const SUMMARY_SKEW_MAX: Duration = Duration::from_millis(250);
+/// A subscriber replaces its aggregators in less than this time.
+const SUMMARY_TIMEOUT: Duration = Duration::from_millis(600);
+/// Summaries that keep arriving may be this late: half of the time after which a leader that has a batch
+/// in each default round reaches `PENDING_BATCH_COUNT_MAX`.
+const SUMMARY_DELAY_MAX: Duration = Duration::from_secs(4);
+
+#[derive(Default)]
+pub struct LinkMonitor {
+    next_probe: Timestamp,
+    gateway_reply_times: BTreeMap<NodeId, Timestamp>,
+    /// Since when a peer has reached more than twice as many gateways.
+    gateway_deficit_start: Option<Timestamp>,
+    /// The last complete round that this node knows, and when it learned that.
+    complete_round: (Round, Timestamp),
+    /// A round that a peer knows to be complete and this node does not, and since when.
+    missing_round: Option<(Round, Timestamp)>,
+    is_disconnected: bool,
+}
+
+impl LinkMonitor {
+    /// Sends the probes that are due.
+    pub fn send_probes(&mut self, time: Timestamp, gateways: &[Endpoint], outbox: &mut Outbox) {
+        if time >= self.next_probe {
+            self.next_probe = time + PROBE_INTERVAL;
+            for &gateway in gateways {
+                outbox.send_message(gateway, GatewayMessage::LinkProbe);
+            }
+        }
+    }
+
+    pub fn record_reply(&mut self, time: Timestamp, gateway: NodeId) {
+        self.gateway_reply_times.insert(gateway, time);
+    }
+
+    /// Compares this node, whose summaries end with `complete_round`, with its peers. Call it at each tick.
+    pub fn update_state(
+        &mut self,
+        complete_round: Round,
+        round_duration: Duration,
+        peers: &PeerMonitor,
+    ) {
+        let lacks_gateways = self.check_gateways(peers);
+        let lacks_summaries = self.check_summaries(complete_round, round_duration, peers);
+        let is_disconnected = lacks_gateways || lacks_summaries;
+        match (std::mem::replace(&mut self.is_disconnected, is_disconnected), is_disconnected) {
+            (false, true) => tracing::warn!(lacks_gateways, lacks_summaries, "node disconnected"),
+            (true, false) => tracing::info!("node connected again"),
+            _ => {}
+        }
+    }
+
+    /// Returns whether a peer reaches more than twice as many gateways, also in a report that it sent
+    /// [`GATEWAY_SKEW_MAX`] later.
+    fn check_gateways(&mut self, peers: &PeerMonitor) -> bool {
+        let time = peers.get_time();
+        self.gateway_reply_times.retain(|_, replied_at| time < *replied_at + GATEWAY_TIMEOUT);
+        let reports = peers.iter_live_reports();
+        let reports =
+            reports.filter(|(_, report)| report.gateway_count > 2 * self.count_gateways());
+        let Some(sent_at) = reports.map(|(sent_at, _)| sent_at).max() else {
+            self.gateway_deficit_start = None;
+            return false;
+        };
+        sent_at >= *self.gateway_deficit_start.get_or_insert(time) + GATEWAY_SKEW_MAX
+    }
+
+    /// Returns whether a peer has summaries that this node has awaited for too long.
+    fn check_summaries(
+        &mut self,
+        round: Round,
+        round_duration: Duration,
+        peers: &PeerMonitor,
+    ) -> bool {
+        let time = peers.get_time();
+        if round > self.complete_round.0 {
+            self.complete_round = (round, time);
+        }
+        let skew_count = SUMMARY_SKEW_MAX.div_duration_f64(round_duration).ceil() as u64;
+        let peer_rounds = peers.iter_live_reports().map(|(_, report)| report.complete_round);
+        let Some(peer_round) = peer_rounds.max().filter(|other| other.0 > round.0 + skew_count)
+        else {
+            self.missing_round = None;
+            return false;
+        };
+        self.missing_round.take_if(|missing| missing.0 <= round);
+        let &mut (_, missing_since) = self.missing_round.get_or_insert((peer_round, time));
+        time >= missing_since.max(self.complete_round.1) + SUMMARY_TIMEOUT
+            || time >= missing_since + SUMMARY_DELAY_MAX
+    }
+
+    /// Returns the number of gateways that answer this node's probes.
+    pub fn count_gateways(&self) -> u32 {
+        self.gateway_reply_times.len() as u32
+    }
+
+    pub fn is_disconnected(&self) -> bool {
+        self.is_disconnected
+    }
+}
