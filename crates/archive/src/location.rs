@@ -64,10 +64,12 @@ pub(crate) fn create_directories(url: &str) -> Result<(), ArchiveError> {
             SystemDisk.create_directory(&root.join(name))?;
         }
         // Another process may have created the directories and stopped before syncing them.
-        root.canonicalize()?
-            .ancestors()
-            .take(2)
-            .try_for_each(|path| SystemDisk.sync_directory(path))
+        SystemDisk.sync_directory(root)?;
+        // The parent of a mount point may be unreadable.
+        match root.canonicalize()?.parent().map(|parent| SystemDisk.sync_directory(parent)) {
+            Some(Err(error)) if error.kind() != std::io::ErrorKind::PermissionDenied => Err(error),
+            _ => Ok(()),
+        }
     };
     create_all().map_err(|error| ArchiveError::Setup(format!("cannot create {root:?}: {error}")))
 }

@@ -173,3 +173,25 @@ async fn long_archive_with_flat_names_is_continued_with_nested_ones() {
         archive.check_segments(CLUSTER_ID, None, start..head.sequence + 1, usize::MAX).await;
     assert_eq!(check.last_intact, Some(head), "{:?}", check.error);
 }
+
+#[test]
+fn directory_below_an_unreadable_parent_is_written() {
+    use std::os::unix::fs::PermissionsExt;
+    let parent = tempfile::tempdir_in("/tmp").unwrap();
+    let root = parent.path().join("archive");
+    let set_mode =
+        |path, mode| fs::set_permissions(path, fs::Permissions::from_mode(mode)).unwrap();
+    fs::create_dir(&root).unwrap();
+    set_mode(&*root, 0o777);
+    set_mode(parent.path(), 0o311);
+    let url = root.to_str().unwrap().to_owned();
+    let open_archive = move || {
+        if rustix::process::geteuid().is_root() {
+            rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(65534)).unwrap();
+        }
+        futures_util::FutureExt::now_or_never(Archive::open_for_writing(&url, []))
+    };
+    let result = std::thread::spawn(open_archive).join().unwrap();
+    set_mode(parent.path(), 0o700);
+    result.expect("without a runtime, a directory is written at once").unwrap();
+}

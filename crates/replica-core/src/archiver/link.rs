@@ -66,12 +66,12 @@ impl ArchiveLink {
         request_id
     }
 
-    /// Returns the ID of a new request for the block at `position`, unless too many are unanswered.
-    /// `hint` is a segment near `position`.
+    /// Returns the ID of a new request for the block at `position`, unless too many are unanswered or
+    /// no verified head has it yet. `hint` is a segment near `position`.
     pub fn request_read(&mut self, position: Position, hint: Option<Arc<Segment>>) -> Option<u64> {
-        self.is_verification_needed = true;
-        let head =
-            self.head.clone().filter(|_| self.pending_read_count < PENDING_READ_COUNT_MAX)?;
+        let head = self.verified_head.clone().filter(|head| position < head.get_end_position());
+        self.is_verification_needed |= head.is_none();
+        let head = head.filter(|_| self.pending_read_count < PENDING_READ_COUNT_MAX)?;
         self.last_request_id += 1;
         self.pending_read_count += 1;
         let (request_id, hint) = (self.last_request_id, hint.unwrap_or_else(|| head.clone()));

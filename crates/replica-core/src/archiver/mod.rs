@@ -355,6 +355,7 @@ impl Archiver {
         self.poll_failover(now, context.stream.get_order_point());
         let is_needed = std::mem::take(&mut self.link.is_verification_needed)
             || self.is_takeover_due
+            || self.link.verified_head.is_none()
             || self.replay.is_some()
             || self.checker.is_reporter();
         self.verifier.poll_probe(now, is_needed, &mut self.link, outbox);

@@ -202,5 +202,10 @@ fn archive_of_another_order_is_reported_and_not_continued() {
         assert_failures(&cluster, &replicas, expected);
         assert_eq!(cluster.get_archived_position(), foreign_end);
         assert_eq!(list_writers(&cluster, &replicas), []);
+        // The oracle checks each frame, so the tail may fail, but not give the foreign order.
+        cluster.restart_node(replicas[0]);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.open_tail(replicas[0], ClientId::OPERATOR, Position(0));
+        cluster.run_for(Duration::from_secs(2));
     }
 }
