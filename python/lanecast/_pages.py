@@ -47,18 +47,19 @@ class StatementPager:
         self._account = account
         self._bounds: tuple[int | None, int | None, str | None, str | None] | None
         self._bounds = (start, None if stop is None else stop - 1, since, until)
+        self._epoch: int | None = None
 
     def start_request(self, head: int) -> Request[StatementPage] | None:
         """Returns `None` after the last page."""
         if self._bounds is None:
             return None
-        call = self._connection.fetch_statement_page(self._account, self._bounds, head)
+        call = self._connection.fetch_statement_page(self._account, self._bounds, head, self._epoch)
         return Request(call, self._convert_page)
 
     def _convert_page(
-        self, page: tuple[int, int, int, int, list[tuple[Any, ...]], int]
+        self, page: tuple[int, int, int, int, list[tuple[Any, ...]], int, int]
     ) -> StatementPage:
-        start, stop, opening_balance, closing_balance, rows, last_stop = page
+        start, stop, opening_balance, closing_balance, rows, last_stop, self._epoch = page
         self._bounds = (stop, last_stop - 1, None, None) if stop < last_stop else None
         entries = [StatementEntry(row[0], build_time(row[1]), *row[2:]) for row in rows]
         return StatementPage(start, stop, opening_balance, closing_balance, entries)

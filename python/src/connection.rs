@@ -287,12 +287,14 @@ impl Connection {
         }))
     }
 
-    /// `bounds` are the first and the last position, and the two times as text.
+    /// `bounds` are the first and the last position, and the two times as text. `epoch` is that of the
+    /// previous page.
     fn fetch_statement_page(
         &self,
         account: &Bound<'_, PyAny>,
         bounds: (Option<u64>, Option<u64>, Option<String>, Option<String>),
         min_position: u64,
+        epoch: Option<u64>,
     ) -> PyResult<Call> {
         let (from, to, since, until) = bounds;
         let parse_time = |text: Option<String>| {
@@ -304,6 +306,7 @@ impl Connection {
             to: to.map(Position),
             since: parse_time(since)?,
             until: parse_time(until)?,
+            epoch: epoch.map(Epoch),
             ..StatementQuery::new(AccountId(extract_integer(account, "account")?))
         };
         let (runtime, session) = self.get_session()?;
@@ -322,7 +325,8 @@ impl Connection {
                 .map(|entry| converter.build_tuple(Record::from_statement_entry(entry)));
             let rows = rows.collect::<PyResult<Vec<_>>>()?;
             let (opening, closing) = (page.opening_balance, page.get_closing_balance());
-            (page.start.0, page.end.0, opening, closing, rows, page.statement_end.0).into_py_any(py)
+            (page.start.0, page.end.0, opening, closing, rows, page.statement_end.0, page.epoch.0)
+                .into_py_any(py)
         }))
     }
 

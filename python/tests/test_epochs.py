@@ -9,7 +9,15 @@ from pathlib import Path
 import pytest
 from conftest import run_cluster
 
-from lanecast import AsyncClient, Client, InvalidRequestError, Posting, RestoredError, Transfer
+from lanecast import (
+    AsyncClient,
+    Client,
+    InvalidRequestError,
+    OpenAccounts,
+    Posting,
+    RestoredError,
+    Transfer,
+)
 
 
 def submit_transfers(bank: Client, id_prefix: str) -> int:
@@ -59,4 +67,26 @@ def test_a_subscription_reports_a_restore_and_resumes(tmp_path: Path) -> None:
         assert asyncio.run(count_transactions(cluster, end - 1, end)) == 1
         with pytest.raises(InvalidRequestError, match="is below start"):
             next(bank.subscribe(end + 1, end, epoch=epoch))
+    shutil.rmtree(directory)
+
+
+def test_a_statement_does_not_continue_across_a_restore(tmp_path: Path) -> None:
+    directory, backup_directory = tmp_path / "cluster", tmp_path / "backup"
+    with run_cluster(directory) as cluster:
+        bank = Client(cluster, "bank-1")
+        with Client(cluster) as operator:
+            opening = OpenAccounts(first=7001, count=2, owner=1, overdraft_limit=10**6)
+            assert operator.submit(Posting("open", opening)).is_posted
+    shutil.copytree(directory / "nodes", backup_directory)
+    with bank:
+        with run_cluster(directory):
+            # These entries fill more than one page.
+            transfer = Transfer(debit=7001, credit=7002, amount=1)
+            bank.submit_many(Posting(f"lost-{index}", transfer) for index in range(10_100))
+            pages = bank.iter_statement_pages(7001)
+            next(pages)
+        restore_cluster(directory, backup_directory, 1)
+        with run_cluster(directory), pytest.raises(RestoredError) as raised:
+            next(pages)
+    assert raised.value.resume_position == 1
     shutil.rmtree(directory)

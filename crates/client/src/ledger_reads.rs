@@ -41,7 +41,8 @@ impl Reader {
     /// next. `min_position` is as in [`Reader::query`]. Cancel-safe.
     ///
     /// Fails with [`ClientError::HistoryUnavailable`] if the replicas that keep statements all lack a
-    /// bound of the range.
+    /// bound of the range, and with [`ClientError::Restored`] if `query` continues a statement whose
+    /// range a restore has changed.
     pub async fn fetch_statement_page(
         &mut self,
         min_position: Position,
@@ -53,7 +54,10 @@ impl Reader {
                 "no replica of the cluster file has statements = true".to_owned(),
             ));
         }
-        match query_link(link, &mut self.observed_position, min_position, &request).await {
+        let end =
+            query.to.map_or(query.from.unwrap_or_default(), |to| Position(to.0.saturating_add(1)));
+        let earlier_read = query.epoch.map(|epoch| (epoch, end));
+        match query_link(link, &mut self.observed, min_position, &request, earlier_read).await {
             Err(ClientError::Request {
                 kind: ErrorKind::HistoryUnavailable { earliest_position },
                 message: cause,
@@ -62,6 +66,7 @@ impl Reader {
                 Err(ClientError::HistoryUnavailable { position, earliest_position, cause })
             }
             answer => StatementPage::decode(&answer?.response)
+                .map(|page| StatementPage { epoch: self.observed.epoch, ..page })
                 .ok_or_else(|| describe_malformed_answer("a statement")),
         }
     }

@@ -24,6 +24,12 @@ pub struct QueryAnswer {
     pub response: Vec<u8>,
 }
 
+/// The highest position of any answer so far, as far as the order of `epoch` has kept it.
+pub(crate) struct ObservedState {
+    position: Position,
+    pub epoch: Epoch,
+}
+
 /// Reads from the nearest replica or gateway that answers. Each call fails over until the options'
 /// deadline.
 pub struct Reader {
@@ -31,8 +37,7 @@ pub struct Reader {
     replica_link: NodeLink,
     pub(crate) statement_link: NodeLink,
     gateway_link: NodeLink,
-    /// The highest position of any answer so far.
-    pub(crate) observed_position: Position,
+    pub(crate) observed: ObservedState,
     /// The last head that a gateway has given.
     observed_head: AtomicU64,
 }
@@ -58,7 +63,7 @@ impl Reader {
             statement_link: replica_link.select_statement_nodes(),
             replica_link,
             gateway_link,
-            observed_position: Position(0),
+            observed: ObservedState { position: Position(0), epoch: Epoch(config.get_epoch()) },
             observed_head: 0.into(),
         })
     }
@@ -77,13 +82,14 @@ impl Reader {
     }
 
     /// Answers `request` from a state that has applied all positions below `min_position`, and that
-    /// is no older than that of this reader's earlier answers. Cancel-safe.
+    /// is no older than that of this reader's earlier answers, unless a restore has discarded those.
+    /// Cancel-safe.
     pub async fn query(
         &mut self,
         min_position: Position,
         request: &[u8],
     ) -> Result<QueryAnswer, ClientError> {
-        query_link(&mut self.replica_link, &mut self.observed_position, min_position, request).await
+        query_link(&mut self.replica_link, &mut self.observed, min_position, request, None).await
     }
 
     /// Returns a stream of the transactions that this client may read, from position `from` of
@@ -127,23 +133,48 @@ impl Reader {
     }
 }
 
+/// Sends a query in the current epoch. With `earlier_read`, which is an epoch and the end of what the
+/// caller has read or selected in it, fails if a restore has changed a position below that end.
 pub(crate) async fn query_link(
     link: &mut NodeLink,
-    observed_position: &mut Position,
+    observed: &mut ObservedState,
     min_position: Position,
     request: &[u8],
+    earlier_read: Option<(Epoch, Position)>,
 ) -> Result<QueryAnswer, ClientError> {
-    let min_position = min_position.max(*observed_position);
-    let request = Request::Query { min_position, request: request.to_vec() };
-    let parse_response = |response| match response {
-        Response::Query { position, response } if position >= min_position => {
-            Ok(QueryAnswer { position, response })
+    let (mut epoch, earlier_end) = earlier_read.unwrap_or((observed.epoch, Position(0)));
+    loop {
+        let observed_position =
+            if observed.epoch == epoch { observed.position } else { Position(0) };
+        let min_position = min_position.max(observed_position);
+        let request = Request::EpochQuery { min_position, request: request.to_vec(), epoch };
+        let parse_response = |response| match response {
+            Response::Query { position, response } if position >= min_position => {
+                Ok(QueryAnswer { position, response })
+            }
+            _ => Err(format!("the frame is not a query answer at min_position={min_position}")),
+        };
+        match link.exchange_frames(&request, parse_response).await {
+            Err(ClientError::Request {
+                kind: ErrorKind::Restored { resume_position, epoch: resume_epoch },
+                ..
+            }) if resume_epoch > epoch => {
+                if earlier_end > resume_position {
+                    return Err(ClientError::Restored { resume_position, resume_epoch });
+                }
+                if resume_epoch > observed.epoch {
+                    let position = observed.position.min(resume_position);
+                    *observed = ObservedState { position, epoch: resume_epoch };
+                }
+                epoch = resume_epoch;
+            }
+            result => {
+                let answer = result?;
+                *observed = ObservedState { position: answer.position, epoch };
+                return Ok(answer);
+            }
         }
-        _ => Err(format!("the frame is not a query answer at min_position={min_position}")),
-    };
-    let answer = link.exchange_frames(&request, parse_response).await?;
-    *observed_position = answer.position;
-    Ok(answer)
+    }
 }
 
 async fn request_head(

@@ -183,7 +183,7 @@ async fn a_query_fails_over_only_if_another_replica_may_answer() {
     let _unavailable =
         cluster.start_node(Role::Replica, 0, move |_, _| build_error(ErrorKind::Unavailable));
     let _replica = cluster.start_node(Role::Replica, 1, move |_, request| match request {
-        Request::Query { min_position, request } if !request.is_empty() => {
+        Request::EpochQuery { min_position, request, .. } if !request.is_empty() => {
             vec![Response::Query { position: Position(min_position.0 + 1), response: request }]
         }
         _ => build_error(ErrorKind::Unauthorized),
@@ -204,7 +204,7 @@ async fn the_answer_to_a_cancelled_query_is_not_given_to_the_next_one() {
     let (arrival_sender, mut arrivals) = mpsc::unbounded_channel();
     let (release_sender, release) = std::sync::mpsc::channel::<()>();
     let _replica = cluster.start_node(Role::Replica, 1, move |_, request| {
-        let Request::Query { request, .. } = request else { panic!("{request:?}") };
+        let Request::EpochQuery { request, .. } = request else { panic!("{request:?}") };
         arrival_sender.send(()).unwrap();
         release.recv().unwrap_err();
         vec![Response::Query { position: Position(0), response: request }]

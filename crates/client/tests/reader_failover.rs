@@ -56,7 +56,14 @@ fn start_replica_with_history(cluster: &MockCluster, rank: usize, start: u64) ->
             }
             _ => {
                 let (statement_end, entries) = (end, Vec::new());
-                let page = StatementPage { start, end, statement_end, opening_balance: 0, entries };
+                let page = StatementPage {
+                    start,
+                    end,
+                    statement_end,
+                    opening_balance: 0,
+                    entries,
+                    epoch: Epoch(0),
+                };
                 Response::Query { position: end, response: page.encode() }
             }
         }]

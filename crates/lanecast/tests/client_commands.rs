@@ -71,12 +71,14 @@ impl SerialOrder {
                 session_count: 1,
                 ..GatewayStatus::default()
             })),
-            Request::Query { request, .. } => match self.ledger.answer_query(client_id, &request) {
-                Ok(response) => Response::Query { position: end, response },
-                Err(error) => {
-                    Response::Error { kind: ErrorKind::Invalid, message: error.to_string() }
+            Request::EpochQuery { request, .. } => {
+                match self.ledger.answer_query(client_id, &request) {
+                    Ok(response) => Response::Query { position: end, response },
+                    Err(error) => {
+                        Response::Error { kind: ErrorKind::Invalid, message: error.to_string() }
+                    }
                 }
-            },
+            }
             Request::Head => Response::Head(end),
             Request::ProcessStatus => unreachable!("the transport answers it"),
             Request::Snapshot { .. } => panic!("no test requests a snapshot"),
@@ -84,6 +86,7 @@ impl SerialOrder {
             Request::SelectStateMachine { .. }
             | Request::ExpireIds { .. }
             | Request::TailPong
+            | Request::Query { .. }
             | Request::LookUp { .. } => {
                 panic!("unexpected request {request:?}")
             }
@@ -421,7 +424,7 @@ fn statements_of_one_command_end_at_one_position_while_the_order_grows() {
     let mut order_end = Position(4);
     let _replicas = [0, 1].map(|rank| {
         cluster.start_node(Role::Replica, rank, move |_, request| {
-            let Request::Query { request, .. } = request else { panic!("{request:?}") };
+            let Request::EpochQuery { request, .. } = request else { panic!("{request:?}") };
             let query = StatementQuery::decode(&request).unwrap().unwrap();
             order_end.0 += 1;
             let (start, end) =
@@ -432,6 +435,7 @@ fn statements_of_one_command_end_at_one_position_while_the_order_grows() {
                 statement_end: end,
                 opening_balance: 0,
                 entries: Vec::new(),
+                epoch: Default::default(),
             };
             vec![Response::Query { position: order_end, response: page.encode() }]
         })

@@ -1,7 +1,7 @@
 //! The query for a page of an account's statement: the tag 3, and a [`StatementQuery`] in the
 //! postcard format. The response is a [`StatementPage`] in that format.
 
-use lanecast_protocol::{ClientId, CommitTime, Position, QueryError};
+use lanecast_protocol::{ClientId, CommitTime, Epoch, Position, QueryError};
 use serde::{Deserialize, Serialize};
 
 use crate::account_list::{check_limit, decode_query, encode_query};
@@ -24,6 +24,9 @@ pub struct StatementQuery {
     /// A page ends with the transaction that brings it to this many entries: 1 to
     /// [`PAGE_ROW_COUNT_MAX`].
     pub limit: u32,
+    /// The epoch of the page that this query continues. The client checks it; it is not encoded.
+    #[serde(skip)]
+    pub epoch: Option<Epoch>,
 }
 
 /// What a posted transaction did to one account. The stored statements hold it, so never reorder it.
@@ -69,13 +72,24 @@ pub struct StatementPage {
     /// The balance before `start`. It is 0 before the account is opened.
     pub opening_balance: i64,
     pub entries: Vec<StatementEntry>,
+    /// The epoch in which the page was read. The client sets it; it is not encoded.
+    #[serde(skip)]
+    pub epoch: Epoch,
 }
 
 impl StatementQuery {
     /// Returns the query for the whole history of `account`.
     pub fn new(account: AccountId) -> StatementQuery {
         let limit = PAGE_ROW_COUNT_MAX;
-        StatementQuery { account, from: None, to: None, since: None, until: None, limit }
+        StatementQuery {
+            account,
+            from: None,
+            to: None,
+            since: None,
+            until: None,
+            limit,
+            epoch: None,
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -114,6 +128,7 @@ impl StatementQuery {
             from: Some(page.end),
             to: Some(Position(page.statement_end.0 - 1)),
             limit: self.limit,
+            epoch: Some(page.epoch),
             ..StatementQuery::new(self.account)
         })
     }

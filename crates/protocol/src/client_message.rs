@@ -59,6 +59,9 @@ pub enum Request {
     /// To a replica, without a response: the client has consumed a tail through its
     /// [`Response::TailPing`].
     TailPong,
+    /// To a replica: a `Query` that is answered only while `epoch` is the current one. An earlier one
+    /// gets [`ErrorKind::Restored`]. Send it only while the session has no unanswered query.
+    EpochQuery { min_position: Position, request: Vec<u8>, epoch: Epoch },
 }
 
 /// A frame from a node to a client.
@@ -152,7 +155,7 @@ pub enum ErrorKind {
     RateLimited {
         retry_after_ms: u16,
     },
-    /// A tail's epoch has ended. The order of the current `epoch` equals it below `resume_position`.
+    /// The epoch of a tail or query has ended. The order of the current `epoch` equals it below `resume_position`.
     Restored {
         resume_position: Position,
         epoch: Epoch,

@@ -131,7 +131,9 @@ impl Outbox {
             Request::ExpireIds { .. } => refuse("only a lane node accepts an ExpireIds request"),
             Request::LookUp { .. } => refuse("only a gateway accepts a LookUp request"),
             Request::Head => refuse("only a gateway accepts a Head request"),
-            Request::Query { .. } => refuse("only a replica accepts a Query request"),
+            Request::Query { .. } | Request::EpochQuery { .. } => {
+                refuse("only a replica accepts a Query request")
+            }
             Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
             Request::TailPong => refuse("only a replica accepts a TailPong request"),
             Request::ProcessStatus => refuse("only the transport answers a ProcessStatus request"),

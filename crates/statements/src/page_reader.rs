@@ -186,6 +186,7 @@ impl AccountView {
         let start = start.min(statement_end);
         let (first_index, opening_balance) = self.find_opening_balance(query.account, start)?;
         let mut page = StatementPage {
+            epoch: Default::default(),
             start,
             end: start,
             statement_end,

@@ -5,7 +5,7 @@ use axum::http::Uri;
 use axum::response::Response;
 use lanecast_ledger::{AccountId, LEG_COUNT_MAX, StatementQuery};
 use lanecast_postings::{IntegerStyle, Record};
-use lanecast_protocol::{CommitTime, Position};
+use lanecast_protocol::{CommitTime, Epoch, Position};
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
@@ -36,6 +36,9 @@ struct Parameters {
     /// The page ends with the transaction that brings it to this many entries: 1 to 10,000. The default
     /// is 1,000.
     limit: Option<u32>,
+    /// The epoch of the previous page, as its `next` states it.
+    #[param(value_type = Option<schemas::Integer64>)]
+    epoch: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -58,13 +61,14 @@ fn parse_time(field: &str, text: Option<String>) -> Result<Option<CommitTime>, A
     (status = 200, body = schemas::Statement, description = "One page of the statement."),
     (status = 403, body = ErrorBody, description = "The client does not own the account."),
     (status = 410, body = ErrorBody, description = "No replica has that range. One has the range from `earliest_position`."),
+    (status = 412, body = ErrorBody, description = "Since `epoch`, a restore has changed a position through `to`."),
     (status = "default", body = ErrorBody, description = "The request is refused."),
 ))]
 pub(super) async fn read_statement(
     Extension(caller): Extension<Caller>,
     uri: Uri,
 ) -> Result<Response, ApiError> {
-    let Parameters { account, from, to, since, until, limit } = parse_query(&uri)?;
+    let Parameters { account, from, to, since, until, limit, epoch } = parse_query(&uri)?;
     let query = StatementQuery {
         account: AccountId(account),
         from: from.map(Position),
@@ -72,6 +76,7 @@ pub(super) async fn read_statement(
         since: parse_time("since", since)?,
         until: parse_time("until", until)?,
         limit: parse_limit(limit)?,
+        epoch: epoch.map(Epoch),
     };
     let memory_bytes = (query.limit as usize + LEG_COUNT_MAX) * ELEMENT_MEMORY_BYTES;
     let memory = caller.quota.acquire_permit(Resource::MemoryBytes, memory_bytes)?;
@@ -82,7 +87,8 @@ pub(super) async fn read_statement(
     })
     .await?;
     let next = query.build_next_query(&page).and_then(|next| {
-        Some(format!("account={account}&from={}&to={}&limit={}", next.from?, next.to?, next.limit))
+        let (from, to, limit, epoch) = (next.from?, next.to?, next.limit, next.epoch?);
+        Some(format!("account={account}&from={from}&to={to}&limit={limit}&epoch={epoch}"))
     });
     let entries = page
         .entries

@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use lanecast_client::Reader;
 use lanecast_ledger::{AccountId, AccountListQuery, StatementQuery};
 use lanecast_postings::{Record, Value};
-use lanecast_protocol::{CommitTime, Position};
+use lanecast_protocol::{CommitTime, Epoch, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
@@ -92,32 +92,37 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// Returns the positions that the bounds of `query` select. Without `to`, they end at `head`.
+/// Returns the positions that the bounds of `query` select. Without `to`, they end at `head`. They
+/// are of the returned epoch.
 async fn fetch_range(
     reader: &mut Reader,
     head: Position,
     query: StatementQuery,
-) -> anyhow::Result<Range<Position>> {
+) -> anyhow::Result<(Range<Position>, Epoch)> {
     let page = reader.fetch_statement_page(head, &StatementQuery { limit: 1, ..query }).await?;
     let end = match query.to {
         Some(_) => page.statement_end,
         None => page.statement_end.min(head.max(query.from.unwrap_or_default())),
     };
-    Ok(page.start.min(end)..end)
+    Ok((page.start.min(end)..end, page.epoch))
 }
 
 async fn write_statement(
     reader: &mut Reader,
     head: Position,
     account: AccountId,
-    range: &Range<Position>,
+    (range, epoch): &(Range<Position>, Epoch),
     writer: &mut RowWriter<impl Write>,
 ) -> anyhow::Result<()> {
     let mut write_row = |mut record: Record<'_>| {
         record.0.insert(0, ("account", account.0.into()));
         writer.write_row(record, write_text_fields)
     };
-    let mut query = StatementQuery { from: Some(range.start), ..StatementQuery::new(account) };
+    let mut query = StatementQuery {
+        from: Some(range.start),
+        epoch: Some(*epoch),
+        ..StatementQuery::new(account)
+    };
     // The inclusive `to` cannot express an empty range, which needs only the opening balance.
     match range.is_empty() {
         true => query.limit = 1,

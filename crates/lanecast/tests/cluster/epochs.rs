@@ -3,6 +3,7 @@
 use std::fs;
 
 use lanecast_client::{ClientError, Tail};
+use lanecast_ledger::{AccountId, StatementQuery};
 use lanecast_protocol::{Epoch, Position};
 use lanecast_transport::load_cluster_config;
 use tokio::process::Command;
@@ -130,4 +131,41 @@ async fn subscriber_learns_of_a_restore_on_every_interface_and_resumes() {
     assert_eq!(line["epoch"], epoch.to_string());
     let lines = api.read_stream(&format!("from={stale_position}&epoch={epoch}&follow=false")).await;
     assert_eq!(select_field(lines, "transaction_id"), serde_json::json!(ids[5..]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn statement_continues_after_a_restore_only_within_the_kept_positions() {
+    let mut cluster = TestCluster::start_with_options(|options| options.http_node_count = 1).await;
+    // Each account of the bank gets several entries.
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "kept", 2000)).await);
+    let mut reader = cluster.open_reader(1);
+    let resume_position = reader.fetch_head_position().await.unwrap();
+    back_up_cluster(&mut cluster).await;
+    let stale_position = submit_transfers(&cluster, "lost").await;
+    let whole_query =
+        StatementQuery { limit: 1, ..StatementQuery::new(AccountId(ACCOUNTS_PER_CLIENT)) };
+    let kept_query = StatementQuery { to: Some(Position(resume_position.0 - 1)), ..whole_query };
+    let mut next_queries = Vec::new();
+    for query in [whole_query, kept_query] {
+        let page = reader.fetch_statement_page(stale_position, &query).await.unwrap();
+        next_queries.push(query.build_next_query(&page).unwrap());
+    }
+    let kept_page = reader.fetch_statement_page(Position(0), &next_queries[1]).await.unwrap();
+    let path = format!("statement?account={ACCOUNTS_PER_CLIENT}&limit=1");
+    let first_page = Api::open(&cluster, "bank-1").get_json(&path, 200).await;
+    restore_cluster(&mut cluster, resume_position).await;
+
+    // The new order is still shorter than the reader's last answer.
+    let epoch = load_epoch(&cluster);
+    let page = reader.fetch_statement_page(Position(0), &next_queries[1]).await.unwrap();
+    assert_eq!((page.entries, page.epoch), (kept_page.entries, epoch));
+    assert_eq!(submit_transfers(&cluster, "new").await, stale_position);
+    let expected = Err(ClientError::Restored { resume_position, resume_epoch: epoch });
+    for reader in [&mut reader, &mut cluster.open_reader(1)] {
+        assert_eq!(reader.fetch_statement_page(stale_position, &next_queries[0]).await, expected);
+        reader.fetch_statement_page(stale_position, &whole_query).await.unwrap();
+    }
+    let path = format!("statement?{}", first_page["next"].as_str().unwrap());
+    let error = Api::open(&cluster, "bank-1").get_json(&path, 412).await;
+    assert_eq!(error["resume_position"], resume_position.to_string());
 }

@@ -27,6 +27,8 @@ pub(super) struct Session {
     last_sequence: u64,
     /// The end of the pause that the client's rate of requests has caused.
     read_pause_end: Timestamp,
+    /// The epoch that the last query has named.
+    query_epoch: Option<Epoch>,
 }
 
 impl Session {
@@ -37,6 +39,7 @@ impl Session {
             unwritten_bytes: 0,
             last_sequence: 0,
             read_pause_end: Timestamp(0),
+            query_epoch: None,
         }
     }
 
@@ -60,7 +63,17 @@ impl<S: StateMachine> Replica<S> {
         request: Request,
         outbox: &mut Outbox,
     ) {
+        if let Request::EpochQuery { epoch, .. } = request
+            && let Err((kind, message)) = self.check_tail_epoch(epoch)
+        {
+            return outbox.send_response(session, Response::Error { kind, message });
+        }
         let client = self.sessions.get_mut(&session).expect("a request follows SessionOpened");
+        match request {
+            Request::EpochQuery { epoch, .. } => client.query_epoch = Some(epoch),
+            Request::Query { .. } => client.query_epoch = None,
+            _ => {}
+        }
         let client_id = client.client_id;
         match request {
             Request::Submit { .. } | Request::CutoffProbe { .. } => {
@@ -85,7 +98,8 @@ impl<S: StateMachine> Replica<S> {
                 let get_status = || RoleStatus::Replica(self.build_status());
                 outbox.answer_status_request(session, &request, get_status);
             }
-            Request::Query { min_position, request } => {
+            Request::Query { min_position, request }
+            | Request::EpochQuery { min_position, request, .. } => {
                 if let Some(pause) = self.query_limiter.record_query(now, client_id, request.len())
                 {
                     client.read_pause_end = now + pause;
@@ -184,8 +198,10 @@ impl<S: StateMachine> Replica<S> {
         for (_, _, session) in sessions {
             let client = self.sessions.get_mut(&session).expect("a queue ends with its session");
             let queue = self.query_queues.get_mut(&session).expect("the session has a queue");
-            let refusal =
-                client.describe_refusal(state_machine.get_name(), self.halt_reason.as_deref());
+            let ended_epoch = client.query_epoch.filter(|epoch| epoch.0 != self.config.get_epoch());
+            let refusal = (client
+                .describe_refusal(state_machine.get_name(), self.halt_reason.as_deref()))
+            .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)));
             loop {
                 let (refusal, is_session_full) =
                     (refusal.as_deref(), client.unwritten_bytes >= UNWRITTEN_BYTES_MAX);

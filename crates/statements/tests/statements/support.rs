@@ -255,6 +255,7 @@ impl TestReplica {
         let since = random.random_range(FIRST_TIMED_BATCH..self.batch_count + 10);
         let until = random.random_range(since + 2..self.batch_count + 20);
         StatementQuery {
+            epoch: None,
             account,
             from: random.random_bool(0.4).then_some(Position(from)),
             to: random.random_bool(0.4).then(|| Position(random.random_range(from..end))),
