@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "The order waits for lane {{ $labels.lane }}; lanecast status names the machine."
 
+      - alert: LanecastNoAggregator
+        expr: absent(lanecast_lane_lag_seconds)
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "No root aggregator answers scrapes; without one, nothing is acknowledged."
+
       - alert: LanecastLaneHasNoSpareVoter
         expr: sum by (lane) (lanecast_lane_voter) <= floor(max_over_time(sum by (lane) (lanecast_lane_voter)[1d:1m]) / 2) + 1
         for: 2m

@@ -39,6 +39,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_lane_lag_seconds{node="a",lane="7"}', values: 0.05+0x5 stale }
+      - { series: 'lanecast_lane_lag_seconds{node="b",lane="7"}', values: 0.05+0x15 stale }
+    alert_rule_test:
+      - { alertname: LanecastNoAggregator, eval_time: 15m, exp_alerts: [] }
+      - alertname: LanecastNoAggregator
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "No root aggregator answers scrapes; without one, nothing is acknowledged." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_lane_voter{node="a",lane="7"}', values: 1+0x15 1+0x15 }
       - { series: 'lanecast_lane_voter{node="b",lane="7"}', values: 1+0x15 1+0x15 }
       - { series: 'lanecast_lane_voter{node="c",lane="7"}', values: 1+0x15 0+0x15 }

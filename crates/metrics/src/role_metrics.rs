@@ -31,6 +31,15 @@ pub fn collect_metrics(node: &NodeConfig, sample: &NodeSample) -> MetricSet {
                 add_status_metrics(set, node, sample, status);
             }
         }
+        // A node may be both a replica and a relay.
+        let feeds = sample.roles.iter().filter_map(|(_, answer)| match &answer.as_ref()?.0 {
+            RoleStatus::Replica(status) => Some(*status.feeds),
+            RoleStatus::Relay(status) => Some(status.feeds),
+            _ => None,
+        });
+        if let Some(counters) = feeds.reduce(FeedCounters::add_counters) {
+            add_feed_metrics(set, &counters);
+        }
     });
     set
 }
@@ -111,7 +120,6 @@ fn add_status_metrics(
         RoleStatus::Relay(status) => {
             set.add_gauge("relay_lanes", "Lanes that the relay forwards.", status.lane_count);
             set.add_gauge("relay_consumers", "Consumers of the relay.", status.consumer_count);
-            add_feed_metrics(set, &status.feeds);
         }
         RoleStatus::Http(status) => add_http_metrics(set, status),
     }
@@ -241,7 +249,6 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
     set.add_gauge("replica_halted", "Whether it has diverged.", status.halt_reason.is_some());
     let count = status.differing_peers.len() as u64;
     set.add_gauge("replica_differing_peers", "Peers with other hashes.", count);
-    add_feed_metrics(set, &status.feeds);
     add_tail_metrics(set, &status.tails);
     let snapshot = status.snapshots.latest.unwrap_or_default();
     let help = "From the newest snapshot to the head.";
@@ -293,5 +300,29 @@ fn add_http_metrics(set: &mut MetricSet, status: &HttpStatus) {
         set.add_labeled("class", class, |set| {
             set.add_counter("http_responses", "Responses of the HTTP API.", count);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{ForwarderStatus, Role};
+
+    use super::*;
+
+    #[test]
+    fn node_that_is_a_replica_and_a_relay_exports_the_sum_of_their_feeds_once() {
+        let mut feeds = FeedCounters::default();
+        feeds.received_bytes = 3;
+        let replica =
+            RoleStatus::Replica(ReplicaStatus { feeds: feeds.into(), ..Default::default() });
+        let relay = RoleStatus::Relay(ForwarderStatus { feeds, ..Default::default() });
+        let roles = [(Role::Replica, replica), (Role::Relay, relay)]
+            .map(|(role, status)| (role, Some((status, ProcessStatus::default()))));
+        let (round_duration, sync_durations, id_index) = Default::default();
+        let sample = NodeSample { roles: roles.into(), round_duration, sync_durations, id_index };
+        let text = collect_metrics(&NodeConfig::default(), &sample).encode_text();
+        let series =
+            text.lines().filter(|line| line.starts_with("lanecast_feed_received_bytes_total"));
+        assert_eq!(Vec::from_iter(series), ["lanecast_feed_received_bytes_total{node=\"\"} 6"]);
     }
 }

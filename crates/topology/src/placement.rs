@@ -29,15 +29,22 @@ impl<'a> Placement<'a> {
         Placement { nodes, machines, node_loads: loads.clone(), machine_loads: loads }
     }
 
-    /// Returns the index of the node that follows `members`, in `region` if that has one left.
-    fn place_member(&mut self, members: &[usize], region: &str) -> usize {
-        let is_leader = members.is_empty();
+    /// Returns the index of the node that follows `members`. `regions` has the intended region of each
+    /// member. If that has no node left, one that would not get a majority is preferred.
+    fn place_member(&mut self, members: &[usize], regions: &[&str]) -> usize {
+        let (is_leader, region) = (members.is_empty(), regions[members.len()]);
+        let placed_regions = members.iter().map(|&member| &*self.nodes[member].region);
+        let other_regions = placed_regions.chain(regions[members.len() + 1..].iter().copied());
+        let gets_majority = |region: &str| {
+            other_regions.clone().filter(|&other| other == region).count() >= regions.len() / 2
+        };
         let index = ((0..self.nodes.len()).filter(|index| !members.contains(index)))
             .min_by_key(|&index| {
                 let machine = self.machines[index];
                 let loads = [self.node_loads[index], self.machine_loads[machine]];
                 (
                     self.nodes[index].region != region,
+                    gets_majority(&self.nodes[index].region),
                     members.iter().filter(|&&member| self.machines[member] == machine).count(),
                     is_leader.then(|| loads.map(|load| load.leadership_count)),
                     loads.map(|load| load.membership_count),
@@ -95,11 +102,56 @@ pub fn place_lanes(
             (region != home_region, config.get_round_trip(home_region, region))
         });
         let mut members = Vec::new();
-        for &rank in region_ranks {
-            members.push(placement.place_member(&members, by_distance[rank % by_distance.len()]));
+        let member_regions = Vec::from_iter(
+            region_ranks.iter().map(|rank| &**by_distance[rank % by_distance.len()]),
+        );
+        for _ in 0..member_count {
+            members.push(placement.place_member(&members, &member_regions));
         }
         let members = members.into_iter().map(|index| placement.nodes[index].id).collect();
         lanes.push(LaneConfig { home_region: home_region.clone(), members, moves: Vec::new() });
     }
     Ok(lanes)
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn no_region_gets_a_majority_of_five_members_if_the_fleet_allows_that() {
+        let regions = ["east", "central", "west"].map(String::from);
+        let rtt_ms = [("east-central", 30.0), ("central-west", 50.0), ("east-west", 80.0)];
+        let fleets = (0..64).map(|code| [code % 4 + 1, code / 4 % 4 + 1, code / 16 + 1]);
+        for counts in fleets.filter(|counts| counts.iter().filter(|&&count| count == 1).count() < 2)
+        {
+            let node_regions =
+                regions.iter().zip(counts).flat_map(|(region, count)| vec![region; count]);
+            let nodes = (0..).zip(node_regions).map(|(id, region)| NodeConfig {
+                id: NodeId(id),
+                region: region.clone(),
+                address: format!("host-{id}:1"),
+                roles: vec![Role::Lane],
+                ..Default::default()
+            });
+            let config = ClusterConfig {
+                regions: regions.to_vec(),
+                rtt_ms: rtt_ms.map(|(pair, duration_ms)| (pair.to_owned(), duration_ms)).into(),
+                nodes: nodes.collect(),
+                ..Default::default()
+            };
+            for lane in place_lanes(&config, 12, 5).unwrap() {
+                for region in &regions {
+                    let is_in_region =
+                        |id: &&NodeId| config.nodes[usize::from(id.0)].region == *region;
+                    assert!(
+                        lane.members.iter().filter(is_in_region).count() <= 2,
+                        "counts={counts:?}"
+                    );
+                }
+            }
+        }
+    }
 }

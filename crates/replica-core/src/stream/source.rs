@@ -23,6 +23,8 @@ const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
 const BACKLOG_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A forwarder's delay adds to that of its own source. Its timeout is this many times a member's.
 const FORWARDER_TIMEOUT_FACTOR: u32 = 2;
+/// The limit on that product. With `BACKLOG_SILENCE_TIMEOUT`, a failover must still end within 2 s.
+const FORWARDER_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 /// The first answer of a source may wait for two handshakes, and gets this many timeouts.
 pub(super) const FIRST_ANSWER_TIMEOUT_FACTOR: u32 = 2;
 
@@ -72,7 +74,8 @@ impl Sources {
     pub fn get_source(&mut self, endpoint: Endpoint) -> &mut Source {
         self.by_endpoint.entry(endpoint).or_insert_with(|| {
             let factor = if is_forwarder(endpoint) { FORWARDER_TIMEOUT_FACTOR } else { 1 };
-            Source::new(self.round_trips[&endpoint.node], self.failure_timeout * factor)
+            let timeout = (self.failure_timeout * factor).min(FORWARDER_TIMEOUT_MAX);
+            Source::new(self.round_trips[&endpoint.node], timeout)
         })
     }
 
@@ -200,5 +203,22 @@ impl Source {
             let timeout = self.tolerance.max(self.silence_timeout.get_duration());
             (self.silence_deadline, self.waiting_since) = (Some(time + timeout * factor), time);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forwarder_is_silent_within_the_recovery_time_at_the_longest_failure_timeout() {
+        let mut sources = Sources::new(Duration::from_secs(1), Duration::from_millis(8));
+        sources.round_trips.insert(NodeId(1), Duration::ZERO);
+        let source = sources.get_source(Endpoint { node: NodeId(1), role: Role::Relay });
+        source.record_request(Timestamp(0), Timestamp(0), true);
+        source.record_message();
+        source.has_backlog = true;
+        assert!(!source.poll_silence(Timestamp(0)));
+        assert!(source.poll_silence(Timestamp(1_500_000)));
     }
 }
