@@ -25,7 +25,7 @@ pub(crate) async fn look_up_ids(
         })?;
     }
     let mut statuses = vec![IdStatus::Unavailable; ids.len()];
-    update_statuses(link, client_id, ids, &mut statuses).await?;
+    update_statuses(link, client_id, ids, &mut statuses, false).await?;
     let deadline = Instant::now() + link.get_deadline();
     let retries = async {
         let mut is_first_retry = true;
@@ -36,7 +36,7 @@ pub(crate) async fn look_up_ids(
             if !std::mem::take(&mut is_first_retry) {
                 link.prefer_other_node();
             }
-            update_statuses(link, client_id, ids, &mut statuses).await?;
+            update_statuses(link, client_id, ids, &mut statuses, true).await?;
         }
         Ok(())
     };
@@ -51,11 +51,15 @@ fn is_conclusive(status: IdStatus) -> bool {
 }
 
 /// Looks up each ID that has no conclusive status, once.
+///
+/// After the call's first answer, which `has_answer` may report, a rate limit is waited out beyond the
+/// deadline: a repeated call would pay for the answered IDs again, and fail at the same point.
 async fn update_statuses(
     link: &mut NodeLink,
     client_id: ClientId,
     ids: &[impl AsRef<[u8]>],
     statuses: &mut [IdStatus],
+    mut has_answer: bool,
 ) -> Result<(), ClientError> {
     let indexes: Vec<_> = (0..ids.len()).filter(|&index| !is_conclusive(statuses[index])).collect();
     for indexes in indexes.chunks(LOOKUP_ID_COUNT_MAX) {
@@ -66,7 +70,17 @@ async fn update_statuses(
             Response::LookUp(answers) if answers.len() == indexes.len() => Ok(answers),
             _ => Err(format!("the frame does not hold {} lookup statuses", indexes.len())),
         };
-        let answers = link.exchange_frames(&Request::LookUp { batch }, parse_response).await?;
+        let request = Request::LookUp { batch };
+        let answers = loop {
+            match link.exchange_frames(&request, parse_response).await {
+                Err(ClientError::Request {
+                    kind: ErrorKind::RateLimited { retry_after_ms },
+                    ..
+                }) if has_answer => sleep(Duration::from_millis(retry_after_ms.into())).await,
+                result => break result?,
+            }
+        };
+        has_answer = true;
         for (&index, answer) in indexes.iter().zip(answers) {
             // A position is final, so a later reply never replaces it.
             let is_final = |status| matches!(status, IdStatus::Final { .. });

@@ -1,13 +1,16 @@
 //! The two handles of a pipeline, and the state that they share with its driver task.
 
+mod pacer;
+
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::Waker;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanecast_protocol::{ClusterConfig, Refusal, Role};
 use lanecast_transport::{ClientCredentials, read_clock};
 use tokio::sync::Notify;
 
+use self::pacer::Pacer;
 use crate::connection::build_connector;
 use crate::driver::Driver;
 use crate::{ClientError, ClientOptions, Event, TrySubmitError};
@@ -15,6 +18,7 @@ use lanecast_client_core::{DURATION_MAX, MemoryFull, PipelineCore};
 
 pub(crate) struct State {
     pub core: PipelineCore,
+    pacer: Pacer,
     pub driver_waker: Waker,
     /// Whether a task waits on `SharedPipeline::change` for memory or for a connection.
     pub has_waiters: bool,
@@ -102,6 +106,7 @@ pub fn open_pipeline(
     let deadline = options.get_deadline();
     let state = State {
         core: PipelineCore::new(&config, credentials.get_identity(), options, rand::random()),
+        pacer: Pacer::new(Instant::now()),
         driver_waker: Waker::noop().clone(),
         has_waiters: false,
         has_submitters: true,
@@ -172,11 +177,13 @@ impl Submitter {
         start_call(self.guard.0.lock_state(), tag, id, payload).map(drop)
     }
 
-    /// Returns whether a new call would be sent within about one acknowledgement latency. A call's
+    /// Returns whether a new call would be sent within about one acknowledgement latency, and the
+    /// unanswered calls take about 2 s or less at the recent rate. A call's
     /// deadline runs while it waits for credit, so start the calls of a large batch only while this
     /// holds. If it does not, an event follows.
     pub fn has_credit(&self) -> bool {
-        self.guard.0.lock_state().core.has_credit()
+        let state = self.guard.0.lock_state();
+        state.core.has_credit() && state.pacer.has_capacity()
     }
 
     /// Waits until a gateway is connected, for at most the deadline of a call. Submitting does not
@@ -217,6 +224,7 @@ fn start_call(
     let sequence = state.core.get_next_sequence();
     let is_poll_due =
         state.core.try_submit(tag, id, payload).map_err(|MemoryFull| TrySubmitError::Full)?;
+    state.pacer.record_call();
     let is_stored = state.core.get_next_sequence() > sequence;
     if is_poll_due {
         wake_driver(state);
@@ -252,6 +260,7 @@ impl EventReceiver {
     fn take_events(&self, mut state: MutexGuard<'_, State>, events: &mut Vec<Event>) -> usize {
         let previous_count = events.len();
         state.core.take_events(events);
+        state.pacer.record_events(Instant::now(), &events[previous_count..]);
         self.shared.notify_handles(state);
         events.len() - previous_count
     }

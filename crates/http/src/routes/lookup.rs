@@ -22,8 +22,8 @@ use crate::quota::Resource;
 use crate::schemas::{Encoding, LookUpAnswer, LookUpAnswers};
 use crate::state::Caller;
 
-/// A reader retries inconclusive IDs for one [`CALL_TIMEOUT`], and then returns all statuses.
-const LOOKUP_TIMEOUT: std::time::Duration = CALL_TIMEOUT.saturating_mul(2);
+/// Another lookup keeps its reader while it retries inconclusive IDs, for one [`CALL_TIMEOUT`].
+const READER_TIMEOUT: std::time::Duration = CALL_TIMEOUT.saturating_mul(2);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -103,9 +103,7 @@ async fn fetch_statuses(
     ids: &[Vec<u8>],
 ) -> Result<Vec<IdStatus>, ApiError> {
     let backend = caller.get_backend();
-    limit_duration(LOOKUP_TIMEOUT, "the lookup", async {
-        let mut reader = backend.lookup_readers.lease_reader().await?;
-        reader.look_up_ids(client_id.map(ClientId), ids).await
-    })
-    .await
+    let lease = backend.lookup_readers.lease_reader();
+    let mut reader = limit_duration(READER_TIMEOUT, "the wait for other lookups", lease).await?;
+    Ok(reader.look_up_ids(client_id.map(ClientId), ids).await?)
 }

@@ -3,13 +3,14 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use lanecast_client::Reader;
+use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{QuotedBytes, Record, Row, RowReader, parse_id};
-use lanecast_protocol::{ClientId, IdStatus};
+use lanecast_protocol::{ClientId, ErrorKind, IdStatus};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::posting_input::{Input, InputFlags, RowReceiver};
@@ -103,7 +104,18 @@ impl Lookup {
 
     async fn answer_rows(&mut self, rows: Vec<Row<Vec<u8>>>) -> anyhow::Result<()> {
         let ids: Vec<_> = rows.iter().flat_map(|row| &row.content).collect();
-        let mut statuses = self.reader.look_up_ids(Some(self.owner), &ids).await?.into_iter();
+        let statuses = loop {
+            match self.reader.look_up_ids(Some(self.owner), &ids).await {
+                Err(ClientError::Request {
+                    kind: ErrorKind::RateLimited { retry_after_ms },
+                    ..
+                }) => {
+                    tokio::time::sleep(Duration::from_millis(retry_after_ms.into())).await;
+                }
+                result => break result?,
+            }
+        };
+        let mut statuses = statuses.into_iter();
         self.is_all_final &= ids.len() == rows.len();
         self.progress.suspend(|| {
             for Row { line_number, content } in rows {
