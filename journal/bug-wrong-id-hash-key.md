@@ -18,6 +18,7 @@ The key is 16 raw bytes, and nothing tied it to the cluster, to an index or to a
 | `init` | The cluster ID is the key's check value and a hash of that value. Every load of a key file checks it. |
 | Start, `restore`, `lane recover` | The credentials must be of the cluster file's cluster before anything is replayed. |
 | ID index | The manifest has the check value. An older index gets it only if it finds one ID of each retained batch. |
+| Trimmed entries | Such an index then compares their IDs with a peer's, and adds those that it lacks. The union is safe whichever side is wrong: no lookup finds a record under a wrong key. |
 | Links | Lane nodes with different keys refuse each other, so no chunk, vote or trimming report crosses keys. |
 | A key that disagrees with its index | Either may be wrong. The index is renamed and rebuilt only if a majority of each lane, without the node, has that key. |
 | Issuing | Without a check value in the cluster ID, the authority's key must equal at least half of the issued copies beside it. |
@@ -32,14 +33,18 @@ An ID that was ordered twice is twice in the other members' indexes. A chunk wit
 
 ## Tests
 
-`fixtures::id_hash_key`, `rejects_a_hello_that_the_certificate_does_not_support` and `id_that_was_ordered_twice_is_copied_with_its_first_position`.
+`fixtures::id_hash_key`, `comparison_adds_the_ids_that_were_hashed_under_a_wrong_key`, `rejects_a_hello_that_the_certificate_does_not_support` and `id_that_was_ordered_twice_is_copied_with_its_first_position`.
 On processes, with data that 0.2.0 had written: a key damaged just before the upgrade is refused, and an index with IDs under two keys is rebuilt. 0.2.0 itself ordered 50 of 100 IDs twice in both cases.
+A node that 0.2.0 had restored under a wrong key still paid 50 of 50 retries twice with the check of the retained log alone, and none with the comparison.
 
 ## Cost
 
-The ID index's manifest has version 3, and a link's hello one more field. The first start after the upgrade reads the whole retained log once; its time was not measured on a large log.
+The ID index's manifest has version 3, and a link's hello one more field. The first start after the upgrade reads the whole retained log once; its time was not measured on a large log. A trimmed lane admits nothing until its comparison ends, at 16 ms or a round trip per chunk.
 
 ## What remains
 
-An index of 0.2.0 or earlier is compared only with the retained log. If all batches that it hashed under a wrong key were trimmed, and the key was repaired before the upgrade, it
-passes. Emptying that node's directory repairs it. If no batch at all is retained and every member has the same wrong key, no node has an ID whose hash it could compare, so no fix exists.
+For an index of 0.2.0 or earlier whose wrong batches are all trimmed, the comparison is a sample: 64 chunks per lane, of up to 16,384 IDs each. It is exact for a smaller lane, and
+misses a share `f` of wrong IDs in a larger one with a probability of about `exp(-f × 10⁶)`. A whole comparison would stop a large cluster for days. It also misses IDs that the peer lacks as well.
+Emptying the node's directory repairs the first case.
+
+If no batch is retained and every member has the same wrong key, no lane node has an ID whose hash it could compare.

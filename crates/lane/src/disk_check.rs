@@ -10,17 +10,20 @@
 //! - If a recovery peer saw the node claim more records than the disk has, the disk was rolled back in
 //!   place. The node takes a new incarnation.
 //! - Otherwise it votes once a quorum of recovery peers has answered; see [`DiskCheck::has_quorum`]. No
-//!   timeout replaces those answers.
+//!   timeout replaces those answers. While a member of the lane is away, one of them must come from a
+//!   *witness*: an aggregator or a replica that has followed the lane to about the end of this disk.
 //!
 //! In every case the node then helps to elect only logs that hold the recovery peers' committed frontiers.
+//! For [`LONGEST_LOG_TIMEOUT`] it requires the longest log of its peers too: an entry is acknowledged
+//! before any member records its commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, LaneId, LogEnd, MemberProbeReply, NodeConfig, NodeId, Outbox,
-    RecoveryProbeReply, Role, SyncedRecords, Term, Timestamp, VoterStatus,
+    ClusterConfig, Endpoint, LaneId, LogEnd, LogIndex, MemberProbeReply, NodeConfig, NodeId,
+    Outbox, RecoveryProbeReply, Role, SyncedRecords, Term, Timestamp, VoterStatus,
 };
 
 use crate::LaneRecovery;
@@ -29,7 +32,12 @@ use crate::consensus::Member;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a node that has its quorum still waits for the other recovery peers, from its start.
 const OPTIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(700);
+/// The time for the holder of the longest log to be elected. It may have failed since its answer.
+pub const LONGEST_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+/// How far a witness may be behind the disk's committed entries: twice the longest interval at which a
+/// replica stores its frontiers.
+const WITNESS_LAG_MAX: Duration = Duration::from_secs(4);
 const REGION_REPLICA_COUNT_MAX: usize = 3;
 
 /// Whether the data directory is an initial member of the node's generation. It is set once that is known,
@@ -54,6 +62,10 @@ pub struct DiskCheck {
     nonce: u64,
     /// The aggregators and replicas, each with whether it has answered.
     observers: BTreeMap<Endpoint, bool>,
+    /// The highest index of each lane among the observers that can be witnesses.
+    witnessed_indexes: BTreeMap<LaneId, LogIndex>,
+    /// [`WITNESS_LAG_MAX`] in entries, of which a round has at most one.
+    witness_lag_count: u64,
     /// The latest answer of each lane node.
     peer_answers: BTreeMap<NodeId, Vec<MemberProbeReply>>,
     frontiers: BTreeMap<LaneId, LogEnd>,
@@ -71,6 +83,8 @@ impl DiskCheck {
             synced_records: recovery.synced_records,
             nonce,
             observers: BTreeMap::new(),
+            witnessed_indexes: BTreeMap::new(),
+            witness_lag_count: 0,
             peer_answers: BTreeMap::new(),
             frontiers: BTreeMap::new(),
             next_request: now,
@@ -81,6 +95,8 @@ impl DiskCheck {
 
     /// Selects the aggregators and replicas to ask. Call it before [`DiskCheck::poll`].
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
+        self.witness_lag_count =
+            WITNESS_LAG_MAX.div_duration_f64(config.get_round_duration()) as u64;
         let mut replica_counts = vec![0; config.regions.len()];
         let replicas = config.rank_endpoints_for_node(Role::Replica, node).into_iter();
         let replicas = replicas.filter(|replica| {
@@ -146,7 +162,14 @@ impl DiskCheck {
             tracing::warn!(recovery_peer = %source.node, published_count, record_count, "the disk is old");
             self.origin = DiskOrigin::Lost;
         }
+        // An aggregator that has had no mark of this node knows only what the other members told it.
+        let may_witness = source.role == Role::Replica
+            || (source.role == Role::Aggregator && probe_reply.record_count > 0);
         for (lane, frontier) in probe_reply.frontiers {
+            if may_witness && frontier.index > LogIndex(0) {
+                let index = self.witnessed_indexes.entry(lane).or_default();
+                *index = frontier.index.max(*index);
+            }
             let known = self.frontiers.entry(lane).or_default();
             *known = frontier.max(*known);
         }
@@ -166,7 +189,14 @@ impl DiskCheck {
         self.frontiers.get(&lane).copied().unwrap_or_default()
     }
 
-    /// Peers are asked again, since their voter status changes.
+    /// Returns the most up-to-date log among the peers that can be elected.
+    pub fn find_longest_log(&self, lane: LaneId) -> LogEnd {
+        let answers = self.iter_answers(lane).map(|(_, answer)| answer);
+        let voters = answers.filter(|answer| answer.voter_status != VoterStatus::NonVoter);
+        voters.map(|answer| answer.last).max().unwrap_or_default()
+    }
+
+    /// All are asked again: a peer's voter status changes, and an observer may become a witness.
     fn send_requests(&mut self, now: Timestamp, peers: &BTreeSet<NodeId>, outbox: &mut Outbox) {
         // After a pause of this process, the recovery peers' timeout restarts.
         let delay = now.duration_since(self.next_request);
@@ -175,8 +205,7 @@ impl DiskCheck {
         }
         self.next_request = now + REQUEST_INTERVAL;
         let peers = peers.iter().map(|&node| Endpoint { node, role: Role::Lane });
-        let observers = self.observers.iter().filter(|(_, has_answered)| !**has_answered);
-        for recovery_peer in peers.chain(observers.map(|(&observer, _)| observer)) {
+        for recovery_peer in peers.chain(self.observers.keys().copied()) {
             let (nonce, incarnation) = (self.nonce, self.synced_records.incarnation);
             outbox.send_recovery_probe(recovery_peer, nonce, incarnation);
         }
@@ -198,10 +227,17 @@ impl DiskCheck {
         voters.values().any(|answer| is_node_majority(answer.voter_nodes.iter(), is_voting))
     }
 
+    fn has_witness(&self, member: &Member) -> bool {
+        let commit_index = member.get_log().get_commit_index();
+        (self.witnessed_indexes.get(&member.get_lane()))
+            .is_some_and(|index| index.0.saturating_add(self.witness_lag_count) >= commit_index.0)
+    }
+
     /// Returns whether `member` has enough probe replies to vote. A lane that runs without it, or
-    /// has held no election, depends on nothing that it may have forgotten. Otherwise it needs the
-    /// processes without which nothing is delivered: a majority of the lane, an aggregator and a
-    /// replica.
+    /// whose members have held no election, depends on nothing that it may have forgotten. Otherwise
+    /// it needs the processes without which nothing is delivered: a majority of the lane, an
+    /// aggregator and a replica. A member that is away may hold what it forgot, so a witness must
+    /// then answer in its place.
     fn has_quorum(&self, member: &Member) -> bool {
         let (lane, own_node) = (member.get_lane(), member.get_id().node);
         let has_answered = |node: &NodeId| {
@@ -216,7 +252,11 @@ impl DiskCheck {
             let mut observers = self.observers.iter().filter(|(observer, _)| observer.role == role);
             observers.clone().next().is_none() || observers.any(|(_, &has_answered)| has_answered)
         });
-        self.has_other_majority(member) || (has_lane_majority && (is_new_lane || has_observers))
+        let is_confirmed = match member.iter_peers().all(|peer| has_answered(&peer)) {
+            true => is_new_lane || has_observers,
+            false => has_observers && (is_new_lane || self.has_witness(member)),
+        };
+        self.has_other_majority(member) || (has_lane_majority && is_confirmed)
     }
 
     fn log_blocker(&self) {
@@ -230,7 +270,8 @@ impl DiskCheck {
         } else {
             tracing::warn!(
                 ?lane_peers,
-                "waiting for answers from a majority of each lane, an aggregator and a replica"
+                "waiting for answers from a majority of each lane, an aggregator and a replica; and \
+                 from all members, unless one of those two has followed the lane until it stopped"
             );
         }
     }

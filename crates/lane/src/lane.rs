@@ -15,6 +15,7 @@ use self::leadership::Leadership;
 pub use self::membership::configure_member;
 use self::succession::classify_transfer;
 use crate::consensus::{Member, MemberOutput};
+use crate::disk_check::{DiskCheck, LONGEST_LOG_TIMEOUT};
 use crate::effects::{Consumer, Effects, LaneWrite};
 use crate::host_context::HostContext;
 use crate::id_backfill::IdBackfill;
@@ -38,6 +39,8 @@ pub struct Lane {
     /// The fields that no other state implies.
     measurements: MemberMeasurements,
     next_voters_request: Timestamp,
+    /// When the member stops requiring the longest log that its disk check saw, and what it requires then.
+    final_requirement: Option<(Timestamp, LogEnd)>,
 }
 
 impl Lane {
@@ -50,6 +53,7 @@ impl Lane {
         let mut lane = Lane {
             backfill: IdBackfill::new(member.get_lane()),
             next_voters_request: now,
+            final_requirement: None,
             liveness: Liveness::new(&member, now),
             member,
             output: MemberOutput::default(),
@@ -138,10 +142,19 @@ impl Lane {
     }
 
     /// Applies what the disk check found, and starts the timers.
-    pub fn start_voting(&mut self, now: Timestamp, incarnation: Incarnation, frontier: LogEnd) {
+    pub fn start_voting(&mut self, now: Timestamp, incarnation: Incarnation, check: &DiskCheck) {
+        let lane = self.member.get_lane();
+        let frontier = check.get_frontier(lane);
         self.member.set_incarnation(incarnation);
-        self.member.raise_required_log_end(frontier);
+        self.member.raise_required_log_end(frontier.max(check.find_longest_log(lane)));
+        self.final_requirement = Some((now + LONGEST_LOG_TIMEOUT, frontier));
         self.liveness = Liveness::new(&self.member, now);
+    }
+
+    pub fn expire_longest_log(&mut self, now: Timestamp) {
+        if let Some((_, frontier)) = self.final_requirement.take_if(|(end, _)| now >= *end) {
+            self.member.lower_required_log_end(frontier);
+        }
     }
 
     pub(crate) fn handle_synced(&mut self, write: LaneWrite) {

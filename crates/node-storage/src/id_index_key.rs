@@ -2,7 +2,7 @@
 //! find no ID, and each retry would be ordered again.
 
 use lanecast_lane::{DirectoryState, IdStore, LaneRecovery, consensus::Member};
-use lanecast_protocol::{ClusterConfig, IdHasher, IdLookup, LogIndex, NodeId};
+use lanecast_protocol::{ClusterConfig, IdHasher, IdLookup, LaneCheckpoint, LogIndex, NodeId};
 use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalReader};
 
 use crate::lane_recovery::REBUILD_READ_BYTES;
@@ -11,6 +11,7 @@ use crate::{DiskIdStore, StorageError, StorageOptions};
 /// Fails unless `id_store` was built under `options.hasher`. Call it before any insert.
 ///
 /// An index whose manifest has no check value gets one after it is compared with the retained log.
+/// Its lanes then admit nothing until it has compared the IDs of trimmed entries with those of a peer.
 pub(crate) fn verify_index_key(
     config: &ClusterConfig,
     node: NodeId,
@@ -36,6 +37,16 @@ pub(crate) fn verify_index_key(
     for member in recovery.iter_members() {
         if !has_retained_batches(id_store, &options.hasher, member, &reader)? {
             return Err(mismatch);
+        }
+    }
+    for member in recovery.iter_members().filter(|member| member.get_members().len() > 1) {
+        if let Some(LaneCheckpoint { lane, totals, .. }) =
+            reader.get_base(member.get_lane()).as_deref()
+            && member.get_members().contains(&node)
+            && totals.last_batch_index > LogIndex(0)
+        {
+            let end = totals.order_point.position;
+            id_store.0.record_comparison(*lane, totals.last_batch_index, end);
         }
     }
     id_store.0.set_key_check(key_check);

@@ -1,7 +1,9 @@
 //! The ID index as a lane host's ID store. The process and the simulator share it.
 
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::Duration;
 
 use lanecast_lane::{Completion, IdCommand, IdStore, IdTransferStore, execute_id_commands};
 use lanecast_protocol::{
@@ -18,6 +20,8 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 const FILTER_MEMORY_DIVISOR: u64 = 4;
 /// Waiting commands join a group until it has this many, so that a backlog is answered in parts.
 const GROUP_COMMAND_COUNT: usize = 256;
+/// How soon a node without commands notices that a flush or a merge has failed.
+const FAILURE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns the default options, with a limit for the filters that suits the memory of this process.
 pub(crate) fn build_system_options() -> IdIndexOptions {
@@ -71,14 +75,20 @@ impl DiskIdStore {
         DiskTransferStore(self.0.open_transfer())
     }
 
-    /// Executes commands in groups, until the sender of `receiver` is dropped.
+    /// Executes commands in groups, until the sender of `receiver` is dropped or the index fails.
     pub fn serve_commands(
         mut self,
         hasher: &IdHasher,
         receiver: mpsc::Receiver<Vec<IdCommand>>,
         mut complete: impl FnMut(Vec<Completion>),
     ) -> Result<(), IdIndexError> {
-        while let Ok(mut commands) = receiver.recv() {
+        loop {
+            self.0.check_failure()?;
+            let mut commands = match receiver.recv_timeout(FAILURE_POLL_INTERVAL) {
+                Ok(commands) => commands,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            };
             while commands.len() < GROUP_COMMAND_COUNT
                 && let Ok(later_commands) = receiver.try_recv()
             {
@@ -86,7 +96,6 @@ impl DiskIdStore {
             }
             complete(execute_id_commands(commands, hasher, &mut self)?);
         }
-        Ok(())
     }
 }
 
@@ -151,5 +160,32 @@ impl IdTransferStore for DiskTransferStore {
         chunk: Option<&IdChunk>,
     ) -> Result<ImportState, IdIndexError> {
         self.0.import_chunk(gap, chunk)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::ErrorKind;
+
+    use lanecast_storage::disk::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn failed_flush_is_reported_without_any_command() {
+        let (files, memtable_age_max) = (MemoryDisk::default(), Duration::from_millis(10));
+        let options = IdIndexOptions { memtable_age_max, ..IdIndexOptions::default() };
+        let disk: Arc<dyn Disk> = Arc::new(files.clone());
+        let mut store =
+            DiskIdStore::open(&disk, Path::new("/data"), ClusterId::default(), options).unwrap();
+        files.inject_failure(0, ErrorKind::Other);
+        store.insert_batch(LaneId(0), LogIndex(1), &[]).unwrap();
+
+        let ((_command_sender, commands), (sender, results)) = (mpsc::channel(), mpsc::channel());
+        std::thread::spawn(move || {
+            sender.send(store.serve_commands(&IdHasher::new(&[0; 16]), commands, drop))
+        });
+        let result = results.recv_timeout(Duration::from_secs(30));
+        assert!(matches!(result, Ok(Err(IdIndexError::Io { .. }))), "result={result:?}");
     }
 }

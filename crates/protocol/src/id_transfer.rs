@@ -38,6 +38,16 @@ pub struct IdGap {
 }
 
 impl IdGap {
+    /// Returns a gap that lacks no batch. The index only compares its IDs below `end`, which are of
+    /// the batches through `last_index`, with those of a peer, and adds any that it does not find.
+    pub fn for_comparison(lane: LaneId, last_index: LogIndex, end: Position) -> IdGap {
+        IdGap { lane, after_index: last_index, last_index, start: Position(0), end }
+    }
+
+    pub fn is_comparison(&self) -> bool {
+        self.after_index == self.last_index
+    }
+
     pub fn contains(&self, record: IdRecord) -> bool {
         (self.start..self.end).contains(&record.position)
     }
@@ -45,8 +55,12 @@ impl IdGap {
     /// Returns whether an index with the lane's batches through `indexed_through`, except those of
     /// `gaps`, holds all of these IDs.
     pub fn is_held_by(&self, indexed_through: LogIndex, gaps: &[IdGap]) -> bool {
-        let overlaps =
-            |gap: &IdGap| gap.after_index < self.last_index && self.after_index < gap.last_index;
+        let after_index = if self.is_comparison() { LogIndex(0) } else { self.after_index };
+        let overlaps = |gap: &IdGap| {
+            !gap.is_comparison()
+                && gap.after_index < self.last_index
+                && after_index < gap.last_index
+        };
         indexed_through >= self.last_index && !gaps.iter().any(overlaps)
     }
 

@@ -65,6 +65,8 @@ pub enum Readiness {
 pub struct MemberProbeReply {
     pub lane: LaneId,
     pub term: Term,
+    /// The end of the member's log, committed or not.
+    pub last: LogEnd,
     pub voter_status: VoterStatus,
     /// The nodes that vote according to the member's log, or whose removal is not committed.
     pub voter_nodes: BTreeSet<NodeId>,

@@ -17,6 +17,7 @@ mod result_repair;
 pub(crate) mod retention_reports;
 mod sessions;
 mod snapshot_service;
+mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -79,6 +80,7 @@ pub struct Replica<S> {
     catch_up_position: Option<Position>,
     /// Each lane's committed frontier before this start.
     restored_frontiers: Vec<LogEnd>,
+    witness: witness::Witness,
     gateways: Subscribers,
     /// Whether the state machine is the cluster's `settings.state_machine`.
     is_primary: bool,
@@ -152,6 +154,7 @@ impl<S: StateMachine> Replica<S> {
             head: None,
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
+            witness: witness::Witness::new(&vec![LogEnd::default(); config.lanes.len()]),
             gateways: Subscribers::default(),
             is_primary,
             comparator,
@@ -192,13 +195,19 @@ impl<S: StateMachine> Replica<S> {
         pairs.map(|(committed, &restored)| committed.max(restored)).collect()
     }
 
-    /// Takes what `build_frontiers` returned before a restart. Call it before the first input.
+    /// Returns the frontiers to store, and to report to a restarted lane node.
+    pub fn build_witnessed_frontiers(&self) -> Vec<LogEnd> {
+        self.witness.filter_frontiers(self.build_frontiers())
+    }
+
+    /// Takes what `build_witnessed_frontiers` returned before a restart. Call it before the first input.
     pub fn restore_frontiers(&mut self, frontiers: Vec<LogEnd>) {
         assert_eq!(
             frontiers.len(),
             self.restored_frontiers.len(),
             "expected one frontier per lane"
         );
+        self.witness = witness::Witness::new(&frontiers);
         self.restored_frontiers = frontiers;
     }
 

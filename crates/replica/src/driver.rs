@@ -256,7 +256,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
             replica.take_archive_requests().for_each(|request| worker.submit_request(request));
         }
         bus.send(&mut self.outbox);
-        self.frontier_writer.poll_write(now, || replica.build_frontiers());
+        self.frontier_writer.poll_write(now, || replica.build_witnessed_frontiers());
         self.cursor_writer.poll_write(now, || replica.get_cursor_table().list_cursors());
         Ok(schedule)
     }

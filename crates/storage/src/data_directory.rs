@@ -25,14 +25,21 @@ pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
 pub const RESTORE_MARKER_NAME: &str = "incomplete-restore";
 /// The prefix of the names that [`DataDirectory::replace_on_disk`] gives to the old contents.
 const DAMAGED_PREFIX: &str = "damaged-";
-const LANE_NAMES: [&str; 4] =
-    [IDENTITY_FILE_NAME, "identity.tmp", wal::DIRECTORY_NAME, ID_INDEX_DIRECTORY_NAME];
 const NODE_NAMES: [&str; 5] = [
     "replica",
     generation_file::FILE_NAME,
     "generation.tmp",
     generation_file::EPOCHS_FILE_NAME,
     "epochs.tmp",
+];
+const OVERWRITE_MARKER_NAME: &str = "overwrite-marker";
+const LANE_NAMES: [&str; 6] = [
+    IDENTITY_FILE_NAME,
+    "identity.tmp",
+    OVERWRITE_MARKER_NAME,
+    "overwrite-marker.tmp",
+    wal::DIRECTORY_NAME,
+    ID_INDEX_DIRECTORY_NAME,
 ];
 const IDENTITY_FILE_BYTES_MAX: usize = 4096;
 
@@ -160,6 +167,7 @@ impl DataDirectory {
         }
         let directory = DataDirectory { disk, identity, directory_id, path: path.into(), _lock };
         wal::initialize_log(&directory)?;
+        directory.renew_overwrite_marker()?;
 
         let mut file = IdentityFile {
             format_version: FORMAT_VERSION,
@@ -233,21 +241,29 @@ impl DataDirectory {
     }
 
     /// Returns a value that differs between this directory and any copy of it. A copy by hard links
-    /// shares the identity file, but not the directory of the log.
+    /// shares the identity file, but not the directory of the log. A copy over the existing files
+    /// shares both, but replaces the overwrite marker.
     pub fn get_fingerprint(&self) -> Result<u64, DataDirectoryError> {
         let get_fingerprint = |name| {
             let path = self.path.join(name);
             self.disk.get_fingerprint(&path).map_err(|error| build_io_error(&path, error))
         };
         Ok(get_fingerprint(IDENTITY_FILE_NAME)?
-            ^ get_fingerprint(wal::DIRECTORY_NAME)?.rotate_left(1))
+            ^ get_fingerprint(wal::DIRECTORY_NAME)?.rotate_left(1)
+            ^ self.renew_overwrite_marker()?)
+    }
+
+    fn renew_overwrite_marker(&self) -> Result<u64, DataDirectoryError> {
+        let path = self.path.join(OVERWRITE_MARKER_NAME);
+        self.disk.renew_overwrite_marker(&path).map_err(|error| build_io_error(&path, error))
     }
 
     /// Returns whether `fingerprint` is one that commit bdfa868 took of this directory.
     pub fn has_legacy_fingerprint(&self, fingerprint: u64) -> Result<bool, DataDirectoryError> {
         let path = self.path.join(IDENTITY_FILE_NAME);
-        (self.disk.has_legacy_fingerprint(&path, fingerprint))
-            .map_err(|error| build_io_error(&path, error))
+        let is_equal = (self.disk.has_legacy_fingerprint(&path, fingerprint))
+            .map_err(|error| build_io_error(&path, error))?;
+        Ok(is_equal && self.renew_overwrite_marker()? == 0)
     }
 
     /// Returns the bytes that can still be written.
@@ -262,8 +278,10 @@ fn rename_as_damaged(disk: &dyn Disk, path: &Path, name: &str, id: u64) -> io::R
 }
 
 fn is_unrelated_to_lanes(name: &str) -> bool {
-    matches!(name, "lost+found" | RESTORE_MARKER_NAME)
-        || NODE_NAMES.contains(&name)
+    matches!(
+        name,
+        "lost+found" | RESTORE_MARKER_NAME | "adopted-cluster.toml" | "adopted-cluster.tmp"
+    ) || NODE_NAMES.contains(&name)
         || name.starts_with(DAMAGED_PREFIX)
 }
 

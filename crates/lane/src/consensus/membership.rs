@@ -113,6 +113,11 @@ impl Member {
         self.required_log_end = self.required_log_end.max(log_end);
     }
 
+    /// Withdraws an earlier requirement, as far as it exceeds `log_end`.
+    pub fn lower_required_log_end(&mut self, log_end: LogEnd) {
+        self.required_log_end = self.required_log_end.min(log_end);
+    }
+
     /// Returns the least up-to-date log that this member helps to elect.
     pub(super) fn get_required_end(&self) -> LogEnd {
         self.log.get_last().to_log_end().max(self.required_log_end)

@@ -15,7 +15,10 @@ impl LaneHost {
         now: Timestamp,
         effects: &mut Effects,
     ) -> Option<WalRecord> {
-        let disk_check = self.disk_check.as_mut()?;
+        let Some(disk_check) = &mut self.disk_check else {
+            self.lanes.iter_mut().for_each(|lane| lane.expire_longest_log(now));
+            return None;
+        };
         let members = self.lanes.iter().map(|lane| lane.get_member());
         let members: Vec<_> = members.filter(|member| !member.is_retired()).collect();
         let origin = disk_check.poll(now, &members, &mut effects.outbox)?;
@@ -25,8 +28,7 @@ impl LaneHost {
         let incarnation = self.context.synced_records.incarnation;
         tracing::info!(?origin, %incarnation, "disk check finished");
         for lane in &mut self.lanes {
-            let frontier = disk_check.get_frontier(lane.get_member().get_lane());
-            lane.start_voting(now, incarnation, frontier);
+            lane.start_voting(now, incarnation, disk_check);
         }
         self.disk_check = None;
         self.join_lanes(now);
@@ -57,6 +59,7 @@ impl LaneHost {
             probe_reply.member_terms.push(MemberProbeReply {
                 lane,
                 term,
+                last: member.get_log().get_last().to_log_end(),
                 voter_status,
                 voter_nodes,
             });

@@ -6,6 +6,7 @@
 
 mod aligned_buffer;
 mod memory;
+mod overwrite_marker;
 mod system;
 mod tree_sync;
 
@@ -71,6 +72,11 @@ pub trait Disk: Debug + Send + Sync {
     /// Returns whether `fingerprint` is the inode and a change time that the file at `path` has had.
     fn has_legacy_fingerprint(&self, _path: &Path, _fingerprint: u64) -> io::Result<bool> {
         Ok(false)
+    }
+    /// Creates the marker at `path` if it is missing or was overwritten. Returns 0 for a directory's
+    /// first marker, and another value after each overwrite.
+    fn renew_overwrite_marker(&self, _path: &Path) -> io::Result<u64> {
+        Ok(0)
     }
     /// Returns the bytes that can still be written to the file system of `path`.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;

@@ -137,6 +137,10 @@ impl Disk for SystemDisk {
         Ok((first_time_ns.min(change_time_ns)..=change_time_ns).contains(&recorded_time_ns))
     }
 
+    fn renew_overwrite_marker(&self, path: &Path) -> io::Result<u64> {
+        super::overwrite_marker::renew_marker(path)
+    }
+
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {
         let status = statvfs(path)?;
         Ok(status.f_bavail * status.f_frsize)

@@ -194,7 +194,10 @@ impl IdIndex {
     /// Starts to drop the records of `lane` whose IDs carry an hour that ends at or before `horizon`.
     /// A lookup may still find them. The horizon is not stored: repeat the call after each open.
     pub fn expire_records(&mut self, lane: LaneId, horizon: IdTime) {
-        self.shared.lock_state().new_first_hours.insert(lane, horizon.to_hour());
+        let mut state = self.shared.lock_state();
+        state.new_first_hours.insert(lane, horizon.to_hour());
+        state.first_hours.insert(lane, horizon.to_hour());
+        drop(state);
         self.shared.notify_change();
     }
 
@@ -211,6 +214,20 @@ impl IdIndex {
         if last_index > after_index {
             state.get_active_mut().insert_gap(IdGap { lane, after_index, last_index, start, end });
         }
+    }
+
+    /// Records [`IdGap::for_comparison`], unless `lane` has a gap or is not durable through `last_index`.
+    pub fn record_comparison(&mut self, lane: LaneId, last_index: LogIndex, end: Position) {
+        let mut state = self.shared.lock_state();
+        if state.catalog.get_indexed_through(lane) >= last_index && state.list_gaps(lane).is_empty()
+        {
+            state.get_active_mut().gaps.push(IdGap::for_comparison(lane, last_index, end));
+        }
+    }
+
+    /// Returns the first failure of the background work, which fails every lookup and insert too.
+    pub fn check_failure(&self) -> Result<()> {
+        self.shared.lock_state().check_failure()
     }
 
     /// Returns the gaps of `lane`, oldest first. A lookup does not find their IDs.

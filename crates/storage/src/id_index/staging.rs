@@ -21,7 +21,9 @@ pub(super) struct Staging {
     gap: IdGap,
     file: Arc<PageFile>,
     page_count: u64,
-    record_count: u64,
+    pub record_count: u64,
+    /// The calls of `append_records` since the file was opened.
+    pub chunk_count: usize,
     digest: u64,
     /// The file holds exactly the gap's records below this key, or all of them if it is `None`.
     pub next_key: Option<IdKey>,
@@ -34,8 +36,15 @@ impl Staging {
         let mut pages =
             PageReader::new(file.clone(), gap.compute_digest(), 0..file.read_page_count()?);
         let next_key = Some(IdKey(0));
-        let mut staging =
-            Staging { gap, file, page_count: 0, record_count: 0, digest: 0, next_key };
+        let mut staging = Staging {
+            gap,
+            file,
+            page_count: 0,
+            record_count: 0,
+            chunk_count: 0,
+            digest: 0,
+            next_key,
+        };
         loop {
             match read_records(&mut pages) {
                 Ok(Some(records)) => staging.count_records(&records),
@@ -62,6 +71,7 @@ impl Staging {
             self.page_count = pages.finish_pages(0)?;
             self.count_records(records);
         }
+        self.chunk_count += 1;
         self.next_key = next_key;
         Ok(())
     }

@@ -53,6 +53,8 @@ pub(super) struct State {
     pub received_gaps: VecDeque<Staging>,
     /// The first unexpired hour of each lane, until the worker takes it.
     pub new_first_hours: BTreeMap<LaneId, IdHour>,
+    /// The same, for comparisons with a peer.
+    pub first_hours: BTreeMap<LaneId, IdHour>,
     /// The insert rate over the lifetime of the last frozen memtable.
     pub insert_records_per_second: f64,
     /// The inserts that had to wait for a flush.
@@ -157,6 +159,7 @@ impl SharedIndex {
             catalog,
             received_gaps: VecDeque::new(),
             new_first_hours: BTreeMap::new(),
+            first_hours: BTreeMap::new(),
             insert_records_per_second: 0.0,
             stall_count: 0,
             failure: None,

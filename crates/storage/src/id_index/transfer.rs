@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use lanecast_protocol::{IdChunk, IdGap, IdKey, ImportState};
+use lanecast_protocol::{IdChunk, IdGap, IdKey, ImportState, LaneId};
 
 use super::error::Result;
 use super::record::KeyedRecord;
@@ -16,6 +16,9 @@ use super::state::SharedIndex;
 
 /// One export reads at most this many times the records of a full chunk, however few are in the gap.
 const SCAN_FACTOR: usize = 4;
+/// A comparison ends after this many chunks without a difference. Keys are uniformly random, so
+/// they are a random sample.
+const COMPARED_CHUNK_COUNT_MAX: usize = 64;
 
 /// The calls of an [`IdIndex`](super::IdIndex) that wait for the disk, for use on another thread.
 pub struct IdTransfer {
@@ -91,9 +94,16 @@ impl IdTransfer {
         if let Some(staging) = import
             && let Some(chunk) = chunk
             && (chunk.gap, Some(chunk.first_key)) == (gap, staging.next_key)
-            && let Some(records) = chunk.decode_records()
+            && let Some(mut records) = chunk.decode_records()
         {
-            staging.append_records(&records, chunk.next_key)?;
+            let mut next_key = chunk.next_key;
+            if gap.is_comparison() {
+                records = select_missing_records(&self.shared, gap.lane, records)?;
+                let has_difference = staging.record_count > 0 || !records.is_empty();
+                let is_sampled = staging.chunk_count + 1 >= COMPARED_CHUNK_COUNT_MAX;
+                next_key = next_key.filter(|_| has_difference || !is_sampled);
+            }
+            staging.append_records(&records, next_key)?;
         }
         if let Some(staging) = import.take_if(|staging| staging.next_key.is_none()) {
             self.shared.lock_state().received_gaps.push_back(staging);
@@ -102,4 +112,28 @@ impl IdTransfer {
         let next_key = import.as_ref().and_then(|staging| staging.next_key);
         Ok(next_key.map_or(ImportState::Indexing, |next_key| ImportState::Receiving { next_key }))
     }
+}
+
+/// Returns the unexpired ones of `records`, which are in key order, whose keys no run of `lane` has.
+fn select_missing_records(
+    shared: &SharedIndex,
+    lane: LaneId,
+    records: Vec<KeyedRecord>,
+) -> Result<Vec<KeyedRecord>> {
+    let Some(&(first_key, _)) = records.first() else { return Ok(records) };
+    let state = shared.lock_state();
+    let (catalog, first_hour) = (state.catalog.clone(), state.first_hours.get(&lane).copied());
+    drop(state);
+    let mut scan = IdScan::start_near(catalog.get_runs(lane), first_key)?;
+    let (mut own_record, mut missing_records) = (scan.next().transpose()?, Vec::new());
+    for (key, record) in records {
+        while own_record.is_some_and(|(own_key, _)| own_key < key) {
+            own_record = scan.next().transpose()?;
+        }
+        let is_expired = first_hour.is_some_and(|hour| record.payload_hash.is_expired(hour));
+        if !is_expired && own_record.is_none_or(|(own_key, _)| own_key != key) {
+            missing_records.push((key, record));
+        }
+    }
+    Ok(missing_records)
 }

@@ -145,8 +145,25 @@ fn fingerprint_outlives_changes_of_metadata_and_differs_for_copies() {
         "cp -a data backup; rm -r data; mv backup data",
         "tar -cf backup.tar data; rm -r data; tar -xf backup.tar",
         "cp -r data backup; cp -r backup/. data",
+        "cp -a data backup; cp -a backup/. data",
+        "cp -a data backup; cp -a backup/. data; chown -R $(id -u):$(id -g) data",
     ] {
         assert_eq!(check_fingerprints(script), (false, false), "script={script:?}");
     }
     assert!(!check_fingerprints("cp -al data backup; rm -r data; mv backup data").0);
+}
+
+#[test]
+fn each_copy_over_a_directory_changes_its_fingerprint_for_good() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_real_directory(&root.path().join("data"));
+    let mut fingerprints = vec![directory.get_fingerprint().unwrap()];
+    for script in ["cp -a data backup; cp -a backup/. data", "cp -a backup/. data"] {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&root).status();
+        assert!(status.unwrap().success(), "script={script:?}");
+        let fingerprint = directory.get_fingerprint().unwrap();
+        assert!(!fingerprints.contains(&fingerprint), "script={script:?}");
+        assert_eq!(directory.get_fingerprint().unwrap(), fingerprint);
+        fingerprints.push(fingerprint);
+    }
 }

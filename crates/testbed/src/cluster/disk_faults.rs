@@ -9,8 +9,9 @@ use super::directory::OpenDirectory;
 use super::files::{copy_entries, remove_entries};
 use super::{LocalCluster, Volume, VolumeKind};
 
-/// The file and the directory by whose inodes a node recognizes a copy of its data directory.
+/// The files and the directory by whose inodes a node recognizes a copy of its data directory.
 const IDENTITY_FILE_NAME: &str = "identity.toml";
+const OVERWRITE_MARKER_NAME: &str = "overwrite-marker";
 const WAL_DIRECTORY_NAME: &str = "wal";
 
 /// How a backup returns to a data directory.
@@ -18,7 +19,7 @@ const WAL_DIRECTORY_NAME: &str = "wal";
 pub enum RestoreMode {
     /// All files are new, as after `cp`.
     Copy,
-    /// The identity file and the directory of the log keep their inodes, as after the rollback of a block-level snapshot.
+    /// The identity file, the overwrite marker and the directory of the log keep their inodes, as after the rollback of a block-level snapshot.
     InPlace,
 }
 
@@ -64,8 +65,11 @@ impl LocalCluster {
         };
         let outcome = match mode {
             RestoreMode::Copy => replace_entries("", &[]),
-            RestoreMode::InPlace => replace_entries("", &[IDENTITY_FILE_NAME, WAL_DIRECTORY_NAME])
-                .and_then(|()| replace_entries(WAL_DIRECTORY_NAME, &[])),
+            RestoreMode::InPlace => replace_entries(
+                "",
+                &[IDENTITY_FILE_NAME, OVERWRITE_MARKER_NAME, WAL_DIRECTORY_NAME],
+            )
+            .and_then(|()| replace_entries(WAL_DIRECTORY_NAME, &[])),
         };
         outcome
             .with_context(|| format!("cannot restore {} from {}", path.display(), backup.display()))

@@ -176,3 +176,32 @@ fn id_that_was_ordered_twice_is_copied_with_its_first_position() {
     let chunk = donor.open_transfer().export_chunk(index.list_gaps(LANE)[0], IdKey(0));
     assert_eq!(chunk.unwrap().unwrap().decode_records(), Some(vec![(key, first)]));
 }
+
+/// The keys of batch 5 are those of another hash key.
+#[test]
+fn comparison_adds_the_ids_that_were_hashed_under_a_wrong_key() {
+    const BATCH_SIZE: u64 = 5000;
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let mut donor = open_donor(directories[0].path(), BATCH_SIZE);
+    let mut index = open_index(directories[1].path(), build_options()).unwrap();
+    insert_batches(&mut index, 1..=4, BATCH_SIZE);
+    let records = Vec::from_iter((4 * BATCH_SIZE..5 * BATCH_SIZE).map(generate_record));
+    let wrong_records =
+        Vec::from_iter(records.iter().map(|&(key, record)| (IdKey(!key.0), record)));
+    index.insert_batch(LANE, LogIndex(5), &wrong_records).unwrap();
+    insert_batches(&mut index, 6..=10, BATCH_SIZE);
+    for (index, last_index) in [(&mut index, 8), (&mut donor, 7)] {
+        index.flush_batches().unwrap();
+        index.record_comparison(LANE, LogIndex(last_index), Position(last_index * BATCH_SIZE));
+        index.flush_manifest().unwrap();
+    }
+    drop(index);
+
+    let mut index = open_index(directories[1].path(), build_options()).unwrap();
+    fill_gaps(&donor, &index);
+    let (keys, mut answers) =
+        (Vec::from_iter(records.iter().map(|&record| build_lookup(LANE, record))), Vec::new());
+    index.look_up(&keys, &mut answers).unwrap();
+    assert!(answers.into_iter().eq(records.iter().map(|record| Some(record.1))));
+    assert_eq!(index.scan_lane(LANE).unwrap().1.count() as u64, 11 * BATCH_SIZE);
+}

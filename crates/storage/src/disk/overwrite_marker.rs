@@ -1,0 +1,59 @@
+//! An empty file that shows whether a backup was copied over its directory.
+//!
+//! `cp -a` keeps the inodes and restores the modification times, so it leaves the same metadata as
+//! `chown`. But it truncates each file, which frees the space that is reserved beyond the marker's end.
+
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use rustix::fs::{FallocateFlags, fallocate};
+use rustix::io::Errno;
+
+use super::{Disk, SystemDisk};
+
+/// More than a file system accounts for the extended attributes of an empty file.
+const RESERVED_BYTES: u64 = 128 << 10;
+const STAT_BLOCK_BYTES: u64 = 512;
+/// The modification time of a directory's first marker. Each later one has the time of its creation.
+const FIRST_MARKER_TIME: Duration = Duration::from_secs(1_000_000_000);
+
+/// See [`Disk::renew_overwrite_marker`].
+pub(super) fn renew_marker(path: &Path) -> io::Result<u64> {
+    let first_time = SystemTime::UNIX_EPOCH + FIRST_MARKER_TIME;
+    let time = match fs::metadata(path) {
+        Ok(metadata) if has_reservation(&metadata) => metadata.modified()?,
+        Ok(_) => create_marker(path, SystemTime::now())?.unwrap_or(first_time),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            create_marker(path, first_time)?.unwrap_or(first_time)
+        }
+        Err(error) => return Err(error),
+    };
+    let difference = time.duration_since(first_time).unwrap_or_else(|error| error.duration());
+    Ok(difference.as_nanos() as u64)
+}
+
+fn has_reservation(metadata: &Metadata) -> bool {
+    metadata.blocks() * STAT_BLOCK_BYTES >= RESERVED_BYTES
+}
+
+/// Returns `time` as the file system stores it, or `None` if that cannot reserve space.
+fn create_marker(path: &Path, time: SystemTime) -> io::Result<Option<SystemTime>> {
+    let temporary_path = path.with_extension("tmp");
+    let file = File::create(&temporary_path)?;
+    match fallocate(&file, FallocateFlags::KEEP_SIZE, 0, RESERVED_BYTES) {
+        Ok(()) | Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
+        Err(error) => return Err(error.into()),
+    }
+    file.set_modified(time)?;
+    file.sync_all()?;
+    let metadata = file.metadata()?;
+    if !has_reservation(&metadata) {
+        return fs::remove_file(temporary_path).map(|()| None);
+    }
+    fs::rename(temporary_path, path)?;
+    SystemDisk.sync_directory(path.parent().expect("a file path has a parent"))?;
+    metadata.modified().map(Some)
+}
