@@ -89,11 +89,10 @@ fn list_halted_nodes(report: &Value) -> Vec<&str> {
         .collect()
 }
 
-#[test]
-fn altered_replica_is_named_and_clients_read_from_the_others() {
-    let directory = tempfile::tempdir().unwrap();
+/// Starts a cluster with two accounts in `directory`, and alters one of its replicas.
+fn start_altered_cluster(directory: &tempfile::TempDir, replica_count: usize) -> LocalCluster {
     let topology =
-        Topology { lane_count: 3, lane_node_count: 3, replica_count: 3, ..Topology::default() };
+        Topology { lane_count: 3, lane_node_count: 3, replica_count, ..Topology::default() };
     let options = ClusterOptions::new(BINARY, directory.path());
     let mut cluster =
         LocalCluster::start(&ClusterOptions { topology: Some(topology), ..options }).unwrap();
@@ -116,6 +115,25 @@ fn altered_replica_is_named_and_clients_read_from_the_others() {
     });
 
     is_triggered.store(true, Ordering::Relaxed);
+    cluster
+}
+
+#[test]
+fn two_replicas_that_differ_answer_no_query() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = start_altered_cluster(&directory, 2);
+    wait_for_status(&cluster, |report| {
+        let mut replicas = report["nodes"].as_array().unwrap()[3..].iter();
+        replicas.all(|replica| replica["roles"]["replica"]["differing_peers"][0].is_string())
+    });
+    let output = run_command(&cluster, "balance 1 --client bank-1 --timeout 2");
+    assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+}
+
+#[test]
+fn altered_replica_is_named_and_clients_read_from_the_others() {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = start_altered_cluster(&directory, 3);
     let (report, exit_code) =
         wait_for_status(&cluster, |report| !list_halted_nodes(report).is_empty());
     assert_eq!((list_halted_nodes(&report), exit_code), (vec![ALTERED_REPLICA], 1));

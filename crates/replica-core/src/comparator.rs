@@ -5,6 +5,7 @@
 //!   state machine has no vote in it.
 //! - A replica is outvoted only if more than half of those compared, itself included, differ from
 //!   it. That takes at least two peers, so one faulty peer halts no replica.
+//! - A tie lasts until a peer agrees. The silence of the differing peer does not show who was right.
 //! - It is outvoted before the last attempt only if no missing answer could change the outcome.
 
 use std::time::Duration;
@@ -51,7 +52,8 @@ pub(crate) struct Comparator {
     comparison: Option<Comparison>,
     next_request: Timestamp,
     undisputed_position: Position,
-    is_disputed: bool,
+    /// The lowest position of the comparisons that have ended in a tie since the last resolution.
+    disputed_position: Option<Position>,
 }
 
 impl Comparator {
@@ -62,7 +64,7 @@ impl Comparator {
             comparison: None,
             next_request: now,
             undisputed_position: Position(0),
-            is_disputed: false,
+            disputed_position: None,
         };
         comparator.update_peers(config, node);
         comparator
@@ -92,6 +94,7 @@ impl Comparator {
                 is_differing: false,
             }));
         }
+        self.disputed_position.take_if(|_| self.peers.is_empty());
     }
 
     /// Returns the position of the latest comparison in which more replicas agreed with this one,
@@ -100,16 +103,16 @@ impl Comparator {
         self.undisputed_position
     }
 
-    /// Returns whether as many replicas differed from this one as agreed with it, itself included, in
-    /// the latest comparison.
+    /// Returns whether as many replicas differed from this one as agreed with it, itself included, and
+    /// no majority that includes a peer has agreed with it since, at that position or a later one.
     pub fn is_disputed(&self) -> bool {
-        self.is_disputed
+        self.disputed_position.is_some()
     }
 
     /// Ends the comparisons of a state that a snapshot at `round` has replaced.
     pub fn restart_at(&mut self, round: Round) {
         self.samples.restart_at(round);
-        (self.comparison, self.is_disputed) = (None, false);
+        (self.comparison, self.disputed_position) = (None, None);
     }
 
     pub fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -167,10 +170,15 @@ impl Comparator {
             if differing_count > agreeing_count + pending_count {
                 return Err(self.describe_divergence(sample.position));
             }
+            if differing_count == agreeing_count + pending_count {
+                let position = self.disputed_position.get_or_insert(sample.position);
+                *position = sample.position.min(*position);
+            } else if agreeing_count > (differing_count + pending_count).max(1) {
+                self.disputed_position.take_if(|position| *position <= sample.position);
+            }
             if is_due && (pending_count == 0 || agreeing_count > differing_count + pending_count) {
                 self.comparison = None;
-                self.is_disputed = differing_count >= agreeing_count;
-                if !self.is_disputed {
+                if !self.is_disputed() {
                     self.undisputed_position = self.undisputed_position.max(sample.position);
                 }
             }

@@ -45,6 +45,8 @@ use result_repair::ResultRepair;
 use sessions::Session;
 use snapshot_service::Snapshots;
 
+const DISPUTE_MESSAGE: &str =
+    "the replica's hashes differ from a peer's, and no majority has confirmed them";
 /// Separates the forwarder's stream ID from the replica's others.
 const FORWARDER_STREAM_ID_OFFSET: u64 = 1 << 61;
 
@@ -278,6 +280,10 @@ impl<S: StateMachine> Replica<S> {
         if let Err(reason) = checks.and_then(|()| self.poll_snapshots(now, host, outbox)) {
             self.halt_service(now, reason, outbox);
             return Ok(false);
+        }
+        if self.comparator.is_disputed() {
+            self.gateways = Subscribers::default();
+            self.tails.end_all_tails(DISPUTE_MESSAGE, outbox);
         }
         let has_apply_work = if self.snapshots.fetcher.is_replay_suspended(now) {
             false

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lanecast_client::{ClientError, fetch_status, request_snapshot};
@@ -20,10 +20,11 @@ use super::output::{Format, escape_message, ignore_closed_pipe, write_json_line,
 
 /// How far ahead of the order the snapshot's round is, so that every request arrives before it.
 const ROUND_LEAD: Duration = Duration::from_secs(1);
+const ATTEMPT_COUNT_MAX: usize = 10;
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Only the operator may run it. Exits with 1 if a replica stores no snapshot."
+    after_help = "Only the operator may run it. Exits with 1 if a replica stores no snapshot, or their positions differ."
 )]
 pub struct Arguments {
     /// The replicas' names [default: all replicas].
@@ -61,11 +62,14 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let replicas = select_replicas(&config, &arguments.replicas)?;
     let connector = Connector::new(config.clone(), &credentials)?;
     let timeout = Duration::from_secs(arguments.timeout_s.into());
-    let results =
-        build_runtime()?.block_on(take_snapshots(&config, &connector, &replicas, timeout))?;
+    let (runtime, start_time) = (build_runtime()?, Instant::now());
+    let results = repeat_until_positions_agree(|| {
+        let timeout = timeout.saturating_sub(start_time.elapsed());
+        runtime.block_on(take_snapshots(&config, &connector, &replicas, timeout))
+    })?;
 
-    let exit_code =
-        if results.iter().all(Result::is_ok) { ExitCode::SUCCESS } else { ExitCode::FAILURE };
+    let is_complete = results.iter().all(Result::is_ok) && has_one_position(&results);
+    let exit_code = if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE };
     let outcomes = replicas.iter().zip(results).map(|(node, result)| match result {
         Ok(SnapshotManifest { order_point, state_bytes, state_digest, .. }) => Outcome::Stored {
             replica: &node.name,
@@ -93,6 +97,25 @@ fn select_replicas<'a>(
         ensure!(known_names.contains(name), "the cluster file has no replica with name={name:?}");
     }
     Ok(replicas)
+}
+
+/// A replica that is writing a snapshot at the requested round takes the next one at a later round.
+fn repeat_until_positions_agree(
+    mut take_snapshots: impl FnMut() -> anyhow::Result<Vec<Result<SnapshotManifest, ClientError>>>,
+) -> anyhow::Result<Vec<Result<SnapshotManifest, ClientError>>> {
+    let mut results = take_snapshots()?;
+    for _ in 1..ATTEMPT_COUNT_MAX {
+        if results.iter().any(Result::is_err) || has_one_position(&results) {
+            break;
+        }
+        results = take_snapshots()?;
+    }
+    Ok(results)
+}
+
+fn has_one_position(results: &[Result<SnapshotManifest, ClientError>]) -> bool {
+    let positions = results.iter().flatten().map(|manifest| manifest.order_point.position);
+    BTreeSet::from_iter(positions).len() == 1
 }
 
 /// Returns one result per element of `replicas`.
@@ -154,6 +177,40 @@ fn write_outcomes<'a>(
                 Outcome::Failed { replica, error } => [replica.to_owned(), format!("failed: {}", escape_message(&error))],
             }));
             write_table(&mut output, &rows)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::OrderPoint;
+
+    use super::*;
+
+    fn build_manifest(position: u64) -> Result<SnapshotManifest, ClientError> {
+        Ok(SnapshotManifest {
+            state_machine: String::new(),
+            order_point: OrderPoint { round: Round(position), position: Position(position) },
+            entries: Vec::new(),
+            chain_hash: [0; 32],
+            state_digest: [0; 32],
+            result_block_count: 0,
+            last_result_records: Vec::new(),
+            state_bytes: 0,
+            chunk_bytes: 1,
+            content_checksum: 0,
+        })
+    }
+
+    #[test]
+    fn snapshots_are_repeated_while_their_positions_differ() {
+        for (differing_count, expected) in [(0, (1, true)), (2, (3, true)), (99, (10, false))] {
+            let mut attempt_count = 0;
+            let results = repeat_until_positions_agree(|| {
+                attempt_count += 1;
+                Ok([5, 5 + u64::from(attempt_count <= differing_count)].map(build_manifest).into())
+            });
+            assert_eq!((attempt_count, has_one_position(&results.unwrap())), expected);
         }
     }
 }

@@ -23,6 +23,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let is_serving = self.halt_reason.is_none();
+        let has_results = is_serving && self.is_primary && !self.comparator.is_disputed();
         match message {
             ReplicaMessage::Relay(message) => {
                 self.handle_relay_message(now, source, message, outbox)
@@ -35,14 +36,14 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::Summary(summary) => {
                 self.handle_summary(now, source, &summary);
             }
-            ReplicaMessage::ResultsRequest if is_serving && self.is_primary => {
+            ReplicaMessage::ResultsRequest if has_results => {
                 self.gateways.renew_lease(now, source);
                 let end = self.state.get_position();
                 let rejections = Vec::new();
                 outbox
                     .send_message(source, GatewayMessage::Results { start: end, end, rejections });
             }
-            ReplicaMessage::ResultLookup(positions) if is_serving && self.is_primary => {
+            ReplicaMessage::ResultLookup(positions) if has_results => {
                 let results = self.look_up_results(&positions)?;
                 outbox.send_message(source, GatewayMessage::ResultLookupReply(results));
             }

@@ -8,7 +8,7 @@ use lanecast_protocol::{
     StateMachine, Timestamp,
 };
 
-use super::{Replica, ReplicaHost};
+use super::{DISPUTE_MESSAGE, Replica, ReplicaHost};
 use crate::query_limiter::count_answer_bytes;
 use crate::query_queue::{QueryContext, QueryQueue};
 
@@ -44,9 +44,15 @@ impl Session {
     }
 
     /// Returns why this session's queries and tails are refused, if they are.
-    fn describe_refusal(&self, state_machine: &str, halt_reason: Option<&str>) -> Option<String> {
+    fn describe_refusal(
+        &self,
+        state_machine: &str,
+        halt_reason: Option<&str>,
+        is_disputed: bool,
+    ) -> Option<String> {
         match halt_reason {
             Some(reason) => Some(format!("the replica has halted: {reason}")),
+            None if is_disputed => Some(DISPUTE_MESSAGE.to_owned()),
             None if self.has_selected_state_machine => None,
             None => Some(format!(
                 "the replica runs state_machine={state_machine:?}, which the client has not selected"
@@ -147,14 +153,16 @@ impl<S: StateMachine> Replica<S> {
     fn describe_tail_refusal(&self, session: SessionId, from: Position) -> Option<String> {
         let (name, position) = (self.state.state_machine.get_name(), self.state.get_position());
         let is_replaying = self.catch_up_position.is_some_and(|end| position < end);
-        self.sessions[&session].describe_refusal(name, self.halt_reason.as_deref()).or_else(|| {
-            (is_replaying && from > position).then(|| {
-                format!(
-                    "the replica is catching up after its start, at position={position}, below \
+        self.sessions[&session]
+            .describe_refusal(name, self.halt_reason.as_deref(), self.comparator.is_disputed())
+            .or_else(|| {
+                (is_replaying && from > position).then(|| {
+                    format!(
+                        "the replica is catching up after its start, at position={position}, below \
                      from={from}"
-                )
+                    )
+                })
             })
-        })
     }
 
     /// Answers the queries that need not wait any longer, and pauses the sessions of throttled ones.
@@ -199,9 +207,9 @@ impl<S: StateMachine> Replica<S> {
             let client = self.sessions.get_mut(&session).expect("a queue ends with its session");
             let queue = self.query_queues.get_mut(&session).expect("the session has a queue");
             let ended_epoch = client.query_epoch.filter(|epoch| epoch.0 != self.config.get_epoch());
-            let refusal = (client
-                .describe_refusal(state_machine.get_name(), self.halt_reason.as_deref()))
-            .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)));
+            let (name, is_disputed) = (state_machine.get_name(), self.comparator.is_disputed());
+            let refusal = (client.describe_refusal(name, self.halt_reason.as_deref(), is_disputed))
+                .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)));
             loop {
                 let (refusal, is_session_full) =
                     (refusal.as_deref(), client.unwritten_bytes >= UNWRITTEN_BYTES_MAX);

@@ -263,48 +263,127 @@ fn disputed_or_halted_replica_is_no_donor_and_restarts_without_its_snapshots() {
 
 /// The peers are scripted. Only the first offers the snapshot, and the second has `sample`.
 #[test]
-fn snapshot_is_not_restored_while_another_replica_contradicts_its_hashes() {
-    for is_contradicted in [false, true] {
-        let mut donor = Cluster::with_peers(2, 1, 3, Counter::new("counter"));
-        let mut lagging_replica = Cluster::with_peers(2, 0, 3, Counter::new("counter"));
-        donor.set_snapshot_interval(150);
-        donor.run_rounds(SECOND);
-        lagging_replica.sources.iter_mut().for_each(|source| source.is_paused = true);
-        lagging_replica.run_rounds(SECOND);
-        let mut sample = request_offer(&mut donor).unwrap().manifests[0].to_sample();
-        sample.chain_hash[0] ^= u8::from(is_contradicted);
-        let offer = SnapshotOffer { sample: Some(sample), ..SnapshotOffer::default() };
-        let build_input = |index, message| {
-            let source = Endpoint { node: NodeId(FIRST_REPLICA_ID + index), role: Role::Replica };
-            Input::Message { source, message }
+fn replicas_serve_nothing_until_their_difference_is_resolved() {
+    let count_refusals = |cluster: &mut Cluster| {
+        let query = Request::Query { min_position: Position(0), request: vec![1] };
+        let requests = [Request::Tail { from: Position(0), epoch: Epoch(0) }, query];
+        let is_refused = |request: &Request| {
+            let session = cluster.open_session(9, ClientId(1));
+            cluster.send_request(session, request.clone());
+            cluster.deliver_input(Input::SessionClosed { session });
+            cluster.take_responses(session).iter().any(is_unavailable)
         };
-        for node in (0..3).map(NodeId) {
-            let (stream_id, lane, first_index) = (0, LaneId(0), LogIndex(100));
-            let message =
-                ReplicaMessage::Relay(RelayMessage::FeedTrimmed { stream_id, lane, first_index });
-            lagging_replica.deliver_input(Input::Message {
-                source: Endpoint { node, role: Role::Lane },
-                message,
-            });
-        }
-        for _ in 0..300 {
-            lagging_replica.deliver_input(build_input(
-                2,
-                ReplicaMessage::Snapshot(SnapshotMessage::Offer(offer.clone())),
-            ));
-            lagging_replica.advance_time(10);
-            lagging_replica
-                .peer_messages
-                .drain(..)
-                .for_each(|(_, message)| donor.deliver_input(build_input(0, message)));
-            donor.advance_time(10);
-            for (_, message) in donor.peer_messages.drain(..) {
-                lagging_replica.deliver_input(build_input(1, message));
-            }
-        }
-        let expected = if is_contradicted { Position(0) } else { sample.position };
-        assert_eq!(lagging_replica.replica.build_status().applied.position, expected);
+        requests.iter().map(is_refused).map(usize::from).sum::<usize>()
+    };
+    let mut replicas = Replicas::new(3);
+    replicas.clusters[2].is_replica_paused = true;
+    let tail = crate::sessions::start_tail(&mut replicas.clusters[0], 1, ClientId(1), 0);
+    replicas.alter_digest(0, 1);
+    replicas.run_rounds(3 * SECOND);
+    assert!(is_unavailable(replicas.clusters[0].take_responses(tail).last().unwrap()));
+    assert_eq!(Vec::from_iter(replicas.clusters[..2].iter_mut().map(count_refusals)), [2, 2]);
+
+    replicas.clusters[1].is_replica_paused = true;
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!(count_refusals(&mut replicas.clusters[0]), 2);
+    assert_eq!(request_offer(&mut replicas.clusters[0]), Some(SnapshotOffer::default()));
+
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.is_replica_paused = false);
+    replicas.run_rounds(5 * SECOND);
+    assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(count_refusals)), [2, 0, 0]);
+}
+
+/// A known issue: the tie is not stored.
+#[test]
+#[should_panic(expected = "the restart has ended the tie")]
+fn disputed_replica_is_no_donor_after_its_restart() {
+    let mut replicas = Replicas::new(2);
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(20));
+    replicas.clusters[1].counter.faults.lock().unwrap().is_next_result_wrong = true;
+    replicas.run_rounds(2 * SECOND);
+    assert_eq!(replicas.list_alarmed(), [0, 1]);
+    replicas.clusters[0].is_replica_paused = true;
+    replicas.clusters[1].restart_replica();
+    replicas.run_rounds(2 * SECOND);
+    let offer = request_offer(&mut replicas.clusters[1]).unwrap();
+    assert!(offer.manifests.is_empty(), "the restart has ended the tie");
+}
+
+#[test]
+fn gateway_gets_no_results_from_a_replica_with_an_unresolved_difference() {
+    let mut replicas = Replicas::new(2);
+    replicas.alter_digest(0, 1);
+    for _ in 0..10 {
+        let message = ReplicaMessage::ResultsRequest;
+        replicas.clusters[0].deliver_input(Input::Message { source: GATEWAY, message });
+        replicas.run_rounds(SECOND / 10);
     }
+    assert_gateway_gets_nothing(&mut replicas.clusters[0]);
+}
+
+#[test]
+fn snapshot_is_not_restored_while_another_replica_contradicts_its_hashes() {
+    assert!(offer_snapshot(Some(false)).get_applied() > Position(0));
+    assert_eq!(offer_snapshot(Some(true)).get_applied(), Position(0));
+}
+
+/// A known issue: if the donor has diverged and the other replicas are silent, its copy answers wrongly too.
+#[test]
+#[should_panic(expected = "served from an unconfirmed snapshot")]
+fn unconfirmed_snapshot_is_not_served_from() {
+    let mut cluster = offer_snapshot(None);
+    cluster.sources.iter_mut().for_each(|source| source.is_paused = false);
+    cluster.wait_until_applied(5000);
+    let session = cluster.open_session(1, ClientId(1));
+    cluster.send_request(session, Request::Query { min_position: Position(0), request: vec![1] });
+    assert!(
+        cluster.take_responses(session).iter().all(is_unavailable),
+        "served from an unconfirmed snapshot"
+    );
+}
+
+/// Returns a replica that needed a snapshot. A third one has contradicted or confirmed the donor's, or
+/// has had no opinion.
+fn offer_snapshot(is_contradicted: Option<bool>) -> Cluster {
+    let mut donor = Cluster::with_peers(2, 1, 3, Counter::new("counter"));
+    let mut lagging_replica = Cluster::with_peers(2, 0, 3, Counter::new("counter"));
+    donor.set_snapshot_interval(150);
+    donor.run_rounds(SECOND);
+    lagging_replica.sources.iter_mut().for_each(|source| source.is_paused = true);
+    lagging_replica.run_rounds(SECOND);
+    let mut sample = request_offer(&mut donor).unwrap().manifests[0].to_sample();
+    sample.chain_hash[0] ^= u8::from(is_contradicted == Some(true));
+    let offer =
+        SnapshotOffer { sample: is_contradicted.map(|_| sample), ..SnapshotOffer::default() };
+    let build_input = |index, message| {
+        let source = Endpoint { node: NodeId(FIRST_REPLICA_ID + index), role: Role::Replica };
+        Input::Message { source, message }
+    };
+    for node in (0..3).map(NodeId) {
+        let (stream_id, lane, first_index) = (0, LaneId(0), LogIndex(100));
+        let message =
+            ReplicaMessage::Relay(RelayMessage::FeedTrimmed { stream_id, lane, first_index });
+        lagging_replica
+            .deliver_input(Input::Message { source: Endpoint { node, role: Role::Lane }, message });
+    }
+    for _ in 0..300 {
+        lagging_replica.deliver_input(build_input(
+            2,
+            ReplicaMessage::Snapshot(SnapshotMessage::Offer(offer.clone())),
+        ));
+        lagging_replica.advance_time(10);
+        lagging_replica
+            .peer_messages
+            .drain(..)
+            .for_each(|(_, message)| donor.deliver_input(build_input(0, message)));
+        donor.advance_time(10);
+        for (_, message) in donor.peer_messages.drain(..) {
+            lagging_replica.deliver_input(build_input(1, message));
+        }
+    }
+    let expected = if is_contradicted == Some(true) { Position(0) } else { sample.position };
+    assert_eq!(lagging_replica.replica.build_status().applied.position, expected);
+    lagging_replica
 }
 
 #[test]
