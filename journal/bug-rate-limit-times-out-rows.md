@@ -10,4 +10,7 @@
 
 **Test.** `unlimited_credit_starts_few_calls_before_the_first_answer` and `unanswered_calls_follow_the_recent_rate_of_positions`.
 
+The same limit lets a file of 30,000 rows finish on a link of 1.5 Mbit/s, where most rows ended as `unknown` or `busy`. It took 161 s instead of the
+link's 40 s, because a gateway that waits for a large frame still counts as silent, and calls are resent.
+
 **Cost.** A file reaches its full window of 131,072 rows after seven acknowledgement latencies (by arithmetic, not measured).

@@ -17,6 +17,7 @@ pub(crate) async fn look_up_ids(
     link: &mut NodeLink,
     client_id: ClientId,
     ids: &[impl AsRef<[u8]>],
+    retry_duration: Duration,
 ) -> Result<Vec<IdStatus>, ClientError> {
     for (index, id) in ids.iter().enumerate() {
         Refusal::check_sizes(id.as_ref(), &[]).map_err(|refusal| ClientError::Request {
@@ -26,7 +27,7 @@ pub(crate) async fn look_up_ids(
     }
     let mut statuses = vec![IdStatus::Unavailable; ids.len()];
     update_statuses(link, client_id, ids, &mut statuses, false).await?;
-    let deadline = Instant::now() + link.get_deadline();
+    let deadline = Instant::now() + retry_duration;
     let retries = async {
         let mut is_first_retry = true;
         while !statuses.iter().copied().all(is_conclusive) {

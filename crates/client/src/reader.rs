@@ -78,7 +78,19 @@ impl Reader {
         owner: Option<ClientId>,
         ids: &[impl AsRef<[u8]>],
     ) -> Result<Vec<IdStatus>, ClientError> {
-        look_up_ids(&mut self.gateway_link, owner.unwrap_or(self.client_id), ids).await
+        self.look_up_ids_with_retries(owner, ids, Duration::MAX).await
+    }
+
+    /// Does what [`Reader::look_up_ids`] does, and retries for at most `retry_duration`.
+    pub async fn look_up_ids_with_retries(
+        &mut self,
+        owner: Option<ClientId>,
+        ids: &[impl AsRef<[u8]>],
+        retry_duration: Duration,
+    ) -> Result<Vec<IdStatus>, ClientError> {
+        let retry_duration = retry_duration.min(self.gateway_link.get_deadline());
+        look_up_ids(&mut self.gateway_link, owner.unwrap_or(self.client_id), ids, retry_duration)
+            .await
     }
 
     /// Answers `request` from a state that has applied all positions below `min_position`, and that

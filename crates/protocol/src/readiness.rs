@@ -7,7 +7,7 @@ use crate::{MemberStatus, ProcessStatus, ReplicaStatus, RoleStatus, Round};
 /// A member within this distance of the head can commit without a noticeable catch-up.
 const MEMBER_LAG_MAX: Duration = Duration::from_millis(300);
 const REPLICA_LAG_MAX: Duration = Duration::from_secs(1);
-/// After this time without a summary, the head that a role knows is too old to measure its lag.
+/// After this time without a new round, the head that a role knows is too old to measure its lag.
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 
 /// Returns the duration of the rounds after `round` and through `head`.
@@ -21,13 +21,25 @@ pub fn check_readiness(
     process: &ProcessStatus,
     round_duration: Duration,
 ) -> Result<(), String> {
-    let silence = Duration::from_micros(process.silence_us);
+    let silence = match status {
+        // A root computes its summaries, and receives none.
+        RoleStatus::Aggregator(root) if !root.closed_rounds.is_empty() => {
+            compute_round_lag(root.head.round, root.clock_round, round_duration)
+        }
+        _ => Duration::from_micros(process.silence_us),
+    };
     match status {
         _ if process.is_stopping => Err("the node is stopping".to_owned()),
-        RoleStatus::Lane(_) | RoleStatus::Aggregator(_) | RoleStatus::Replica(_)
+        RoleStatus::Replica(replica) if replica.halt_reason.is_some() => {
+            Err("the replica has halted".to_owned())
+        }
+        RoleStatus::Lane(_)
+        | RoleStatus::Gateway(_)
+        | RoleStatus::Aggregator(_)
+        | RoleStatus::Replica(_)
             if silence > SILENCE_MAX =>
         {
-            Err(format!("no message has arrived for {silence:.1?}"))
+            Err(format!("no new round of the order has arrived for {silence:.1?}"))
         }
         RoleStatus::Lane(members) => members.iter().try_for_each(|member| {
             (check_member_readiness(member, round_duration))
@@ -62,9 +74,7 @@ fn check_member_readiness(member: &MemberStatus, round_duration: Duration) -> Re
 fn check_replica(replica: &ReplicaStatus, round_duration: Duration) -> Result<(), String> {
     let lag = compute_round_lag(replica.applied.round, replica.head_round, round_duration);
     let block_count = replica.snapshots.missing_result_block_count;
-    if replica.halt_reason.is_some() {
-        Err("the replica has halted".to_owned())
-    } else if replica.snapshots.transfer.is_some() {
+    if replica.snapshots.transfer.is_some() {
         Err("the replica is fetching a snapshot or replaying the archive".to_owned())
     } else if lag > REPLICA_LAG_MAX {
         Err(format!("the replica is {lag:.1?} behind the head"))

@@ -141,7 +141,7 @@ pub struct ProcessStatus {
     pub is_draining: bool,
     /// Whether the process has been asked to exit.
     pub is_stopping: bool,
-    /// The time since the last message from any role.
+    /// The time since the last summary with a new round. One that repeats an old head does not count.
     pub silence_us: u64,
     /// The file system of the data directory.
     pub disk: Option<DiskSpace>,

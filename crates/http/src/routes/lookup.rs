@@ -103,7 +103,9 @@ async fn fetch_statuses(
     ids: &[Vec<u8>],
 ) -> Result<Vec<IdStatus>, ApiError> {
     let backend = caller.get_backend();
+    let start_time = std::time::Instant::now();
     let lease = backend.lookup_readers.lease_reader();
     let mut reader = limit_duration(READER_TIMEOUT, "the wait for other lookups", lease).await?;
-    Ok(reader.look_up_ids(client_id.map(ClientId), ids).await?)
+    let retry_duration = CALL_TIMEOUT.saturating_sub(start_time.elapsed());
+    Ok(reader.look_up_ids_with_retries(client_id.map(ClientId), ids, retry_duration).await?)
 }

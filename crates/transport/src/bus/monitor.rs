@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use lanecast_protocol::{
     ClientId, ClientIdentity, DiskSpace, Input, NodeId, Outbox, ProcessStatus, Request, Response,
-    RoleLoad, RoleStatus, SessionId, Timestamp,
+    RoleLoad, RoleStatus, Round, SessionId, Timestamp,
 };
 use rustix::time::ClockId;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -73,7 +73,8 @@ pub(crate) struct BusMonitor {
     waiting_probes: VecDeque<StatusSender>,
     next_probe_session: u64,
     started_at: Timestamp,
-    last_contact: Timestamp,
+    /// The highest round of any summary received, and when it arrived.
+    head: (Round, Timestamp),
     sent_message_count: u64,
     received_message_count: u64,
 }
@@ -88,7 +89,7 @@ impl BusMonitor {
             waiting_probes: VecDeque::new(),
             next_probe_session: FIRST_PROBE_SESSION,
             started_at: now,
-            last_contact: now,
+            head: (Round(0), now),
             sent_message_count: 0,
             received_message_count: 0,
         }
@@ -106,7 +107,7 @@ impl BusMonitor {
         inputs: &mut Vec<Input>,
         first_index: usize,
     ) -> Vec<SessionId> {
-        let (mut sessions, mut has_contact) = (Vec::new(), false);
+        let (mut sessions, mut head_round) = (Vec::new(), self.head.0);
         let removed_inputs = inputs.extract_if(first_index.., |input| {
             match input {
                 Input::Request { session, request: Request::ProcessStatus } => {
@@ -116,9 +117,11 @@ impl BusMonitor {
                 Input::Request { session, .. } => {
                     self.received_message_count += u64::from(session.0 < FIRST_PROBE_SESSION);
                 }
-                Input::Message { .. } => {
+                Input::Message { message, .. } => {
                     self.received_message_count += 1;
-                    has_contact = true;
+                    head_round = message
+                        .as_summary()
+                        .map_or(head_round, |summary| head_round.max(summary.end.round));
                 }
                 Input::ConfigChanged(config) if self.is_stopping => {
                     let nodes = Arc::make_mut(config).nodes.iter_mut();
@@ -129,8 +132,8 @@ impl BusMonitor {
             false
         });
         removed_inputs.for_each(drop);
-        if has_contact {
-            self.last_contact = read_clock();
+        if head_round > self.head.0 {
+            self.head = (head_round, read_clock());
         }
         sessions
     }
@@ -210,7 +213,7 @@ impl Bus {
             revision: view.config.revision,
             is_draining: view.node.draining,
             is_stopping: monitor.is_stopping,
-            silence_us: now.duration_since(monitor.last_contact).as_micros() as u64,
+            silence_us: now.duration_since(monitor.head.1).as_micros() as u64,
             disk: *monitor.probe.disk.borrow(),
             certificate_expiry_s: expiry.unwrap_or_default().as_secs(),
             load: RoleLoad {
