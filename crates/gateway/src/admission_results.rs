@@ -43,6 +43,7 @@ impl Gateway {
         admission_results: Vec<AdmissionResult>,
         slack_us: Option<u32>,
     ) {
+        self.results.expire_results(now);
         let sent_at = self.dispatcher.get_send_time(request_id);
         if let Some((sent_at, slack_us)) = sent_at.zip(slack_us)
             && let Some(leader) = self.config.find_node(leader)
@@ -128,6 +129,8 @@ impl Gateway {
         self.summarized_at = now;
         let Some(slots) = self.order.handle_summary(now, source, summary) else { return };
         self.advanced_at = now;
+        self.results.set_order_end(summary.end.position);
+        self.results.expire_results(now);
         self.dispatcher.handle_complete_round();
         for slot in slots {
             let ordered_entry = (slot.header.index, slot.header.term);

@@ -3,6 +3,8 @@
 //! Recent results come from a subscription to replicas. Older ones, which retries need, are looked
 //! up. Nothing here ever delays an acknowledgement.
 
+mod window;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
@@ -12,9 +14,8 @@ use lanecast_protocol::{
 };
 
 use super::sessions::{Attempt, Sessions};
+use window::ResultWindow;
 
-/// The most rejections in the window of recent results.
-const REJECTION_COUNT_MAX: usize = 1 << 18;
 /// The most attempts that wait for the replicas to apply them. Later ones get no result.
 const WAITER_COUNT_MAX: usize = 1 << 22;
 /// The most attempts that wait for a lookup. Later ones get no result.
@@ -24,9 +25,7 @@ const LOOKUP_MESSAGE_COUNT_MAX: usize = 1 << 14;
 
 pub struct ResultTracker {
     subscription: Subscription,
-    /// The results of these positions are known: success, except for `rejections`.
-    window: Range<Position>,
-    rejections: VecDeque<(Position, ResultCode)>,
+    window: ResultWindow,
     /// The attempts that were at or past the end of the window, in the order of their statuses.
     /// That is nearly the order of their positions; one that is out of order waits a little longer.
     waiters: VecDeque<(Position, Attempt)>,
@@ -44,8 +43,7 @@ impl ResultTracker {
         ResultTracker {
             fallback_replicas: ranked_replicas.iter().copied().collect(),
             subscription: Subscription::new(ranked_replicas, now),
-            window: Position(0)..Position(0),
-            rejections: VecDeque::new(),
+            window: ResultWindow::default(),
             waiters: VecDeque::new(),
             lookups: BTreeMap::new(),
             lookup_count: 0,
@@ -53,23 +51,26 @@ impl ResultTracker {
         }
     }
 
+    /// Also empties the window, because a new cluster file may start an epoch or change the primary state machine.
     pub fn update_replicas(&mut self, ranked_replicas: Vec<Endpoint>, now: Timestamp) {
+        self.window = ResultWindow::default();
         self.fallback_replicas = ranked_replicas.iter().copied().collect();
         self.subscription = Subscription::new(ranked_replicas, now);
     }
 
     /// Returns the highest position that a replica has reported as its end.
     pub fn get_applied_end(&self) -> Position {
-        self.window.end
+        self.window.get_positions().end
     }
 
-    #[inline]
-    fn find_recent_result(&self, position: Position) -> Option<ResultCode> {
-        self.window.contains(&position).then(|| {
-            let rejection =
-                self.rejections.binary_search_by_key(&position, |rejection| rejection.0);
-            rejection.map_or(ResultCode::SUCCESS, |index| self.rejections[index].1)
-        })
+    /// Records the end of the order, which some replica should soon reach.
+    pub fn set_order_end(&mut self, end: Position) {
+        self.subscription.set_expected_end(end.0);
+    }
+
+    /// Discards the results that no replica vouches for at `now`. Call it before `request_result`.
+    pub fn expire_results(&mut self, now: Timestamp) {
+        self.window.expire_results(now);
     }
 
     /// Returns the replica to ask after `timeout_count` others: the current ones, then each in turn.
@@ -85,11 +86,12 @@ impl ResultTracker {
         attempt: Attempt,
         sessions: &mut Sessions,
     ) {
-        if let Some(result) = self.find_recent_result(position) {
+        let window = self.window.get_positions();
+        if let Some(result) = self.window.find_result(position) {
             sessions.finish_result(attempt, Some(result));
-        } else if position >= self.window.end && self.waiters.len() < WAITER_COUNT_MAX {
+        } else if position >= window.end && self.waiters.len() < WAITER_COUNT_MAX {
             self.waiters.push_back((position, attempt));
-        } else if position < self.window.start && self.lookup_count < LOOKUP_COUNT_MAX {
+        } else if position < window.start && self.lookup_count < LOOKUP_COUNT_MAX {
             self.lookups.entry(position).or_default().push(attempt);
             self.lookup_count += 1;
             self.unsent_lookups.push(position);
@@ -107,16 +109,10 @@ impl ResultTracker {
         sessions: &mut Sessions,
     ) {
         self.subscription.record_message(now, source, range.end.0);
-        if range.end <= self.window.end {
+        let Some(new_start) = self.window.add_results(now, source, range.clone(), rejections)
+        else {
             return;
-        }
-        if range.start > self.window.end {
-            self.window = range.start..range.start;
-            self.rejections.clear();
-        }
-        self.rejections
-            .extend(rejections.iter().filter(|rejection| rejection.0 >= self.window.end));
-        let new_start = std::mem::replace(&mut self.window.end, range.end);
+        };
         while let Some((position, attempt)) =
             self.waiters.pop_front_if(|(position, _)| *position < range.end)
         {
@@ -128,10 +124,6 @@ impl ResultTracker {
             } else {
                 self.request_result(position, attempt, sessions);
             }
-        }
-        if let Some(excess_count) = self.rejections.len().checked_sub(REJECTION_COUNT_MAX) {
-            self.rejections.drain(..excess_count);
-            self.window.start = self.rejections[0].0;
         }
     }
 

@@ -15,7 +15,7 @@ use crate::credit::CreditTerms;
 use crate::quotas::{QueuedRequest, QuotaIndex};
 use crate::sessions::Attempt;
 
-/// After this long without a complete round, the reason of a refusal is `Stalled` instead of `Busy`.
+/// After this long without a complete round, attempts wait in their queue, and are then refused as `Stalled`.
 const STALL_DURATION_MIN: Duration = Duration::from_secs(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Above this size of all queues, an attempt that must wait is refused at once.
@@ -100,8 +100,11 @@ impl Gateway {
                         if is_admission_stopped {
                             break 'attempt Some(Err(outage.unwrap_or(Refusal::Busy)));
                         }
-                        if let Err(refusal) = quota.check_admission(now, &self.windows) {
-                            break 'attempt (!may_wait).then_some(Err(outage.unwrap_or(refusal)));
+                        // A forwarded attempt can no longer be refused, and would end as `unknown`.
+                        let admission =
+                            outage.map_or_else(|| quota.check_admission(now, &self.windows), Err);
+                        if let Err(refusal) = admission {
+                            break 'attempt (!may_wait).then_some(Err(refusal));
                         }
                     }
                     let attempt = Attempt {

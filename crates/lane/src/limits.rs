@@ -23,6 +23,9 @@ pub struct LaneLimits {
     pub unsynced_bytes: usize,
     /// The bytes of committed entries that stay in memory.
     pub cache_bytes: usize,
+    /// The batches after the low watermark, whose headers and slots all roles retain. From this
+    /// count on, new IDs are refused as `busy`.
+    pub header_count: usize,
 }
 
 impl LaneLimits {
@@ -34,6 +37,7 @@ impl LaneLimits {
             pending_bytes: 2 * window_bytes,
             unsynced_bytes: 2 * window_bytes,
             cache_bytes: ((config.settings.log_cache_mib as usize) << 20) / lane_count.max(1),
+            header_count: ((1 << 21) / config.lanes.len()).clamp(1 << 12, 1 << 15),
         }
     }
 }

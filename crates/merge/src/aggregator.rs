@@ -16,12 +16,13 @@ use crate::completion_estimator::CompletionEstimator;
 use crate::levels::rank_root_aggregators;
 use crate::root::Root;
 use crate::round_trip_table::RoundTripTable;
+use crate::summary_check::{SummaryCheck, SummaryEffect};
 use crate::summary_log::SummaryLog;
-use crate::{RecordCountTable, RoundClock, Subscribers, Subscription};
+use crate::{RecordCountTable, RoundClock, Subscribers, SummarySubscription};
 
 enum Level {
     Root(Root),
-    Leaf { roots: Vec<Endpoint>, subscription: Subscription },
+    Leaf { roots: Vec<Endpoint>, subscription: SummarySubscription, check: SummaryCheck },
 }
 
 impl Level {
@@ -30,7 +31,8 @@ impl Level {
         if roots.iter().any(|root| root.node == node.id) {
             return Level::Root(Root::new(config.lanes.len()));
         }
-        Level::Leaf { subscription: Subscription::new(roots.clone(), now), roots }
+        let subscription = SummarySubscription::new(config, roots.clone(), now);
+        Level::Leaf { roots, subscription, check: SummaryCheck::default() }
     }
 }
 
@@ -99,12 +101,7 @@ impl Aggregator {
             }
             // A leaf has no timer: it renews its subscription in the polls that its subscribers'
             // requests cause.
-            Level::Leaf { subscription, .. } => {
-                for root in subscription.poll_renewals(now) {
-                    let after_round = self.log.end.round;
-                    outbox.send_message(root, AggregatorMessage::SummaryRequest { after_round });
-                }
-            }
+            Level::Leaf { subscription, .. } => subscription.poll(now, self.log.end.round, outbox),
         }
     }
 
@@ -149,14 +146,21 @@ impl Aggregator {
                 self.record_counts.record_sync(node, synced_records);
                 roots.iter().for_each(|&root| outbox.send_message(root, message.clone()));
             }
-            (AggregatorMessage::Summary(summary), Level::Leaf { subscription, .. }) => {
-                subscription.record_message(now, source, summary.end.round.0);
-                let after_round = self.log.end.round;
-                self.log.append_summary(summary);
-                if self.log.end.round > after_round {
-                    let forwarded = self.log.build_summary(after_round);
-                    self.subscribers.publish_summary(now, &forwarded, outbox);
-                    self.log.raise_low_watermark(summary.low_watermark);
+            (AggregatorMessage::Summary(summary), Level::Leaf { roots, subscription, check }) => {
+                let effect = check.check_summary(now, source, summary, self.log.end, roots);
+                if !check.is_contradicting(source) {
+                    subscription.record_summary(now, source, summary);
+                }
+                match effect {
+                    SummaryEffect::Extend(new_slots) => {
+                        let after_round = self.log.end.round;
+                        self.log.append_summary(summary, new_slots);
+                        let forwarded = self.log.build_summary(after_round);
+                        self.subscribers.publish_summary(now, &forwarded, outbox);
+                        self.log.raise_low_watermark(summary.low_watermark);
+                    }
+                    SummaryEffect::Ignore => {}
+                    SummaryEffect::Reset => self.log = SummaryLog::new(summary.frontiers.len()),
                 }
             }
             (&AggregatorMessage::RecoveryProbe { nonce, incarnation }, _) => {

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use lanecast_protocol::limits::MARK_HEADER_COUNT_MAX;
 use lanecast_protocol::{BatchHeader, LogPoint, MarkReport, MarkVoters, MemberId, Round, Term};
 
 /// Returns whether `predicate` holds for more than half of `voters`.
@@ -14,7 +15,7 @@ pub fn is_majority(voters: &[MemberId], predicate: impl Fn(MemberId) -> bool) ->
     voters.iter().filter(|&&voter| predicate(voter)).count() > voters.len() / 2
 }
 
-/// A report whose headers start after the last known round. Ask for those after `after_round`.
+/// A report whose headers start after the last known round, or end before its mark. Ask for those after `after_round`.
 #[derive(Debug, PartialEq, Eq)]
 pub struct HeaderGap {
     pub after_round: Round,
@@ -61,7 +62,13 @@ impl CommitLearner {
             return Err(HeaderGap { after_round: self.known_round });
         }
         self.headers.extend(report.headers.iter().filter(|header| header.round > self.known_round));
-        self.known_round = self.known_round.max(report.mark.round);
+        let last_header =
+            report.headers.last().filter(|_| report.headers.len() >= MARK_HEADER_COUNT_MAX);
+        let covered_round = last_header.map_or(report.mark.round, |header| header.round);
+        self.known_round = self.known_round.max(covered_round);
+        if report.mark.round > self.known_round {
+            return Err(HeaderGap { after_round: self.known_round });
+        }
         let point = report.mark;
         if !self.has_marked(source, point) {
             self.marks.retain(|mark| mark.member != source);

@@ -14,7 +14,9 @@ mod root;
 mod round_clock;
 mod round_trip_table;
 mod subscription;
+mod summary_check;
 mod summary_log;
+mod summary_subscription;
 
 pub use aggregator::Aggregator;
 pub use commit_learner::{CommitLearner, HeaderGap, is_majority};
@@ -25,3 +27,4 @@ pub use order_view::OrderView;
 pub use record_count_table::RecordCountTable;
 pub use round_clock::RoundClock;
 pub use subscription::{Subscribers, Subscription};
+pub use summary_subscription::SummarySubscription;

@@ -3,16 +3,17 @@
 use std::collections::VecDeque;
 
 use lanecast_protocol::{
-    AggregatorMessage, ClusterConfig, Endpoint, LaneId, LogIndex, NodeConfig, OrderPoint, Outbox,
-    Slot, Summary, Timestamp,
+    ClusterConfig, Endpoint, LaneId, LogIndex, NodeConfig, OrderPoint, Outbox, Slot, Summary,
+    Timestamp,
 };
 
-use crate::summary_log::find_new_slots;
-use crate::{Subscription, rank_root_aggregators, rank_summary_sources};
+use crate::summary_check::{SummaryCheck, SummaryEffect};
+use crate::{SummarySubscription, rank_root_aggregators, rank_summary_sources};
 
 /// Holds, per lane, all slots of the rounds after `low_watermark.round` and through `end.round`.
 pub struct OrderView {
-    subscription: Subscription,
+    subscription: SummarySubscription,
+    check: SummaryCheck,
     roots: Vec<Endpoint>,
     slots: Vec<VecDeque<Slot>>,
     /// Per lane, a bound on the indexes of the slots at or below the low watermark, once one is known.
@@ -24,7 +25,8 @@ pub struct OrderView {
 impl OrderView {
     pub fn new(config: &ClusterConfig, node: &NodeConfig, now: Timestamp) -> OrderView {
         OrderView {
-            subscription: Subscription::new(rank_summary_sources(config, node), now),
+            subscription: SummarySubscription::new(config, rank_summary_sources(config, node), now),
+            check: SummaryCheck::default(),
             roots: rank_root_aggregators(config, node),
             slots: vec![VecDeque::new(); config.lanes.len()],
             discarded_bounds: vec![Some(LogIndex(0)); config.lanes.len()],
@@ -34,7 +36,8 @@ impl OrderView {
     }
 
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig, now: Timestamp) {
-        self.subscription = Subscription::new(rank_summary_sources(config, node), now);
+        self.subscription =
+            SummarySubscription::new(config, rank_summary_sources(config, node), now);
         self.roots = rank_root_aggregators(config, node);
     }
 
@@ -50,10 +53,7 @@ impl OrderView {
 
     /// Renews the subscription when that is due. The replies also repair any gap.
     pub fn poll(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        for aggregator in self.subscription.poll_renewals(now) {
-            let after_round = self.end.round;
-            outbox.send_message(aggregator, AggregatorMessage::SummaryRequest { after_round });
-        }
+        self.subscription.poll(now, self.end.round, outbox);
     }
 
     /// Returns the slots of `summary` that are new, or `None` if it does not extend this view.
@@ -63,8 +63,19 @@ impl OrderView {
         source: Endpoint,
         summary: &'a Summary,
     ) -> Option<&'a [Slot]> {
-        self.subscription.record_message(now, source, summary.end.round.0);
-        let new_slots = find_new_slots(summary, self.end)?;
+        let effect = self.check.check_summary(now, source, summary, self.end, &self.roots);
+        if !self.check.is_contradicting(source) {
+            self.subscription.record_summary(now, source, summary);
+        }
+        let new_slots = match effect {
+            SummaryEffect::Extend(new_slots) => new_slots,
+            SummaryEffect::Ignore => return None,
+            SummaryEffect::Reset => {
+                self.slots.iter_mut().for_each(VecDeque::clear);
+                (self.low_watermark, self.end) = Default::default();
+                return None;
+            }
+        };
         for slot in new_slots {
             self.slots[slot.lane.to_index()].push_back(*slot);
         }

@@ -14,6 +14,9 @@ use crate::{CommitLearner, HeaderGap, Merger};
 
 /// The shortest interval between two requests for one lane's missing headers.
 const HEADER_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
+/// A root this far behind the low watermark stops waiting for a lane of which it gets no marks. That
+/// bounds the batches of the other lanes that it holds.
+const LAG_ROUND_COUNT_MAX: u64 = 1024;
 
 #[derive(Clone, Default)]
 struct LaneState {
@@ -45,7 +48,10 @@ impl Root {
         let lane = report.lane;
         let Some(state) = self.lanes.get_mut(lane.to_index()) else { return };
         state.order_point = state.order_point.max(report.order_point);
-        if report.low_watermark.round > state.learner.get_closed_round() {
+        let lag_count = report.low_watermark.round.0.saturating_sub(log.end.round.0);
+        if report.low_watermark.round > state.learner.get_closed_round()
+            || lag_count > LAG_ROUND_COUNT_MAX
+        {
             self.restart_from(report.low_watermark, log);
         }
 

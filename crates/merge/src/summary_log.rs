@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use lanecast_protocol::limits::SUMMARY_SLOT_COUNT_MAX;
 use lanecast_protocol::{EntryId, OrderPoint, Round, Slot, Summary};
 
 pub struct SummaryLog {
@@ -21,16 +22,14 @@ impl SummaryLog {
         SummaryLog { slots, end, frontiers: vec![EntryId::default(); lane_count], low_watermark }
     }
 
-    /// Appends another aggregator's `summary`, if it extends this log.
-    pub fn append_summary(&mut self, summary: &Summary) {
-        if let Some(slots) = find_new_slots(summary, self.end) {
-            if summary.after_round > self.end.round {
-                self.raise_low_watermark(summary.low_watermark);
-            }
-            self.slots.extend(slots);
-            self.end = summary.end;
-            self.frontiers.clone_from(&summary.frontiers);
+    /// Appends another aggregator's `summary`, which extends this log by `new_slots`.
+    pub fn append_summary(&mut self, summary: &Summary, new_slots: &[Slot]) {
+        if summary.after_round > self.end.round {
+            self.raise_low_watermark(summary.low_watermark);
         }
+        self.slots.extend(new_slots);
+        self.end = summary.end;
+        self.frontiers.clone_from(&summary.frontiers);
     }
 
     pub fn raise_low_watermark(&mut self, low_watermark: OrderPoint) {
@@ -38,44 +37,26 @@ impl SummaryLog {
         self.slots.drain(..self.count_slots_through(self.low_watermark.round));
     }
 
+    /// Returns the summary of the rounds after `after_round`, or of as many as fit
+    /// [`SUMMARY_SLOT_COUNT_MAX`]. The receiver's next request continues from there.
     pub fn build_summary(&self, after_round: Round) -> Summary {
         let after_round = after_round.max(self.low_watermark.round).min(self.end.round);
-        Summary {
-            after_round,
-            end: self.end,
-            low_watermark: self.low_watermark,
-            slots: self.slots.range(self.count_slots_through(after_round)..).copied().collect(),
-            frontiers: self.frontiers.clone(),
-        }
+        let first_index = self.count_slots_through(after_round);
+        let (end, frontiers) = match self.slots.get(first_index + SUMMARY_SLOT_COUNT_MAX) {
+            None => (self.end, self.frontiers.clone()),
+            // Without frontiers, a replica does not take this end for the head of the order.
+            Some(excess_slot) => {
+                let round = Round(excess_slot.header.round.0 - 1);
+                let position = self.slots[self.count_slots_through(round)].position;
+                (OrderPoint { round, position }, vec![EntryId::default(); self.frontiers.len()])
+            }
+        };
+        let slots = self.slots.range(first_index..self.count_slots_through(end.round));
+        let (low_watermark, slots) = (self.low_watermark, slots.copied().collect());
+        Summary { after_round, end, low_watermark, slots, frontiers }
     }
 
     fn count_slots_through(&self, round: Round) -> usize {
         self.slots.partition_point(|slot| slot.header.round <= round)
     }
-}
-
-/// Returns the slots of `summary` after `end`, or `None` if it does not extend an order that ends
-/// there. Rounds at or below the summary's low watermark may be passed over, as no aggregator retains them.
-///
-/// A summary that omits positions is ignored, and the other aggregator's copy is used instead.
-pub fn find_new_slots(summary: &Summary, end: OrderPoint) -> Option<&[Slot]> {
-    if summary.end.round == end.round {
-        assert_eq!(summary.end, end, "two aggregators disagree on a position");
-    }
-    let has_gap = summary.after_round > end.round.max(summary.low_watermark.round);
-    let known_count = summary.slots.partition_point(|slot| slot.header.round <= end.round);
-    if has_gap || summary.end.round <= end.round {
-        return None;
-    }
-    let slots = &summary.slots[known_count..];
-    let position = slots.first().map_or(summary.end.position, |slot| slot.position);
-    let expected = match summary.after_round > end.round {
-        true => summary.low_watermark.min(summary.end).position,
-        false => end.position,
-    };
-    if position != expected {
-        tracing::error!(%position, %expected, round = %summary.end.round, "a summary omits positions");
-        return None;
-    }
-    Some(slots)
 }

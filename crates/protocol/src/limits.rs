@@ -25,3 +25,8 @@ pub const REQUEST_FRAME_BYTES_MAX: usize = 1 << 20;
 pub const FRAME_BYTES_MAX: usize = 16 << 20;
 /// The largest number of lanes in a cluster.
 pub const LANE_COUNT_MAX: usize = 1024;
+/// The most slots in one summary. A round has at most one per lane.
+pub const SUMMARY_SLOT_COUNT_MAX: usize = 32 * LANE_COUNT_MAX;
+/// The most headers in one mark report. A report with this many covers only the rounds through its
+/// last header. It is above what a lane retains while the low watermark advances.
+pub const MARK_HEADER_COUNT_MAX: usize = 640;

@@ -24,10 +24,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_merge::{Subscribers, Subscription, rank_summary_sources};
+use lanecast_merge::{Subscribers, SummarySubscription, rank_summary_sources};
 use lanecast_protocol::{
-    AggregatorMessage, ClusterConfig, Input, LogEnd, NodeConfig, OrderPoint, Outbox, Position,
-    ReplicaMessage, ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Timestamp,
+    ClusterConfig, Input, LogEnd, NodeConfig, OrderPoint, Outbox, Position, ReplicaMessage,
+    ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
@@ -75,7 +75,7 @@ pub struct Replica<S> {
     stream: OrderedStream,
     forwarder: Forwarder,
     state: AppliedState<S>,
-    aggregators: Subscription,
+    aggregators: SummarySubscription,
     /// The end of the latest summary.
     head: Option<OrderPoint>,
     /// The end of the order when this replica started. It answers no query from an earlier state.
@@ -152,7 +152,7 @@ impl<S: StateMachine> Replica<S> {
             stream: open_applied_stream(now, &config, node, &start, first_stream_id),
             snapshots: Snapshots::new(&config, node, name, catalog, store.options),
             state,
-            aggregators: Subscription::new(ranked_aggregators, now),
+            aggregators: SummarySubscription::new(&config, ranked_aggregators, now),
             head: None,
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
@@ -299,11 +299,8 @@ impl<S: StateMachine> Replica<S> {
         }
         let has_new_entries =
             self.deliver_own_messages(now, outbox)? && self.forward_entries(now, outbox)?;
-        for aggregator in self.aggregators.poll_renewals(now) {
-            // Only the frontiers and the end of a summary are used, never its slots.
-            let after_round = self.head.map_or(Round(u64::MAX), |head| head.round);
-            outbox.send_message(aggregator, AggregatorMessage::SummaryRequest { after_round });
-        }
+        // Only the frontiers and the end of a summary are used, never its slots.
+        self.aggregators.poll(now, Round(u64::MAX), outbox);
         self.poll_queries(now, host, outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
         let has_repair_work = self.poll_repairs(now, outbox)?;

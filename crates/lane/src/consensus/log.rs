@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use lanecast_protocol::limits::MARK_HEADER_COUNT_MAX;
 use lanecast_protocol::{
     BatchHeader, CommittedTotals, Entry, EntryId, LaneCheckpoint, LaneId, LogIndex, LogPoint,
     MarkHeaders, MemberId, NodeId, OrderPoint, Round,
@@ -74,7 +75,7 @@ impl Log {
     pub fn build_checkpoint(&self, lane: LaneId) -> LaneCheckpoint {
         let point = self.get_point(self.commit_index).expect("commit_index is cached");
         let (voters_index, voters) = self.get_membership_at(self.commit_index);
-        let headers = self.collect_headers(self.totals.low_watermark.round, point.round).into_vec();
+        let headers = self.iter_headers(self.totals.low_watermark.round, point.round).collect();
         let (voters, totals) = (voters.into(), self.totals);
         LaneCheckpoint { lane, point, voters, voters_index, totals, headers }
     }
@@ -196,15 +197,24 @@ impl Log {
         Some(entries.cloned().collect())
     }
 
-    /// Returns the headers of the batches with `after_round < round <= last_round`. Requires
-    /// `after_round >= get_totals().low_watermark.round`.
+    /// Returns the first [`MARK_HEADER_COUNT_MAX`] headers of the batches with
+    /// `after_round < round <= last_round`. Requires `after_round >= get_totals().low_watermark.round`.
     pub fn collect_headers(&self, after_round: Round, last_round: Round) -> MarkHeaders {
+        self.iter_headers(after_round, last_round).take(MARK_HEADER_COUNT_MAX).collect()
+    }
+
+    fn iter_headers(
+        &self,
+        after_round: Round,
+        last_round: Round,
+    ) -> impl Iterator<Item = BatchHeader> {
         let start = self.headers.partition_point(|header| header.round <= after_round);
-        self.headers
-            .range(start..)
-            .take_while(|header| header.round <= last_round)
-            .copied()
-            .collect()
+        self.headers.range(start..).copied().take_while(move |header| header.round <= last_round)
+    }
+
+    /// Returns the number of batches after the low watermark.
+    pub fn get_header_count(&self) -> usize {
+        self.headers.len()
     }
 
     /// Returns the last order point in the log, committed or not.

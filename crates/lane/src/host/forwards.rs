@@ -78,6 +78,7 @@ impl LaneHost {
             }
         }
         let mut admission_results = Vec::with_capacity(records.len());
+        let header_count_max = self.context.limits.header_count;
         for (index, transaction) in request.batch.iter().enumerate() {
             let lane = self.find_lane(request.lanes[index]);
             let (hashes, record) = (hashes[index], records[index]);
@@ -87,6 +88,7 @@ impl LaneHost {
                 transaction,
                 hashes,
                 record,
+                header_count_max,
             ));
         }
         let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
@@ -110,16 +112,20 @@ fn decide_admission_result(
     transaction: Transaction<'_>,
     hashes @ (_, payload_hash): (IdKey, PayloadHash),
     record: Option<IdRecord>,
+    header_count_max: usize,
 ) -> AdmissionResult {
     if let Some(refusal) = lane.as_ref().and_then(|lane| lane.find_expiry_refusal(transaction.id)) {
         return AdmissionResult::Refused(refusal);
     }
     let lane = lane.filter(|lane| lane.get_member().has_enough_voters());
+    let is_full = (lane.as_ref())
+        .is_some_and(|lane| lane.get_member().get_log().get_header_count() >= header_count_max);
     match (record, lane.and_then(Lane::get_admission)) {
         (Some(record), _) => AdmissionResult::Final {
             duplicate_status: compare_payloads(record.payload_hash, payload_hash),
             position: record.position,
         },
+        (None, Some(_)) if is_full => AdmissionResult::Refused(Refusal::Busy),
         (None, Some(admission)) => admission.admit_transaction(sequence, transaction, hashes),
         (None, None) => AdmissionResult::Refused(Refusal::Unavailable),
     }

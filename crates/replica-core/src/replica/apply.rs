@@ -83,6 +83,7 @@ impl<S: StateMachine> Replica<S> {
             (self.state.state_machine.verify_next_part())
                 .map_err(|cause| format!("its state at position={position} is damaged: {cause}"))?;
         }
+        self.stream.poll_agreement(now)?;
         let name = self.state.state_machine.get_name();
         // A restart must not restore the diverged state.
         (self.comparator.poll_comparison(now, name, outbox))

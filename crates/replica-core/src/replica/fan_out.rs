@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use lanecast_merge::{Subscription, rank_summary_sources};
+use lanecast_merge::{SummarySubscription, rank_summary_sources};
 use lanecast_protocol::{ClusterConfig, Endpoint, Outbox, Role, StateMachine, Timestamp};
 
 use super::Replica;
@@ -49,7 +49,7 @@ impl<S: StateMachine> Replica<S> {
         let node = config.find_node(self.node.id).expect("a running node is in its cluster file");
         let aggregators = rank_summary_sources(&config, node);
         if aggregators != rank_summary_sources(&self.config, &self.node) {
-            self.aggregators = Subscription::new(aggregators, now);
+            self.aggregators = SummarySubscription::new(&config, aggregators, now);
         }
         if config.get_epoch() != self.config.get_epoch() {
             self.tails.end_all_tails("a new epoch has started", outbox);

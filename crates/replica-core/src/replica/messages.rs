@@ -118,7 +118,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
-        self.aggregators.record_message(now, source, summary.end.round.0);
+        self.aggregators.record_summary(now, source, summary);
         self.head = self.head.max(Some(summary.end));
         // An aggregator that has not heard from every lane since its start reports an old end.
         if !summary.frontiers.contains(&EntryId::default()) {

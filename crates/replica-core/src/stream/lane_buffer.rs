@@ -25,6 +25,9 @@ pub(crate) enum FeedError {
     InvalidContent(LogIndex),
 }
 
+/// The last committed index of a lane, at which a peer has committed another entry.
+pub(super) type EntryConflict = (LaneId, LogIndex);
+
 /// Receives the entries of a [`LaneBuffer`].
 pub(crate) trait EntrySink {
     /// Takes a valid entry, which follows a committed or an accepted one and may yet be replaced.
@@ -56,6 +59,8 @@ pub(crate) struct LaneBuffer {
     uncommitted_bytes: usize,
     /// IDs above `committed` that summaries have named as committed, ascending.
     pending_frontiers: VecDeque<EntryId>,
+    /// Whether a peer has named another committed entry at the index of `committed`.
+    has_conflict: bool,
 }
 
 impl LaneBuffer {
@@ -72,6 +77,7 @@ impl LaneBuffer {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             pending_frontiers: VecDeque::new(),
+            has_conflict: false,
         }
     }
 
@@ -85,6 +91,10 @@ impl LaneBuffer {
 
     pub fn get_committed_end(&self) -> LogEnd {
         self.committed_end
+    }
+
+    pub(super) fn find_conflict(&self) -> Option<EntryConflict> {
+        self.has_conflict.then_some((self.lane, self.committed.index))
     }
 
     /// Returns the highest ID that is known to be committed, whether or not its entry has arrived.
@@ -163,9 +173,9 @@ impl LaneBuffer {
 
     /// Passes the entries through the committed ID `commit` to `sink`, if `uncommitted` holds that ID.
     pub fn commit_through(&mut self, commit: EntryId, sink: &mut impl EntrySink) {
-        let lane = self.lane;
         if commit.index == self.committed.index {
-            assert_eq!(commit, self.committed, "lane={lane} has committed two entries at an index");
+            self.has_conflict |= commit != self.committed;
+            return;
         }
         if !self.holds_id(commit) {
             return;
@@ -180,7 +190,7 @@ impl LaneBuffer {
             self.unconsumed.push_back(UnconsumedEntry { id, round: entry.round, byte_count });
             sink.commit_entry(id, entry);
         }
-        self.committed = commit;
+        (self.committed, self.has_conflict) = (commit, false);
         while self.pending_frontiers.pop_front_if(|id| id.index <= commit.index).is_some() {}
     }
 

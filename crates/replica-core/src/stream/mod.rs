@@ -5,6 +5,7 @@
 //!   never omit a lane's round.
 //! - A lane holds at most its credit plus one entry.
 
+mod agreement;
 mod credit;
 mod decompression;
 mod duplicate_budget;
@@ -96,8 +97,7 @@ pub(crate) struct OrderedStream {
     /// The batches after `consumed` and through the merger's order point.
     ready: VecDeque<ReadyBatch>,
     consumed: OrderPoint,
-    /// The end of the latest summary.
-    head: OrderPoint,
+    agreement: agreement::AgreementCheck,
 }
 
 impl OrderedStream {
@@ -119,7 +119,7 @@ impl OrderedStream {
             merger: Merger::new(config.lanes.len(), start.order_point),
             ready: VecDeque::new(),
             consumed: start.order_point,
-            head: OrderPoint::default(),
+            agreement: Default::default(),
         }
     }
 
@@ -156,8 +156,8 @@ impl OrderedStream {
         for (lane, &frontier) in (0..).map(LaneId).zip(&summary.frontiers) {
             self.feeds.record_frontier(lane, frontier, &mut self.merger);
         }
-        self.head = self.head.max(summary.end);
-        self.assert_agreement(summary.end);
+        self.agreement.record_summary(summary.end);
+        self.agreement.compare_merge(self.merger.get_order_point());
     }
 
     /// Appends the decompressed batches of whole rounds to `output` until they reach `bytes_max` or the end of
@@ -180,7 +180,7 @@ impl OrderedStream {
                 batch: LazyBatch::new(batch),
             });
         });
-        self.assert_agreement(self.head);
+        self.agreement.compare_merge(self.merger.get_order_point());
 
         let (mut taken_bytes, mut round) = (0, self.consumed.round);
         let mut taken = Vec::new();
@@ -218,11 +218,9 @@ impl OrderedStream {
         self.feeds.close(outbox);
     }
 
-    /// Checks this merge against an aggregator's, which counts headers instead of batches.
-    fn assert_agreement(&self, summary_end: OrderPoint) {
-        let order_point = self.merger.get_order_point();
-        if order_point.round == summary_end.round {
-            assert_eq!(order_point, summary_end, "the merge disagrees with a summary");
-        }
+    /// Returns an error if the peers keep contradicting this stream's order.
+    pub fn poll_agreement(&mut self, now: Timestamp) -> Result<(), String> {
+        let conflict = self.feeds.iter_buffers().find_map(LaneBuffer::find_conflict);
+        self.agreement.poll_agreement(now, conflict)
     }
 }

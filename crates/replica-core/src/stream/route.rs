@@ -109,10 +109,16 @@ impl Route {
     }
 
     /// Returns the source to ask in place of `failed`: the usable one whose hold-off ends first.
-    pub fn find_replacement(&self, failed: Endpoint, demand: Demand) -> Option<Endpoint> {
+    /// A hold-off still counts for `extension` after its end.
+    pub fn find_replacement(
+        &self,
+        failed: Endpoint,
+        demand: Demand,
+        extension: Duration,
+    ) -> Option<Endpoint> {
         (self.candidates.iter())
             .filter(|candidate| candidate.source != failed && candidate.is_usable(demand))
-            .min_by_key(|candidate| candidate.hold_off_end.max(demand.time))
+            .min_by_key(|candidate| (candidate.hold_off_end + extension).max(demand.time))
             .map(|candidate| candidate.source)
     }
 

@@ -138,10 +138,46 @@ fn requested_bytes_fit_the_send_queue_of_one_source() {
 }
 
 #[test]
-#[should_panic(expected = "the merge disagrees with a summary")]
-fn summary_with_another_position_stops_the_replica() {
+fn summaries_that_keep_another_position_halt_the_replica() {
     let mut cluster = Cluster::new(2, 0);
     cluster.run_rounds(3);
     cluster.host.expected_order.push((ClientId(1), Vec::new()));
+    cluster.advance_time(3300);
+    let reason = cluster.replica.build_status().halt_reason;
+    assert_eq!(reason.as_deref(), Some("its merge disagrees with the summaries"));
+}
+
+/// Delivers a summary that has another position, and another entry, at the end of an idle order.
+fn deliver_false_summary(cluster: &mut Cluster) {
+    cluster.run_rounds(3);
     cluster.advance_time(200);
+    let last = cluster.logs[0].last().unwrap();
+    let summary = Summary {
+        after_round: last.round,
+        end: OrderPoint { round: last.round, position: Position(cluster.get_head().0 - 1) },
+        low_watermark: OrderPoint::default(),
+        slots: Vec::new(),
+        frontiers: vec![EntryId { index: last.index, ..last.get_previous_id() }],
+    };
+    let source = Endpoint { node: NodeId(2), role: Role::Aggregator };
+    cluster.deliver_input(Input::Message { source, message: ReplicaMessage::Summary(summary) });
+}
+
+#[test]
+fn one_false_summary_does_not_stop_the_replica() {
+    let mut cluster = Cluster::new(1, 0);
+    deliver_false_summary(&mut cluster);
+    cluster.run_rounds(10);
+    cluster.advance_time(4000);
+    assert_eq!(cluster.replica.build_status().halt_reason, None);
+    assert_eq!(cluster.get_applied(), cluster.get_head());
+}
+
+#[test]
+fn conflicting_entry_halts_a_replica_that_cannot_continue_its_lane() {
+    let mut cluster = Cluster::new(1, 0);
+    deliver_false_summary(&mut cluster);
+    cluster.advance_time(3300);
+    let reason = cluster.replica.build_status().halt_reason.unwrap();
+    assert!(reason.starts_with("a peer has committed another entry"), "{reason}");
 }

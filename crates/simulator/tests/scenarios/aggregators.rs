@@ -1,9 +1,10 @@
-//! Two levels of aggregators.
+//! Two levels of aggregators, and how consumers choose their sources.
 
 use std::time::Duration;
 
-use lanecast_protocol::{NodeId, Role};
-use lanecast_simulator::{Cluster, LinkState, Topology};
+use lanecast_protocol::limits::{MARK_HEADER_COUNT_MAX, SUMMARY_SLOT_COUNT_MAX};
+use lanecast_protocol::{AggregatorMessage, LaneId, NodeId, NodeMessage, Role, Settings};
+use lanecast_simulator::{Cluster, Delivery, LinkState, Topology};
 
 use crate::support::*;
 
@@ -78,6 +79,98 @@ fn leaves_alone_carry_all_marks_and_summaries() {
         block_links(&mut cluster, &nodes, &roots);
     }
     assert_continuous_delivery(&mut cluster, 3 * MEASURED_TIME);
+}
+
+#[test]
+fn every_region_delivers_while_two_regions_are_cut_from_each_other() {
+    for (aggregator_count, member_count) in [(6, 3), (15, 3), (6, 5)] {
+        for regions in [["east", "central"], ["east", "west"], ["central", "west"]] {
+            let topology = Topology {
+                gateway_count: 3,
+                aggregator_count,
+                member_count,
+                lane_node_count: member_count,
+                ..Topology::default()
+            };
+            let mut cluster = Cluster::start(topology, 1);
+            let [first, second] = regions.map(|region| {
+                let nodes = cluster.get_config().nodes.iter().filter(|node| node.region == region);
+                Vec::from_iter(nodes.map(|node| node.id))
+            });
+            block_links(&mut cluster, &first, &second);
+            block_links(&mut cluster, &second, &first);
+            cluster.run_for(MEASURED_TIME);
+            let time = assert_continuous_delivery(&mut cluster, 2 * MEASURED_TIME);
+            // Two cut members depose their leader, and the lane's clients then need another gateway.
+            let time_max = Duration::from_millis(if member_count == 3 { 200 } else { 1000 });
+            assert!(time < time_max, "regions={regions:?} time={time:?}");
+        }
+    }
+}
+
+#[test]
+fn gateway_gets_results_while_all_replicas_of_its_region_stall() {
+    let mut cluster =
+        Cluster::start(separate_roles(Topology { replica_count: 6, ..Topology::default() }), 1);
+    let gateways = cluster.list_nodes_with_role(Role::Gateway);
+    let client = add_client_at(&mut cluster, gateways[0], Default::default());
+    let config = cluster.get_config().clone();
+    let (stalled, others): (Vec<_>, Vec<_>) = (config.nodes.iter().map(|node| node.id))
+        .filter(|node| !gateways.contains(node))
+        .partition(|&node| {
+            let node = config.find_node(node).unwrap();
+            node.region == "east" && node.roles.contains(&Role::Replica)
+        });
+    block_links(&mut cluster, &others, &stalled);
+    for _ in 0..10 {
+        let call = cluster.submit_transfer(client, LANE);
+        cluster.wait_for_result(call, Duration::from_millis(1500));
+    }
+}
+
+/// The only member of one lane gets no summaries, so the low watermark stays while the order grows.
+#[test]
+fn long_stall_of_the_low_watermark_bounds_messages_and_ends_with_a_restart() {
+    let settings = Settings { idle_tick_ms: 1, ..Settings::default() };
+    let topology = Topology { member_count: 1, replica_count: 1, settings, ..Topology::default() };
+    let mut cluster = Cluster::start(topology, 1);
+    let counts = record_messages(&mut cluster, |envelope| match &envelope.message {
+        NodeMessage::Aggregator(AggregatorMessage::Marks { reports, .. }) => {
+            Some((0, reports.iter().map(|report| report.headers.len()).max()?))
+        }
+        message => Some((message.as_summary()?.slots.len(), 0)),
+    });
+    let deprived_node = cluster.get_leader(LANE);
+    let filter = cluster.add_filter(move |envelope| {
+        let destination = envelope.destination;
+        let is_deprived = (destination.node, destination.role) == (deprived_node, Role::Lane);
+        match is_deprived && envelope.message.as_summary().is_some() {
+            true => Delivery::Drop,
+            false => Delivery::Deliver,
+        }
+    });
+    let lanes = [LaneId(1), LaneId(2)];
+    for _ in 0..34_000 {
+        lanes.iter().for_each(|&lane| _ = cluster.submit_to_lane(lane));
+        cluster.run_for(cluster.get_config().get_round_duration());
+    }
+    for lane in lanes {
+        let log = cluster.find_member(cluster.get_leader(lane), lane).unwrap().get_log();
+        assert_eq!(log.build_checkpoint(lane).headers.len(), 1 << 15);
+    }
+
+    cluster.remove_filter(filter);
+    let nodes = cluster.list_nodes_with_role(Role::Lane);
+    nodes.into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.run_for(Duration::from_secs(5));
+    assert_recovery(&mut cluster);
+    let counts = counts.take();
+    let slot_count = counts.iter().map(|counts| counts.0).max().unwrap();
+    assert!(
+        (SUMMARY_SLOT_COUNT_MAX - 2..=SUMMARY_SLOT_COUNT_MAX).contains(&slot_count),
+        "{slot_count}"
+    );
+    assert_eq!(counts.iter().map(|counts| counts.1).max(), Some(MARK_HEADER_COUNT_MAX));
 }
 
 fn block_links(cluster: &mut Cluster, sources: &[NodeId], destinations: &[NodeId]) {

@@ -10,8 +10,8 @@ use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Topology};
 use crate::support::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
-/// Gateways admit for the first 2 s of a stall, which is about 200 transactions at one per 10 ms.
-const PENDING_COUNT_RANGE: Range<usize> = 180..240;
+/// Gateways admit for the first 1 s of a stall, which is about 100 transactions at one per 10 ms.
+const PENDING_COUNT_RANGE: Range<usize> = 90..120;
 
 /// Cuts the power of a node in the client's or the nearest region for two minutes. After the first
 /// seconds, delivery may take at most `added_latency` and two rounds longer than before.

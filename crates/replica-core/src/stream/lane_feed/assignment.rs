@@ -68,16 +68,23 @@ impl LaneFeed {
         let source = range.source;
         let delay = time.duration_since(self.progress.1 + sources.get_source(source).tolerance);
         let demand = self.build_demand(time, sources);
+        // Sources that answer but lack the entries are tried in turn, so that they cannot hide a further one.
+        let is_exhausted = range.has_reply && range.is_source_exhausted;
+        let is_searching = is_exhausted || (self.substitute.is_some() && !range.has_reply);
+        let extension = if is_searching { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
+        let may_have_queued = self.has_backlog && (is_forwarder(source) || !is_exhausted);
         match self.find_fault(range, demand) {
             Some(cause @ (SourceChange::Silent | SourceChange::Missing)) => {
-                if let Some(replacement) = self.route.find_replacement(source, demand) {
+                let extension = self.substitute.map_or(Duration::ZERO, |_| extension);
+                if let Some(replacement) = self.route.find_replacement(source, demand, extension) {
                     self.add_range(time, replacement, cause, sources);
                 }
             }
             // It fetches these entries in any case, and replaces its own sources.
             _ if self.route.is_own_forwarder(source) => {}
-            _ if delay >= if self.has_backlog { DISCARD_TIMEOUT } else { STALL_TIMEOUT } => {
-                self.substitute = range.successor.or(self.route.find_replacement(source, demand));
+            _ if delay >= if may_have_queued { DISCARD_TIMEOUT } else { STALL_TIMEOUT } => {
+                self.substitute =
+                    range.successor.or(self.route.find_replacement(source, demand, extension));
                 self.progress.1 = time;
                 self.route.hold_off(source, time + HOLD_OFF_MAX);
                 match self.substitute {

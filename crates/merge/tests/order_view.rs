@@ -1,0 +1,53 @@
+//! Summaries that contradict what their receiver knows.
+
+use lanecast_merge::OrderView;
+use lanecast_protocol::*;
+
+const CLUSTER_FILE: &str = r#"
+format_version = 1
+cluster_id = "00000000000000000000000000000001"
+regions = ["east", "central", "west"]
+nodes = [
+  { id = 1, name = "a", region = "east", address = "a:1", roles = ["lane", "gateway", "aggregator"] },
+  { id = 2, name = "b", region = "central", address = "b:1", roles = ["aggregator"] },
+  { id = 3, name = "c", region = "west", address = "c:1", roles = ["aggregator"] },
+]
+lanes = [{ home_region = "east", members = [1] }]
+"#;
+
+/// For 2 s, each root sends one summary per 100 ms, in the order of `roots`. A root is a node ID and
+/// the error of its positions. Each round has one transaction. Returns the error of the view's end.
+fn measure_position_error(roots: &[(u16, u64)]) -> u64 {
+    let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
+    let mut view = OrderView::new(&config, &config.nodes[0], Timestamp(0));
+    for round in 2..22 {
+        for &(node, error) in roots {
+            let build_point =
+                |round| OrderPoint { round: Round(round), position: Position(round + error) };
+            let (low_watermark, end) = (build_point(round - 1), build_point(round));
+            let header =
+                BatchHeader { term: Term(1), index: LogIndex(round), round: end.round, count: 1 };
+            let summary = Summary {
+                after_round: low_watermark.round,
+                end,
+                low_watermark,
+                slots: vec![Slot { lane: LaneId(0), header, position: low_watermark.position }],
+                frontiers: vec![EntryId::default()],
+            };
+            let source = Endpoint { node: NodeId(node), role: Role::Aggregator };
+            view.handle_summary(Timestamp(round * 100_000), source, &summary);
+        }
+    }
+    assert_eq!(view.get_end().round, Round(21));
+    view.get_end().position.0 - 21
+}
+
+#[test]
+fn root_with_wrong_positions_is_ignored() {
+    assert_eq!(measure_position_error(&[(1, 0), (2, 7)]), 0);
+}
+
+#[test]
+fn view_that_most_roots_contradict_is_rebuilt_from_them() {
+    assert_eq!(measure_position_error(&[(1, 7), (2, 0), (3, 0)]), 0);
+}
