@@ -90,3 +90,26 @@ impl ArchiveLink {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanecast_archive::{BlockReference, SegmentContents};
+    use lanecast_protocol::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn block_is_read_only_once_a_verified_head_lists_it() {
+        let (first_position, end_position) = (Position(0), Position(5));
+        let blocks = vec![BlockReference { first_position, end_position, hash: [0; 32] }];
+        let mut contents = SegmentContents { blocks, ..SegmentContents::default() };
+        contents.end.order_point.position = end_position;
+        let head = Some(Arc::new(Segment::new(ClusterId([1; 16]), None, contents)));
+        let mut link = ArchiveLink { head: head.clone(), ..ArchiveLink::default() };
+        link.request_blocks(first_position, None);
+        assert_eq!(link.request_read(first_position, None), None);
+        assert!(link.requests.is_empty() && link.is_verification_needed);
+        link.verified_head = head;
+        assert!(link.request_read(first_position, None).is_some());
+    }
+}

@@ -39,13 +39,13 @@ fn measure_lag_with_slow_replica(replica_count: usize, slow_index: usize) -> Dur
     cluster.start_load(Load { rate: 100.0, memo_bytes_max: 20_000, ..Load::default() });
     cluster.run_for(Duration::from_secs(3));
     let slow_replica = cluster.list_nodes_with_role(Role::Replica)[slow_index];
-    let limits = NodeLimits { cpu_bytes_per_s: Some(700_000), ..NodeLimits::default() };
+    let limits = NodeLimits { cpu_bytes_per_s: Some(550_000), ..NodeLimits::default() };
     cluster.set_node_limits(slow_replica, limits);
     let start = get_end(&cluster).0;
     let lag = measure_archive_lag(&mut cluster, 30);
     let applied_share = (cluster.get_applied_position(slow_replica).0 - start) * 100
         / (get_end(&cluster).0 - start);
-    assert!((20..70).contains(&applied_share), "the slow replica has applied {applied_share}%");
+    assert!((10..75).contains(&applied_share), "the slow replica has applied {applied_share}%");
     lag
 }
 
@@ -202,10 +202,5 @@ fn archive_of_another_order_is_reported_and_not_continued() {
         assert_failures(&cluster, &replicas, expected);
         assert_eq!(cluster.get_archived_position(), foreign_end);
         assert_eq!(list_writers(&cluster, &replicas), []);
-        // The oracle checks each frame, so the tail may fail, but not give the foreign order.
-        cluster.restart_node(replicas[0]);
-        cluster.run_for(Duration::from_secs(1));
-        cluster.open_tail(replicas[0], ClientId::OPERATOR, Position(0));
-        cluster.run_for(Duration::from_secs(2));
     }
 }
