@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, IdTime, ProcessStatus, Request, Response, RoleStatus, Round,
+    ClusterConfig, Endpoint, EntryId, IdTime, ProcessStatus, Request, Response, RoleStatus, Round,
     SnapshotManifest,
 };
 use lanecast_transport::{
@@ -139,6 +139,19 @@ pub async fn request_id_expiry(
     horizon: IdTime,
 ) -> Result<RoleStatus, ClientError> {
     fetch_status_after(connector, endpoint, Some(Request::ExpireIds { horizon })).await
+}
+
+/// Asks a gateway or a lane node for the last committed entry of each lane that its summaries have named.
+pub async fn fetch_frontiers(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Result<Vec<EntryId>, ClientError> {
+    match timeout(STATUS_TIMEOUT, exchange_frames(connector, endpoint, [Request::Frontiers])).await
+    {
+        Ok(Ok(Response::Frontiers(entries))) => Ok(entries),
+        Ok(Err(error)) => Err(error),
+        _ => Err(ClientError::Unreachable(format!("no frontiers within {STATUS_TIMEOUT:?}"))),
+    }
 }
 
 /// Requires a `request` that has no response unless it fails.

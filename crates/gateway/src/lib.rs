@@ -207,6 +207,10 @@ impl Gateway {
                 client.cutoff = slack_us.map(|us| Timestamp(sent_at.0.wrapping_add(us)));
             }
             Request::LookUp { batch } => self.handle_lookup(now, session, &batch, outbox),
+            Request::Frontiers => {
+                let frontiers = self.order.get_frontiers().to_vec();
+                outbox.send_response(session, lanecast_protocol::Response::Frontiers(frontiers));
+            }
             Request::Head => self.handle_head_request(now, session, outbox),
             _ => outbox.answer_status_request(session, &request, || self.get_status(now)),
         }

@@ -86,6 +86,7 @@ impl SerialOrder {
             Request::SelectStateMachine { .. }
             | Request::ExpireIds { .. }
             | Request::TailPong
+            | Request::Frontiers
             | Request::Query { .. }
             | Request::LookUp { .. } => {
                 panic!("unexpected request {request:?}")

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, LaneId, LogIndex, NodeConfig, OrderPoint, Outbox, Slot, Summary,
-    Timestamp,
+    ClusterConfig, Endpoint, EntryId, LaneId, LogIndex, NodeConfig, OrderPoint, Outbox, Slot,
+    Summary, Timestamp,
 };
 
 use crate::summary_check::{SummaryCheck, SummaryEffect};
@@ -18,6 +18,8 @@ pub struct OrderView {
     slots: Vec<VecDeque<Slot>>,
     /// Per lane, a bound on the indexes of the slots at or below the low watermark, once one is known.
     discarded_bounds: Vec<Option<LogIndex>>,
+    /// Per lane, the last committed entry that a summary has named.
+    frontiers: Vec<EntryId>,
     low_watermark: OrderPoint,
     end: OrderPoint,
 }
@@ -30,6 +32,7 @@ impl OrderView {
             roots: rank_root_aggregators(config, node),
             slots: vec![VecDeque::new(); config.lanes.len()],
             discarded_bounds: vec![Some(LogIndex(0)); config.lanes.len()],
+            frontiers: vec![EntryId::default(); config.lanes.len()],
             low_watermark: OrderPoint::default(),
             end: OrderPoint::default(),
         }
@@ -85,6 +88,9 @@ impl OrderView {
         for (bound, frontier) in self.discarded_bounds.iter_mut().zip(&summary.frontiers) {
             *bound = bound.or(Some(frontier.index).filter(|index| index.0 > 0));
         }
+        for (known, frontier) in self.frontiers.iter_mut().zip(&summary.frontiers) {
+            *known = if frontier.index.0 > 0 { *frontier } else { *known };
+        }
         self.end = summary.end;
         if summary.low_watermark > self.low_watermark {
             self.low_watermark = summary.low_watermark;
@@ -106,6 +112,10 @@ impl OrderView {
     /// Returns whether the slot of an entry may have been discarded or passed over.
     pub fn may_have_discarded(&self, lane: LaneId, index: LogIndex) -> bool {
         self.discarded_bounds[lane.to_index()].is_none_or(|bound| index <= bound)
+    }
+
+    pub fn get_frontiers(&self) -> &[EntryId] {
+        &self.frontiers
     }
 
     pub fn get_low_watermark(&self) -> OrderPoint {

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
 use crate::{
-    Batch, CommitTime, Epoch, IdStatus, IdTime, Message, Position, ProcessStatus, ResultCode,
-    RoleStatus, Round, SnapshotManifest, Timestamp,
+    Batch, CommitTime, EntryId, Epoch, IdStatus, IdTime, Message, Position, ProcessStatus,
+    ResultCode, RoleStatus, Round, SnapshotManifest, Timestamp,
 };
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
@@ -62,6 +62,8 @@ pub enum Request {
     /// To a replica: a `Query` that is answered only while `epoch` is the current one. An earlier one
     /// gets [`ErrorKind::Restored`]. Send it only while the session has no unanswered query.
     EpochQuery { min_position: Position, request: Vec<u8>, epoch: Epoch },
+    /// To a gateway or a lane node: asks for the committed entries that its summaries have named.
+    Frontiers,
 }
 
 /// A frame from a node to a client.
@@ -120,6 +122,8 @@ pub enum Response {
     Credit(Credit),
     /// Only to a node, on its link: the number of messages that the receiving role has read from it.
     Receipt(u64),
+    /// One entry per lane; the default ID if none is known.
+    Frontiers(Vec<EntryId>),
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -130,6 +130,9 @@ impl Outbox {
             Request::CutoffProbe { .. } => refuse("only a gateway accepts a CutoffProbe request"),
             Request::ExpireIds { .. } => refuse("only a lane node accepts an ExpireIds request"),
             Request::LookUp { .. } => refuse("only a gateway accepts a LookUp request"),
+            Request::Frontiers => {
+                refuse("only a gateway or a lane node accepts a Frontiers request")
+            }
             Request::Head => refuse("only a gateway accepts a Head request"),
             Request::Query { .. } | Request::EpochQuery { .. } => {
                 refuse("only a replica accepts a Query request")

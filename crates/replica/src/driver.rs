@@ -239,6 +239,12 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
     ) -> Result<Schedule, NodeError> {
         self.disk_completions.extend(from_fn(|| self.snapshot_worker.completions.try_recv().ok()));
         let archive_replies = self.archive_worker.iter().flat_map(ArchiveWorker::take_replies);
+        let view = bus.get_view().clone();
+        let archive_replies = archive_replies.inspect(|reply| {
+            if let lanecast_archive::ArchiveReply::Head(Ok(Some(head))) = reply {
+                head.contents.generation_id.into_iter().for_each(|id| view.record_fence_id(id));
+            }
+        });
         let completions = (self.disk_completions.drain(..).map(ReplicaCompletion::Disk))
             .chain(archive_replies.map(ReplicaCompletion::Archive));
         let mut host = StepHost { bus, audit_log: &mut self.audit_log, restored_position: None };

@@ -120,6 +120,9 @@ impl Dialer<'_> {
             HelloReply::Suspended(cause) => Err(ConnectError::Suspended(cause)),
             HelloReply::Rejected(cause) => Err(ConnectError::Rejected(cause)),
             HelloReply::Revoked(cause) => Err(ConnectError::Revoked(cause)),
+            HelloReply::OtherGeneration { cause, restore } => {
+                Err(ConnectError::OtherGeneration { cause, restore })
+            }
             HelloReply::Busy(cause) => Err(ConnectError::Busy(cause)),
         }
     }

@@ -62,6 +62,9 @@ pub enum ConnectError {
     /// The node does not accept the hello.
     #[error("the hello was rejected: {0}")]
     Rejected(String),
+    /// The node is of another generation than the local one, which `restore` has started.
+    #[error("the hello was rejected: {cause}")]
+    OtherGeneration { cause: String, restore: lanecast_protocol::Restore },
     /// The node's cluster file revokes the local certificate.
     #[error("the hello was rejected: {0}")]
     Revoked(String),
@@ -85,6 +88,7 @@ impl ConnectError {
                 | ConnectError::InvalidPeerCertificate(_)
                 | ConnectError::CertificateRejected(_)
                 | ConnectError::Rejected(_)
+                | ConnectError::OtherGeneration { .. }
                 | ConnectError::Revoked(_)
         )
     }

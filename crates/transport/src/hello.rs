@@ -4,11 +4,11 @@ use bytes::Bytes;
 use lanecast_protocol::limits::WIRE_VERSION;
 use lanecast_protocol::{
     CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, GenerationState, Message,
-    NodeConfig, Role, decode_message,
+    NodeConfig, Restore, Role, decode_message,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFileState, Identity};
+use crate::{ClusterFileState, ConnectError, Identity};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -56,6 +56,11 @@ pub(crate) enum HelloReply {
     Revoked(String),
     /// With the check value of a lane node's `id-hash-key`.
     Generation(GenerationState, Option<u64>),
+    /// The dialing node is of another generation than this one, which `restore` has started.
+    OtherGeneration {
+        cause: String,
+        restore: Restore,
+    },
 }
 
 impl Message for Hello {}
@@ -103,6 +108,14 @@ pub(crate) fn verify_hello(
         return Err(format!("{name} is a process from before the restore with generation_id={id}"));
     }
     Ok(hello)
+}
+
+/// Returns the refusal of a link from another generation. It lets the dialer learn of a restore.
+pub(crate) fn build_generation_error(cause: String, config: &ClusterConfig) -> ConnectError {
+    match config.restores.iter().rfind(|restore| restore.generation_id.is_some()) {
+        Some(&restore) => ConnectError::OtherGeneration { cause, restore },
+        None => ConnectError::Rejected(cause),
+    }
 }
 
 /// Checks that the dialer of a link has `expected_id`, which is the generation of `node`.

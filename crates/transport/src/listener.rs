@@ -18,7 +18,7 @@ use crate::access::{Peer, PeerClaim};
 use crate::admission::{ConnectionLimits, Handshakes, Permit};
 use crate::bus::{AcceptedConnection, BusEvent, BusMonitor, RoleProbe};
 use crate::dialer::HANDSHAKE_TIMEOUT;
-use crate::hello::{HelloReply, Source, verify_generation, verify_hello};
+use crate::hello::{HelloReply, Source, build_generation_error, verify_generation, verify_hello};
 use crate::view::ViewPublisher;
 use crate::wire::{
     Connection, FrameQueue, TlsSession, bind_listener, enlarge_receive_buffer, get_open_file_limit,
@@ -261,7 +261,7 @@ impl Acceptor {
         }
         if let Peer::Node { .. } = peer {
             verify_generation(hello.generation_id, view.wait_for_generation_id().await, node)
-                .map_err(ConnectError::Rejected)?;
+                .map_err(|cause| build_generation_error(cause, config))?;
         }
         let permit = (self.limits.lock().expect("a handshake task panicked"))
             .acquire_permit(&peer)
@@ -280,6 +280,9 @@ fn build_refusal(error: &ConnectError) -> Option<HelloReply> {
     match error {
         ConnectError::Rejected(cause) => Some(HelloReply::Rejected(cause.clone())),
         ConnectError::Revoked(cause) => Some(HelloReply::Revoked(cause.clone())),
+        ConnectError::OtherGeneration { cause, restore } => {
+            Some(HelloReply::OtherGeneration { cause: cause.clone(), restore: *restore })
+        }
         ConnectError::Busy(cause) => Some(HelloReply::Busy(cause.clone())),
         ConnectError::Suspended(cause) => Some(HelloReply::Suspended(cause.clone())),
         _ => None,

@@ -120,6 +120,8 @@ impl Reloader {
     /// Adopts what has changed. Returns `false` if a new revision removes the node.
     pub fn poll_files(&mut self) -> bool {
         let publisher = &self.publisher;
+        // A new view must inherit it.
+        let fence_id = publisher.get_view().get_unlisted_fence_id();
         self.credential_files.adopt_changes(|| {
             adopt_credentials(publisher, NodeCredentials::load(&self.credentials_directory)?)
         });
@@ -142,7 +144,9 @@ impl Reloader {
         };
         let has_node = self.cluster_file.adopt_changes(adopt).unwrap_or(true);
         let view = publisher.get_view();
-        if !view.is_superseded.swap(self.is_superseded, Ordering::Relaxed) && self.is_superseded {
+        fence_id.into_iter().for_each(|id| view.record_fence_id(id));
+        let is_superseded = self.is_superseded || view.get_unlisted_fence_id().is_some();
+        if !view.is_superseded.swap(is_superseded, Ordering::Relaxed) && is_superseded {
             tracing::error!("the cluster was restored; refusing all clients until the next start");
             publisher.publish_view(view);
         }

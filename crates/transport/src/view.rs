@@ -1,7 +1,7 @@
 //! The cluster file and credentials with which a node currently runs.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{ClusterConfig, GenerationState, IdHasher, NodeConfig, NodeId, Role};
@@ -25,8 +25,10 @@ pub struct NodeView {
     pub(crate) layout_hash: u64,
     /// All views of a process share it. It changes at most once, to a known generation.
     pub(crate) generation: watch::Sender<GenerationState>,
-    /// Whether the cluster file on the disk lists a restore that is later than this process.
+    /// Whether the cluster file on the disk, a peer or the archive has a restore that is later than this process.
     pub(crate) is_superseded: AtomicBool,
+    /// The ID of an epoch that a peer or the archive has and `config` lacks, or 0.
+    unlisted_fence_id: AtomicU64,
 }
 
 impl NodeView {
@@ -46,7 +48,15 @@ impl NodeView {
         }
         let layout_hash = config.compute_layout_hash();
         let is_superseded = AtomicBool::new(false);
-        Ok(Arc::new(NodeView { config, node, credentials, layout_hash, generation, is_superseded }))
+        Ok(Arc::new(NodeView {
+            config,
+            node,
+            credentials,
+            layout_hash,
+            generation,
+            is_superseded,
+            unlisted_fence_id: AtomicU64::new(0),
+        }))
     }
 
     /// Returns the client that holds `certificate`, if it may connect now. Requires the peer's
@@ -65,6 +75,18 @@ impl NodeView {
         self.check_client(&client).map(|()| client)
     }
 
+    /// Records an epoch that a peer or the archive has. While the cluster file lacks it, the node holds
+    /// a discarded order, and refuses all clients and links.
+    pub fn record_fence_id(&self, fence_id: u64) {
+        if self.config.find_restores_through(Some(fence_id)).is_none() {
+            self.unlisted_fence_id.store(fence_id, Ordering::Relaxed);
+        }
+    }
+
+    pub(crate) fn get_unlisted_fence_id(&self) -> Option<u64> {
+        Some(self.unlisted_fence_id.load(Ordering::Relaxed)).filter(|&id| id != 0)
+    }
+
     /// Checks that an authenticated client may still be served.
     pub fn check_client(&self, client: &ClientCertificate) -> Result<(), AccessError> {
         client.check_access(&self.config.access)?;
@@ -74,7 +96,7 @@ impl NodeView {
 
     pub(crate) fn authorize_peer(&self, claim: &PeerClaim) -> Result<Peer, AccessError> {
         let peer = claim.authorize_peer(&self.config)?;
-        if let Peer::Client(_) = peer {
+        if matches!(peer, Peer::Client(_)) || self.get_unlisted_fence_id().is_some() {
             self.check_own_generation()?;
         }
         self.check_own_certificate().map(|()| peer)

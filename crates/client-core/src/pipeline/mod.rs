@@ -257,6 +257,7 @@ impl PipelineCore {
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
             | Response::Receipt(_)
+            | Response::Frontiers(_)
             | Response::Revision(_)
             | Response::Query { .. }
             | Response::TailPing

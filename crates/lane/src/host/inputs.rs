@@ -26,6 +26,12 @@ impl LaneHost {
                 self.handle_message(raw_now, source, message, effects)
             }
             Input::Request { request: Request::ExpireIds { .. }, .. } => {}
+            Input::Request { session, request: Request::Frontiers } => {
+                let frontiers = self.context.order.get_frontiers().to_vec();
+                effects
+                    .outbox
+                    .send_response(session, lanecast_protocol::Response::Frontiers(frontiers));
+            }
             Input::Request { session, request } => {
                 let get_status = || RoleStatus::Lane(self.iter_statuses().collect());
                 effects.outbox.answer_status_request(session, &request, get_status);

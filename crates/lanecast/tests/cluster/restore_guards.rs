@@ -1,23 +1,27 @@
 //! What a restore refuses, whom it excludes from the archive, and which position it states.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use lanecast_archive::Archive;
-use lanecast_protocol::{HistoryPolicy, Position, Restore};
+use lanecast_client::fetch_frontiers;
+use lanecast_protocol::{Endpoint, HistoryPolicy, Position, Restore, Role};
 use lanecast_setup::ClusterEditor;
 use lanecast_storage::{DataDirectory, NodeIdentity};
 use lanecast_testbed::cluster::RestoreMode;
-use lanecast_transport::load_cluster_config;
+use lanecast_transport::{ClientCredentials, Connector, load_cluster_config};
 use tokio::process::Command;
 
 use crate::archive_restore::{
     archive_whole_order, find_last_block, load_last_restore, start_stopped_nodes, wipe_all_nodes,
 };
+use crate::backup::wait_for_log_line;
 use crate::monitoring::wait_until_all_ready;
 use crate::support::*;
 
 const NODE: &str = "lane-east-1";
+const REFUSAL_LINE: &str = "the cluster was restored; refusing all clients";
 const REPEAT_REFUSAL: &str = "lane-east-1 was restored in this epoch before";
 
 /// With the default intervals, an idle order adds no segment.
@@ -152,4 +156,82 @@ async fn restore_raises_the_soft_open_file_limit() {
     command.arg(env!("CARGO_BIN_EXE_lanecast")).arg(cluster.get_directory().get_config_path());
     let (output, _) = run_command(&mut command, 0).await;
     assert_eq!(output.matches("is restored").count(), cluster.get_config().nodes.len(), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateways_and_lane_nodes_state_the_entries_of_their_summaries() {
+    let cluster = TestCluster::start().await;
+    let directory = cluster.get_directory();
+    let config = load_cluster_config(directory.get_config_path()).unwrap();
+    let credentials = ClientCredentials::load(directory.get_client_path("operator")).unwrap();
+    let node = config.find_node_by_name(NODE).unwrap().id;
+    let connector = Connector::new(config, &credentials).unwrap();
+    let members = cluster.fetch_members(NODE).await;
+    for role in [Role::Lane, Role::Gateway] {
+        wait_until("the frontiers pass the earlier commits", async || {
+            let entries = fetch_frontiers(&connector, Endpoint { node, role }).await.unwrap();
+            members.iter().all(|member| entries[member.lane.to_index()].index > member.commit_index)
+        })
+        .await;
+    }
+}
+
+/// Restores a copy of the stopped `NODE` with a copy of the cluster file, as on another machine. Returns
+/// the path of that file.
+async fn restore_elsewhere(cluster: &TestCluster) -> PathBuf {
+    let directory = cluster.get_directory();
+    let other_path = directory.get_path().join("other");
+    fs::create_dir_all(other_path.join("nodes")).unwrap();
+    let node_path = Path::new("nodes").join(NODE);
+    copy_directory(&directory.get_path().join(&node_path), &other_path.join(&node_path)).await;
+    let config_path = other_path.join("cluster.toml");
+    fs::copy(directory.get_config_path(), &config_path).unwrap();
+    cluster
+        .run_operation(&format!("restore --new-epoch --cluster {}", config_path.display()))
+        .await;
+    config_path
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn earlier_processes_that_reach_a_restored_node_refuse_their_clients() {
+    let mut cluster = TestCluster::start().await;
+    cluster.kill_node(NODE).unwrap();
+    let config_path = restore_elsewhere(&cluster).await;
+    let command = format!("node --name {NODE} --cluster {}", config_path.display());
+    let _node =
+        cluster.build_command(&command).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    for name in ["lane-central-1", "lane-west-1"] {
+        wait_for_log_line(&cluster, name, REFUSAL_LINE).await;
+    }
+    let output = cluster.build_command("export --timeout 2").output().await.unwrap();
+    assert!(!output.status.success(), "{output:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn earlier_replica_that_finds_a_later_epoch_in_the_archive_refuses_its_clients() {
+    let cluster = start_archiving_cluster().await;
+    let mut config = load_cluster_config(cluster.get_directory().get_config_path()).unwrap();
+    let archive = Archive::open(config.retention.get_archive_url().unwrap(), []).unwrap();
+    archive_whole_order(&cluster).await;
+    let (first_position, generation_id) = (Position(0), Some(7));
+    let restore = Restore { epoch: 9, first_position, generation_id, archive_segment: None };
+    std::sync::Arc::make_mut(&mut config).restores.push(restore);
+    let head = archive.read_head(config.cluster_id, None).await.unwrap();
+    archive.append_fence(&config, head).await.unwrap();
+    for name in crate::archive::REPLICA_NAMES {
+        wait_for_log_line(&cluster, name, REFUSAL_LINE).await;
+    }
+    let (_, message) = run_command(&mut cluster.build_command("export --timeout 2"), 2).await;
+    assert!(message.contains("from before the last restore"), "{message}");
+}
+
+/// These processes observe what those of a cluster observe that has lost one node.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a discarded order has acknowledged a posting")]
+async fn earlier_majority_that_reaches_nothing_of_the_restore_acknowledges_nothing() {
+    let mut cluster = TestCluster::start().await;
+    cluster.kill_node(NODE).unwrap();
+    restore_elsewhere(&cluster).await;
+    let calls = cluster.submit_postings(build_transfers(1, "discarded", 1)).await;
+    assert!(!calls[0].status.is_acknowledged(), "a discarded order has acknowledged a posting");
 }

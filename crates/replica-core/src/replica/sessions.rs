@@ -100,6 +100,7 @@ impl<S: StateMachine> Replica<S> {
             | Request::ExpireIds { .. }
             | Request::LookUp { .. }
             | Request::ProcessStatus
+            | Request::Frontiers
             | Request::Head => {
                 let get_status = || RoleStatus::Replica(self.build_status());
                 outbox.answer_status_request(session, &request, get_status);

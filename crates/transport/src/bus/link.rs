@@ -153,8 +153,14 @@ impl LinkTask {
                 result = dialer.dial_endpoint(self.destination, source) => result,
                 () = self.wait_for_view(|view| self.find_address(view) != address) => continue,
             };
-            if let Err(ConnectError::Revoked(_)) = result {
-                view.credentials.record_refusal();
+            match &result {
+                Err(ConnectError::Revoked(_)) => view.credentials.record_refusal(),
+                Err(ConnectError::OtherGeneration { restore, .. })
+                    if restore.epoch > view.config.get_epoch() =>
+                {
+                    view.record_fence_id(restore.get_fence_id())
+                }
+                _ => {}
             }
             let dialed = result?;
             let node = view.config.find_node(self.destination.node).expect("the node was dialed");
@@ -251,5 +257,12 @@ impl LinkTask {
                 Err(error) => error.to_string(),
             };
         }
+    }
+}
+
+impl super::Bus {
+    /// Returns the view that the role knows.
+    pub fn get_view(&self) -> &Arc<NodeView> {
+        self.handle.get_view()
     }
 }

@@ -224,6 +224,13 @@ fn collect_log_state(
                 Err(blocker) => blockers.push(blocker),
             }
         }
+        // The statuses of these roles state only the rounds of their summaries.
+        for answer in prober.fetch_frontiers(nodes, &[Role::Lane, Role::Gateway]) {
+            match answer {
+                Ok((node, entries)) => log_state.add_commit_ids(node, entries),
+                Err(blocker) => blockers.push(blocker),
+            }
+        }
     }
     ensure!(
         blockers.is_empty(),

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use lanecast_client::fetch_status;
+use lanecast_client::{ClientError, fetch_frontiers, fetch_status};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
+    ClusterConfig, Endpoint, EntryId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
 };
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::{
@@ -62,10 +62,28 @@ impl Prober {
         nodes: &[NodeConfig],
         roles: &[Role],
     ) -> Vec<Result<(NodeId, RoleStatus), String>> {
+        self.ask_roles(nodes, roles, fetch_status)
+    }
+
+    /// Does what [`Prober::fetch_statuses`] does, for the entries that the roles' summaries have named.
+    pub fn fetch_frontiers(
+        &self,
+        nodes: &[NodeConfig],
+        roles: &[Role],
+    ) -> Vec<Result<(NodeId, Vec<EntryId>), String>> {
+        self.ask_roles(nodes, roles, fetch_frontiers)
+    }
+
+    fn ask_roles<T>(
+        &self,
+        nodes: &[NodeConfig],
+        roles: &[Role],
+        fetch_answer: impl AsyncFn(&Connector, Endpoint) -> Result<T, ClientError>,
+    ) -> Vec<Result<(NodeId, T), String>> {
         let fetch = async |(node, &role): (&NodeConfig, &Role)| {
-            let status = fetch_status(&self.connector, Endpoint { node: node.id, role }).await;
-            status
-                .map(|status| (node.id, status))
+            let answer = fetch_answer(&self.connector, Endpoint { node: node.id, role }).await;
+            answer
+                .map(|answer| (node.id, answer))
                 .map_err(|error| format!("{}: {error}", node.name))
         };
         let endpoints =
