@@ -9,3 +9,6 @@
 **Fix.** Paths of descriptors are opened for appending.
 
 **Test.** `export_to_a_file_descriptor_keeps_the_earlier_content`.
+
+**A bug of the first fix.** A model testing it found that `-o /dev/stdout > FILE 2>&1` overwrote the first row: the reopened file had its own offset. A path that is
+the standard output, also through a link, now uses that descriptor (`reproductions/clients/export_descriptor_overwritten.py`).

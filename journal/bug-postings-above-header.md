@@ -11,3 +11,6 @@
 **Test.** `a_row_above_the_header_is_never_taken_for_a_title` and `a_currency_symbol_is_part_of_a_column_name`.
 
 **Cost.** A title such as `Payments,2026,3` is refused, with its line number.
+
+**Second attempt.** A model testing the fix found that an invalid `set_limit` row, an ID with a second column and the symbol `฿` still passed. The name of an operation
+and two values now count as a row, and every symbol outside ASCII and general punctuation is part of a name.

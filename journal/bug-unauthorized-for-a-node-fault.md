@@ -11,3 +11,6 @@
 **Test.** `refusal_of_an_http_node_is_not_a_rejection_of_its_client` and `one_reused_address_beside_stopped_nodes_is_not_a_rejection`. `a_certificate_of_another_cluster_is_a_permanent_error` now starts both replicas: with one of two, its set-up was this bug.
 
 **Cost.** A client with a foreign cluster file waits for its deadline while half of the nodes are down.
+
+**Second attempt.** A model testing the fix found the same with one gateway's outdated `ca.pem`. A TLS alert now also needs most nodes; only a revocation
+is final from one (`reproductions/clients/stale_trust_bundle_unauthorized.py`).

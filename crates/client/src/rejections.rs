@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use lanecast_protocol::NodeId;
 use lanecast_transport::ConnectError;
 
-/// One node with an unexpected certificate or layout says nothing about the client's credentials:
-/// its address may have been reused. Only most nodes of a role together do.
+/// A failed handshake with one node says nothing about the client's credentials: its address may have
+/// been reused, or its trust bundle or clock may be wrong. Only most nodes of a role together do.
 #[derive(Clone)]
 pub(crate) struct RejectionTracker {
     node_count: usize,
@@ -25,11 +25,10 @@ impl RejectionTracker {
 
     /// Returns whether the failed dial of `node` is a permanent rejection of the client.
     pub fn record_failure(&mut self, node: NodeId, error: &ConnectError) -> bool {
-        let is_own_certificate =
-            matches!(error, ConnectError::CertificateRejected(_) | ConnectError::Revoked(_));
-        if is_own_certificate || !error.is_permanent() {
+        let is_revoked = matches!(error, ConnectError::Revoked(_));
+        if is_revoked || !error.is_permanent() {
             self.mismatched_nodes.remove(&node);
-            return is_own_certificate;
+            return is_revoked;
         }
         self.mismatched_nodes.insert(node);
         2 * self.mismatched_nodes.len() > self.node_count

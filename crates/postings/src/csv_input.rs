@@ -20,8 +20,12 @@ fn is_same_name(cell: &str, name: &str) -> bool {
     fn normalize_name(name: &str) -> impl Iterator<Item = char> {
         name.chars()
             .filter(|character| {
-                character.is_alphanumeric()
-                    || matches!(character, '$' | '¢'..='¥' | '\u{20a0}'..='\u{20cf}')
+                let is_punctuation = (character.is_ascii() && !character.is_alphanumeric())
+                    || matches!(
+                        character,
+                        '\u{a0}' | '\u{ad}' | '\u{2000}'..='\u{206f}' | '\u{feff}'
+                    );
+                !is_punctuation || *character == '$'
             })
             .map(|character| character.to_ascii_lowercase())
     }
@@ -39,10 +43,14 @@ pub(crate) fn is_header(cells: &Cells) -> bool {
 }
 
 /// Returns whether `line` may be the start of a posting with any columns and separator, valid or not:
-/// it has two integer cells, as two accounts are, or the legs of a transfer.
+/// it has two integer cells, as two accounts are, or the name of an operation.
 pub(crate) fn resembles_posting(line: &str) -> bool {
     let is_integer = |cell: &&str| cell.trim().trim_matches('"').parse::<u64>().is_ok();
-    line.split(SEPARATORS).filter(is_integer).count() >= 2 || line.contains("[{")
+    let names = ["transfer", "multi_transfer", "open_accounts", "set_limit", "interest_run"];
+    let is_operation = |cell| names.iter().any(|name| is_same_name(cell, name));
+    line.split(SEPARATORS).filter(is_integer).count() >= 2
+        || line.contains("[{")
+        || (line.contains(SEPARATORS) && line.split(SEPARATORS).any(is_operation))
 }
 
 #[derive(Clone)]

@@ -208,9 +208,14 @@ impl<R: Read, T> RowReader<R, T> {
             let is_posting = self.cells.start_row(&title.text, separator).is_ok()
                 && header.read_fields(&self.cells, false, &self.options, &mut fields).is_ok()
                 && fields.into_posting().is_ok();
+            let count_values = |line: &Line| {
+                line.text.split(separator).filter(|cell| !cell.trim().is_empty()).count()
+            };
             let is_id = self.is_id_only
-                && !line.text.contains(separator)
-                && !title.text.trim().contains(char::is_whitespace);
+                && match count_values(line) {
+                    1 => !title.text.trim().contains(char::is_whitespace),
+                    _ => count_values(&title) > 1,
+                };
             if is_posting || is_id || resembles_posting(&title.text) {
                 let kind = if is_id { "an ID" } else { "a posting" };
                 let message = format!(

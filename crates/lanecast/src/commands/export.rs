@@ -58,7 +58,11 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (from, to) = (arguments.start.from, arguments.to.unwrap_or(u64::MAX));
     ensure!(from <= to, "--to {to} is below --from {from}");
     ensure!(!arguments.bom || arguments.get_format() == RowFormat::Csv, "--bom requires CSV");
-    let end = match arguments.output.as_deref().filter(|&path| path != "-") {
+    let end = match arguments
+        .output
+        .as_deref()
+        .filter(|&path| path != "-" && !is_standard_output(path))
+    {
         None => export_to_stream(&arguments, io::stdout().lock()),
         Some(path) => {
             export_to_path(&arguments, path).with_context(|| format!("cannot export to {path:?}"))
@@ -72,11 +76,17 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     })
 }
 
+/// Opening that file again would give it a second offset, so writes could overwrite each other.
+fn is_standard_output(path: &Path) -> bool {
+    let identify_file = |status: rustix::fs::Stat| (status.st_dev, status.st_ino);
+    let output = rustix::fs::fstat(io::stdout()).map(identify_file);
+    output.is_ok() && rustix::fs::stat(path).map(identify_file) == output
+}
+
 fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd> {
     // A rename would replace a device, a pipe or the file behind a descriptor, instead of writing to it.
-    let is_descriptor = ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc"]
-        .iter()
-        .any(|prefix| path.starts_with(prefix));
+    let is_descriptor =
+        ["/dev/stderr", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix));
     if is_descriptor || fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
         return export_to_stream(arguments, File::options().append(true).open(path)?);
     }

@@ -215,19 +215,21 @@ fn major_units_apply_to_legs_and_limits() {
 
 #[test]
 fn a_row_above_the_header_is_never_taken_for_a_title() {
-    for row in ["a,1,2,5,\"x\ny\"", "a,1,2,5", "a;1;2;5;x", "a,1,2,12.50,x"] {
+    for row in ["a,1,2,5,\"x\ny\"", "a,1,2,5", "a;1;2;5;x", "a,1,2,12.50,x", "a,set_limit,1,9.50"] {
         let input = format!("{row}\n{HEADER}b,1,2,7,\n");
         let error = RowReader::open_postings(input.as_bytes(), ReadOptions::default()).err();
         let message = error.expect(row).to_string();
         assert!(message.starts_with("line 1: a posting is above the header"), "{message}");
     }
-    let error = RowReader::open_ids(&b"a\ntransaction_id\nb\n"[..], ReadOptions::default()).err();
-    assert!(error.unwrap().to_string().starts_with("line 1: an ID is above the header"));
+    for input in ["a\ntransaction_id\nb\n", "a,x y\ntransaction_id,note\nb,z\n"] {
+        let error = RowReader::open_ids(input.as_bytes(), ReadOptions::default()).err();
+        assert!(error.unwrap().to_string().starts_with("line 1: an ID is above the header"));
+    }
 }
 
 #[test]
 fn a_currency_symbol_is_part_of_a_column_name() {
-    for name in ["Amount (€)", "Amount ($)", "£ amount"] {
+    for name in ["Amount (€)", "Amount ($)", "£ amount", "Amount (฿)"] {
         let input = CLEAN.replace("amount", name);
         let error = RowReader::open_postings(input.as_bytes(), ReadOptions::default()).err();
         assert!(error.expect(name).to_string().contains("no column amount"), "name={name}");
