@@ -18,6 +18,7 @@ use super::AcceptedConnection;
 use super::class_poller::ClassPoller;
 use super::ready_list::ReadyList;
 use super::request_limiter::RequestLimiter;
+use super::response_budget::{ResponseBudget, SessionShare};
 use super::shared_connection::SharedConnection;
 use crate::access::{Peer, PeerClaim};
 use crate::admission::Permit;
@@ -56,6 +57,7 @@ impl InboundConnection {
         AcceptedConnection { connection, claim, local_serial, peer, permit }: AcceptedConnection,
         ready_list: &Arc<ReadyList>,
         class_poller: &mut ClassPoller,
+        response_budget: &mut ResponseBudget,
         inputs: &mut Vec<Input>,
     ) -> io::Result<InboundConnection> {
         let class = match &peer {
@@ -68,6 +70,7 @@ impl InboundConnection {
         shared.lock_state().connection = Some(connection);
         let id = SessionId(NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed));
         if let Peer::Client(identity) = &peer {
+            shared.lock_state().share = Some(response_budget.create_share(identity.client_id));
             inputs.push(Input::SessionOpened { session: id, identity: identity.clone() });
         }
         let waker = ready_list.create_waker(class, id);
@@ -135,7 +138,7 @@ impl InboundConnection {
     }
 
     /// Reads the socket at most once and appends the complete messages to `inputs`. If the
-    /// connection stays open, it is in the ready list or will be woken by its socket or timer.
+    /// connection stays open, it is in the ready list or will be woken by its socket, timer or writer.
     pub fn read_inputs(
         &mut self,
         limiter: &mut RequestLimiter,
@@ -148,6 +151,10 @@ impl InboundConnection {
         }
         let shared = self.shared.clone();
         let mut state = shared.lock_state();
+        if state.share.as_ref().is_some_and(SessionShare::must_pause) {
+            state.paused_reader = Some(self.waker.clone());
+            return ReadOutcome::Open { byte_count: 0 };
+        }
         let initial_count = inputs.len();
         let result = match &mut state.connection {
             Some(connection) => self.read_frames(connection, limiter, inputs),

@@ -11,6 +11,7 @@ mod monitor;
 mod ready_list;
 mod receipts;
 mod request_limiter;
+mod response_budget;
 mod shared_connection;
 
 use std::future::poll_fn;
@@ -32,6 +33,7 @@ pub use self::monitor::RoleProbe;
 pub(crate) use self::monitor::{BusMonitor, RECEIVED_BYTES, SENT_BYTES};
 use self::ready_list::ReadyList;
 use self::request_limiter::RequestLimiter;
+use self::response_budget::ResponseBudget;
 use self::shared_connection::SharedConnection;
 use crate::access::{Peer, PeerClaim};
 use crate::admission::Permit;
@@ -42,6 +44,8 @@ use crate::{NodeView, NodeWatch};
 const RECEIVE_BYTES_MAX: usize = 8 << 20;
 /// A session is closed when a response finds this many bytes queued.
 const SESSION_QUEUE_BYTES_MAX: usize = 32 << 20;
+/// No session with fewer bytes queued is closed for the sum of all queues.
+const EVICTED_QUEUE_BYTES_MIN: usize = 64 << 10;
 
 /// An authenticated connection on its way from the listener to a role.
 pub(crate) struct AcceptedConnection {
@@ -86,6 +90,7 @@ pub struct Bus {
     ready_list: Arc<ReadyList>,
     class_poller: ClassPoller,
     request_limiter: RequestLimiter,
+    response_budget: ResponseBudget,
     /// Sessions whose `SessionClosed` has not been delivered yet.
     closed_sessions: Vec<SessionId>,
     /// Whether the last pass left input unread, so that the next one would not wait for events.
@@ -99,6 +104,7 @@ impl Bus {
     pub fn start(handle: BusHandle) -> Bus {
         Bus {
             request_limiter: RequestLimiter::new(handle.role),
+            response_budget: ResponseBudget::default(),
             handle,
             links: HashMap::new(),
             inbound: HashMap::new(),
@@ -144,8 +150,9 @@ impl Bus {
             let connection = self.get_or_start_link(destination, channel).queue_message(message);
             self.unflushed[TrafficClass::from(channel) as usize].extend(connection);
         }
+        let mut is_over_limit = false;
         for (session, response) in outbox.responses.drain(..) {
-            self.queue_response(session, response);
+            is_over_limit |= self.queue_response(session, response);
         }
         for (session, duration) in outbox.read_pauses.drain(..) {
             self.inbound
@@ -155,6 +162,9 @@ impl Bus {
         }
         for connection in self.unflushed.iter_mut().flat_map(|list| list.drain(..)) {
             connection.flush_inline();
+        }
+        if is_over_limit {
+            self.close_largest_sessions();
         }
         outbox.closed_sessions.drain(..).for_each(|session| self.close_session(session));
     }
@@ -179,9 +189,27 @@ impl Bus {
         }
     }
 
-    fn queue_response(&mut self, session: SessionId, response: Response) {
+    /// Closes the sessions with the largest queues, until no client and no role is over its limit.
+    fn close_largest_sessions(&mut self) {
+        let mut queues = Vec::from_iter(
+            (self.inbound.keys().map(|&session| (self.get_queued_bytes(session), session)))
+                .filter(|&(queued_bytes, _)| queued_bytes >= EVICTED_QUEUE_BYTES_MIN),
+        );
+        queues.sort_unstable();
+        for (queued_bytes, session) in queues.into_iter().rev() {
+            let InboundConnection { shared, peer, .. } = &self.inbound[&session];
+            if shared.lock_state().is_over_limit() {
+                tracing::warn!(?peer, queued_bytes, "closing one of the sessions that do not read");
+                shared.lock_state().disconnect();
+                self.close_session(session);
+            }
+        }
+    }
+
+    /// Returns whether the responses of the session's client, or of all, are over their limit.
+    fn queue_response(&mut self, session: SessionId, response: Response) -> bool {
         let Some(InboundConnection { shared, peer, .. }) = self.inbound.get(&session) else {
-            return;
+            return false;
         };
         let mut state = shared.lock_state();
         let queued_bytes = state.get_queued_bytes();
@@ -193,10 +221,12 @@ impl Bus {
         } else if state.queue_message(response) {
             self.unflushed[TrafficClass::Session as usize].push(shared.clone());
         }
+        let is_over_limit = state.is_over_limit();
         drop(state);
         if is_full || is_last {
             self.close_session(session);
         }
+        is_over_limit
     }
 
     fn get_or_start_link(&mut self, destination: Endpoint, channel: Channel) -> &Link {
@@ -229,7 +259,9 @@ impl Bus {
     }
 
     fn start_inbound(&mut self, accepted: AcceptedConnection, inputs: &mut Vec<Input>) {
-        match InboundConnection::start(accepted, &self.ready_list, &mut self.class_poller, inputs) {
+        let Bus { ready_list, class_poller, response_budget, .. } = self;
+        match InboundConnection::start(accepted, ready_list, class_poller, response_budget, inputs)
+        {
             // The listener may have accepted it under an earlier view.
             Ok(mut connection) if connection.apply_view(&self.handle.view, inputs) => {
                 connection.charge_client(&mut self.request_limiter, None);

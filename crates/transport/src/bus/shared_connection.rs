@@ -6,12 +6,13 @@
 use std::future::poll_fn;
 use std::io;
 use std::sync::{Mutex, MutexGuard};
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use lanecast_protocol::Message;
 use tokio::sync::Notify;
 
 use super::receipts::ReceiptState;
+use super::response_budget::SessionShare;
 use crate::wire::{Connection, FrameQueue};
 
 #[derive(Default)]
@@ -31,6 +32,10 @@ pub(super) struct State {
     pub received_message_count: u64,
     /// Whether a write has failed inline. The stream then has a gap, so no write may follow.
     has_failed: bool,
+    /// Of a client's session.
+    pub share: Option<SessionShare>,
+    /// Woken once the queue is written.
+    pub paused_reader: Option<Waker>,
 }
 
 impl State {
@@ -40,7 +45,22 @@ impl State {
         let was_empty = self.queue.is_empty();
         self.queue.push_message(message);
         self.sent_message_count += 1;
+        self.update_share();
         was_empty
+    }
+
+    pub fn is_over_limit(&self) -> bool {
+        self.share.as_ref().is_some_and(SessionShare::is_over_limit)
+    }
+
+    fn update_share(&mut self) {
+        let queued_bytes = self.get_queued_bytes();
+        if let Some(share) = &mut self.share {
+            share.set_queued_bytes(queued_bytes);
+        }
+        if let Some(reader) = self.paused_reader.take_if(|_| queued_bytes == 0) {
+            reader.wake();
+        }
     }
 
     pub fn get_queued_bytes(&self) -> usize {
@@ -63,7 +83,9 @@ impl State {
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let connection = self.connection.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         ready!(connection.poll_writable(context))?;
-        Poll::Ready(connection.write_once(&mut self.queue))
+        let result = connection.write_once(&mut self.queue);
+        self.update_share();
+        Poll::Ready(result)
     }
 }
 
@@ -79,6 +101,7 @@ impl SharedConnection {
             && !state.has_failed
         {
             state.has_failed = connection.write_once(&mut state.queue).is_err();
+            state.update_share();
         }
         if state.has_failed || state.get_queued_bytes() > 0 {
             self.changed.notify_one();

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use bytes::{Buf, Bytes};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 use lanecast_protocol::{Message, encode_message};
 
 use crate::ReadError;
@@ -16,6 +16,8 @@ const TAIL_BYTES_MAX: usize = 64 << 10;
 /// The capacities that an idle connection keeps.
 const IDLE_TAIL_BYTES_MAX: usize = 8 << 10;
 const IDLE_FRAME_COUNT_MAX: usize = 32;
+/// An allocation takes many times the size of a tiny frame, so further frames of one read wait encoded.
+const DECODED_FRAME_COUNT_MAX: usize = 1024;
 
 /// Splits a byte stream into frames. Each frame has its own allocation of exactly its length, so a
 /// retained batch holds no memory beyond its own message.
@@ -23,6 +25,8 @@ pub(crate) struct FrameDecoder {
     pub frame_bytes_max: usize,
     state: DecoderState,
     frames: VecDeque<Bytes>,
+    /// The complete frames that follow `frames`, each after its length.
+    encoded_frames: BytesMut,
 }
 
 enum DecoderState {
@@ -37,7 +41,8 @@ impl DecoderState {
 
 impl FrameDecoder {
     pub fn new(frame_bytes_max: usize) -> FrameDecoder {
-        FrameDecoder { frame_bytes_max, state: DecoderState::FRAME_START, frames: VecDeque::new() }
+        let (frames, encoded_frames) = Default::default();
+        FrameDecoder { frame_bytes_max, state: DecoderState::FRAME_START, frames, encoded_frames }
     }
 
     /// Consumes `input`. After an error, the frames that preceded it can still be popped.
@@ -66,7 +71,13 @@ impl FrameDecoder {
                     if bytes.len() < *frame_bytes {
                         return Ok(());
                     }
-                    self.frames.push_back(mem::take(bytes).into());
+                    if self.frames.len() < DECODED_FRAME_COUNT_MAX && self.encoded_frames.is_empty()
+                    {
+                        self.frames.push_back(mem::take(bytes).into());
+                    } else {
+                        self.encoded_frames.put_u32_le(bytes.len() as u32);
+                        self.encoded_frames.put_slice(bytes);
+                    }
                     self.state = DecoderState::FRAME_START;
                 }
             }
@@ -74,15 +85,25 @@ impl FrameDecoder {
     }
 
     pub fn pop_frame(&mut self) -> Option<Bytes> {
-        let frame = self.frames.pop_front();
+        let frame = self.frames.pop_front().or_else(|| self.pop_encoded_frame());
         if self.frames.is_empty() {
             self.frames.shrink_to(IDLE_FRAME_COUNT_MAX);
         }
         frame
     }
 
+    fn pop_encoded_frame(&mut self) -> Option<Bytes> {
+        let frame_bytes = self.encoded_frames.try_get_u32_le().ok()? as usize;
+        let frame = Bytes::copy_from_slice(&self.encoded_frames[..frame_bytes]);
+        self.encoded_frames.advance(frame_bytes);
+        if self.encoded_frames.is_empty() {
+            self.encoded_frames = BytesMut::new();
+        }
+        Some(frame)
+    }
+
     pub fn has_frames(&self) -> bool {
-        !self.frames.is_empty()
+        !self.frames.is_empty() || !self.encoded_frames.is_empty()
     }
 
     pub fn is_at_frame_boundary(&self) -> bool {
@@ -163,5 +184,28 @@ impl FrameQueue {
     fn push_chunk(&mut self, chunk: Bytes) {
         self.chunk_bytes += chunk.len();
         self.chunks.push_back(chunk);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn allocates_few_of_many_tiny_frames_and_keeps_their_order() {
+        let mut decoder = FrameDecoder::new(2);
+        let push_frame = |decoder: &mut FrameDecoder, index: u16| {
+            decoder.push_bytes(&[&[2, 0, 0, 0], &index.to_le_bytes()[..]].concat()).unwrap();
+        };
+        (0..5000).for_each(|index| push_frame(&mut decoder, index));
+        assert_eq!(decoder.frames.len(), DECODED_FRAME_COUNT_MAX);
+        for index in 0..7000 {
+            assert!(decoder.has_frames());
+            assert_eq!(decoder.pop_frame().unwrap().get_u16_le(), index);
+            if index < 2000 {
+                push_frame(&mut decoder, 5000 + index);
+            }
+        }
+        assert!(!decoder.has_frames() && decoder.encoded_frames.capacity() == 0);
     }
 }

@@ -94,6 +94,56 @@ async fn closes_a_session_that_does_not_read() {
 }
 
 #[tokio::test]
+async fn limits_the_unread_responses_of_one_client_and_serves_another() {
+    let cluster = TestCluster::create();
+    let mut gateway = cluster.start_role(EAST_GATEWAY);
+    let (mut sessions, mut connections) = (Vec::new(), Vec::new());
+    for _ in 0..16 {
+        connections.push(cluster.create_connector("bank-1").connect(EAST_GATEWAY).await.unwrap());
+        sessions.push(gateway.accept_session().await.0);
+    }
+    let connector = cluster.create_connector("operator");
+    let (mut reader, _writer) = connector.connect(EAST_GATEWAY).await.unwrap();
+    let (other_session, _) = gateway.accept_session().await;
+    let (mut outbox, response) = (Outbox::default(), build_response(1, 1 << 20));
+    for &session in &sessions {
+        (0..24).for_each(|_| outbox.send_response(session, response.clone()));
+    }
+    (0..4).for_each(|_| outbox.send_response(other_session, response.clone()));
+    gateway.bus.send(&mut outbox);
+    let queued_bytes: usize =
+        sessions.iter().map(|&session| gateway.bus.get_queued_bytes(session)).sum();
+    for _ in 0..4 {
+        assert_eq!(reader.read_message().await.unwrap().as_ref(), Some(&response));
+    }
+    assert!((160 << 20..192 << 20).contains(&queued_bytes), "queued_bytes={queued_bytes}");
+}
+
+#[tokio::test]
+async fn reads_no_request_of_a_client_with_many_unread_responses_until_it_reads() {
+    let cluster = TestCluster::create();
+    let mut gateway = cluster.start_role(EAST_GATEWAY);
+    let (mut connections, response) = (Vec::new(), build_response(1, 1 << 20));
+    for name in ["bank-1", "bank-1", "bank-1", "bank-2"] {
+        let halves = cluster.create_connector(name).connect(EAST_GATEWAY).await.unwrap();
+        let (session, _) = gateway.accept_session().await;
+        (0..24).for_each(|_| gateway.send_response(session, response.clone()));
+        connections.push((session, halves));
+    }
+    for (_, (_, writer)) in &mut connections {
+        writer.queue_message(Request::Status);
+        writer.flush().await.unwrap();
+    }
+    let is_request_of = |inputs: Vec<Input>, expected| matches!(inputs[..], [Input::Request { session, .. }] if session == expected);
+    assert!(is_request_of(gateway.receive_inputs(1).await, connections[3].0));
+    let (session, (reader, _)) = &mut connections[0];
+    for _ in 0..24 {
+        assert_eq!(reader.read_message().await.unwrap().as_ref(), Some(&response));
+    }
+    assert!(is_request_of(gateway.receive_inputs(1).await, *session));
+}
+
+#[tokio::test]
 async fn an_invalid_frame_gets_its_cause_and_closes_only_its_session() {
     let cluster = TestCluster::create();
     let mut gateway = cluster.start_role(EAST_GATEWAY);
