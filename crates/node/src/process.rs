@@ -1,5 +1,6 @@
 //! Starts the threads of a node's roles, and stops the node when any of them fails.
 
+mod adopted_file;
 mod epoch_recorder;
 mod ignored_signals;
 mod lane_start;
@@ -89,6 +90,7 @@ pub fn run_roles(
     run_relay: RoleRunner,
 ) -> Result<(), NodeError> {
     thread::Builder::new().name("signals".to_owned()).spawn(ignored_signals::ignore_signals()?)?;
+    let config = options.select_config(config)?;
     let node = config.find_node_by_name(&options.name).cloned();
     let node = node.ok_or_else(|| NodeError::UnknownNode(options.name.clone()))?;
     let credentials = NodeCredentials::load(&options.credentials_directory)?;
@@ -128,11 +130,16 @@ pub fn run_roles(
     threads.spawn_thread("discovery", move || {
         Ok(run_future(discover_generation(view, |found| generation.adopt_generation(found)))??)
     })?;
-    let reloader = Reloader::new(
+    let mut reloader = Reloader::new(
         &network,
         options.cluster_path.clone(),
         options.credentials_directory.clone(),
     );
+    let (writer, data_directory) = (reloader.create_writer(), options.data_directory.clone());
+    threads.spawn_thread("adopted-file", move || {
+        writer.store_files(|config| adopted_file::store_file(&data_directory, config));
+        Ok(())
+    })?;
     threads.spawn_thread("reload", move || {
         reloader.poll_until_removed();
         tracing::info!("stopping, because the cluster file no longer has this node");

@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use crate::cluster_transition::ChangeSummary;
 use crate::{
     AccessConfig, ClientIdentity, ClusterId, Endpoint, LaneId, LimitsConfig, NodeId,
     RetentionConfig, Role,
@@ -262,11 +263,30 @@ impl ClusterConfig {
     /// Hashes every key and value, so that two files with one revision can be told apart. The
     /// hash does not depend on the file's path.
     pub fn compute_content_hash(&self) -> u64 {
+        xxh3_64(self.to_relocatable_toml().as_bytes())
+    }
+
+    /// Returns a cluster file whose first line is a comment with the checksum of the others.
+    pub fn to_checksummed_toml(&self) -> String {
+        let text = self.to_relocatable_toml();
+        format!("{}\n{text}", format_checksum_line(&text))
+    }
+
+    /// Parses the result of [`ClusterConfig::to_checksummed_toml`].
+    pub fn from_checksummed_toml(text: &str) -> Result<ClusterConfig, ConfigError> {
+        match text.split_once('\n') {
+            Some((line, text)) if line == format_checksum_line(text) => Self::from_toml(text),
+            _ => Err(ConfigError::Invalid("the checksum in the first line is wrong".to_owned())),
+        }
+    }
+
+    /// States a relative `archive_url` as the file did.
+    fn to_relocatable_toml(&self) -> String {
         let mut config = self.clone();
         if let Some(url) = config.relative_archive_url.0.take() {
             config.retention.archive_url = Some(url);
         }
-        xxh3_64(config.to_toml().as_bytes())
+        config.to_toml()
     }
 
     /// Hashes what all nodes must agree on and what must never change under stored data: the
@@ -278,4 +298,8 @@ impl ClusterConfig {
         let layout = (self.cluster_id, self.settings.round_ms, lanes);
         xxh3_64(&postcard::to_vec(&layout).expect("the layout is serializable"))
     }
+}
+
+fn format_checksum_line(text: &str) -> String {
+    format!("# xxh3_64={:016x}", xxh3_64(text.as_bytes()))
 }

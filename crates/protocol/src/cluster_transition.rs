@@ -2,25 +2,109 @@
 //!
 //! A node may miss any number of revisions, so no rule may depend on the ones in between.
 
-use crate::{ClusterConfig, ConfigError, NodeId};
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AccessConfig, ClusterConfig, ConfigError, MemberMove, NodeId, Restore};
+
+/// What the operator's commands have written to a cluster file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeSummary {
+    pub access: AccessConfig,
+    pub restores: Vec<Restore>,
+    /// By lane.
+    moves: Vec<Vec<MemberMove>>,
+    node_ids: BTreeSet<NodeId>,
+}
+
+impl ChangeSummary {
+    /// Describes a revocation, restore or move of `self` that `other` lacks. No revision removes one.
+    pub fn find_missing_permanent_change(&self, other: &ChangeSummary) -> Option<String> {
+        let serials = &self.access.revoked_certificates;
+        let mut moves = self.moves.iter().zip(&other.moves);
+        if let Some(serial) = serials.difference(&other.access.revoked_certificates).next() {
+            Some(format!("access.revoked_certificates lacks serial={serial}"))
+        } else if !other.restores.starts_with(&self.restores) {
+            let epoch = self.restores.last()?.epoch;
+            Some(format!("restores lacks or changes an entry up to epoch={epoch}"))
+        } else {
+            let lane = moves.position(|(own, other)| !other.starts_with(own))?;
+            Some(format!("moves of lane {lane} lacks or changes an entry"))
+        }
+    }
+
+    /// Also describes a missing suspension or node, which only a higher revision may remove.
+    pub fn find_missing_change(&self, other: &ChangeSummary) -> Option<String> {
+        let mut clients = self.access.suspended_clients.difference(&other.access.suspended_clients);
+        let mut nodes = self.node_ids.difference(&other.node_ids);
+        (self.find_missing_permanent_change(other))
+            .or_else(|| Some(format!("access.suspended_clients lacks {}", clients.next()?)))
+            .or_else(|| Some(format!("nodes lacks node_id={}", nodes.next()?)))
+    }
+
+    /// Describes why `config` is older than the file that has these changes and `revision`, if it is.
+    pub fn find_outdated_part(&self, revision: u64, config: &ClusterConfig) -> Option<String> {
+        let other = config.summarize_changes();
+        if config.revision > revision {
+            return self.find_missing_permanent_change(&other);
+        }
+        self.find_missing_change(&other).or_else(|| {
+            (config.revision < revision)
+                .then(|| format!("revision={} is below {revision}", config.revision))
+        })
+    }
+}
 
 impl ClusterConfig {
+    pub fn summarize_changes(&self) -> ChangeSummary {
+        ChangeSummary {
+            access: self.access.clone(),
+            restores: self.restores.clone(),
+            moves: self.lanes.iter().map(|lane| lane.moves.clone()).collect(),
+            node_ids: self.nodes.iter().map(|node| node.id).collect(),
+        }
+    }
+
+    /// Returns the file with which a node starts that is given `self`, and has last run with `adopted`.
+    pub fn select_startup_file(mut self, adopted: ClusterConfig) -> ClusterConfig {
+        if adopted.compute_layout_hash() != self.compute_layout_hash() {
+            return self;
+        }
+        if self.get_epoch() > adopted.get_epoch() {
+            // A restore may return to the nodes, lanes and revision of its backup.
+            self.access.revoked_certificates.extend(adopted.access.revoked_certificates);
+            if self.revision <= adopted.revision {
+                self.access.suspended_clients.extend(adopted.access.suspended_clients);
+            }
+            return self;
+        }
+        match adopted.summarize_changes().find_outdated_part(adopted.revision, &self) {
+            Some(_) => adopted,
+            None => self,
+        }
+    }
+
     /// Checks that a running node may adopt `next`. Requires that `next` is valid by itself.
     pub fn validate_transition(&self, next: &ClusterConfig) -> Result<(), ConfigError> {
         let changed_node = self.nodes.iter().find(|node| {
             next.find_node(node.id)
                 .is_some_and(|next| next.name != node.name || next.region != node.region)
         });
+        let missing_change =
+            self.summarize_changes().find_missing_permanent_change(&next.summarize_changes());
         let cause = if next.cluster_id != self.cluster_id {
             format!("cluster_id={} differs from {}", next.cluster_id, self.cluster_id)
         } else if next.revision <= self.revision {
             format!("revision={} is not above the current {}", next.revision, self.revision)
         } else if next.compute_layout_hash() != self.compute_layout_hash() {
             "round_ms and the fixed keys of lanes cannot change".to_owned()
-        } else if !next.restores.starts_with(&self.restores) {
-            format!("restores lacks or changes an entry up to epoch={}", self.get_epoch())
-        } else if next.get_restored_generation_id() != self.get_restored_generation_id() {
+        } else if next.get_epoch() > self.get_epoch()
+            && next.get_restored_generation_id() != self.get_restored_generation_id()
+        {
             "the restore of a backup needs a restart of every node".to_owned()
+        } else if let Some(cause) = missing_change {
+            cause
         } else if next.regions != self.regions {
             format!("regions={:?} differs from {:?}", next.regions, self.regions)
         } else if let Some(node) = changed_node {

@@ -37,7 +37,7 @@ pub use discovery::discover_generation;
 pub use error::{ConnectError, ReadError, SetupError};
 pub use key_comparison::confirm_id_hash_key;
 pub use listener::{NodeNetwork, accept_connections};
-pub use reload::{ClusterFileState, Reloader};
+pub use reload::{AdoptedFileWriter, ClusterFileState, Reloader};
 pub use running_nodes::list_running_lane_nodes;
 pub use view::{NodeView, NodeWatch};
 pub use wire::{

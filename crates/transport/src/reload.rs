@@ -3,12 +3,13 @@
 //! The two are adopted independently, so that unusable credentials cannot delay a revocation. Files
 //! that cannot be adopted are logged once and leave the view as it is.
 
+use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use lanecast_protocol::ClusterConfig;
+use lanecast_protocol::{ChangeSummary, ClusterConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_files::{CREDENTIAL_FILES, read_small_file};
@@ -29,6 +30,9 @@ pub struct ClusterFileState {
     pub restart_keys: Vec<String>,
     /// Why the node ignores the file that is now on its disk, if it does.
     pub rejection_cause: Option<String>,
+    pub changes: ChangeSummary,
+    /// Why the adopted file is not durable in the node's data directory, if it is not.
+    pub storage_failure: Option<String>,
 }
 
 impl ClusterFileState {
@@ -38,6 +42,40 @@ impl ClusterFileState {
             content_hash: config.compute_content_hash(),
             restart_keys: Vec::new(),
             rejection_cause: None,
+            changes: config.summarize_changes(),
+            storage_failure: Some("the write has not finished".to_owned()),
+        }
+    }
+}
+
+/// Stores each adopted cluster file. It needs its own thread, so that no disk delays a revocation.
+pub struct AdoptedFileWriter {
+    publisher: Arc<ViewPublisher>,
+    /// The operator's changes bound the length of this channel.
+    configs: mpsc::Receiver<Arc<ClusterConfig>>,
+}
+
+impl AdoptedFileWriter {
+    /// Calls `store_file` with the latest file until it succeeds. Returns once the reloader is dropped.
+    pub fn store_files(self, store_file: impl Fn(&ClusterConfig) -> io::Result<()>) {
+        let (mut unstored, mut was_failing) = (None, false);
+        while let Some(config) = unstored.take().or_else(|| self.configs.recv().ok()) {
+            let config = self.configs.try_iter().last().unwrap_or(config);
+            let failure = store_file(&config).err().map(|error| error.to_string());
+            let content_hash = config.compute_content_hash();
+            let mut state = self.publisher.lock_file_state();
+            if state.content_hash == content_hash {
+                state.storage_failure.clone_from(&failure);
+            }
+            drop(state);
+            if let Some(cause) = failure.as_ref().filter(|_| !was_failing) {
+                tracing::error!(cause, "cannot store the adopted cluster file");
+            }
+            was_failing = failure.is_some();
+            if was_failing {
+                unstored = Some(config);
+                std::thread::sleep(POLL_INTERVAL);
+            }
         }
     }
 }
@@ -82,6 +120,7 @@ pub struct Reloader {
     was_refused: bool,
     /// Whether the last valid cluster file lists a restore of a backup that the node has not adopted.
     is_superseded: bool,
+    adopted_configs: Option<mpsc::Sender<Arc<ClusterConfig>>>,
 }
 
 impl Reloader {
@@ -99,7 +138,16 @@ impl Reloader {
             credentials_directory,
             was_refused: false,
             is_superseded: false,
+            adopted_configs: None,
         }
+    }
+
+    /// Requires that no file has been polled yet.
+    pub fn create_writer(&mut self) -> AdoptedFileWriter {
+        let (sender, configs) = mpsc::channel();
+        sender.send(self.publisher.get_view().config.clone()).expect("the receiver exists");
+        self.adopted_configs = Some(sender);
+        AdoptedFileWriter { publisher: self.publisher.clone(), configs }
     }
 
     /// Polls the files on this thread, until a revision of the cluster file removes the node.
@@ -140,7 +188,7 @@ impl Reloader {
             self.is_superseded = config.cluster_id == current.cluster_id
                 && config.get_epoch() > current.get_epoch()
                 && config.get_restored_generation_id() != current.get_restored_generation_id();
-            adopt_config(publisher, config)
+            adopt_config(publisher, config, self.adopted_configs.as_ref())
         };
         let has_node = self.cluster_file.adopt_changes(adopt).unwrap_or(true);
         let view = publisher.get_view();
@@ -159,8 +207,9 @@ impl Reloader {
 fn adopt_config(
     publisher: &ViewPublisher,
     mut config: Arc<ClusterConfig>,
+    adopted_configs: Option<&mpsc::Sender<Arc<ClusterConfig>>>,
 ) -> Result<bool, SetupError> {
-    let current = publisher.get_view();
+    let (current, file) = (publisher.get_view(), config.clone());
     let (node, mut file_state) = (current.node.id, ClusterFileState::new(&config));
     let keys = Arc::make_mut(&mut config).restore_startup_keys(&current.config, node);
     if config != current.config {
@@ -180,7 +229,14 @@ fn adopt_config(
         tracing::warn!(?keys, "changed keys of the cluster file take effect at the next start");
     }
     file_state.restart_keys.extend(keys.into_iter().map(str::to_owned));
-    *publisher.lock_file_state() = file_state;
+    let mut state = publisher.lock_file_state();
+    if state.content_hash == file_state.content_hash {
+        file_state.storage_failure = state.storage_failure.take();
+    } else if let Some(sender) = adopted_configs {
+        // The writer ends only with a panic, which stops the node.
+        let _ = sender.send(file);
+    }
+    *state = file_state;
     Ok(true)
 }
 

@@ -76,6 +76,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         http_listen_address: arguments.http_listen,
         ..defaults
     };
+    let config = options.select_config(config)?;
     let replica_options = ReplicaOptions {
         data_directory: options.data_directory.clone(),
         trace_directory: arguments.trace_dir,

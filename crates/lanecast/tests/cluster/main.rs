@@ -30,6 +30,7 @@ mod machines;
 mod membership;
 mod misconfiguration;
 mod monitoring;
+mod outdated_files;
 mod overload;
 mod permissions;
 #[path = "../../../ledger/tests/reference/mod.rs"]

@@ -14,6 +14,8 @@ pub const CERTIFICATE_FILE: &str = "certificate.pem";
 pub const PRIVATE_KEY_FILE: &str = "private-key.pem";
 pub const ID_HASH_KEY_FILE: &str = "id-hash-key";
 pub const NEXT_PRIVATE_KEY_FILE: &str = "next-private-key.pem";
+/// In a node's data directory: the last cluster file that the node has adopted.
+pub const ADOPTED_CLUSTER_FILE: &str = "adopted-cluster.toml";
 pub(crate) const CREDENTIAL_FILES: [&str; 4] =
     [CERTIFICATE_FILE, PRIVATE_KEY_FILE, AUTHORITY_CERTIFICATE_FILE, ID_HASH_KEY_FILE];
 
@@ -23,8 +25,14 @@ pub fn parse_cluster_file(path: &Path) -> Result<ClusterConfig, SetupError> {
 
 /// Reads and validates a cluster file. A relative archive directory starts at the file's own.
 pub fn load_cluster_config(path: impl AsRef<Path>) -> Result<Arc<ClusterConfig>, SetupError> {
-    let path = path.as_ref();
-    let mut config = parse_cluster_file(path)?;
+    resolve_cluster_paths(parse_cluster_file(path.as_ref())?, path.as_ref()).map(Arc::new)
+}
+
+/// Returns `config` as if it had been loaded from the file at `path`.
+pub fn resolve_cluster_paths(
+    mut config: ClusterConfig,
+    path: &Path,
+) -> Result<ClusterConfig, SetupError> {
     config.access.source.0 =
         Some(std::path::absolute(path).map_err(|error| SetupError::for_file(path, error))?);
     if let Some(url) = config.retention.archive_url.as_mut().filter(|url| !url.contains("://")) {
@@ -34,7 +42,7 @@ pub fn load_cluster_config(path: impl AsRef<Path>) -> Result<Arc<ClusterConfig>,
             SetupError::for_file(path, format!("the archive's path {directory:?} is not UTF-8"))
         })?;
     }
-    Ok(Arc::new(config))
+    Ok(config)
 }
 
 /// The paths within a cluster's directory.

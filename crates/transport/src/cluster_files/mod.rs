@@ -14,8 +14,9 @@ pub(crate) use credentials::ClientKey;
 pub use credentials::{ClientCredentials, NodeCredentials, load_id_hash_key};
 pub(crate) use directory::CREDENTIAL_FILES;
 pub use directory::{
-    AUTHORITY_CERTIFICATE_FILE, CERTIFICATE_FILE, ClusterDirectory, ID_HASH_KEY_FILE,
-    NEXT_PRIVATE_KEY_FILE, PRIVATE_KEY_FILE, load_cluster_config, parse_cluster_file,
+    ADOPTED_CLUSTER_FILE, AUTHORITY_CERTIFICATE_FILE, CERTIFICATE_FILE, ClusterDirectory,
+    ID_HASH_KEY_FILE, NEXT_PRIVATE_KEY_FILE, PRIVATE_KEY_FILE, load_cluster_config,
+    parse_cluster_file, resolve_cluster_paths,
 };
 pub(crate) use files::read_small_file;
 pub use files::{load_certificates, read_certificates, read_text, read_text_file};

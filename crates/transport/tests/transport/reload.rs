@@ -181,6 +181,79 @@ async fn unusable_cluster_files_leave_the_view_unchanged() {
     assert_eq!(*adopt_text(&config.to_toml()), next);
 }
 
+/// Every lane has the members 7 and 8, and none has the lane node 9. These nodes never run.
+fn create_cluster_with_movable_members() -> TestCluster {
+    let mut cluster = TestCluster::create();
+    let config = cluster.edit_config();
+    for id in 7..=9 {
+        let (name, address) = (format!("spare-{id}"), format!("localhost:{id}"));
+        let node = NodeConfig { metrics_address: None, ..config.nodes[0].clone() };
+        config.nodes.push(NodeConfig { id: NodeId(id), name, address, ..node });
+    }
+    config.lanes.iter_mut().for_each(|lane| lane.members.extend([NodeId(7), NodeId(8)]));
+    fs::write(cluster.directory.get_config_path(), cluster.config.to_toml()).unwrap();
+    cluster
+}
+
+/// Returns a file with a suspension, a revocation and a move, and one without each of them.
+fn build_outdated_files(cluster: &mut TestCluster) -> (ClusterConfig, [ClusterConfig; 3]) {
+    let lanes = cluster.config.lanes.clone();
+    cluster.revoke_first_certificate("bank-1");
+    cluster.commit_change(|config| config.access.suspended_clients.insert(ClientId(2)));
+    cluster.commit_change(|config| config.lanes[0].move_member(NodeId(8), NodeId(9)));
+    let current = ClusterConfig::clone(&cluster.config);
+    let mut outdated = [current.clone(), current.clone(), current.clone()];
+    outdated[0].access.suspended_clients.clear();
+    outdated[1].access.revoked_certificates.clear();
+    outdated[2].lanes = lanes;
+    (current, outdated)
+}
+
+#[tokio::test]
+async fn a_higher_revision_undoes_no_revocation_and_no_move() {
+    let mut cluster = create_cluster_with_movable_members();
+    let (_gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    let (current, [_, unrevoked, unmoved]) = build_outdated_files(&mut cluster);
+    for (config, expected) in [(unrevoked, "revoked_certificates lacks"), (unmoved, "of lane 0")] {
+        assert!(reloader.poll_files());
+        let text = ClusterConfig { revision: 9, ..config }.to_toml();
+        fs::write(cluster.directory.get_config_path(), text).unwrap();
+        assert!(reloader.poll_files());
+        let report = cluster.create_connector("operator").probe_node(&current.nodes[0]).await;
+        let state = report.unwrap().cluster_file;
+        assert_eq!(state.revision, current.revision);
+        assert!(state.rejection_cause.unwrap().contains(expected));
+        assert!(matches!(cluster.get_dial_error("bank-1").await, ConnectError::Revoked(_)));
+    }
+}
+
+#[test]
+fn a_start_selects_the_adopted_file_unless_the_given_one_is_later_or_restored() {
+    let (adopted, outdated) = build_outdated_files(&mut create_cluster_with_movable_members());
+    for (index, config) in outdated.into_iter().enumerate() {
+        for revision in [2, 3, 4] {
+            let mut config = ClusterConfig { revision, ..config.clone() };
+            let is_resumption = index == 0 && revision > adopted.revision;
+            let expected = if is_resumption { config.clone() } else { adopted.clone() };
+            assert_eq!(config.clone().select_startup_file(adopted.clone()), expected);
+
+            let (first_position, generation_id) = (Position(0), Some(7));
+            let restore =
+                Restore { epoch: 1, first_position, generation_id, archive_segment: None };
+            config.restores.push(restore);
+            let expected = ClusterConfig { access: expected.access, ..config.clone() };
+            assert_eq!(config.select_startup_file(adopted.clone()), expected);
+        }
+    }
+    let mut edited = adopted.clone();
+    edited.settings.log_cache_mib += 1;
+    assert_eq!(edited.clone().select_startup_file(adopted.clone()), edited);
+    let text = adopted.to_checksummed_toml();
+    assert_eq!(ClusterConfig::from_checksummed_toml(&text).unwrap(), adopted);
+    let damaged_text = text.replace("revision = 3", "revision = 7");
+    assert!(ClusterConfig::from_checksummed_toml(&damaged_text).is_err());
+}
+
 #[tokio::test]
 async fn unusable_credentials_leave_the_view_unchanged() {
     let (cluster, foreign) = (TestCluster::create(), TestCluster::create());

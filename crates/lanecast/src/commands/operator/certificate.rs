@@ -126,7 +126,7 @@ fn list_latest_serials(registry: &Registry) -> BTreeSet<CertificateSerial> {
 
 fn rotate_selection(arguments: RotateArguments) -> Result<()> {
     let RotateArguments { selection, csr, validity, flags } = arguments;
-    let (mut editor, registry) = (flags.open_editor()?, flags.load_registry()?);
+    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let mut holders: Vec<_> =
         selection.list_holders(&mut editor, &registry)?.into_values().collect();
     if let Some(path) = csr {
@@ -144,7 +144,7 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
         superseded || !(selection.all_clients || selection.all_nodes),
         "--all-clients and --all-nodes require --superseded"
     );
-    let (mut editor, registry) = (flags.open_editor()?, flags.load_registry()?);
+    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     for serial in &serials {
         let is_known =
             registry.certificates.iter().any(|certificate| certificate.serial == *serial);

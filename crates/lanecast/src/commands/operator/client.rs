@@ -71,7 +71,7 @@ fn enrol_client(arguments: EnrolArguments) -> Result<()> {
     let EnrolArguments { name, region, auditor, id, csr, validity, flags } = arguments;
     validate_name("client name", &name)?;
     let signing_request = csr.as_deref().map(read_signing_request).transpose()?;
-    let (editor, registry) = (flags.open_editor()?, flags.load_registry()?);
+    let (editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let regions = &editor.config.regions;
     ensure!(regions.contains(&region), "--region={region:?} is not one of {regions:?}");
     ensure!(
@@ -93,7 +93,7 @@ fn enrol_client(arguments: EnrolArguments) -> Result<()> {
 }
 
 fn set_suspension(NameArguments { name, flags }: NameArguments, is_suspended: bool) -> Result<()> {
-    let (mut editor, registry) = (flags.open_editor()?, flags.load_registry()?);
+    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let client_id = find_client(&registry, &name)?.get_client().expect("a client").client_id;
     let suspended_clients = &mut editor.config.access.suspended_clients;
     if is_suspended {

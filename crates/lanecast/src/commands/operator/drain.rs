@@ -27,7 +27,7 @@ pub struct Arguments {
 }
 
 pub fn set_draining(flags: &OperatorFlags, name: &str, is_draining: bool) -> Result<NodeConfig> {
-    let mut editor = flags.open_editor()?;
+    let mut editor = flags.open_current_editor()?;
     let node = find_node(&mut editor.config, name)?;
     node.draining = is_draining;
     let node = node.clone();

@@ -71,7 +71,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 /// Writes the moves to the cluster file, and returns their lanes.
 fn record_moves(arguments: &MoveArguments) -> Result<Vec<LaneId>> {
     let MoveArguments { from, to, wait: WaitArguments { flags, .. }, .. } = arguments;
-    let mut editor = flags.open_editor()?;
+    let mut editor = flags.open_current_editor()?;
     let config = &mut editor.config;
     let (from_id, new_node) = (find_node(config, from)?.id, find_node(config, to)?.clone());
     ensure!(new_node.roles.contains(&Role::Lane), "{to} does not have the role lane");

@@ -9,6 +9,7 @@ mod drain;
 pub mod lane;
 mod lost_majority;
 pub mod node;
+mod outdated_directory;
 mod probe;
 pub mod restore;
 

@@ -11,6 +11,7 @@ use lanecast_transport::{ClusterFileState, ConnectError, NodeReport, Subject};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 
+use super::outdated_directory::describe_outdated_directory;
 use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_until_unblocked};
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, drain, find_node, load_authority, print_table,
@@ -115,7 +116,7 @@ fn parse_role(text: &str) -> Result<Role, serde::de::value::Error> {
 fn add_node(AddArguments { region, roles, statements, machine }: AddArguments) -> Result<()> {
     let MachineArguments { name, address, http_address, metrics_address, validity, flags } =
         machine;
-    let mut editor = flags.open_editor()?;
+    let mut editor = flags.open_current_editor()?;
     let id = flags.load_registry()?.select_node_id().context("no node ID is left")?;
     let mut node =
         NodeConfig { id, name, region, address, roles, statements, ..NodeConfig::default() };
@@ -133,7 +134,7 @@ fn add_node(AddArguments { region, roles, statements, machine }: AddArguments) -
 fn replace_machine(arguments: MachineArguments, timeout: Duration) -> Result<ExitCode> {
     let MachineArguments { name, address, http_address, metrics_address, validity, flags } =
         arguments;
-    let (mut editor, registry) = (flags.open_editor()?, flags.load_registry()?);
+    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let node = find_node(&mut editor.config, &name)?;
     let outcome = Prober::open(&flags)?.probe_nodes(std::slice::from_ref(node)).remove(0);
     if let Ok(_) | Err(ConnectError::Rejected(_) | ConnectError::CertificateRejected(_)) = outcome {
@@ -159,7 +160,7 @@ fn replace_machine(arguments: MachineArguments, timeout: Duration) -> Result<Exi
         );
         return Ok(ExitCode::FAILURE);
     }
-    validity.issue_credentials(&flags.open_editor()?, &[Holder::Node(node)])?;
+    validity.issue_credentials(&flags.open_current_editor()?, &[Holder::Node(node)])?;
     print_start_command(&name);
     Ok(ExitCode::SUCCESS)
 }
@@ -174,8 +175,14 @@ fn wait_for_lane_nodes(flags: &OperatorFlags, timeout: Duration) -> Result<ExitC
         node.roles.contains(&Role::Lane)
             && certificates.iter().any(|certificate| certificate.identity.subject == subject)
     });
+    let changes = config.summarize_changes();
     Ok(wait_until_unblocked(timeout, || {
-        prober.list_blockers(&nodes, |report| find_outdated_revision(report, config))
+        prober.list_blockers(&nodes, |report| {
+            // A higher revision may come from another copy of the directory.
+            find_outdated_revision(report, config)
+                .or_else(|| changes.find_missing_permanent_change(&report.cluster_file.changes))
+                .or_else(|| find_storage_failure(report))
+        })
     }))
 }
 
@@ -191,7 +198,7 @@ fn revoke_node_certificates(editor: &mut ClusterEditor, registry: &Registry, nod
 }
 
 fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
-    let (mut editor, registry) = (flags.open_editor()?, flags.load_registry()?);
+    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let config = &mut editor.config;
     let node = find_node(config, name)?.clone();
     let lane_count = config.lanes.iter().filter(|lane| lane.members.contains(&node.id)).count();
@@ -239,21 +246,27 @@ fn list_incomplete_lanes(prober: &Prober, nodes: &[NodeConfig], removed: NodeId)
 }
 
 fn find_outdated_file(report: &NodeReport, prober: &Prober, registry: &Registry) -> Option<String> {
-    let ClusterFileState { revision, restart_keys, rejection_cause, .. } = &report.cluster_file;
+    let ClusterFileState { restart_keys, rejection_cause, .. } = &report.cluster_file;
     let (certificate, serial) = (&report.certificate, report.certificate.serial);
-    if prober.config.access.is_revoked(serial) {
+    if let Some(cause) = describe_outdated_directory(report, &prober.config) {
+        Some(cause)
+    } else if prober.config.access.is_revoked(serial) {
         Some(format!("runs with the revoked certificate {serial}"))
     } else if registry.find_latest_certificate(&certificate.identity.subject) != Some(certificate) {
         Some(format!("runs with the superseded certificate {serial}"))
-    } else if *revision > prober.config.revision {
-        Some(format!("runs with revision {revision}, so this directory is outdated"))
     } else if let Some(blocker) = find_outdated_revision(report, &prober.config) {
         Some(blocker)
     } else if !restart_keys.is_empty() {
         Some(format!("needs a restart to apply {}", restart_keys.join(", ")))
     } else {
-        rejection_cause.as_ref().map(|cause| format!("ignores its cluster file: {cause}"))
+        (rejection_cause.as_ref().map(|cause| format!("ignores its cluster file: {cause}")))
+            .or_else(|| find_storage_failure(report))
     }
+}
+
+fn find_storage_failure(report: &NodeReport) -> Option<String> {
+    let cause = report.cluster_file.storage_failure.as_ref()?;
+    Some(format!("has not stored its cluster file: {cause}"))
 }
 
 fn list_nodes(flags: &OperatorFlags) -> Result<()> {

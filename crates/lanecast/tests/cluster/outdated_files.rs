@@ -1,0 +1,68 @@
+//! The cluster file returns to an older copy, in the operator's directory and on the nodes.
+
+use std::fs;
+use std::path::Path;
+
+use lanecast_protocol::{Endpoint, Role};
+use lanecast_transport::{ConnectError, Connector};
+
+use crate::support::*;
+
+fn replace_file(path: &Path, contents: &[u8]) {
+    fs::write(path.with_extension("new"), contents).unwrap();
+    fs::rename(path.with_extension("new"), path).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_older_file_undoes_no_revocation_and_no_suspension() {
+    let mut cluster = TestCluster::start().await;
+    let path = cluster.get_directory().get_config_path();
+    let older_contents = fs::read(&path).unwrap();
+    cluster.run_operation("certificate revoke --client bank-1").await;
+    cluster.run_operation("client suspend bank-2").await;
+    cluster.run_operation("node wait").await;
+
+    replace_file(&path, &older_contents);
+    cluster.kill_node("lane-east-1").unwrap();
+    cluster.restart_node("lane-east-1").unwrap();
+    cluster.wait_until_rejoined("lane-east-1").await;
+    let endpoint = Endpoint { node: cluster.get_node_id("lane-east-1"), role: Role::Gateway };
+    let [revoked, suspended] = [1, 2].map(|bank| {
+        Connector::new(cluster.get_config().clone(), &cluster.load_credentials(bank)).unwrap()
+    });
+    assert!(matches!(revoked.connect(endpoint).await, Err(ConnectError::Revoked(_))));
+    assert!(matches!(suspended.connect(endpoint).await, Err(ConnectError::Suspended(_))));
+
+    cluster.kill_node("lane-west-1").unwrap();
+    for arguments in [
+        "client suspend bank-3",
+        "client enrol acme --region east",
+        "certificate rotate --all-clients",
+        "node replace lane-west-1 --address localhost:1 --metrics-address localhost:2",
+        "node drain lane-east-1",
+    ] {
+        cluster.assert_refused_operation(arguments, "with adopted-cluster.toml from").await;
+    }
+    cluster.restart_node("lane-west-1").unwrap();
+    let data_path = cluster.get_directory().get_node_data_path("lane-east-1");
+    replace_file(&path, &fs::read(data_path.join("adopted-cluster.toml")).unwrap());
+    cluster.run_operation("client resume bank-2").await;
+    cluster.run_operation("node wait").await;
+    assert!(suspended.connect(endpoint).await.is_ok());
+
+    // A node that would forget a revision at its next start is not up to date.
+    fs::create_dir(data_path.join("adopted-cluster.tmp")).unwrap();
+    cluster.run_operation("client suspend bank-3").await;
+    wait_until("the failed write is reported", async || {
+        let (_, message) =
+            run_command(&mut cluster.build_command("node wait --timeout 1"), 1).await;
+        message.contains("lane-east-1: has not stored its cluster file")
+    })
+    .await;
+    fs::remove_dir(data_path.join("adopted-cluster.tmp")).unwrap();
+    cluster.run_operation("node wait").await;
+    cluster.wait_until_rejoined("lane-west-1").await;
+    let calls = cluster.submit_postings(build_transfers(2, "resumed", 10)).await;
+    assert_all_acknowledged(&calls);
+    cluster.verify_order(&calls).await;
+}
