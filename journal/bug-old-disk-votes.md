@@ -50,6 +50,6 @@ Damage that zeroes a sector of the last group leaves the bytes of a write that t
 
 ## Damage in a cold segment
 
-A node votes before its scrub has read its cold segments. That loses nothing. Its vote depends on its term and on the end of its log, which are replayed and verified at the start, so it still refuses every
+A node votes before its scrub has read its cold segments. On processes it voted, found the damage, and the lane waited for the other holder; no position moved. Its vote depends on its term and on the end of its log, which are replayed and verified at the start, so it still refuses every
 log that lacks the damaged entries. If it is elected, no member gets those entries from it without their checksums; it finds the damage and takes a new incarnation, and the lane waits for another holder. A scrub before each vote would not
 close the window, since a sector can fail just after it was read, and would make a restart as long as the history. `second_data_fault_during_a_scrub_moves_nothing_acknowledged` covers it.

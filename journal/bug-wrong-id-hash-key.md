@@ -34,7 +34,7 @@ An ID that was ordered twice is twice in the other members' indexes. A chunk wit
 ## Tests
 
 `fixtures::id_hash_key`, `comparison_adds_the_ids_that_were_hashed_under_a_wrong_key`, `rejects_a_hello_that_the_certificate_does_not_support` and `id_that_was_ordered_twice_is_copied_with_its_first_position`.
-On processes, with data that 0.2.0 had written: a key damaged just before the upgrade is refused, and an index with IDs under two keys is rebuilt. 0.2.0 itself ordered 50 of 100 IDs twice in both cases.
+On processes, with data that 0.1.0 and 0.2.0 had written: a key damaged just before the upgrade is refused, and an index with IDs under two keys is rebuilt. 0.2.0 itself ordered 50 of 100 IDs twice in both cases.
 A node that 0.2.0 had restored under a wrong key still paid 50 of 50 retries twice with the check of the retained log alone, and none with the comparison.
 
 ## Cost
@@ -45,6 +45,6 @@ The ID index's manifest has version 3, and a link's hello one more field. The fi
 
 For an index of 0.2.0 or earlier whose wrong batches are all trimmed, the comparison is a sample: 64 chunks per lane, of up to 16,384 IDs each. It is exact for a smaller lane, and
 misses a share `f` of wrong IDs in a larger one with a probability of about `exp(-f × 10⁶)`. A whole comparison would stop a large cluster for days. It also misses IDs that the peer lacks as well.
-Emptying the node's directory repairs the first case.
+Emptying the node's directory repairs the first case, which `comparison_adds_an_id_beyond_its_sample` shows as an expected failure.
 
 If no batch is retained and every member has the same wrong key, no lane node has an ID whose hash it could compare.

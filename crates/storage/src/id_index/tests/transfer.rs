@@ -205,3 +205,25 @@ fn comparison_adds_the_ids_that_were_hashed_under_a_wrong_key() {
     assert!(answers.into_iter().eq(records.iter().map(|record| Some(record.1))));
     assert_eq!(index.scan_lane(LANE).unwrap().1.count() as u64, 11 * BATCH_SIZE);
 }
+
+/// An open bug: see `journal/bug-wrong-id-hash-key.md`.
+#[test]
+#[should_panic(expected = "the comparison has missed an ID")]
+fn comparison_adds_an_id_beyond_its_sample() {
+    let directories = [(); 2].map(|()| tempdir().unwrap());
+    let options = IdIndexOptions { chunk_record_count_max: 1, ..build_options() };
+    let mut records = Vec::from_iter((0..100).map(generate_record));
+    let last_record = *records.iter().max_by_key(|record| record.0).unwrap();
+    let [donor, mut index] = [0, 1].map(|directory_index| {
+        let mut index = open_index(directories[directory_index].path(), options).unwrap();
+        index.insert_batch(LANE, LogIndex(1), &records).unwrap();
+        index.flush_batches().unwrap();
+        records.retain(|record| *record != last_record);
+        index
+    });
+    index.record_comparison(LANE, LogIndex(1), Position(100));
+    fill_gaps(&donor, &index);
+    let mut answers = Vec::new();
+    index.look_up(&[build_lookup(LANE, last_record)], &mut answers).unwrap();
+    assert_eq!(answers, [Some(last_record.1)], "the comparison has missed an ID");
+}
