@@ -11,9 +11,13 @@
 //!
 //! `journal/credit.md` has the reasons and the measurements.
 
+mod path_excess;
+
 use std::time::Duration;
 
 use lanecast_protocol::{ClusterConfig, Position, Timestamp};
+
+use path_excess::PathExcess;
 
 /// Each update uses the lowest latency of this long, which ignores the late answers after a stall.
 const INTERVAL: Duration = Duration::from_millis(32);
@@ -115,6 +119,7 @@ pub struct CongestionControl {
     round_s: f64,
     /// The configured round trip to the nearest other region, plus a round.
     path_latency_s: f64,
+    path_excess: PathExcess,
     /// The upper quartile of the recent latencies, without those that a flood has raised.
     usual_latency_s: f64,
     /// The sum and count of the latencies since the last `is_update_due`, whose mean is one sample.
@@ -151,6 +156,7 @@ impl CongestionControl {
         CongestionControl {
             round_s,
             path_latency_s,
+            path_excess: PathExcess::default(),
             usual_latency_s: path_latency_s,
             latency_sum_s: 0.0,
             latency_count: 0,
@@ -176,6 +182,11 @@ impl CongestionControl {
     pub fn record_index_delay(&mut self, now: Timestamp, delay: Duration) {
         self.first_sample_at.get_or_insert(now);
         lower_minimum(&mut self.index_delay_s, delay.as_secs_f64());
+    }
+
+    /// Records that a round trip to another region took `excess` longer than `rtt_ms`.
+    pub fn record_round_trip(&mut self, now: Timestamp, excess: Duration) {
+        self.path_excess.record_sample(now, excess);
     }
 
     pub fn is_late(&self, latency: Duration) -> bool {
@@ -216,7 +227,11 @@ impl CongestionControl {
         self.client.record_completions(largest, elapsed_s);
 
         let queue_delay_s = QUEUE_DELAY_S * (TOTAL_WINDOW_IDLE / self.total.size).powf(1.0 / 6.0);
-        self.total.adjust_size(latency_s, self.path_latency_s + queue_delay_s, total, elapsed_s);
+        if total.is_backlogged {
+            self.path_excess.record_backlog();
+        }
+        let path_latency_s = self.path_latency_s + self.path_excess.get_estimate().as_secs_f64();
+        self.total.adjust_size(latency_s, path_latency_s + queue_delay_s, total, elapsed_s);
 
         // A short queue gains nothing for a client that has the cluster to itself.
         let is_dominant = |share: f64| {

@@ -1,7 +1,7 @@
 //! Validates a message from a node before a role's logic handles it.
 //!
 //! The rules need no state. A well-formed message that contradicts a committed entry or position is
-//! not covered: the receiver cannot tell which of the two is wrong, and stops.
+//! left to its receiver.
 
 use std::collections::BTreeSet;
 
@@ -60,6 +60,15 @@ impl NodeMessage {
             )
         } else if let NodeMessage::Gateway(GatewayMessage::Leaderships { leaderships, .. }) = self {
             (leaderships.iter().all(|&(lane, _)| is_lane(lane)), "each lane must be known")
+        } else if let NodeMessage::Gateway(GatewayMessage::Results { start, end, rejections }) =
+            self
+        {
+            (
+                start <= end
+                    && rejections.is_sorted_by(|first, second| first.0 < second.0)
+                    && rejections.iter().all(|(position, _)| (start..end).contains(&position)),
+                "rejections must ascend within the message's range",
+            )
         } else if let NodeMessage::Lane(LaneMessage::Forward { lanes, batch, .. }) = self {
             (lanes.len() == batch.get_count() as usize, "each transaction needs one lane")
         } else {

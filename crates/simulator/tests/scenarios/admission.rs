@@ -317,3 +317,35 @@ fn lateness_of_all_nodes_at_once_changes_no_leader_and_drains_within_a_second() 
     assert!(p99s[4..].iter().all(|&p99| p99 <= 2 * baseline_p99), "p99s={p99s:?}");
     assert_eq!(scenario.list_terms(), terms);
 }
+
+/// Adds 200 ms to the round trips between the regions, and runs a light load. If `is_restarted`,
+/// no process has measured the shorter ones.
+fn check_longer_round_trips(is_restarted: bool) {
+    let mut scenario = Scenario::start(100_000_000, 0, ClientOptions::default());
+    let nodes = scenario.cluster.list_nodes_with_role(Role::Lane);
+    for &source in &nodes {
+        for &destination in nodes.iter().filter(|&&node| node != source) {
+            scenario.cluster.set_link_delay(source, destination, Duration::from_millis(100));
+        }
+    }
+    if is_restarted {
+        nodes.iter().for_each(|&node| scenario.cluster.restart_node(node));
+        scenario.cluster.run_for(12 * SECOND);
+    }
+    scenario.run_load(0.1, Extra::None, 10 * SECOND);
+    let period = scenario.run_load(0.1, Extra::None, 2 * SECOND);
+    scenario.cluster.run_for(SECOND);
+    let p99 = scenario.compute_p99(&period, |_| true);
+    assert!(p99 < Duration::from_millis(500), "p99={p99:?}");
+}
+
+#[test]
+fn round_trips_above_the_configured_ones_do_not_limit_the_throughput() {
+    check_longer_round_trips(true);
+}
+
+#[test]
+#[should_panic(expected = "status=None")]
+fn round_trips_that_rise_under_load_do_not_limit_the_throughput() {
+    check_longer_round_trips(false);
+}

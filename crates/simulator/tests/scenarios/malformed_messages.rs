@@ -15,10 +15,11 @@ const ROLES: [Role; 4] = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Rep
 /// Of the messages with one set of mutations, one in this many is mutated.
 const SAMPLE_INTERVAL: usize = 40;
 /// Mutations that are well-formed, but false. Nodes are trusted not to send those.
-const FALSE_STATEMENTS: [&str; 3] = [
+const FALSE_STATEMENTS: [&str; 4] = [
     "/Aggregator/Marks/reports/0/headers empty",
     "/Aggregator/Marks/reports/0/headers shorter",
-    "/Gateway/Results/rejections",
+    "/Gateway/Results/rejections empty",
+    "/Gateway/Results/rejections shorter",
 ];
 
 /// Appends the name of each mutation of `value`, the pointer to what it replaces, and the new value.
