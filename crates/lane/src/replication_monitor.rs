@@ -62,9 +62,11 @@ impl ReplicationMonitor {
     }
 
     /// Keeps one record per member, notes their progress, and probes the followers that make none.
+    /// While the leader `is_waiting` for their reports, having synced all entries is no progress.
     pub fn update_records(
         &mut self,
         time: Timestamp,
+        is_waiting: bool,
         member: &mut Member,
         output: &mut MemberOutput,
     ) {
@@ -93,7 +95,8 @@ impl ReplicationMonitor {
             if member_id != record.replier.map(|(id, _)| id) {
                 record.replier = member_id.map(|id| (id, last_index));
             }
-            if synced_index > record.synced_index || synced_index == last_index {
+            let is_idle = synced_index == last_index && (!is_waiting || record.node == own_node);
+            if synced_index > record.synced_index || is_idle {
                 record.advanced_at = time;
             }
             record.synced_index = synced_index;

@@ -3,7 +3,7 @@
 //!
 //! Commit times never decrease, so one time that is far ahead would freeze them. No time is therefore
 //! taken from one clock alone, unless the cluster has one lane node. Without a time, a batch has the
-//! commit time of the batch before it. See `journal/commit-time.md`.
+//! commit time of the batch before it, so after a pause its leader waits for one. See `journal/commit-time.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,11 @@ const READING_AGE_MAX: Duration = Duration::from_secs(2);
 
 /// A delayed report makes the median early, so a local clock that is at most this far ahead of it is used.
 const LOCAL_LEAD_MAX_MS: u64 = 2000;
+/// A further lead is accepted as far as the reports are late on the round clock, up to this.
+const REPORT_DELAY_MAX: Duration = Duration::from_secs(60);
+/// After a gap this long on the round clock, the delay of a report proves nothing for as long: the process
+/// may have been paused, or its clocks may have jumped.
+const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 /// A wall clock showed `unix_ms` at `time`.
 #[derive(Clone, Copy)]
@@ -34,7 +39,11 @@ impl Reading {
 pub struct WallClock {
     /// This machine's clock, which the driver sets before each step.
     pub local_unix_ms: u64,
-    peer_readings: BTreeMap<NodeId, Reading>,
+    /// Each reading, and the delay of its report that it does not include.
+    peer_readings: BTreeMap<NodeId, (Reading, Duration)>,
+    /// The round clock at the last `update_estimate`, and at the end of its last gap.
+    clock_us: u64,
+    gap_end_us: u64,
     estimate: Option<Reading>,
 }
 
@@ -49,13 +58,31 @@ impl WallClock {
         self.estimate.map_or(self.local_unix_ms, |estimate| estimate.unix_ms)
     }
 
-    /// Records that the clock of `peer` showed `unix_ms` about `delay` ago.
-    pub fn record_reading(&mut self, now: Timestamp, peer: NodeId, unix_ms: u64, delay: Duration) {
-        let unix_ms = unix_ms.saturating_add(delay.as_millis() as u64);
-        self.peer_readings.insert(peer, Reading { time: now, unix_ms });
+    /// Returns whether reports that were sent after the last pause or clock jump may still be under way.
+    pub fn is_settling(&self) -> bool {
+        Duration::from_micros(self.clock_us - self.gap_end_us) < SETTLING_TIME
     }
 
-    pub fn update_estimate(&mut self, now: Timestamp, config: &ClusterConfig) {
+    /// Records that the clock of `peer` showed `unix_ms` about `one_way_delay` ago, or `extra_delay` earlier
+    /// still according to the round clock.
+    pub fn record_reading(
+        &mut self,
+        now: Timestamp,
+        peer: NodeId,
+        unix_ms: u64,
+        one_way_delay: Duration,
+        extra_delay: Duration,
+    ) {
+        let unix_ms = unix_ms.saturating_add(one_way_delay.as_millis() as u64);
+        self.peer_readings.insert(peer, (Reading { time: now, unix_ms }, extra_delay));
+    }
+
+    /// `clock_us` is the time on the round clock, which never decreases.
+    pub fn update_estimate(&mut self, now: Timestamp, clock_us: u64, config: &ClusterConfig) {
+        let elapsed_us = clock_us - std::mem::replace(&mut self.clock_us, clock_us);
+        if Duration::from_micros(elapsed_us) >= SETTLING_TIME {
+            self.gap_end_us = clock_us;
+        }
         self.estimate =
             self.compute_estimate(now, config).map(|unix_ms| Reading { time: now, unix_ms });
     }
@@ -63,7 +90,7 @@ impl WallClock {
     /// Of two middle clocks, it takes the one nearer to the last estimate, or else the earlier one.
     fn compute_estimate(&self, now: Timestamp, config: &ClusterConfig) -> Option<u64> {
         let peer_times =
-            self.peer_readings.values().filter_map(|peer| peer.extrapolate_unix_ms(now));
+            self.peer_readings.values().filter_map(|(reading, _)| reading.extrapolate_unix_ms(now));
         let mut times: Vec<u64> = peer_times.chain([self.local_unix_ms]).collect();
         let mut lane_nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
         if times.len() == 1 && lane_nodes.nth(1).is_some() {
@@ -75,7 +102,23 @@ impl WallClock {
         let is_upper_nearer =
             previous.is_some_and(|time| time.abs_diff(upper) < time.abs_diff(lower));
         let median = if is_upper_nearer { upper } else { lower };
-        let lead_ms = self.local_unix_ms.checked_sub(median);
-        Some(median + lead_ms.filter(|&lead_ms| lead_ms <= LOCAL_LEAD_MAX_MS).unwrap_or(0))
+        if self.local_unix_ms <= median.saturating_add(LOCAL_LEAD_MAX_MS) {
+            Some(median.max(self.local_unix_ms))
+        } else if self.is_settling() {
+            (!self.is_lead_explained(now, Duration::MAX)).then_some(median)
+        } else if self.is_lead_explained(now, REPORT_DELAY_MAX) {
+            Some(self.local_unix_ms)
+        } else {
+            Some(median)
+        }
+    }
+
+    /// Returns whether the local clock agrees with every reading, given report delays of up to `delay_max`.
+    fn is_lead_explained(&self, now: Timestamp, delay_max: Duration) -> bool {
+        self.peer_readings.values().all(|&(reading, delay)| {
+            let lead_max_ms = LOCAL_LEAD_MAX_MS + delay.min(delay_max).as_millis() as u64;
+            let unix_ms = reading.extrapolate_unix_ms(now);
+            unix_ms.is_none_or(|unix_ms| self.local_unix_ms <= unix_ms.saturating_add(lead_max_ms))
+        })
     }
 }

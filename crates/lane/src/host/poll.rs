@@ -71,7 +71,8 @@ impl LaneHost {
         self.context.is_write_urgent = !self.context.wal_write.records.is_empty()
             && self.context.group_commit.get_deadline().is_none();
         self.context.compression_budget.start_round(&self.context.config.settings);
-        self.context.wall_clock.update_estimate(now, &self.context.config);
+        let clock_us = self.context.clock_sync.read_clock_us(now);
+        self.context.wall_clock.update_estimate(now, clock_us, &self.context.config);
         self.adapt_feed_rate(now, ended_round);
         // The round's appends are sent first. Their sync causes the poll that starts the reads.
         self.refill_catch_up_budget();

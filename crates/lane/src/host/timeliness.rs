@@ -32,7 +32,7 @@ impl LaneHost {
         let age_us = context.clock_sync.read_clock_us(now).saturating_sub(report.clock_us);
         let one_way_delay = context.get_round_trip_to(source) / 2;
         let delay = Duration::from_micros(age_us).saturating_sub(one_way_delay);
-        context.wall_clock.record_reading(now, source, report.unix_ms, one_way_delay);
+        context.wall_clock.record_reading(now, source, report.unix_ms, one_way_delay, delay);
         context.peers.advance_clock(now, context.ticks.get_interval());
         context.peers.record_report(source, report, delay);
     }

@@ -144,16 +144,22 @@ impl Lane {
         {
             (*lookahead, *lookahead_expiry) = (lag, now + LOOKAHEAD_HOLD_TIME);
         }
-        let ahead = *lookahead + self.start_term_change(now, context).unwrap_or_default();
-        let round_us = context.config.get_round_duration().as_micros();
-        let round = Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64);
-        if round > self.member.get_log().get_last().round {
-            self.close_round(round, context);
+        // After a pause, the next reports bring a time. Without those of its followers, this leader resigns.
+        let lacks_time =
+            context.wall_clock.get_time().is_none() && context.wall_clock.is_settling();
+        if !lacks_time {
+            let ahead = *lookahead + self.start_term_change(now, context).unwrap_or_default();
+            let round_us = context.config.get_round_duration().as_micros();
+            let round =
+                Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64);
+            if round > self.member.get_log().get_last().round {
+                self.close_round(round, context);
+            }
         }
         self.member.send_heartbeats(&mut self.output);
         let leadership = self.leadership.as_mut().expect("this member leads");
         let time = context.peers.get_time();
-        leadership.replication.update_records(time, &mut self.member, &mut self.output);
+        leadership.replication.update_records(time, lacks_time, &mut self.member, &mut self.output);
     }
 
     pub(super) fn build_measurements(

@@ -125,3 +125,104 @@ fn monotonic_clock_step_changes_no_commit_time() {
     cluster.step_clock(cluster.get_leader(LANE), Duration::from_hours(24));
     assert_correct_times(&mut cluster);
 }
+
+/// Every call from `first_call_index` on must have a commit time after its submission.
+#[track_caller]
+fn assert_times_follow_submissions(cluster: &mut Cluster, first_call_index: usize) {
+    cluster.stop_load();
+    cluster.heal_all();
+    cluster.wait_until_converged(3 * TIMEOUT);
+    let mut checked_count = 0;
+    for (id, call) in cluster.iter_calls().skip(first_call_index) {
+        let Some(position) = cluster.find_position(id) else { continue };
+        let time_ms = cluster.get_order()[position.0 as usize].time.unwrap().to_unix_ms();
+        let submitted_ms = (WALL_CLOCK_ORIGIN + call.start_time).as_millis() as u64;
+        assert!(time_ms + ERROR_MAX_MS >= submitted_ms, "time_ms={time_ms} {call:?}");
+        checked_count += 1;
+    }
+    assert!(checked_count >= 3, "checked_count={checked_count}");
+}
+
+#[test]
+fn pause_of_all_lane_nodes_makes_no_commit_time_early() {
+    for (member_count, seed) in
+        [1, 3].into_iter().flat_map(|count| (1..=6).map(move |seed| (count, seed)))
+    {
+        // A leader with followers resigns before it stops waiting for their reports.
+        let delay_max_ms = if member_count == 1 { 300 } else { 1500 };
+        for follower_delay in [0, 100, delay_max_ms].map(Duration::from_millis) {
+            println!("member_count={member_count} seed={seed} follower_delay={follower_delay:?}");
+            let topology = separate_roles(Topology { member_count, ..Topology::default() });
+            let mut cluster = Cluster::start(topology, seed);
+            measure_delivery(&mut cluster);
+            cluster.run_for(Duration::from_millis(4000 + 5 * seed));
+            let (nodes, call_count) = ([1, 2, 3].map(NodeId), cluster.iter_calls().count());
+            nodes.into_iter().for_each(|node| cluster.pause_node(node));
+            cluster.run_for(Duration::from_millis(300));
+            for lane in cluster.list_lanes() {
+                cluster.submit_to_lane(lane);
+            }
+            cluster.run_for(Duration::from_secs(3));
+            for node in nodes {
+                cluster.resume_node(node);
+                cluster.run_for(follower_delay);
+            }
+            assert_times_follow_submissions(&mut cluster, call_count);
+        }
+    }
+}
+
+#[test]
+fn reports_that_are_seconds_late_make_no_commit_time_early() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    cluster.start_load(Load {
+        rate: 50.0,
+        retry_ratio: 0.0,
+        conflict_ratio: 0.0,
+        ..Load::default()
+    });
+    let nodes = [1, 2, 3].map(NodeId);
+    for delay in (1..=150).map(|step| Duration::from_millis(20 * step)) {
+        for (source, destination) in
+            nodes.into_iter().flat_map(|source| nodes.map(|node| (source, node)))
+        {
+            if source != destination {
+                cluster.set_link_delay(source, destination, delay);
+            }
+        }
+        cluster.run_for(Duration::from_millis(100));
+    }
+    cluster.run_for(3 * TIMEOUT);
+    assert_times_follow_submissions(&mut cluster, 0);
+}
+
+/// At first, the leader cannot tell this from a pause during which the reports waited.
+#[test]
+fn step_of_both_clocks_of_a_leader_changes_no_commit_time() {
+    for step in [10, 86_400].map(Duration::from_secs) {
+        let mut cluster = start_loaded_cluster(Topology::default());
+        let leader = cluster.get_leader(LANE);
+        cluster.step_clock(leader, step);
+        cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + step);
+        assert_correct_times(&mut cluster);
+    }
+}
+
+/// A known bug: without a second clock, a batch gets the commit time of the batch before it.
+#[test]
+#[should_panic(expected = "time_ms=")]
+fn sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
+    let topology = Topology { member_count: 1, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    cluster.run_for(Duration::from_secs(1));
+    measure_delivery(&mut cluster);
+    let (leader, call_count) = (cluster.get_leader(LANE), cluster.iter_calls().count());
+    for node in [1, 2, 3].map(NodeId).into_iter().filter(|&node| node != leader) {
+        cluster.pause_node(node);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    for _ in 0..3 {
+        measure_delivery(&mut cluster);
+    }
+    assert_times_follow_submissions(&mut cluster, call_count);
+}
