@@ -140,10 +140,14 @@ impl Scenario {
         }
     }
 
+    /// Returns the term of each lane's leader, which the jitter may have paused.
     fn list_terms(&self) -> Vec<u64> {
         let get_term = |lane| {
-            let member = self.cluster.find_member(self.cluster.get_leader(lane), lane);
-            member.unwrap().get_term().0
+            let nodes = self.cluster.list_members(lane).into_iter();
+            let members = nodes.map(|node| self.cluster.find_member(node, lane).unwrap());
+            let terms =
+                members.filter(|member| member.is_leader()).map(|member| member.get_term().0);
+            terms.max().expect("the lane has a leader")
         };
         self.cluster.list_lanes().into_iter().map(get_term).collect()
     }
