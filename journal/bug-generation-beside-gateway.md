@@ -12,3 +12,5 @@ Now only a lane node with an unused or unrecorded directory derives a generation
 The test is `initial_directories_start_no_lane_while_any_gateway_of_an_earlier_run_answers`, in which only the second gateway of one region survives.
 
 The first start of a cluster costs each lane node one more handshake with every node, and up to 5 s if one of them is silent.
+
+A model testing the fix left a replica of the earlier version running, whose answer no longer decodes. A node that rejects the hello, answers undecodably or is of a restore is now asked until it stops, and no generation starts meanwhile.

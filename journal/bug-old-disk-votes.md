@@ -19,7 +19,7 @@ Members A and M commit 10 postings while B is down. All nodes stop, M loses thos
 | Cause | Fix | Test |
 |---|---|---|
 | `cp -a` keeps inodes and birth times, and restores modification times | It also truncates each file. `overwrite-marker` has space reserved beyond its end, which only a truncation frees. A marker without it is replaced, and the new one's time enters the fingerprint. | `each_copy_over_a_directory_changes_its_fingerprint_for_good` |
-| Any answer of an aggregator and a replica completed the quorum | While a member is away, one must be a witness: a replica, or an aggregator that has had this node's marks, whose frontier is within 4 s of entries of the disk's commit index | `empty_replicas_and_restarted_aggregators_confirm_no_disk`, `replicas_that_stopped_long_before_the_end_of_a_disk_do_not_confirm_it` |
+| Any answer of an aggregator and a replica completed the quorum | While a member is away, one must be a witness: a replica, or an aggregator that has had this node's marks, whose frontier is within 4 s of entries of the disk's last order point | `empty_replicas_and_restarted_aggregators_confirm_no_disk`, `replicas_that_stopped_long_before_the_end_of_a_disk_do_not_confirm_it` |
 | A replica learns a stopped lane's frontier from M and B, and would confirm them with it | It reports and stores the frontier from before its start, until 8 summaries have raised that lane's | The same two, which failed with the previous row alone |
 | With all members running, M required only A's recorded commit, which is behind the acknowledgements | For 1 s it requires the longest log among the voters that answered | `member_that_lost_its_last_sync_elects_no_shorter_log_than_that_of_a_running_peer` |
 
@@ -29,6 +29,9 @@ Members A and M commit 10 postings while B is down. All nodes stop, M loses thos
 | A marker that each start creates again | Misses a copy of the running process. |
 | A marker whose name follows the log | Costs a rename per sync, and fails copies of a running node. |
 | A symbolic link, which `cp -a` creates again | Copy tools that follow links pass it, and some fail on it. |
+
+The first rule compared a witness with the commit index. A model that tested it stalled the order for 16 s: the other lanes committed beyond the replicas' feed credit, and an intact
+majority then found no witness. `replicas_are_witnesses_after_a_stall_of_the_order` covers that.
 
 ## Cost
 
@@ -53,3 +56,8 @@ Damage that zeroes a sector of the last group leaves the bytes of a write that t
 A node votes before its scrub has read its cold segments. On processes it voted, found the damage, and the lane waited for the other holder; no position moved. Its vote depends on its term and on the end of its log, which are replayed and verified at the start, so it still refuses every
 log that lacks the damaged entries. If it is elected, no member gets those entries from it without their checksums; it finds the damage and takes a new incarnation, and the lane waits for another holder. A scrub before each vote would not
 close the window, since a sector can fail just after it was read, and would make a restart as long as the history. `second_data_fault_during_a_scrub_moves_nothing_acknowledged` covers it.
+
+## Open: a backup from before the marker
+
+`cp -a` of a backup that 0.2.0 or earlier wrote leaves `overwrite-marker` untouched, so it counts as a rollback in place. A model testing the fix showed the loss on processes, with witnesses that had
+missed the entries. No fix has been tried. Such a directory can be told apart: it has a marker, while its ID index has no key check.

@@ -17,7 +17,7 @@ The key is 16 raw bytes, and nothing tied it to the cluster, to an index or to a
 |---|---|
 | `init` | The cluster ID is the key's check value and a hash of that value. Every load of a key file checks it. |
 | Start, `restore`, `lane recover` | The credentials must be of the cluster file's cluster before anything is replayed. |
-| ID index | The manifest has the check value. An older index gets it only if it finds one ID of each retained batch. |
+| ID index | The manifest has the check value. An older index gets it only if it finds the first and last ID of each retained batch, and all of them unless those two have the batch's own positions. One ID was not enough: a model testing the fix began a batch with a repeated ID. |
 | Trimmed entries | Such an index then compares their IDs with a peer's, and adds those that it lacks. The union is safe whichever side is wrong: no lookup finds a record under a wrong key. |
 | Links | Lane nodes with different keys refuse each other, so no chunk, vote or trimming report crosses keys. |
 | A key that disagrees with its index | Either may be wrong. The index is renamed and rebuilt only if a majority of each lane, without the node, has that key. |

@@ -35,7 +35,7 @@ const OPTIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(700);
 /// The time for the holder of the longest log to be elected. It may have failed since its answer.
 pub const LONGEST_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// How far a witness may be behind the disk's committed entries: twice the longest interval at which a
+/// How far a witness may be behind the disk's last order point: twice the longest interval at which a
 /// replica stores its frontiers.
 const WITNESS_LAG_MAX: Duration = Duration::from_secs(4);
 const REGION_REPLICA_COUNT_MAX: usize = 3;
@@ -227,10 +227,13 @@ impl DiskCheck {
         voters.values().any(|answer| is_node_majority(answer.voter_nodes.iter(), is_voting))
     }
 
+    /// A lane keeps committing while another one stalls the order. Replicas do not follow it there, so
+    /// the rounds after the log's last order point, of at most one entry each, do not count.
     fn has_witness(&self, member: &Member) -> bool {
-        let commit_index = member.get_log().get_commit_index();
+        let (last, point) = (member.get_log().get_last(), member.get_log().find_last_order_point());
+        let end_index = last.id.index.0.saturating_sub(last.round.0.saturating_sub(point.round.0));
         (self.witnessed_indexes.get(&member.get_lane()))
-            .is_some_and(|index| index.0.saturating_add(self.witness_lag_count) >= commit_index.0)
+            .is_some_and(|index| index.0.saturating_add(self.witness_lag_count) >= end_index)
     }
 
     /// Returns whether `member` has enough probe replies to vote. A lane that runs without it, or

@@ -53,8 +53,9 @@ pub(crate) fn verify_index_key(
     Ok(id_store.0.flush_manifest()?)
 }
 
-/// Returns whether `id_store` finds an ID of each batch of `member` that it claims to hold and that
-/// `reader` retains. One ID suffices, because one process hashes a whole batch.
+/// Returns whether `id_store` finds the IDs of each batch of `member` that it claims to hold and that
+/// `reader` retains. One process hashes a whole batch, so its first and last ID suffice, unless
+/// their records may be of an earlier batch: a leader with a wrong key orders IDs twice.
 fn has_retained_batches(
     id_store: &mut DiskIdStore,
     hasher: &IdHasher,
@@ -66,21 +67,33 @@ fn has_retained_batches(
     let last_index = id_store.get_indexed_through(lane).min(log.get_last().id.index);
     let (gaps, first_hour) =
         (id_store.0.list_gaps(lane), log.get_totals().expiry_horizon.to_hour());
+    let mut last_position = None;
     while index <= last_index {
-        let (mut lookups, mut records) = (Vec::new(), Vec::new());
         for entry in reader.read_entries(lane, index, last_index, REBUILD_READ_BYTES)? {
             index = entry.index.next();
-            if gaps.iter().all(|gap| entry.index <= gap.after_index || gap.last_index < entry.index)
+            if gaps.iter().any(|gap| gap.after_index < entry.index && entry.index <= gap.last_index)
             {
-                let batch = entry.batch.to_batch();
-                let mut hashes = batch.iter().map(|item| hasher.hash_transaction(item));
-                let hash = hashes.find(|(_, payload_hash)| !payload_hash.is_expired(first_hour));
-                lookups.extend(hash.map(|hash| IdLookup::new(lane, hash)));
+                last_position = None;
+                continue;
             }
-        }
-        id_store.look_up(&lookups, &mut records)?;
-        if records.contains(&None) {
-            return Ok(false);
+            let batch = entry.batch.to_batch();
+            let hashes = batch.iter().map(|item| hasher.hash_transaction(item));
+            let hashes = hashes.filter(|(_, payload_hash)| !payload_hash.is_expired(first_hour));
+            let lookups = Vec::from_iter(hashes.map(|hash| IdLookup::new(lane, hash)));
+            let Some((&first, &last)) = lookups.first().zip(lookups.last()) else { continue };
+            let mut records = Vec::new();
+            id_store.look_up(&[first, last], &mut records)?;
+            let is_own_batch = matches!(records[..], [Some(first), Some(last)]
+                if last_position.is_some_and(|position| position < first.position)
+                    && first.position.0 + lookups.len() as u64 == last.position.0 + 1);
+            if !is_own_batch {
+                id_store.look_up(&lookups, &mut records)?;
+            }
+            if records.contains(&None) {
+                return Ok(false);
+            }
+            let positions = records.iter().flatten().map(|record| record.position);
+            last_position = last_position.max(positions.max());
         }
     }
     Ok(true)

@@ -9,7 +9,7 @@ use lanecast_protocol::{ClusterConfig, Endpoint, Generation, GenerationState, No
 use tokio::task::JoinSet;
 
 use crate::hello::{HelloReply, Source};
-use crate::{ConnectError, NodeView, NodeWatch};
+use crate::{ConnectError, NodeView, NodeWatch, ReadError};
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(10);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(320);
@@ -21,7 +21,7 @@ enum DiscoveryTarget {
     InitialMember(Endpoint),
     /// The nodes with this role in the region with this index, in turn.
     Group(Role, usize),
-    /// Asked once, just before the process would start a generation.
+    /// Asked just before the process would start a generation.
     AnyNode(Endpoint),
 }
 
@@ -67,7 +67,7 @@ pub async fn discover_generation<E>(
         }
         let Some(result) = requests.join_next().await else { return Ok(()) };
         let (target, attempt_count, answer) = result.expect("a request task panicked");
-        if let DiscoveryTarget::AnyNode(_) = target {
+        if matches!(target, DiscoveryTarget::AnyNode(_)) && !is_blocking(&answer) {
             pending_count = pending_count.map(|count| count - 1);
         } else {
             requests.spawn(ask_target(watch.clone(), target, attempt_count + 1));
@@ -116,6 +116,18 @@ fn list_targets(view: &NodeView, own_state: &GenerationState) -> BTreeSet<Discov
     let initial_members =
         initial_members.into_iter().map(|node| Endpoint { node, role: Role::Lane });
     groups.chain(initial_members.map(DiscoveryTarget::InitialMember)).collect()
+}
+
+/// Returns whether a running node of this cluster may belong to a generation that cannot be adopted, as
+/// does one of another version. It is asked until it stops.
+fn is_blocking(answer: &Option<Answer>) -> bool {
+    matches!(
+        answer.as_ref().map(|answer| &answer.1),
+        Some(
+            Ok(GenerationState::Known(_))
+                | Err(ConnectError::Rejected(_) | ConnectError::Handshake(ReadError::Malformed(_)))
+        )
+    )
 }
 
 /// Returns the nodes of all roles that may belong to a generation, according to `states`.

@@ -152,6 +152,25 @@ fn intact_majority_continues_after_a_power_loss_without_the_third_member() {
 }
 
 #[test]
+fn replicas_are_witnesses_after_a_stall_of_the_order() {
+    let topology = Topology { lane_count: 2, ..Topology::default() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    cluster.run_for(Duration::from_secs(1));
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus { lane, .. }) if lane != LANE => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(Duration::from_secs(30));
+    cluster.stop_all_nodes();
+    cluster.remove_filter(filter);
+    let [absent_node, ..] = get_members(&cluster);
+    let nodes = cluster.list_nodes().into_iter().filter(|&node| node != absent_node);
+    nodes.for_each(|node| cluster.start_node(node));
+    cluster
+        .wait_until(TIMEOUT, "a leader is elected", |cluster| cluster.find_leader(LANE).is_some());
+}
+
+#[test]
 fn empty_replicas_and_restarted_aggregators_confirm_no_disk() {
     assert!(!is_elected_after_power_loss(Replicas::Emptied, true));
 }
