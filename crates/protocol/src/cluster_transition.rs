@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessConfig, ClusterConfig, ConfigError, MemberMove, NodeId, Restore};
+use crate::{AccessConfig, ClusterConfig, ConfigError, LaneId, MemberMove, NodeId, Restore};
 
 /// What the operator's commands have written to a cluster file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,10 @@ pub struct ChangeSummary {
 }
 
 impl ChangeSummary {
+    pub fn get_moves(&self, lane: LaneId) -> &[MemberMove] {
+        self.moves.get(lane.to_index()).map_or(&[], Vec::as_slice)
+    }
+
     /// Describes a revocation, restore or move of `self` that `other` lacks. No revision removes one.
     pub fn find_missing_permanent_change(&self, other: &ChangeSummary) -> Option<String> {
         let serials = &self.access.revoked_certificates;
@@ -95,7 +99,7 @@ impl ClusterConfig {
             self.summarize_changes().find_missing_permanent_change(&next.summarize_changes());
         let cause = if next.cluster_id != self.cluster_id {
             format!("cluster_id={} differs from {}", next.cluster_id, self.cluster_id)
-        } else if next.revision <= self.revision {
+        } else if next.revision <= self.revision && !self.is_partial_copy_of(next) {
             format!("revision={} is not above the current {}", next.revision, self.revision)
         } else if next.compute_layout_hash() != self.compute_layout_hash() {
             "round_ms and the fixed keys of lanes cannot change".to_owned()
@@ -115,6 +119,15 @@ impl ClusterConfig {
         Err(ConfigError::Invalid(cause))
     }
 
+    /// The layout hash does not detect a copy that ends before moves that cancel each other.
+    fn is_partial_copy_of(&self, complete: &ClusterConfig) -> bool {
+        let mut prefix = complete.clone();
+        if let Some((lane, own_lane)) = prefix.lanes.last_mut().zip(self.lanes.last()) {
+            lane.moves.truncate(own_lane.moves.len());
+        }
+        prefix == *self && complete != self
+    }
+
     /// Sets the keys that `node` reads only at its start to their values in `running`. Returns
     /// those that differed.
     pub fn restore_startup_keys(
@@ -131,7 +144,7 @@ impl ClusterConfig {
                 }
             )*};
         }
-        restore_keys!(self, running, retention);
+        restore_keys!(self, running, retention, rtt_ms);
         restore_keys!(self.settings, running.settings, idle_tick_ms, failure_timeout_ms);
         restore_keys!(self.settings, running.settings, log_cache_mib, state_machine);
         if let Some(next) = self.nodes.iter_mut().find(|next| next.id == node)

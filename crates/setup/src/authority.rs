@@ -134,7 +134,7 @@ fn encode_bundle(bundle: &[RootCertificate]) -> String {
     blocks.map(|block| pem::encode_config(&block, config)).collect()
 }
 
-fn load_key(path: &Path) -> Result<KeyPair, SetupError> {
+pub(crate) fn load_key(path: &Path) -> Result<KeyPair, SetupError> {
     KeyPair::from_pem(&read_text(path)?).map_err(|error| SetupError::for_file(path, error))
 }
 

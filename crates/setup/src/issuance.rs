@@ -3,18 +3,24 @@
 //! A certificate is durable in the registry before it is written anywhere else, so every
 //! certificate in use can be revoked, and its ID is never assigned again.
 
+use std::fs;
 use std::time::SystemTime;
 
-use lanecast_protocol::{ClientId, ClientIdentity, ClusterConfig, NodeConfig, Role};
-use rcgen::{ExtendedKeyUsagePurpose, KeyUsagePurpose, PublicKeyData, SanType};
+use lanecast_protocol::{
+    CertificateSerial, ClientId, ClientIdentity, ClusterConfig, NodeConfig, Role,
+};
+use rcgen::{
+    ExtendedKeyUsagePurpose, KeyUsagePurpose, PublicKeyData, SanType, SubjectPublicKeyInfo,
+};
 
 use crate::Authority;
-use crate::authority::{build_params, generate_key};
+use crate::authority::{build_params, generate_key, load_key};
 use crate::files::{NewFile, write_files};
 use crate::id_hash_key::load_authority_key;
 use crate::signing_request::extract_public_key;
 use lanecast_transport::cluster_files::{
-    CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE, format_server_name, read_certificates,
+    CERTIFICATE_FILE, ID_HASH_KEY_FILE, PRIVATE_KEY_FILE, format_server_name, load_certificates,
+    read_certificates,
 };
 use lanecast_transport::{
     Certificate, ClusterDirectory, Identity, SetupError, Subject, VALIDITY_DAYS_DEFAULT,
@@ -28,7 +34,7 @@ pub enum Holder {
         name: String,
         identity: ClientIdentity,
         /// A PEM certificate signing request. Only its public key is used. Without one, a key is
-        /// generated.
+        /// generated, unless [`Authority::find_external_key`] finds one.
         signing_request: Option<String>,
     },
 }
@@ -85,7 +91,37 @@ impl Authority {
         }
         write_files(&self.directory, &[NewFile::new_public(registry_path, registry)])?;
         write_files(&self.directory, &files)?;
+        for holder in holders.iter().filter(|holder| self.find_external_key(holder).is_some()) {
+            // A copy of the directory must not replace the client's key with an earlier one.
+            let (name, subject) = holder.get_name_and_subject();
+            let path = self.directory.get_credentials_path(name, &subject).join(PRIVATE_KEY_FILE);
+            if path.exists() {
+                fs::remove_file(&path).map_err(|error| SetupError::for_file(&path, error))?;
+            }
+        }
         Ok(certificates)
+    }
+
+    /// Returns the serial number and public key of the certificate in the directory of a bank or
+    /// auditor, if that directory lacks the private key.
+    pub fn find_external_key(
+        &self,
+        holder: &Holder,
+    ) -> Option<(CertificateSerial, SubjectPublicKeyInfo)> {
+        let (name, subject) = holder.get_name_and_subject();
+        if !matches!(&subject, Subject::Client(client) if client.client_id != ClientId::OPERATOR) {
+            return None;
+        }
+        let path = self.directory.get_credentials_path(name, &subject);
+        let der = load_certificates(&path.join(CERTIFICATE_FILE), Ok).ok()?.swap_remove(0);
+        let certificate = Certificate::from_der(&der).ok()?;
+        let (_, fields) = x509_parser::parse_x509_certificate(&der).ok()?;
+        let public_key = SubjectPublicKeyInfo::from_der(fields.public_key().raw).ok()?;
+        let key_path = path.join(PRIVATE_KEY_FILE);
+        let is_external = !key_path.exists()
+            || load_key(&key_path).is_ok_and(|key| key.der_bytes() != public_key.der_bytes());
+        (is_external && certificate.identity == Identity { cluster_id: self.cluster_id, subject })
+            .then_some((certificate.serial, public_key))
     }
 
     /// Appends the credentials of `holder` to `files`.
@@ -104,6 +140,8 @@ impl Authority {
         }
         let certificate = if let Holder::Client { signing_request: Some(text), .. } = holder {
             let public_key = extract_public_key(text).map_err(SetupError::SigningRequest)?;
+            self.sign_certificate(holder, &public_key, expiry)?
+        } else if let Some((_, public_key)) = self.find_external_key(holder) {
             self.sign_certificate(holder, &public_key, expiry)?
         } else {
             let key = generate_key()?;

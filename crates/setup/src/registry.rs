@@ -1,6 +1,6 @@
 //! Every certificate that the cluster has issued. It only grows, so no ID is assigned twice.
 
-use lanecast_protocol::{ClientId, NodeId};
+use lanecast_protocol::{AccessConfig, ClientId, NodeId};
 
 use lanecast_transport::cluster_files::load_certificates;
 use lanecast_transport::{Certificate, ClusterDirectory, SetupError, Subject};
@@ -18,8 +18,15 @@ impl Registry {
 
     /// Returns the latest certificate of each node and client, in order of their first issuance.
     pub fn list_latest_certificates(&self) -> Vec<&Certificate> {
+        self.list_active_certificates(&AccessConfig::default())
+    }
+
+    /// Returns the latest certificate that `access` does not revoke, of each holder that has one.
+    pub fn list_active_certificates(&self, access: &AccessConfig) -> Vec<&Certificate> {
         let (mut latest, mut indexes) = (Vec::new(), hashbrown::HashMap::new());
-        for certificate in &self.certificates {
+        for certificate in
+            self.certificates.iter().filter(|certificate| !access.is_revoked(certificate.serial))
+        {
             let index = *indexes.entry(certificate.identity.to_string()).or_insert(latest.len());
             match latest.get_mut(index) {
                 Some(entry) => *entry = certificate,

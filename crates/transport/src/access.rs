@@ -1,5 +1,7 @@
 //! Who may hold a connection. One rule decides at the hello and again at each change of the view.
 
+use std::sync::Arc;
+
 use lanecast_protocol::{
     AccessConfig, CertificateSerial, Channel, ClientId, ClientIdentity, ClusterConfig, Endpoint,
     Role,
@@ -31,6 +33,8 @@ pub enum AccessError {
 pub struct ClientCertificate {
     pub identity: ClientIdentity,
     pub serial: CertificateSerial,
+    /// `None` if an `http` node has verified it.
+    pub(crate) presented: Option<Arc<Certificate>>,
 }
 
 impl ClientCertificate {
@@ -81,7 +85,11 @@ impl PeerClaim {
             }
             (Source::Delegate { client_id, home_region, serial }, _) => {
                 self.authorize_role(Role::Http, config)?;
-                ClientCertificate { identity: ClientIdentity { client_id, home_region }, serial }
+                ClientCertificate {
+                    identity: ClientIdentity { client_id, home_region },
+                    serial,
+                    presented: None,
+                }
             }
             (Source::Client | Source::Probe, None) => {
                 let cause = format!("the node certificate {identity} cannot open a client session");
@@ -91,7 +99,7 @@ impl PeerClaim {
                 return Err(AccessError::Rejected("only the operator may probe a node".to_owned()));
             }
             (Source::Client | Source::Probe, Some(client)) => {
-                ClientCertificate { identity: client.clone(), serial: *serial }
+                ClientCertificate { identity: client.clone(), serial: *serial, presented: None }
             }
         };
         client.check_access(&config.access)?;

@@ -18,6 +18,7 @@ use crate::{NodeCredentials, NodeNetwork, NodeView, SetupError, load_cluster_con
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_mins(1);
 
 /// How far a node has applied its cluster file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -153,7 +154,13 @@ impl Reloader {
     /// Polls the files on this thread, until a revision of the cluster file removes the node.
     pub fn poll_until_removed(mut self) {
         let mut next_warning = Instant::now();
+        let mut last_expiry_check = Instant::now();
         while self.poll_files() {
+            if last_expiry_check.elapsed() >= EXPIRY_CHECK_INTERVAL {
+                last_expiry_check = Instant::now();
+                // The same view again makes every role check its open connections.
+                self.publisher.publish_view(self.publisher.get_view());
+            }
             if Instant::now() >= next_warning {
                 next_warning += EXPIRY_WARNING_INTERVAL;
                 let view = self.publisher.get_view();

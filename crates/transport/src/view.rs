@@ -71,7 +71,11 @@ impl NodeView {
             let cause = format!("{} is not a client of this cluster", certificate.identity);
             return Err(AccessError::Rejected(cause));
         };
-        let client = ClientCertificate { identity, serial: certificate.serial };
+        let client = ClientCertificate {
+            identity,
+            serial: certificate.serial,
+            presented: Some(certificate.into()),
+        };
         self.check_client(&client).map(|()| client)
     }
 
@@ -90,12 +94,16 @@ impl NodeView {
     /// Checks that an authenticated client may still be served.
     pub fn check_client(&self, client: &ClientCertificate) -> Result<(), AccessError> {
         client.check_access(&self.config.access)?;
+        client.presented.iter().try_for_each(|certificate| self.check_validity(certificate))?;
         self.check_own_generation()?;
         self.check_own_certificate()
     }
 
     pub(crate) fn authorize_peer(&self, claim: &PeerClaim) -> Result<Peer, AccessError> {
         let peer = claim.authorize_peer(&self.config)?;
+        if claim.certificate.get_client().is_some() {
+            self.check_validity(&claim.certificate)?;
+        }
         if matches!(peer, Peer::Client(_)) || self.get_unlisted_fence_id().is_some() {
             self.check_own_generation()?;
         }
@@ -108,6 +116,22 @@ impl NodeView {
             true => Err(AccessError::OwnGenerationSuperseded),
             false => Ok(()),
         }
+    }
+
+    /// Repeats for a client's open connection what its handshake has checked. Links between nodes are
+    /// exempt, so that a wrong wall clock or `ca.pem` stops no lane.
+    fn check_validity(&self, certificate: &Certificate) -> Result<(), AccessError> {
+        let defect = if certificate.is_expired() {
+            "has expired"
+        } else if !self.credentials.files.list_authorities().contains(&certificate.issuer) {
+            "has an issuer that ca.pem no longer lists"
+        } else {
+            return Ok(());
+        };
+        Err(AccessError::Rejected(format!(
+            "the certificate with serial={} {defect}",
+            certificate.serial
+        )))
     }
 
     /// A node with a revoked certificate is isolated, so it sends its clients to other nodes. A peer's

@@ -30,6 +30,7 @@ mod machines;
 mod membership;
 mod misconfiguration;
 mod monitoring;
+mod operator_checks;
 mod outdated_files;
 mod overload;
 mod permissions;

@@ -277,7 +277,7 @@ impl Bus {
         self.links.retain(|(Endpoint { node, role }, _), _| {
             view.config.find_node(*node).is_some_and(|node| node.roles.contains(role))
         });
-        if view.config.revision != self.handle.view.config.revision {
+        if !Arc::ptr_eq(&view.config, &self.handle.view.config) {
             inputs.push(Input::ConfigChanged(view.config.clone()));
         }
         self.handle.view = view;

@@ -64,6 +64,11 @@ impl Certificate {
         })
     }
 
+    /// Returns whether a handshake would refuse it as expired.
+    pub(crate) fn is_expired(&self) -> bool {
+        self.expiry + CLOCK_TOLERANCE < SystemTime::now()
+    }
+
     pub fn get_client(&self) -> Option<&ClientIdentity> {
         match &self.identity.subject {
             Subject::Client(client) => Some(client),
@@ -89,6 +94,14 @@ impl RootCertificate {
         let public_key = fields.public_key().subject_public_key.data.to_vec();
         Ok(RootCertificate { der, name, expiry, public_key })
     }
+}
+
+/// Returns whether `public_key` has signed `message`, with any algorithm that TLS accepts in a certificate.
+pub fn has_valid_signature(public_key: &[u8], message: &[u8], signature: &[u8]) -> bool {
+    let algorithms =
+        rustls::crypto::aws_lc_rs::default_provider().signature_verification_algorithms;
+    (algorithms.all.iter())
+        .any(|algorithm| algorithm.verify_signature(public_key, message, signature).is_ok())
 }
 
 fn parse_fields(der: &[u8]) -> Result<X509Certificate<'_>, String> {

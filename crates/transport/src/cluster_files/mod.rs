@@ -8,7 +8,7 @@ mod identity;
 
 pub use certificate::{
     BACKDATING, Certificate, EXPIRY_WARNING_DAYS, RootCertificate, VALIDITY_DAYS_DEFAULT,
-    compute_expiry,
+    compute_expiry, has_valid_signature,
 };
 pub(crate) use credentials::ClientKey;
 pub use credentials::{ClientCredentials, NodeCredentials, load_id_hash_key};

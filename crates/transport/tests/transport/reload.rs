@@ -146,6 +146,44 @@ async fn a_certificate_is_accepted_for_a_day_after_its_expiry_and_not_for_two() 
 }
 
 #[tokio::test]
+async fn a_session_ends_once_its_certificate_has_expired() {
+    let mut cluster = TestCluster::create();
+    let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    let end_time = SystemTime::now() + Duration::from_secs(5);
+    cluster.issue_credentials(build_first_bank(None), end_time - Duration::from_hours(25));
+    let (mut reader, _writer) =
+        cluster.create_connector("bank-1").connect(EAST_GATEWAY).await.unwrap();
+    gateway.accept_session().await;
+    let watch = gateway.network.watch_view();
+    let certificate = load_certificate(cluster.directory.get_client_path("bank-1"));
+    let client = watch.borrow().authenticate_client(&certificate).unwrap();
+
+    tokio::time::sleep(end_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
+    cluster.commit_change(|config| config.limits.in_flight_kib += 1);
+    assert!(reloader.poll_files());
+    assert!(watch.borrow().check_client(&client).is_err());
+    assert!(matches!(gateway.receive_inputs(1).await[0], Input::SessionClosed { .. }));
+    assert_session_end(&mut reader, "has expired").await;
+}
+
+#[tokio::test]
+async fn a_session_ends_once_its_authority_is_no_longer_trusted() {
+    let cluster = TestCluster::create();
+    let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    let (mut reader, _writer) =
+        cluster.create_connector("bank-1").connect(EAST_GATEWAY).await.unwrap();
+    gateway.accept_session().await;
+    let load_authority = || Authority::load(&cluster.directory, cluster.config.cluster_id).unwrap();
+    load_authority().prepare_successor().unwrap();
+    load_authority().activate_successor().unwrap();
+    cluster.rotate_node_certificate(NodeId(1));
+    load_authority().retire_predecessors().unwrap();
+    assert!(reloader.poll_files());
+    assert!(matches!(gateway.receive_inputs(1).await[0], Input::SessionClosed { .. }));
+    assert_session_end(&mut reader, "no longer lists").await;
+}
+
+#[tokio::test]
 async fn unusable_cluster_files_leave_the_view_unchanged() {
     let cluster = TestCluster::create();
     let (gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
@@ -177,6 +215,7 @@ async fn unusable_cluster_files_leave_the_view_unchanged() {
     }
     let mut config = next.clone();
     config.settings.log_cache_mib += 1;
+    config.rtt_ms.insert("east-west".into(), 123.0);
     config.nodes[0].roles.push(Role::Replica);
     assert_eq!(*adopt_text(&config.to_toml()), next);
 }
@@ -225,6 +264,23 @@ async fn a_higher_revision_undoes_no_revocation_and_no_move() {
         assert!(state.rejection_cause.unwrap().contains(expected));
         assert!(matches!(cluster.get_dial_error("bank-1").await, ConnectError::Revoked(_)));
     }
+}
+
+#[tokio::test]
+async fn the_complete_file_replaces_a_copy_that_ends_before_a_reversed_move() {
+    let mut cluster = create_cluster_with_movable_members();
+    let (gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    cluster.commit_change(|config| {
+        let lane = config.lanes.last_mut().unwrap();
+        let member = lane.members[0];
+        assert!(lane.move_member(member, NodeId(9)) && lane.move_member(NodeId(9), member));
+    });
+    let text = cluster.config.to_toml();
+    for length in [text.find("[[lanes.moves]]").unwrap(), text.len()] {
+        fs::write(cluster.directory.get_config_path(), &text[..length]).unwrap();
+        assert!(reloader.poll_files());
+    }
+    assert_eq!(gateway.network.watch_view().borrow().config, cluster.config);
 }
 
 #[test]

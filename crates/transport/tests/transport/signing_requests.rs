@@ -45,6 +45,7 @@ fn extensions_of_a_request_are_ignored() {
 #[test]
 fn a_key_keeps_its_algorithm_whatever_hash_signs_the_request() {
     assert_certified_unchanged(&["openssl-p384-sha256", "openssl-p256-sha384", "openssl-ed25519"]);
+    assert_certified_unchanged(&["openssl-p384-sha512", "openssl-rsa2048-pss"]);
 }
 
 #[test]
@@ -57,6 +58,15 @@ fn a_weak_or_unsupported_key_and_a_wrong_signature_are_refused() {
         [read_request("openssl-rsa1024"), read_request("openssl-secp256k1"), altered_request]
     {
         let error = issue_certificate(&cluster, &request).unwrap_err().to_string();
+        assert!(error.contains("expected a P-256, P-384"), "{error}");
+    }
+}
+
+#[test]
+fn a_key_of_another_size_is_refused_whatever_hash_signs_the_request() {
+    let cluster = TestCluster::create();
+    for name in ["openssl-rsa1024-sha1", "openssl-p521-sha512"] {
+        let error = issue_certificate(&cluster, &read_request(name)).unwrap_err().to_string();
         assert!(error.contains("expected a P-256, P-384"), "{error}");
     }
 }

@@ -69,10 +69,8 @@ fn retire_predecessors(CheckedArguments { force, flags }: CheckedArguments) -> R
                 .then(|| "runs with a certificate of the old authority".to_owned())
         });
         blockers.extend(
-            (registry.list_latest_certificates().into_iter())
-                .filter(|certificate| {
-                    certificate.issuer != name && !config.access.is_revoked(certificate.serial)
-                })
+            (registry.list_active_certificates(&config.access).into_iter())
+                .filter(|certificate| certificate.issuer != name)
                 .map(|certificate| {
                     format!("{}: has no certificate of the new authority", certificate.name)
                 }),

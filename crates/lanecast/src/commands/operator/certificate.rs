@@ -10,14 +10,14 @@ use clap::ArgGroup;
 use lanecast_protocol::CertificateSerial;
 use lanecast_setup::{ClusterEditor, Holder, Registry};
 use lanecast_transport::{
-    Certificate, EXPIRY_WARNING_DAYS, Identity, compute_expiry, load_cluster_config,
+    Certificate, EXPIRY_WARNING_DAYS, Identity, Subject, compute_expiry, load_cluster_config,
 };
 
 use super::client::read_signing_request;
 use super::probe::{Prober, ensure_no_blockers};
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, find_client, find_node, format_time,
-    print_table, revoke_certificates,
+    load_authority, print_table, revoke_certificates,
 };
 
 const SELECTORS: [&str; 4] = ["client", "node", "all_clients", "all_nodes"];
@@ -40,10 +40,10 @@ struct Selection {
     /// Select this node. May be repeated.
     #[arg(long, value_name = "NAME")]
     node: Vec<String>,
-    /// Select every client whose latest certificate is not revoked, the operator included.
+    /// Select every client that has a certificate that is not revoked, the operator included.
     #[arg(long)]
     all_clients: bool,
-    /// Select every node.
+    /// Select every node that has a certificate that is not revoked.
     #[arg(long)]
     all_nodes: bool,
 }
@@ -97,14 +97,17 @@ impl Selection {
         registry: &Registry,
     ) -> Result<BTreeMap<String, Holder>> {
         let config = &mut editor.config;
-        let mut nodes = if self.all_nodes { config.nodes.clone() } else { Vec::new() };
+        let (mut nodes, mut clients) =
+            (config.nodes.clone(), registry.list_active_certificates(&config.access));
+        // A lost or replaced machine may still run, so its node needs to be named.
+        nodes.retain(|node| {
+            let subject = Subject::for_node(node);
+            self.all_nodes && clients.iter().any(|active| active.identity.subject == subject)
+        });
         for name in &self.node {
             nodes.push(find_node(config, name)?.clone());
         }
-        let mut clients = registry.list_latest_certificates();
-        clients.retain(|certificate| {
-            self.all_clients && !config.access.is_revoked(certificate.serial)
-        });
+        clients.retain(|_| self.all_clients);
         for name in &self.client {
             clients.push(find_client(registry, name)?);
         }
@@ -120,8 +123,8 @@ impl Selection {
     }
 }
 
-fn list_latest_serials(registry: &Registry) -> BTreeSet<CertificateSerial> {
-    registry.list_latest_certificates().iter().map(|certificate| certificate.serial).collect()
+fn collect_serials(certificates: &[&Certificate]) -> BTreeSet<CertificateSerial> {
+    certificates.iter().map(|certificate| certificate.serial).collect()
 }
 
 fn rotate_selection(arguments: RotateArguments) -> Result<()> {
@@ -135,7 +138,25 @@ fn rotate_selection(arguments: RotateArguments) -> Result<()> {
         };
         *signing_request = Some(read_signing_request(&path)?);
     }
-    validity.issue_credentials(&editor, &holders)
+    let authority = load_authority(&editor)?;
+    let mut key_owners = Vec::new();
+    for holder in &holders {
+        if let Holder::Client { name, signing_request: None, .. } = holder
+            && let Some((serial, _)) = authority.find_external_key(holder)
+        {
+            ensure!(
+                !editor.config.access.is_revoked(serial),
+                "nothing was changed: {name} keeps its own key, whose certificate is revoked; \
+                 rotate it with --csr"
+            );
+            key_owners.push(name);
+        }
+    }
+    validity.issue_credentials(&editor, &holders)?;
+    for name in key_owners {
+        println!("{name} keeps its own key, which was certified again. --csr certifies a new key.");
+    }
+    Ok(())
 }
 
 fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
@@ -151,7 +172,11 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
         ensure!(is_known, "this cluster has issued no certificate with serial={serial}");
     }
     let holders = selection.list_holders(&mut editor, &registry)?;
-    let kept_serials = if superseded { list_latest_serials(&registry) } else { BTreeSet::new() };
+    let kept_serials = if superseded {
+        collect_serials(&registry.list_latest_certificates())
+    } else {
+        BTreeSet::new()
+    };
     let certificates: Vec<&Certificate> = (registry.certificates.iter())
         .filter(|certificate| {
             serials.contains(&certificate.serial)
@@ -185,13 +210,13 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
 
 fn list_certificates(flags: &OperatorFlags) -> Result<ExitCode> {
     let (config, registry) = (load_cluster_config(&flags.cluster)?, flags.load_registry()?);
-    let latest_serials = list_latest_serials(&registry);
+    let active_serials = collect_serials(&registry.list_active_certificates(&config.access));
     let mut exit_code = ExitCode::SUCCESS;
     let rows = registry.certificates.iter().map(|certificate| {
         let Certificate { name, serial, expiry, .. } = certificate;
         let state = if config.access.is_revoked(*serial) {
             "revoked"
-        } else if !latest_serials.contains(serial) {
+        } else if !active_serials.contains(serial) {
             "superseded"
         } else if *expiry < compute_expiry(EXPIRY_WARNING_DAYS) {
             exit_code = ExitCode::FAILURE;

@@ -1,5 +1,6 @@
 //! `lanecast client`: enrols, suspends and resumes banks and auditors.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -110,6 +111,10 @@ fn set_suspension(NameArguments { name, flags }: NameArguments, is_suspended: bo
 
 fn list_clients(flags: &OperatorFlags) -> Result<()> {
     let (config, registry) = (load_cluster_config(&flags.cluster)?, flags.load_registry()?);
+    let active_certificates = registry.list_active_certificates(&config.access);
+    let active_clients =
+        active_certificates.iter().filter_map(|certificate| certificate.get_client());
+    let active_ids = BTreeSet::from_iter(active_clients.map(|client| client.client_id));
     let rows = registry.list_latest_certificates().into_iter().filter_map(|certificate| {
         let ClientIdentity { client_id, home_region } = certificate.get_client()?;
         let kind = match *client_id {
@@ -119,7 +124,7 @@ fn list_clients(flags: &OperatorFlags) -> Result<()> {
         };
         let state = match config.access.suspended_clients.contains(client_id) {
             true => "suspended",
-            false if config.access.is_revoked(certificate.serial) => "revoked",
+            false if !active_ids.contains(client_id) => "revoked",
             false => "active",
         };
         Some(

@@ -167,7 +167,7 @@ fn wait_for_moves(
             .collect();
         progress.set_position((lanes.len() - steps.len()) as u64);
         progress.set_message(steps.first().cloned().unwrap_or_default());
-        steps
+        if steps.is_empty() { prober.list_members_without_moves(&lanes) } else { steps }
     });
     progress.finish_and_clear();
     if exit_code == ExitCode::SUCCESS {

@@ -11,6 +11,7 @@ mod lost_majority;
 pub mod node;
 mod outdated_directory;
 mod probe;
+mod removal;
 pub mod restore;
 
 use std::path::PathBuf;

@@ -5,14 +5,19 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanecast_protocol::{NodeConfig, NodeId, Role};
+use lanecast_protocol::{NodeConfig, Role};
 use lanecast_setup::{ClusterEditor, Holder, Registry};
+use lanecast_testbed::cluster::OPERATOR_NAME;
+use lanecast_transport::cluster_files::{
+    AUTHORITY_CERTIFICATE_FILE, RootCertificate, load_certificates,
+};
 use lanecast_transport::{ClusterFileState, ConnectError, NodeReport, Subject};
 use serde::Deserialize;
 use serde::de::IntoDeserializer;
 
 use super::outdated_directory::describe_outdated_directory;
 use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_until_unblocked};
+use super::removal::{list_incomplete_lanes, list_incomplete_replicas};
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, drain, find_node, load_authority, print_table,
     revoke_certificates,
@@ -160,7 +165,15 @@ fn replace_machine(arguments: MachineArguments, timeout: Duration) -> Result<Exi
         );
         return Ok(ExitCode::FAILURE);
     }
-    validity.issue_credentials(&flags.open_current_editor()?, &[Holder::Node(node)])?;
+    let (mut editor, subject) = (flags.open_current_editor()?, Subject::for_node(&node));
+    let current = find_node(&mut editor.config, &name)?;
+    ensure!(
+        *current == NodeConfig { draining: current.draining, ..node.clone() }
+            && flags.load_registry()?.find_latest_certificate(&subject)
+                == registry.find_latest_certificate(&subject),
+        "another command has changed {name} or issued its certificate meanwhile; this one issues none"
+    );
+    validity.issue_credentials(&editor, &[Holder::Node(node)])?;
     print_start_command(&name);
     Ok(ExitCode::SUCCESS)
 }
@@ -208,8 +221,15 @@ fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
     editor.validate_change()?;
     let remaining_nodes = &editor.config.nodes;
     let is_replica = |node: &NodeConfig| node.roles.contains(&Role::Replica);
-    if !force && is_replica(&node) && !remaining_nodes.iter().any(is_replica) {
-        ensure_no_blockers(&[format!("{name}: is the last replica")])?;
+    if !force && is_replica(&node) {
+        if !remaining_nodes.iter().any(is_replica) {
+            ensure_no_blockers(&[format!("{name}: is the last replica")])?;
+        }
+        ensure_no_blockers(&list_incomplete_replicas(
+            &Prober::open(flags)?,
+            remaining_nodes,
+            &node,
+        ))?;
     }
     if !force && node.roles.contains(&Role::Lane) {
         ensure_no_blockers(&list_incomplete_lanes(
@@ -221,31 +241,20 @@ fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
     commit_and_report(&mut editor)
 }
 
-/// Lists the lanes that may still depend on `removed`: it is a voter, or a listed member does not
-/// yet vote and hold all IDs.
-fn list_incomplete_lanes(prober: &Prober, nodes: &[NodeConfig], removed: NodeId) -> Vec<String> {
-    let mut blockers = Vec::new();
-    for (node, members) in nodes.iter().zip(prober.fetch_members(nodes)) {
-        let lanes = prober.config.iter_lanes().filter(|(_, lane)| lane.members.contains(&node.id));
-        let mut lanes: BTreeSet<_> = lanes.map(|(lane, _)| lane.0).collect();
-        for member in members.iter().flatten() {
-            if member.is_voter
-                && member.id_copy_percent.is_none()
-                && !member.membership.voter_nodes.contains(&removed)
-            {
-                lanes.remove(&member.lane.0);
-            }
-        }
-        if !lanes.is_empty() {
-            let blocker =
-                format!("{}: the members of lanes {lanes:?} are still changing", node.name);
-            blockers.push(members.err().unwrap_or(blocker));
-        }
-    }
-    blockers
+/// Returns the names in the trust bundle that every credentials directory should have.
+fn load_authority_names(flags: &OperatorFlags) -> Result<BTreeSet<String>> {
+    let path =
+        flags.get_directory().get_client_path(OPERATOR_NAME).join(AUTHORITY_CERTIFICATE_FILE);
+    let roots = load_certificates(&path, RootCertificate::from_der)?;
+    Ok(roots.into_iter().map(|root| root.name).collect())
 }
 
-fn find_outdated_file(report: &NodeReport, prober: &Prober, registry: &Registry) -> Option<String> {
+fn find_outdated_file(
+    report: &NodeReport,
+    prober: &Prober,
+    registry: &Registry,
+    authorities: &BTreeSet<String>,
+) -> Option<String> {
     let ClusterFileState { restart_keys, rejection_cause, .. } = &report.cluster_file;
     let (certificate, serial) = (&report.certificate, report.certificate.serial);
     if let Some(cause) = describe_outdated_directory(report, &prober.config) {
@@ -256,6 +265,8 @@ fn find_outdated_file(report: &NodeReport, prober: &Prober, registry: &Registry)
         Some(format!("runs with the superseded certificate {serial}"))
     } else if let Some(blocker) = find_outdated_revision(report, &prober.config) {
         Some(blocker)
+    } else if BTreeSet::from_iter(report.authorities.iter().cloned()) != *authorities {
+        Some("runs with another ca.pem".to_owned())
     } else if !restart_keys.is_empty() {
         Some(format!("needs a restart to apply {}", restart_keys.join(", ")))
     } else {
@@ -271,12 +282,12 @@ fn find_storage_failure(report: &NodeReport) -> Option<String> {
 
 fn list_nodes(flags: &OperatorFlags) -> Result<()> {
     let (prober, registry) = (Prober::open(flags)?, flags.load_registry()?);
+    let authorities = load_authority_names(flags)?;
     let nodes = &prober.config.nodes;
     let rows = nodes.iter().zip(prober.probe_nodes(nodes)).map(|(node, report)| {
         let mut state = match report {
-            Ok(process) => {
-                find_outdated_file(&process, &prober, &registry).unwrap_or("up to date".into())
-            }
+            Ok(process) => find_outdated_file(&process, &prober, &registry, &authorities)
+                .unwrap_or("up to date".into()),
             Err(error) => error.to_string(),
         };
         if node.draining {
@@ -291,9 +302,12 @@ fn list_nodes(flags: &OperatorFlags) -> Result<()> {
 
 fn wait_for_nodes(flags: &OperatorFlags, timeout: Duration) -> Result<ExitCode> {
     let (prober, registry) = (Prober::open(flags)?, flags.load_registry()?);
+    let authorities = load_authority_names(flags)?;
     let (nodes, revision) = (&prober.config.nodes, prober.config.revision);
     let exit_code = wait_until_unblocked(timeout, || {
-        prober.list_blockers(nodes, |report| find_outdated_file(report, &prober, &registry))
+        prober.list_blockers(nodes, |report| {
+            find_outdated_file(report, &prober, &registry, &authorities)
+        })
     });
     if exit_code == ExitCode::SUCCESS {
         println!("Every node runs with revision {revision} and its latest certificate.");

@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use lanecast_client::{ClientError, fetch_frontiers, fetch_status};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
+    ClusterConfig, Endpoint, EntryId, LaneId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
 };
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::{
@@ -54,6 +54,20 @@ impl Prober {
             Some(format!("{}: {blocker}", node.name))
         };
         nodes.iter().zip(self.probe_nodes(nodes)).filter_map(describe_blocker).collect()
+    }
+
+    /// Lists the members of `lanes` whose file lacks a move, so that they may still act on an earlier one.
+    pub fn list_members_without_moves(&self, lanes: &[LaneId]) -> Vec<String> {
+        let lanes = lanes.iter().map(|&lane| (lane, &self.config.lanes[lane.to_index()]));
+        let lanes = Vec::from_iter(lanes.filter(|(_, config)| !config.moves.is_empty()));
+        let mut nodes = self.config.nodes.clone();
+        nodes.retain(|node| lanes.iter().any(|(_, config)| config.members.contains(&node.id)));
+        self.list_blockers(&nodes, |report| {
+            let ClusterFileState { revision, changes, .. } = &report.cluster_file;
+            let (lane, _) =
+                (lanes.iter()).find(|(lane, config)| changes.get_moves(*lane) != config.moves)?;
+            Some(format!("runs with revision {revision}, which has other moves of lane {lane}"))
+        })
     }
 
     /// Returns the status of each role of each of `nodes`, or a line that says why it is unknown.
@@ -124,15 +138,21 @@ pub fn wait_until_unblocked(
     timeout: Duration,
     list_blockers: impl Fn() -> Vec<String>,
 ) -> ExitCode {
+    let blockers = poll_blockers(timeout, list_blockers);
+    if blockers.is_empty() {
+        return ExitCode::SUCCESS;
+    }
+    eprintln!("error: not complete within {timeout:?}:\n  {}", blockers.join("\n  "));
+    ExitCode::FAILURE
+}
+
+/// Returns the first result of `list_blockers` that is empty, or that ends after `timeout`.
+pub fn poll_blockers(timeout: Duration, list_blockers: impl Fn() -> Vec<String>) -> Vec<String> {
     let start_time = Instant::now();
     loop {
         let blockers = list_blockers();
-        if blockers.is_empty() {
-            return ExitCode::SUCCESS;
-        }
-        if start_time.elapsed() >= timeout {
-            eprintln!("error: not complete within {timeout:?}:\n  {}", blockers.join("\n  "));
-            return ExitCode::FAILURE;
+        if blockers.is_empty() || start_time.elapsed() >= timeout {
+            return blockers;
         }
         std::thread::sleep(POLL_INTERVAL);
     }
