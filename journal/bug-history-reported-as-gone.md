@@ -13,4 +13,4 @@
 **Cost.** While a replica is down, a read of history that is really gone ends at its deadline as unavailable. Its message names the earliest position of the others.
 
 **Open.** A model testing the fix found that the same holds for good if the client's cluster file lists a removed replica. The client cannot tell it from one that
-is down, so the fix needs the replicas to send their list (`reproductions/clients/removed_replica_hides_missing_history.py`).
+is down, so the fix needs the replicas to send their list (`history_is_unavailable_for_a_client_whose_file_lists_a_removed_replica`).

@@ -5,7 +5,8 @@ use lanecast_protocol::ClusterId;
 
 use crate::FormatError;
 
-pub(crate) const FORMAT_VERSION: u32 = 2;
+/// Version 3 has the fields of version 2. Its archives may have fences and nested names.
+pub(crate) const FORMAT_VERSION: u32 = 3;
 
 pub(crate) fn write_header(magic: &str, cluster_id: ClusterId, output: &mut Vec<u8>) {
     output.put_slice(magic.as_bytes());

@@ -182,3 +182,19 @@ async fn one_reused_address_beside_stopped_nodes_is_not_a_rejection() {
         [Event::Status { tag: 1, status: SubmitStatus::Refused(Refusal::Unavailable) }]
     );
 }
+
+/// An open bug: the replica knows that no other exists, but does not tell the client.
+#[tokio::test]
+#[should_panic(expected = "the replicas that answered have only the history from position 50")]
+async fn history_is_unavailable_for_a_client_whose_file_lists_a_removed_replica() {
+    let (mut cluster, mut config) = create_cluster();
+    let reader = open_statement_reader(&cluster, 2);
+    let removed_node = find_node_mut(&mut config, Role::Replica, 1).id;
+    config.nodes.retain(|node| node.id != removed_node);
+    config.revision += 1;
+    cluster.config = config.into();
+    let _replica = start_replica_with_history(&cluster, 0, 50);
+    for result in read_history(reader).await {
+        assert!(matches!(result, Err(ClientError::HistoryUnavailable { .. })), "{result:?}");
+    }
+}

@@ -92,6 +92,14 @@ pub fn run_roles(
     thread::Builder::new().name("signals".to_owned()).spawn(ignored_signals::ignore_signals()?)?;
     let config = options.select_config(config)?;
     let node = config.find_node_by_name(&options.name).cloned();
+    // Unlike a misspelled name, or a new node that lacks its file, a removed node has run before.
+    let has_data =
+        || options.data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    if node.is_none() && has_data() && NodeCredentials::load(&options.credentials_directory).is_ok()
+    {
+        tracing::info!("stopping, because the cluster file no longer has this node");
+        return Ok(());
+    }
     let node = node.ok_or_else(|| NodeError::UnknownNode(options.name.clone()))?;
     let credentials = NodeCredentials::load(&options.credentials_directory)?;
     // An installation or a restore may have left these files only in the page cache.

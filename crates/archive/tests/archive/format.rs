@@ -5,8 +5,8 @@ use lanecast_protocol::*;
 
 use crate::support::CLUSTER_ID;
 
-const BLOCK_HASH: &str = "44135334fe32881ab07307931f7c124253e5d9b46c516544f77a56bc3c509558";
-const SEGMENT_HASH: &str = "7f83a2dd117d206254f62752aec78ac9c390dbbbe7f7c3aa2b4301cc03cdee09";
+const BLOCK_HASH: &str = "b504c6e22e0e1b374ff135ecf21969dba5a0cc2f95d188ffbcf48940cf52a6e2";
+const SEGMENT_HASH: &str = "d21d01c12769e02a88bb307d864e7d4dafd71aa0b3c39cdcb1cc4f389877c9d6";
 
 #[test]
 fn objects_have_the_documented_bytes() {
@@ -20,7 +20,7 @@ fn objects_have_the_documented_bytes() {
         results: vec![ResultCode(0x0102)],
     }];
     let (reference, block) = encode_block(CLUSTER_ID, &batches);
-    let header = "02000000 07070707070707070707070707070707";
+    let header = "03000000 07070707070707070707070707070707";
     let expected = format!(
         "4c43415243424c4b {header} 0000000000000000 \
          0300000000000000 cdab000000000000 0807000000000000 0a00 \
