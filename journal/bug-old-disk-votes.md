@@ -57,7 +57,8 @@ A node votes before its scrub has read its cold segments. On processes it voted,
 log that lacks the damaged entries. If it is elected, no member gets those entries from it without their checksums; it finds the damage and takes a new incarnation, and the lane waits for another holder. A scrub before each vote would not
 close the window, since a sector can fail just after it was read, and would make a restart as long as the history. `second_data_fault_during_a_scrub_moves_nothing_acknowledged` covers it.
 
-## Open: a backup from before the marker
+## A backup from before the marker
 
-`cp -a` of a backup that 0.2.0 or earlier wrote leaves `overwrite-marker` untouched, so it counts as a rollback in place. A model testing the fix showed the loss on processes, with witnesses that had
-missed the entries. No fix has been tried. Such a directory can be told apart: it has a marker, while its ID index has no key check.
+`cp -a` of a backup that 0.2.0 or earlier wrote left `overwrite-marker` untouched, so it counted as a rollback in place. A model testing the fix showed the loss on processes, with witnesses that had
+missed the entries. The first start now upgrades the ID index manifest before it creates the marker. An outdated manifest beside a marker therefore proves a copy, and no crash can produce that pair
+(`backup_of_an_earlier_release_over_an_upgraded_directory_is_a_copy`).

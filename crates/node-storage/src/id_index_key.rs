@@ -16,7 +16,7 @@ pub(crate) fn verify_index_key(
     config: &ClusterConfig,
     node: NodeId,
     options: &StorageOptions<'_>,
-    (directory, state): (&DataDirectory, DirectoryState),
+    directory: &DataDirectory,
     id_store: &mut DiskIdStore,
 ) -> Result<(), StorageError> {
     let key_check = options.hasher.compute_key_check();
@@ -26,9 +26,14 @@ pub(crate) fn verify_index_key(
     }
     if config.iter_lanes().all(|(lane, _)| id_store.get_indexed_through(lane) == LogIndex(0)) {
         id_store.0.set_key_check(key_check);
+        if id_store.0.has_outdated_manifest() {
+            id_store.0.flush_manifest()?;
+        }
         return Ok(());
     }
     tracing::info!("comparing the ID index with the retained log, to verify its key");
+    // This recovery only lists the retained entries.
+    let state = DirectoryState { fingerprint: 0, is_replacement: false };
     let mut recovery =
         LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
     let (_wal, reader) = Wal::open_with_options(directory, options.wal, &mut |record| {

@@ -93,10 +93,15 @@ pub fn replay_directory(
 ) -> Result<(LaneStorage, LaneRecovery), StorageError> {
     let identity = NodeIdentity::new(config, node);
     let directory = DataDirectory::open_on_disk(options.disk.clone(), options.path, identity)?;
-    let state = DirectoryState { fingerprint: directory.get_fingerprint()?, is_replacement };
     let mut id_store =
         DiskIdStore::open(&options.disk, options.path, config.cluster_id, options.id_index)?;
-    verify_index_key(config, node, options, (&directory, state), &mut id_store)?;
+    // The first fingerprint creates the marker, after the manifest is upgraded. An outdated manifest
+    // beside a marker therefore comes from a backup without one that was copied over the directory.
+    if id_store.0.has_outdated_manifest() {
+        directory.invalidate_overwrite_marker()?;
+    }
+    verify_index_key(config, node, options, &directory, &mut id_store)?;
+    let state = DirectoryState { fingerprint: directory.get_fingerprint()?, is_replacement };
     let mut recovery =
         LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
     let mut storage = replay_log(directory, options, id_store, &mut recovery)?;

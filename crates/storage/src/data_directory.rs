@@ -253,6 +253,17 @@ impl DataDirectory {
             ^ self.renew_overwrite_marker()?)
     }
 
+    /// Makes the directory count as overwritten by a copy, if it has a marker.
+    pub fn invalidate_overwrite_marker(&self) -> Result<(), DataDirectoryError> {
+        let add_path = |error| build_io_error(&self.path, error);
+        let names = self.disk.list_directory(&self.path).map_err(add_path)?;
+        if !names.iter().any(|name| name == OVERWRITE_MARKER_NAME) {
+            return Ok(());
+        }
+        write_file_atomically(&*self.disk, &self.path.join(OVERWRITE_MARKER_NAME), &[])
+            .map_err(add_path)
+    }
+
     fn renew_overwrite_marker(&self) -> Result<u64, DataDirectoryError> {
         let path = self.path.join(OVERWRITE_MARKER_NAME);
         self.disk.renew_overwrite_marker(&path).map_err(|error| build_io_error(&path, error))

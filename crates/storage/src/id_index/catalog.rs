@@ -104,6 +104,7 @@ impl Catalog {
         Manifest {
             lanes: self.lanes.iter().map(describe_lane).collect(),
             key_check: self.key_check,
+            is_outdated: false,
         }
     }
 

@@ -24,6 +24,9 @@ pub(super) struct Manifest {
     pub lanes: Vec<LaneManifest>,
     /// The check value of the key under which the IDs are hashed. Versions 1 and 2 lack it.
     pub key_check: Option<u64>,
+    /// Whether it was read in version 1 or 2.
+    #[serde(skip)]
+    pub is_outdated: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,7 +53,7 @@ fn convert_version_1(lanes: Vec<(LogIndex, Vec<RunDescriptor>, Position, Vec<IdG
         let runs = runs.into_iter().map(convert_run).collect();
         LaneManifest { indexed_through, runs, end_position, gaps, disk_filter: None }
     });
-    Manifest { lanes: lanes.collect(), key_check: None }
+    Manifest { lanes: lanes.collect(), key_check: None, is_outdated: true }
 }
 
 impl Manifest {
@@ -82,7 +85,11 @@ impl Manifest {
         }
         let result = match version {
             1 => postcard::from_bytes(body).map(convert_version_1),
-            2 => postcard::from_bytes(body).map(|lanes| Manifest { lanes, key_check: None }),
+            2 => postcard::from_bytes(body).map(|lanes| Manifest {
+                lanes,
+                key_check: None,
+                is_outdated: true,
+            }),
             _ => postcard::from_bytes(body),
         };
         result.map_err(|error| IdIndexError::from_corruption(path, error.to_string()))

@@ -69,6 +69,7 @@ pub struct IdIndex {
     shared: Arc<SharedIndex>,
     worker: Option<JoinHandle<()>>,
     searcher: Searcher,
+    has_outdated_manifest: bool,
 }
 
 impl IdIndex {
@@ -92,6 +93,7 @@ impl IdIndex {
         options.assert_valid();
         let (directory, manifest) = Directory::open(path, cluster_id, disk)?;
         let next_file_number = manifest.list_file_numbers().last().map_or(0, |number| number + 1);
+        let has_outdated_manifest = manifest.is_outdated;
         let mut catalog = Catalog::open(&directory, manifest)?;
         catalog.update_filters(options.filter_bytes_max, |_| true)?;
         let shared = Arc::new(SharedIndex::new(directory, Arc::new(catalog), options));
@@ -102,7 +104,12 @@ impl IdIndex {
         } else {
             *shared.lock_inline_worker() = Some(worker);
         }
-        Ok(IdIndex { shared, worker: thread, searcher: Searcher::default() })
+        Ok(IdIndex { shared, worker: thread, searcher: Searcher::default(), has_outdated_manifest })
+    }
+
+    /// Returns whether the manifest had version 1 or 2 when the index was opened.
+    pub fn has_outdated_manifest(&self) -> bool {
+        self.has_outdated_manifest
     }
 
     /// Deletes the index in `directory`, which must not be open. The next open finds it empty.
