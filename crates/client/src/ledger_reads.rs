@@ -57,6 +57,9 @@ impl Reader {
         let end =
             query.to.map_or(query.from.unwrap_or_default(), |to| Position(to.0.saturating_add(1)));
         let earlier_read = query.epoch.map(|epoch| (epoch, end));
+        // A later page needs only its range, and `min_position` may be of a discarded order.
+        let min_position =
+            query.epoch.and(query.to).map_or(min_position, |_| min_position.min(end));
         match query_link(link, &mut self.observed, min_position, &request, earlier_read).await {
             Err(ClientError::Request {
                 kind: ErrorKind::HistoryUnavailable { earliest_position },

@@ -157,8 +157,10 @@ async fn statement_continues_after_a_restore_only_within_the_kept_positions() {
 
     // The new order is still shorter than the reader's last answer.
     let epoch = load_epoch(&cluster);
-    let page = reader.fetch_statement_page(Position(0), &next_queries[1]).await.unwrap();
-    assert_eq!((page.entries, page.epoch), (kept_page.entries, epoch));
+    for min_position in [Position(0), stale_position] {
+        let page = reader.fetch_statement_page(min_position, &next_queries[1]).await.unwrap();
+        assert_eq!((&page.entries, page.epoch), (&kept_page.entries, epoch));
+    }
     assert_eq!(submit_transfers(&cluster, "new").await, stale_position);
     let expected = Err(ClientError::Restored { resume_position, resume_epoch: epoch });
     for reader in [&mut reader, &mut cluster.open_reader(1)] {
