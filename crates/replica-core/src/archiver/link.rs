@@ -16,6 +16,8 @@ pub(crate) struct ArchiveLink {
     pub head: Option<Arc<Segment>>,
     /// The last head that is known to be a prefix of this cluster's order.
     pub verified_head: Option<Arc<Segment>>,
+    /// Why the lanes neither confirm nor contradict `head`.
+    pub verification_failure: Option<String>,
     /// Whether a reader has needed the archive since the last pass.
     pub is_verification_needed: bool,
     /// Whether any reply has reported the head, or that the archive is empty.

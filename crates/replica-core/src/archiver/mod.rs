@@ -264,7 +264,7 @@ impl Archiver {
             .as_ref()
             .and_then(|replay| replay.failure.as_ref())
             .or(self.link.failure.as_ref())
-            .or(self.verifier.failure.as_ref())
+            .or(self.link.verification_failure.as_ref())
     }
 
     /// Returns the last index of each lane that the archive durably holds, or nothing if unknown.

@@ -22,13 +22,11 @@ pub(super) struct HeadVerifier {
     probe: Option<HeadProbe>,
     /// The sequence number of a segment that contradicts the lanes, and how it does.
     foreign: Option<(u64, String)>,
-    /// Why the lanes neither confirm nor contradict the head.
-    pub failure: Option<String>,
 }
 
 impl HeadVerifier {
     pub fn new(requester: EntryRequester) -> HeadVerifier {
-        HeadVerifier { requester, probe: None, foreign: None, failure: None }
+        HeadVerifier { requester, probe: None, foreign: None }
     }
 
     /// Fails if `head` is or follows a foreign segment. A shorter archive no longer has that segment.
@@ -49,7 +47,7 @@ impl HeadVerifier {
         outbox: &mut Outbox,
     ) {
         if link.is_head_verified() {
-            (self.probe, self.failure) = (None, None);
+            (self.probe, link.verification_failure) = (None, None);
             return;
         }
         let is_outdated = |probe: &mut HeadProbe| {
@@ -60,7 +58,7 @@ impl HeadVerifier {
         if self.probe.is_none() && is_needed {
             self.probe = link.head.clone().map(|head| HeadProbe::new(now, head));
         }
-        self.failure = self.probe.as_mut().and_then(|probe| {
+        link.verification_failure = self.probe.as_mut().and_then(|probe| {
             probe.poll_requests(now, &mut self.requester, outbox);
             let doubt = probe.doubt.as_ref().filter(|_| now >= probe.started_at + DOUBT_TIMEOUT);
             doubt.map(|(_, cause)| cause.clone())

@@ -199,7 +199,11 @@ impl ScanSource {
                     Some(error) => {
                         Err(describe_missing_history(position..position, end, error.to_string()))
                     }
-                    None => Ok(position >= end),
+                    None if position >= end => Ok(true),
+                    None if reader.batches.is_empty() && reader.request_id.is_none() => {
+                        context.check_archive_readable(position).map(|()| false)
+                    }
+                    None => Ok(false),
                 }
             }
         }
@@ -223,6 +227,22 @@ impl HistoryContext<'_> {
         let head = self.archive.as_ref().and_then(|link| link.head.as_ref());
         head.map_or(Position(0), |head| head.get_end_position())
     }
+
+    /// Fails if only a head that the lanes cannot confirm has `position`.
+    fn check_archive_readable(&self, position: Position) -> Result<(), TailFailure> {
+        let Some(link) = &self.archive else { return Ok(()) };
+        let is_verified =
+            link.verified_head.as_ref().is_some_and(|head| position < head.get_end_position());
+        let cause = link.verification_failure.as_ref().filter(|_| !is_verified);
+        cause.map_or(Ok(()), |cause| Err(self.describe_archive_failure(position, cause.clone())))
+    }
+
+    fn describe_archive_failure(&self, position: Position, cause: String) -> TailFailure {
+        let oldest =
+            self.cursor_table.get_oldest_cursor().map(|cursor| cursor.order_point.position);
+        let earliest_position = oldest.unwrap_or(self.recent_start).min(self.recent_start);
+        describe_missing_history(position..earliest_position, earliest_position, cause)
+    }
 }
 
 fn open_source(
@@ -240,28 +260,24 @@ fn open_source(
     if position < context.get_archive_end() {
         return Ok(ScanSource::Archive(ArchiveReader::default()));
     }
-    let oldest = context.cursor_table.get_oldest_cursor();
-    let oldest = oldest.filter(|cursor| cursor.order_point.position < context.recent_start);
-    if let Some(link) = &context.archive {
-        let cursor = link.build_end_cursor(context.lane_count);
+    if let Some(link) = &mut context.archive {
+        // The end of an unverified head may be no entry of the lanes.
+        link.is_verification_needed = true;
+        let cursor = link.build_verified_cursor(context.lane_count);
         if link.is_head_known && !context.cursor_table.is_trimmed(&cursor) {
             return Ok(ScanSource::Lanes(context.source.open_reader(now, &cursor)));
         }
         // Lanes trim only what is archived, so the next head will hold the position.
         let head_reply_count = awaited_reply_count.unwrap_or(link.head_reply_count + 2);
-        let Some(cause) =
-            link.failure.clone().filter(|_| link.head_reply_count >= head_reply_count)
+        let failure = link.failure.as_ref().or(link.verification_failure.as_ref());
+        let Some(cause) = failure.filter(|_| link.head_reply_count >= head_reply_count).cloned()
         else {
             return Ok(ScanSource::WaitingForHead { head_reply_count });
         };
-        let earliest_position =
-            oldest.map_or(context.recent_start, |cursor| cursor.order_point.position);
-        return Err(describe_missing_history(
-            position..earliest_position,
-            earliest_position,
-            cause,
-        ));
+        return Err(context.describe_archive_failure(position, cause));
     }
+    let oldest = context.cursor_table.get_oldest_cursor();
+    let oldest = oldest.filter(|cursor| cursor.order_point.position < context.recent_start);
     let cursor =
         oldest.ok_or_else(|| describe_discarded_history(position..context.recent_start))?;
     Ok(ScanSource::Probe(context.source.open_reader(now, cursor), cursor.order_point))

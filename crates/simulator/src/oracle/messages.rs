@@ -39,7 +39,8 @@ impl Oracle {
         if let Some((_, cursors)) = envelope.message.as_feed_request() {
             for cursor in cursors {
                 // A probe of the archive's head has no frontier: it asks whether its entry is committed.
-                if cursor.frontier.index >= cursor.committed.index {
+                if cursor.priority != FeedPriority::History || cursor.frontier != Default::default()
+                {
                     self.observe_commit(cursor.lane, cursor.committed);
                 }
                 self.observe_commit(cursor.lane, cursor.frontier);

@@ -204,3 +204,24 @@ fn archive_of_another_order_is_reported_and_not_continued() {
         assert_eq!(list_writers(&cluster, &replicas), []);
     }
 }
+
+#[test]
+fn tail_of_an_archive_that_ends_before_the_logs_fails_with_a_position_that_works() {
+    // The same seed gives the same order, so `earlier` has a backup of the archive.
+    let [(mut cluster, replicas), (mut earlier, _)] =
+        [(); 2].map(|()| start_loaded_cluster(HistoryPolicy::Archive));
+    earlier.run_for(Duration::from_secs(3));
+    cluster.run_for(2 * HISTORY_DURATION);
+    cluster.stop_load();
+    replicas.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_millis(100));
+    cluster.take_over_archive(earlier);
+    replicas.iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(7));
+    assert_failures(&cluster, &replicas, "after the archive's end");
+    let error = run_tail(&mut cluster, replicas[0], 0, Position(0)).error;
+    let Some(ErrorKind::HistoryUnavailable { earliest_position }) = error else {
+        panic!("{error:?}");
+    };
+    assert_eq!(run_tail(&mut cluster, replicas[0], 0, earliest_position).error, None);
+}
