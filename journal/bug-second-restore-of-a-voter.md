@@ -5,7 +5,7 @@
   was restored again together with the late third. Those two elected a leader, and acknowledged other transactions at the same positions.
 - **Cause:** the command took "no segment after the restore's" for "has not run", but no replica writes a segment before its replay has ended. The
   restore of a cold backup had no guard at all, so a backup that was extracted again days later voted too.
-- **Fix:** each lane node is restored once per generation. Before its directory can vote, the command creates the empty marker
+- **Fix:** each lane node is restored once per generation. Before its directory can vote, the command creates the marker
   `restored-voters/GENERATION-NODE`: conditionally in the archive, and on the node's machine. Either one makes a later command refuse.
   It also refuses a directory as `init` wrote it, which is no backup and would vote with empty logs.
 - **Tests:** `archive_restore_spares_an_idle_cluster_starts_no_epoch_on_damage_and_gives_one_vote` and

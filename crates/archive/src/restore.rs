@@ -112,9 +112,15 @@ impl Archive {
         self.has_object(name).await
     }
 
-    /// Stores an empty object durably. Returns `false` if `name` exists.
-    pub async fn create_marker(&self, name: &str) -> Result<bool, ArchiveError> {
-        self.create_object(name, Bytes::new()).await
+    /// Stores `nonce` durably as `name`. Returns `false` if `name` exists with other contents. The nonce
+    /// identifies the caller's own write when the store's response is lost and the request is repeated.
+    pub async fn create_marker(&self, name: &str, nonce: u128) -> Result<bool, ArchiveError> {
+        let bytes = Bytes::from(format!("{nonce:032x}\n"));
+        Ok(self.create_object(name, bytes.clone()).await?
+            || self
+                .read_object(name, bytes.len() as u64)
+                .await?
+                .is_ok_and(|stored| stored == bytes))
     }
 
     /// Returns the position below which the archive through `head` holds the order of the last epoch of

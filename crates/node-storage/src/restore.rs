@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lanecast_lane::LaneRecovery;
-use lanecast_protocol::{ClusterConfig, Generation, NodeConfig, Position, Restore, Role};
+use lanecast_protocol::{ClusterConfig, Generation, NodeConfig, Position, Restore, Role, Round};
 use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_storage::{
     DataDirectory, GenerationFile, GenerationRecord, NodeIdentity, StoredGeneration,
@@ -98,6 +98,12 @@ impl BackupDirectory {
         let members = self.lanes.as_ref()?.1.iter_members();
         let end = members.map(|member| member.get_log().find_last_order_point().position).max()?;
         Some(self.epochs.find_first_lost_position(config, end))
+    }
+
+    /// Returns the last round that a log of this backup has closed. Only a lane node has logs.
+    pub fn find_last_round(&self) -> Option<Round> {
+        let members = self.lanes.as_ref()?.1.iter_members();
+        members.map(|member| member.get_log().get_last().round).max()
     }
 
     /// Moves the directory to the generation `generation_id`, in which its members vote as they did

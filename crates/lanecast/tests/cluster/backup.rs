@@ -54,6 +54,18 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     // The last replica is not stopped, and still runs. Without the command, the copies elect
     // nobody.
     let (forgotten_name, other_names) = names.split_last().unwrap();
+    // A replica that knows no segment from after the backup may append one to the archive's copy, which
+    // the command refuses; see `restore_guards`.
+    wait_until("the last replica has read the archive's end", async || {
+        let other_nodes = cluster.get_config().nodes.iter().take(other_names.len());
+        let skipped_nodes = Vec::from_iter(other_nodes.map(|node| node.id));
+        let reader = cluster.get_status_reader();
+        let status = reader.fetch_cluster_status(&[Role::Replica], &skipped_nodes).await;
+        let mut ends =
+            status.iter_replicas().filter_map(|(_, replica)| replica.archive.as_ref()?.end);
+        ends.any(|archived| archived.position >= end)
+    })
+    .await;
     cluster.kill_nodes(other_names).unwrap();
     for path in &paths[..paths.len() - 1] {
         run_manual_block(RESTORE, path).await;

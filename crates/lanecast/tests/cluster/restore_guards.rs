@@ -112,6 +112,22 @@ async fn cold_restore_fences_the_archive_of_a_stopped_cluster_and_gives_one_vote
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_refuses_an_archive_with_segments_from_after_the_backup() {
+    let mut cluster = start_archiving_cluster().await;
+    archive_whole_order(&cluster).await;
+    cluster.back_up_node(NODE).unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "later", 5)).await);
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    crate::archive::wait_until_archived(&cluster, end).await;
+    kill_all_nodes(&mut cluster);
+    cluster.restore_node(NODE, RestoreMode::Copy).unwrap();
+    let command = format!("restore --new-epoch {NODE}");
+    cluster.assert_refused_operation(&command, "after the backup's last_round").await;
+    assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cold_restore_states_the_position_of_a_forced_recovery_that_the_backup_precedes() {
     let mut cluster = TestCluster::start().await;
     let directory = cluster.get_directory().clone();

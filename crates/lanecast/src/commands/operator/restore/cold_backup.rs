@@ -1,16 +1,21 @@
 //! The restore of data directories that were copied while all nodes were stopped.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use lanecast_archive::{Archive, ArchiveError, Segment, list_variables};
 use lanecast_node_storage::BackupDirectory;
-use lanecast_protocol::{ClusterConfig, Restore, Role};
+use lanecast_protocol::{ClusterConfig, Restore, Role, Round};
 use lanecast_setup::ClusterEditor;
 
 use super::voter_markers::VoterMarkers;
 use super::{
-    Arguments, NodePaths, append_first_segment, build_restore, check_cluster_stopped, commit_epoch,
-    draw_generation_id, print_line, print_outcome,
+    Arguments, NodePaths, QUIET_DURATION, append_first_segment, build_restore,
+    check_cluster_stopped, commit_epoch, draw_generation_id, print_line, print_outcome,
 };
+
+/// How far the archive of a backup may be ahead of one lane node, which may have lagged or stopped first.
+const ARCHIVE_LEAD_MAX: Duration = Duration::from_secs(2);
 
 /// Starts a new epoch if there is an `editor`.
 pub async fn restore_nodes(
@@ -30,7 +35,9 @@ pub async fn restore_nodes(
             let generation_id = draw_generation_id();
             let restore = build_restore(config, first_position, generation_id, None)?;
             if let Some(archive) = &archive {
-                let fence = fence_archive(config, restore, archive, lane_paths);
+                let rounds = backups.iter().filter_map(|(_, backup)| backup.find_last_round());
+                let last_round = rounds.max().unwrap_or_default();
+                let fence = fence_archive(config, restore, last_round, archive, lane_paths);
                 fence.await.context("nothing was changed")?;
             }
             commit_epoch(editor, restore)?;
@@ -79,15 +86,33 @@ fn open_archive(config: &ClusterConfig) -> Result<Option<Archive>> {
 async fn fence_archive(
     config: &ClusterConfig,
     restore: Restore,
+    last_round: Round,
     archive: &Archive,
     paths: &NodePaths<'_>,
 ) -> Result<()> {
     check_cluster_stopped(config, paths).await?;
     let head = archive.read_head(config.cluster_id, None).await?;
     head.iter().try_for_each(|head| head.check_lane_count(config))?;
+    head.iter().try_for_each(|head| check_archive_end(config, head, last_round))?;
+    // The append fails if a replica adds a segment meanwhile.
+    tokio::time::sleep(QUIET_DURATION).await;
     let next_config = ClusterConfig { restores: vec![restore], ..config.clone() };
     let fence = Segment::build_fence(&next_config, head.as_deref()).expect("the epoch is new");
     append_first_segment(archive, &fence).await
+}
+
+/// Fails if `head` is from after the backup, whose logs end at `last_round`. The restored cluster could
+/// neither read nor continue such an archive.
+fn check_archive_end(config: &ClusterConfig, head: &Segment, last_round: Round) -> Result<()> {
+    let round = head.contents.end.order_point.round;
+    let lead_round_count = ARCHIVE_LEAD_MAX.div_duration_f64(config.get_round_duration()) as u64;
+    ensure!(
+        round.0 <= last_round.0.saturating_add(lead_round_count),
+        "the archive ends at round={round}, after the backup's last_round={last_round}; stop every \
+         node, and only then restore the archive's backup. If another lane node was stopped later \
+         for the backup, run this command there"
+    );
+    Ok(())
 }
 
 fn open_backups<'a>(

@@ -5,7 +5,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
@@ -16,13 +15,11 @@ use lanecast_setup::ClusterEditor;
 
 use super::voter_markers::VoterMarkers;
 use super::{
-    Arguments, NodePaths, append_first_segment, build_restore, check_cluster_stopped,
-    check_no_writer, commit_epoch, draw_generation_id, print_outcome,
+    Arguments, NodePaths, QUIET_DURATION, append_first_segment, build_restore,
+    check_cluster_stopped, check_no_writer, commit_epoch, draw_generation_id, print_outcome,
 };
 use crate::commands::archive_progress::build_progress_bar;
 
-/// A cluster that orders transactions adds a segment every second.
-const QUIET_DURATION: Duration = Duration::from_secs(3);
 const REPEAT_ADVICE: &str =
     "the restore is incomplete; remove the cause, and repeat it without --new-epoch";
 

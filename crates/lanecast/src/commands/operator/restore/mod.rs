@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use lanecast_archive::{Archive, Segment};
@@ -20,6 +20,9 @@ use lanecast_transport::{
 
 use super::OperatorFlags;
 use crate::commands::archive_progress::build_reader_runtime;
+
+/// A cluster that orders transactions adds a segment every second.
+const QUIET_DURATION: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 #[command(

@@ -39,7 +39,7 @@ impl VoterMarkers<'_> {
     pub async fn create_marker(&self, paths: &NodePaths<'_>) -> Result<()> {
         let Some(name) = self.format_name(paths) else { return Ok(()) };
         if let Some(archive) = self.archive {
-            ensure!(archive.create_marker(&name).await?, describe_refusal(paths));
+            ensure!(archive.create_marker(&name, rand::random()).await?, describe_refusal(paths));
         }
         for path in list_local_paths(paths, &name) {
             match create_file(&path) {
