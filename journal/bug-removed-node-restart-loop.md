@@ -9,3 +9,6 @@
 **Fix.** At a start, an unlisted node that has credentials and a used data directory exits with 0. A misspelled name still exits with 2.
 
 **Test.** `reproductions/operations/removed_node_restart_loop.py`.
+
+**A bug of the first fix.** A model testing it found that `lost+found` counted as data, so a new node exited with 0. It now requires `identity.toml` or
+`adopted-cluster.toml`. The finder's script passes; the repository has no test of this case.

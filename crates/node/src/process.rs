@@ -93,8 +93,11 @@ pub fn run_roles(
     let config = options.select_config(config)?;
     let node = config.find_node_by_name(&options.name).cloned();
     // Unlike a misspelled name, or a new node that lacks its file, a removed node has run before.
-    let has_data =
-        || options.data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+    let has_data = || {
+        ["identity.toml", "adopted-cluster.toml"]
+            .iter()
+            .any(|name| options.data_directory.join(name).exists())
+    };
     if node.is_none() && has_data() && NodeCredentials::load(&options.credentials_directory).is_ok()
     {
         tracing::info!("stopping, because the cluster file no longer has this node");
