@@ -101,7 +101,8 @@ impl Harness {
 fn result_is_cached_only_while_its_replica_answers() {
     for (answering_replica, expected) in [(2, Some(REJECTED)), (3, None)] {
         let mut harness = Harness::new();
-        (0..50).for_each(|_| harness.send_results(answering_replica, 10..10, &[]));
+        // 500 ms: above the cache's timeout, and below the 1 s without a round that ends admission.
+        (0..25).for_each(|_| harness.send_results(answering_replica, 10..10, &[]));
         assert_eq!(harness.retry_transaction(), expected, "answering_replica={answering_replica}");
     }
 }

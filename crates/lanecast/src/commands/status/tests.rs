@@ -101,10 +101,11 @@ fn large_cluster_lists_only_the_exceptions() {
     find_answer(&mut answers, 5).as_mut().unwrap().1 = Some(process);
     let text = format_text(&config, &answers, TableFlags::default());
     let names = text.lines().filter_map(|line| line.strip_prefix("node-")?.split(' ').next());
-    assert_eq!(Vec::from_iter(names), ["21", "22", "5"], "{text}");
+    assert_eq!(Vec::from_iter(names), ["21", "22", "999", "5"], "{text}");
     for expected in [
         "4 DRAINING",
-        "Ready: lane 997/999, aggregator 1/1, replica 1/1.",
+        "NOT READY: no new round of the order has arrived for 8.0s",
+        "Ready: lane 997/999, aggregator 0/1, replica 1/1.",
         "STALLED at position=5, 8000 ms behind the round clock. It waits for lane 7:",
         "node-22 (host-22:7400) does not answer",
     ] {
