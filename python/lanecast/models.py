@@ -107,7 +107,10 @@ class Outcome:
 
 @dataclass(frozen=True, slots=True)
 class Lookup:
-    """What is known about an ID. `final` has `position` and `result`; `not_seen` has `as_of`."""
+    """What is known about an ID.
+
+    `final` has `position`, and `result` if a replica gave it in time; `not_seen` has `as_of`.
+    """
 
     transaction_id: Id
     status: LookupStatus

@@ -107,8 +107,8 @@ pub(crate) struct BatchOutcomes {
     outcomes: Vec<Outcome>,
 }
 
-/// Only `final` is permanent. With `not_seen`, the ID is at no position below `as_of`, but an attempt
-/// in transit may still be ordered.
+/// The position of `final` is permanent, and so is `expired`, which an old UUIDv7 can become. With
+/// `not_seen`, the ID is at no position below `as_of`, but an attempt in transit may still be ordered.
 #[derive(ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum LookUpStatus {

@@ -43,8 +43,10 @@ struct Batch<'a> {
 #[utoipa::path(post, path = "/v1/transactions", request_body = schemas::Posting, responses(
     (status = 200, body = schemas::Outcome, description = "Acknowledged. Money moved only if `result` is `posted`."),
     (status = 409, body = schemas::Outcome, description = "The ID is in the order with another payload."),
+    (status = 410, body = schemas::Outcome, description = "`too_old`: the ID has expired. This request recorded nothing."),
     (status = 504, body = schemas::Outcome, description = "`unknown`: it may be recorded. Submit the same ID again."),
-    (status = "default", body = ErrorBody, description = "This request recorded nothing.",
+    (status = "default", body = ErrorBody,
+        description = "This request recorded nothing. If the cluster has refused it, the body also has the `transaction_id` and any `retry_after_ms` of an `Outcome`.",
         headers(("Retry-After" = u32, description = "Seconds, with 429 and 503."))),
 ))]
 pub(super) async fn submit_transaction(
