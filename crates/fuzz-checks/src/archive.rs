@@ -11,11 +11,24 @@ fn is_version_1(object: &[u8]) -> bool {
     object[8..12] == 1u32.to_le_bytes()
 }
 
+/// Version 2 has the encoding of version 3, which is written. If the object at `offset` has version
+/// 2, returns `input` with version 3.
+fn upgrade_version_2(input: &[u8], offset: usize) -> Option<Vec<u8>> {
+    let mut upgraded = input.to_vec();
+    let version = &mut upgraded[offset + 8..offset + 12];
+    let is_version_2 = *version == 2u32.to_le_bytes();
+    version.copy_from_slice(&3u32.to_le_bytes());
+    is_version_2.then_some(upgraded)
+}
+
 /// The input is a segment without its hash.
 pub fn check_segment(input: &[u8]) -> bool {
     let object = Bytes::from([input, blake3::hash(input).as_bytes()].concat());
     let Ok(segment) = Segment::decode(object.clone()) else { return false };
-    assert!(is_version_1(&object) || segment.encode() == object);
+    match upgrade_version_2(input, 0) {
+        Some(upgraded) => assert!(check_segment(&upgraded)),
+        None => assert!(is_version_1(&object) || segment.encode() == object),
+    }
     for block in &segment.contents.blocks {
         assert_eq!(segment.find_block(block.first_position), Some(block));
     }
@@ -32,11 +45,14 @@ pub fn check_block(input: &[u8]) -> bool {
         BlockReference { first_position, end_position, hash: blake3::hash(block).into() };
     let block = Bytes::copy_from_slice(block);
     let Ok(batches) = decode_block(CLUSTER_ID, &reference, block.clone()) else { return false };
-    assert!(
-        batches.is_empty()
-            || is_version_1(&block)
-            || encode_block(CLUSTER_ID, &batches) == (reference, block)
-    );
+    match upgrade_version_2(input, positions.len()) {
+        Some(upgraded) => assert!(check_block(&upgraded)),
+        None => assert!(
+            batches.is_empty()
+                || is_version_1(&block)
+                || encode_block(CLUSTER_ID, &batches) == (reference, block)
+        ),
+    }
     true
 }
 
