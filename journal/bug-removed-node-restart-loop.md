@@ -10,5 +10,4 @@
 
 **Test.** `reproductions/operations/removed_node_restart_loop.py`.
 
-**A bug of the first fix.** A model testing it found that `lost+found` counted as data, so a new node exited with 0. It now requires `identity.toml` or
-`adopted-cluster.toml`. The finder's script passes; the repository has no test of this case.
+The first fix had [a bug of its own](bug-new-node-exits-as-removed.md).

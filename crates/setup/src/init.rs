@@ -18,6 +18,7 @@ use lanecast_topology::place_lanes;
 use crate::files::{NewFile, write_files};
 use crate::issuance::create_credentials;
 use crate::metrics_addresses::assign_metrics_addresses;
+use crate::redundancy::{list_regional_majorities, list_single_points_of_failure};
 use lanecast_transport::{ClusterDirectory, SetupError};
 
 const REGION_COUNT_MAX: usize = 64;
@@ -35,9 +36,9 @@ pub struct InitOptions {
     pub lane_count: usize,
     pub lane_node_count: usize,
     pub replica_count: usize,
-    /// Nodes that are only aggregators. With 0, the first lane nodes of each region have that role.
+    /// Nodes that are only aggregators. With 0 or 1, the first lane nodes of each region have that role.
     pub aggregator_count: usize,
-    /// Nodes that are only gateways. With 0, every lane node has that role.
+    /// Nodes that are only gateways. With 0 or 1, every lane node has that role.
     pub gateway_count: usize,
     /// Nodes that only forward the lanes to replicas. With 0, replicas forward to each other.
     pub relay_count: usize,
@@ -50,6 +51,9 @@ pub struct InitOptions {
     /// It costs more messages, so turn it on only when a connection between regions nears 15 MB/s;
     /// see `journal/separate-machines.md`.
     pub spread_followers: bool,
+    /// Accepts a layout that the loss of one node or region stops needlessly. A single dedicated
+    /// aggregator or gateway is then the only one.
+    pub force: bool,
     pub bank_count: u32,
     /// Whether the first replica of each region keeps statements, if the state machine is the ledger.
     pub statements: bool,
@@ -81,6 +85,7 @@ impl Default for InitOptions {
             fleet: None,
             member_count: 3,
             spread_followers: false,
+            force: false,
             bank_count: 9,
             statements: true,
             addresses: Vec::new(),
@@ -171,6 +176,14 @@ fn build_config(
         spread_followers(&mut config);
     }
     config.validate()?;
+    let weaknesses =
+        [list_single_points_of_failure(&config), list_regional_majorities(&config)].concat();
+    if !options.force && !weaknesses.is_empty() {
+        return Err(ConfigError::Invalid(format!(
+            "the loss of one node or region would stop the cluster (--force overrides this check):\n  {}",
+            weaknesses.join("\n  ")
+        )));
+    }
     Ok(config)
 }
 

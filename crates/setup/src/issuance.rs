@@ -115,13 +115,24 @@ impl Authority {
         let path = self.directory.get_credentials_path(name, &subject);
         let der = load_certificates(&path.join(CERTIFICATE_FILE), Ok).ok()?.swap_remove(0);
         let certificate = Certificate::from_der(&der).ok()?;
-        let (_, fields) = x509_parser::parse_x509_certificate(&der).ok()?;
-        let public_key = SubjectPublicKeyInfo::from_der(fields.public_key().raw).ok()?;
+        let public_key = parse_public_key(&der)?;
         let key_path = path.join(PRIVATE_KEY_FILE);
         let is_external = !key_path.exists()
-            || load_key(&key_path).is_ok_and(|key| key.der_bytes() != public_key.der_bytes());
+            || load_key(&key_path).is_ok_and(|key| {
+                key.der_bytes() != public_key.der_bytes() && !self.is_certified_after(&key, &der)
+            });
         (is_external && certificate.identity == Identity { cluster_id: self.cluster_id, subject })
             .then_some((certificate.serial, public_key))
+    }
+
+    /// Returns whether the registry has a certificate of `key` after the certificate `der`. A rotation
+    /// was then interrupted between replacing the key and replacing the certificate.
+    fn is_certified_after(&self, key: &impl PublicKeyData, der: &[u8]) -> bool {
+        let registry =
+            load_certificates(&self.directory.get_registry_path(), Ok).unwrap_or_default();
+        (registry.iter().skip_while(|entry| entry.as_ref() != der))
+            .filter_map(|entry| parse_public_key(entry))
+            .any(|public_key| public_key.der_bytes() == key.der_bytes())
     }
 
     /// Appends the credentials of `holder` to `files`.
@@ -181,4 +192,9 @@ impl Authority {
         names.push(SanType::URI(identity.to_string().try_into()?));
         params.signed_by(public_key, &self.issuer)
     }
+}
+
+fn parse_public_key(certificate_der: &[u8]) -> Option<SubjectPublicKeyInfo> {
+    let (_, fields) = x509_parser::parse_x509_certificate(certificate_der).ok()?;
+    SubjectPublicKeyInfo::from_der(fields.public_key().raw).ok()
 }

@@ -8,6 +8,7 @@ mod id_hash_key;
 mod init;
 mod issuance;
 mod metrics_addresses;
+mod redundancy;
 mod registry;
 mod signing_request;
 
@@ -15,4 +16,5 @@ pub use authority::Authority;
 pub use editor::ClusterEditor;
 pub use init::{InitOptions, initialize_cluster};
 pub use issuance::Holder;
+pub use redundancy::list_single_points_of_failure;
 pub use registry::Registry;

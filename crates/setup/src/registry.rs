@@ -37,7 +37,18 @@ impl Registry {
     }
 
     pub fn find_latest_certificate(&self, subject: &Subject) -> Option<&Certificate> {
-        self.certificates.iter().rfind(|certificate| certificate.identity.subject == *subject)
+        self.find_active_certificate(subject, &AccessConfig::default())
+    }
+
+    /// Returns the latest certificate of `subject` that `access` does not revoke.
+    pub fn find_active_certificate(
+        &self,
+        subject: &Subject,
+        access: &AccessConfig,
+    ) -> Option<&Certificate> {
+        self.certificates.iter().rfind(|certificate| {
+            certificate.identity.subject == *subject && !access.is_revoked(certificate.serial)
+        })
     }
 
     /// Returns the latest certificate of the client `name`.

@@ -40,10 +40,10 @@ pub struct Arguments {
     /// The number of nodes that apply the order to the ledger.
     #[arg(long, default_value_t = InitOptions::default().replica_count)]
     replica_count: usize,
-    /// The number of nodes that are only aggregators. With 0, two lane nodes per region are.
+    /// The number of nodes that are only aggregators. With 0 or 1, two lane nodes per region are too.
     #[arg(long, default_value_t = InitOptions::default().aggregator_count)]
     aggregator_count: usize,
-    /// The number of nodes that are only gateways. With 0, every lane node is one.
+    /// The number of nodes that are only gateways. With 0 or 1, every lane node is one too.
     #[arg(long, default_value_t = InitOptions::default().gateway_count)]
     gateway_count: usize,
     /// The number of nodes that only forward lanes to replicas. With 0, replicas do.
@@ -55,6 +55,10 @@ pub struct Arguments {
     /// Give the lanes of one leader different followers, so that a connection carries fewer bytes.
     #[arg(long)]
     spread_followers: bool,
+    /// Accept a layout that the loss of one node or region stops. A single dedicated aggregator or
+    /// gateway is then the only one.
+    #[arg(long)]
+    force: bool,
     /// The number of banks that get a certificate.
     #[arg(long, default_value_t = InitOptions::default().bank_count)]
     bank_count: u32,
@@ -188,6 +192,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         aggregator_count: arguments.aggregator_count,
         member_count: arguments.member_count,
         spread_followers: arguments.spread_followers,
+        force: arguments.force,
         bank_count: arguments.bank_count,
         statements: arguments.statements,
         addresses: arguments.addresses,

@@ -54,3 +54,28 @@ async fn wrong_data_directory_or_lane_count_is_refused_with_the_cause() {
     cluster.assert_deduplication(&calls, &build_client_options()).await;
     cluster.verify_order(&calls).await;
 }
+
+/// The exit code 0 keeps systemd from starting the node again once its cluster file has arrived.
+#[tokio::test]
+async fn unlisted_node_exits_as_removed_only_if_it_has_run() {
+    let files = initialize_other_cluster().await;
+    let directory = ClusterDirectory::new(files.path());
+    let build_command = |arguments: &str, cluster_path: &Path| {
+        let mut command = Command::new(BINARY);
+        command.args(arguments.split(' ')).arg("--cluster").arg(cluster_path);
+        command
+    };
+    let previous_path = files.path().join("previous.toml");
+    fs::copy(directory.get_config_path(), &previous_path).unwrap();
+    // Without the operator's credentials, the command asks no node.
+    fs::remove_dir_all(directory.get_client_path("operator")).unwrap();
+    let arguments = "node add new --region west --roles replica --address localhost:1";
+    run_command(&mut build_command(arguments, &directory.get_config_path()), 0).await;
+
+    let data_path = directory.get_node_data_path("new");
+    fs::create_dir_all(data_path.join("lost+found")).unwrap();
+    assert_refusal(&mut build_command("node --name new", &previous_path), "\"new\"").await;
+    let identity_path = directory.get_node_data_path("replica-west-1").join("identity.toml");
+    fs::copy(identity_path, data_path.join("identity.toml")).unwrap();
+    run_command(&mut build_command("node --name new", &previous_path), 0).await;
+}

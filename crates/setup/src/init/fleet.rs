@@ -37,14 +37,16 @@ fn list_role_counts(options: &InitOptions) -> [(Role, usize); 5] {
 }
 
 fn generate_fleet(options: &InitOptions) -> Result<Vec<NodeConfig>, ConfigError> {
+    // A single dedicated node adds to the lane nodes, because its crash would stop the cluster.
+    let dedicated_count_min = if options.force { 1 } else { 2 };
     let role_counts = list_role_counts(options).into_iter();
     let nodes = role_counts.flat_map(|(role, count)| (0..count).map(move |index| (role, index)));
     let nodes = nodes.zip(list_addresses(options)?).map(|((role, index), address)| {
         let region = options.regions[index % options.regions.len()].clone();
         let mut roles = vec![role];
         if role == Role::Lane {
-            roles.extend((options.gateway_count == 0).then_some(Role::Gateway));
-            let is_aggregator = options.aggregator_count == 0
+            roles.extend((options.gateway_count < dedicated_count_min).then_some(Role::Gateway));
+            let is_aggregator = options.aggregator_count < dedicated_count_min
                 && index / options.regions.len() < AGGREGATOR_COUNT_PER_REGION;
             roles.extend(is_aggregator.then_some(Role::Aggregator));
         }

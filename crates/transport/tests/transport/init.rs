@@ -34,6 +34,57 @@ fn dedicated_gateways_and_relays_have_one_role() {
 }
 
 #[test]
+fn single_dedicated_aggregator_or_gateway_is_the_only_one_only_if_forced() {
+    for (force, expected_counts) in [(false, [7, 10]), (true, [1, 1])] {
+        let root = TempDir::new().unwrap();
+        let options =
+            InitOptions { aggregator_count: 1, gateway_count: 1, force, ..InitOptions::default() };
+        initialize_cluster(&ClusterDirectory::new(root.path()), &options).unwrap();
+        let config = load_cluster_config(root.path().join("cluster.toml")).unwrap();
+        let counts = [Role::Aggregator, Role::Gateway]
+            .map(|role| config.nodes.iter().filter(|node| node.roles.contains(&role)).count());
+        assert_eq!(counts, expected_counts);
+    }
+}
+
+#[test]
+fn fleet_that_one_fault_stops_needlessly_is_refused() {
+    // Each word is a node: the index of its region, and the initials of its roles.
+    for (layout, member_count, expected) in [
+        ("0lga 1lg 2lg", 3, Some("lane-east-1: is the only node with the role aggregator")),
+        ("0la 0la 0la 0g", 3, Some("gateway-east-1: is the only node with the role gateway")),
+        ("0lg 1lg 2lg 1a 1a", 3, Some("region central: has all nodes with the role aggregator")),
+        ("0lga 0l 0l 0l 1lga 2l", 5, Some("region east: has a majority of the members of 64")),
+        ("0lga 0l 0l 0l 1lga 2l", 3, None),
+        ("0lga 0l 0l 1lga 1l 2l", 5, None),
+        ("0lga 0lga 0l", 3, None),
+        ("0lga", 1, None),
+    ] {
+        let fleet = layout.split(' ').zip(1..).map(|(word, port)| NodeConfig {
+            address: format!("localhost:{port}"),
+            region: InitOptions::default().regions[word[..1].parse::<usize>().unwrap()].clone(),
+            roles: ([Role::Lane, Role::Gateway, Role::Aggregator].into_iter())
+                .filter(|role| word.contains(&role.to_string()[..1]))
+                .collect(),
+            ..NodeConfig::default()
+        });
+        let options =
+            InitOptions { fleet: Some(fleet.collect()), member_count, ..Default::default() };
+        let root = TempDir::new().unwrap();
+        let directory = ClusterDirectory::new(root.path());
+        match (initialize_cluster(&directory, &options), expected) {
+            (Ok(_), None) => continue,
+            (Err(error), Some(expected)) => {
+                assert!(error.to_string().contains(expected), "{error}")
+            }
+            (result, _) => panic!("layout={layout:?} has error={:?}", result.err()),
+        }
+        initialize_cluster(&directory, &InitOptions { force: true, ..options }).unwrap();
+        load_cluster_config(directory.get_config_path()).unwrap();
+    }
+}
+
+#[test]
 fn fleet_placement_separates_members_and_spreads_leaders_over_machines() {
     // Each region has three machines with four nodes each.
     let fleet = Vec::from_iter((0..36).map(|index| NodeConfig {

@@ -9,11 +9,13 @@ use anyhow::{Result, ensure};
 use clap::ArgGroup;
 use lanecast_protocol::CertificateSerial;
 use lanecast_setup::{ClusterEditor, Holder, Registry};
+use lanecast_transport::cluster_files::{CERTIFICATE_FILE, load_certificates};
 use lanecast_transport::{
     Certificate, EXPIRY_WARNING_DAYS, Identity, Subject, compute_expiry, load_cluster_config,
 };
 
 use super::client::read_signing_request;
+use super::node::get_replacement_marker_path;
 use super::probe::{Prober, ensure_no_blockers};
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, find_client, find_node, format_time,
@@ -70,7 +72,7 @@ pub struct RevokeArguments {
     serial: Vec<CertificateSerial>,
     #[command(flatten)]
     selection: Selection,
-    /// Keep each holder's latest certificate, and check that no node still runs with another.
+    /// Keep each holder's latest certificate that is not revoked, and check that it is in use.
     #[arg(long)]
     superseded: bool,
     /// Skip the check of --superseded.
@@ -141,6 +143,16 @@ fn rotate_selection(arguments: RotateArguments) -> Result<()> {
     let authority = load_authority(&editor)?;
     let mut key_owners = Vec::new();
     for holder in &holders {
+        if let Holder::Node(node) = holder {
+            let path = get_replacement_marker_path(&flags, node);
+            ensure!(
+                !path.exists(),
+                "nothing was changed: `node replace {}` has not finished, and only it checks that \
+                 the lane nodes refuse the old machine; repeat it, or delete {} if every node is stopped",
+                node.name,
+                path.display()
+            );
+        }
         if let Holder::Client { name, signing_request: None, .. } = holder
             && let Some((serial, _)) = authority.find_external_key(holder)
         {
@@ -173,10 +185,13 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
     }
     let holders = selection.list_holders(&mut editor, &registry)?;
     let kept_serials = if superseded {
-        collect_serials(&registry.list_latest_certificates())
+        collect_serials(&registry.list_active_certificates(&editor.config.access))
     } else {
         BTreeSet::new()
     };
+    if let Some(serial) = serials.iter().find(|serial| kept_serials.contains(serial)) {
+        anyhow::bail!("nothing was changed: --serial={serial} is not superseded");
+    }
     let certificates: Vec<&Certificate> = (registry.certificates.iter())
         .filter(|certificate| {
             serials.contains(&certificate.serial)
@@ -192,6 +207,9 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
         let identity = Identity::for_node(config.cluster_id, node);
         certificates.iter().any(|certificate| certificate.identity == identity)
     });
+    if superseded && !force {
+        ensure_no_blockers(&list_unfinished_rotations(&editor, &certificates))?;
+    }
     if superseded && !force && !nodes.is_empty() {
         ensure_no_blockers(&Prober::open(&flags)?.list_blockers(&nodes, |report| {
             let serial = report.certificate.serial;
@@ -206,6 +224,19 @@ fn revoke_selection(arguments: RevokeArguments) -> Result<()> {
         println!("Revoked certificate {serial} of {name}.");
     }
     Ok(())
+}
+
+/// A rotation that was interrupted has registered a certificate that its holder cannot have received.
+fn list_unfinished_rotations(editor: &ClusterEditor, superseded: &[&Certificate]) -> Vec<String> {
+    let describe_rotation = |Certificate { name, identity, serial, .. }: &Certificate| {
+        let path = editor.get_directory().get_credentials_path(name, &identity.subject);
+        let path = path.join(CERTIFICATE_FILE);
+        let stored = load_certificates(&path, |der| Certificate::from_der(&der)).ok()?;
+        (stored[0].serial == *serial).then(|| {
+            format!("{name}: {} is still certificate {serial}; rotate it again", path.display())
+        })
+    };
+    superseded.iter().copied().filter_map(describe_rotation).collect()
 }
 
 fn list_certificates(flags: &OperatorFlags) -> Result<ExitCode> {

@@ -1,12 +1,14 @@
 //! The subcommands of `lanecast node`, which change and inspect the nodes of a running cluster.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_protocol::{NodeConfig, Role};
-use lanecast_setup::{ClusterEditor, Holder, Registry};
+use lanecast_setup::{ClusterEditor, Holder, Registry, list_single_points_of_failure};
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::{
     AUTHORITY_CERTIFICATE_FILE, RootCertificate, load_certificates,
@@ -32,7 +34,8 @@ pub enum Command {
     Remove {
         /// The node's name.
         name: String,
-        /// Do not check that every lane has all its members, and that a replica remains.
+        /// Do not check that every lane has all its members, that a replica with the state and the
+        /// statements remains, and that the gateways and aggregators stay redundant.
         #[arg(long)]
         force: bool,
         #[command(flatten)]
@@ -43,6 +46,10 @@ pub enum Command {
         /// Exit with 1 if the other lane nodes lack the revocation after this many seconds.
         #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_timeout)]
         timeout: Duration,
+        /// The new machine gets the node's disk itself, not a copy of its files. The only member
+        /// of a lane requires that.
+        #[arg(long)]
+        same_disk: bool,
         #[command(flatten)]
         machine: MachineArguments,
     },
@@ -105,7 +112,9 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Add(arguments) => add_node(arguments)?,
         Command::Remove { name, force, flags } => remove_node(&flags, &name, force)?,
-        Command::Replace { timeout, machine } => return replace_machine(machine, timeout),
+        Command::Replace { timeout, same_disk, machine } => {
+            return replace_machine(machine, timeout, same_disk);
+        }
         Command::Drain(arguments) => return drain::drain_node(arguments),
         Command::Undrain { name, flags } => drop(drain::set_draining(&flags, &name, false)?),
         Command::List(flags) => list_nodes(&flags)?,
@@ -130,13 +139,17 @@ fn add_node(AddArguments { region, roles, statements, machine }: AddArguments) -
     editor.validate_change()?;
     validity.issue_credentials(&editor, &[Holder::Node(node.clone())])?;
     commit_and_report(&mut editor)?;
-    print_start_command(&node.name);
+    print_start_command(&node.name, false);
     Ok(())
 }
 
 /// Two running processes with one node ID could both lead one term. The new machine therefore gets
 /// its certificate only after the other lane nodes have stopped accepting the old one.
-fn replace_machine(arguments: MachineArguments, timeout: Duration) -> Result<ExitCode> {
+fn replace_machine(
+    arguments: MachineArguments,
+    timeout: Duration,
+    same_disk: bool,
+) -> Result<ExitCode> {
     let MachineArguments { name, address, http_address, metrics_address, validity, flags } =
         arguments;
     let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
@@ -152,8 +165,19 @@ fn replace_machine(arguments: MachineArguments, timeout: Duration) -> Result<Exi
     (node.address, node.http_address, node.metrics_address) =
         (address, http_address, metrics_address);
     let node = node.clone();
+    ensure!(
+        same_disk || editor.config.lanes.iter().all(|lane| lane.members != [node.id]),
+        "nothing was changed: {name} is the only member of a lane, so an empty data directory or a \
+         copy of its files would never vote; move its disk and pass --same-disk, or restore the cluster"
+    );
     revoke_node_certificates(&mut editor, &registry, &node);
     load_authority(&editor)?;
+    editor.validate_change()?;
+    let marker_path = get_replacement_marker_path(&flags, &node);
+    if node.roles.contains(&Role::Lane) {
+        // The commit syncs the same directory.
+        File::create(&marker_path).with_context(|| format!("cannot create {marker_path:?}"))?;
+    }
     commit_and_report(&mut editor)?;
     drop(editor);
     if node.roles.contains(&Role::Lane)
@@ -174,8 +198,16 @@ fn replace_machine(arguments: MachineArguments, timeout: Duration) -> Result<Exi
         "another command has changed {name} or issued its certificate meanwhile; this one issues none"
     );
     validity.issue_credentials(&editor, &[Holder::Node(node)])?;
-    print_start_command(&name);
+    if marker_path.exists() {
+        fs::remove_file(&marker_path).with_context(|| format!("cannot remove {marker_path:?}"))?;
+    }
+    print_start_command(&name, same_disk);
     Ok(ExitCode::SUCCESS)
+}
+
+/// Returns the file that exists from the revocation of a replaced lane node until its new certificate.
+pub(super) fn get_replacement_marker_path(flags: &OperatorFlags, node: &NodeConfig) -> PathBuf {
+    flags.get_directory().get_path().join(format!("replacing-node-{}", node.id))
 }
 
 /// Waits until every lane node that has a valid certificate runs with the latest cluster file.
@@ -199,8 +231,9 @@ fn wait_for_lane_nodes(flags: &OperatorFlags, timeout: Duration) -> Result<ExitC
     }))
 }
 
-fn print_start_command(name: &str) {
-    println!("Then run `lanecast node --name {name}` with an empty data directory.");
+fn print_start_command(name: &str, same_disk: bool) {
+    let kind = if same_disk { "its old" } else { "an empty" };
+    println!("Then run `lanecast node --name {name}` with {kind} data directory.");
 }
 
 fn revoke_node_certificates(editor: &mut ClusterEditor, registry: &Registry, node: &NodeConfig) {
@@ -216,9 +249,16 @@ fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
     let node = find_node(config, name)?.clone();
     let lane_count = config.lanes.iter().filter(|lane| lane.members.contains(&node.id)).count();
     ensure!(lane_count == 0, "{name} is a member of {lane_count} lanes; move its members first");
+    let known_weaknesses = list_single_points_of_failure(config);
     config.nodes.retain(|other| other.id != node.id);
     revoke_node_certificates(&mut editor, &registry, &node);
     editor.validate_change()?;
+    if !force {
+        let mut weaknesses = list_single_points_of_failure(&editor.config);
+        weaknesses.retain(|weakness| !known_weaknesses.contains(weakness));
+        weaknesses.iter_mut().for_each(|weakness| *weakness += &format!(" after removing {name}"));
+        ensure_no_blockers(&weaknesses)?;
+    }
     let remaining_nodes = &editor.config.nodes;
     let is_replica = |node: &NodeConfig| node.roles.contains(&Role::Replica);
     if !force && is_replica(&node) {
@@ -261,7 +301,9 @@ fn find_outdated_file(
         Some(cause)
     } else if prober.config.access.is_revoked(serial) {
         Some(format!("runs with the revoked certificate {serial}"))
-    } else if registry.find_latest_certificate(&certificate.identity.subject) != Some(certificate) {
+    } else if registry.find_active_certificate(&certificate.identity.subject, &prober.config.access)
+        != Some(certificate)
+    {
         Some(format!("runs with the superseded certificate {serial}"))
     } else if let Some(blocker) = find_outdated_revision(report, &prober.config) {
         Some(blocker)

@@ -1,0 +1,54 @@
+//! Finds the nodes and regions whose loss stops a cluster although its lanes could continue.
+
+use std::collections::BTreeSet;
+
+use lanecast_protocol::{ClusterConfig, LaneConfig, NodeConfig, Role};
+
+/// Describes each node or region without which every lane has a majority, but no gateway or no
+/// aggregator remains.
+pub fn list_single_points_of_failure(config: &ClusterConfig) -> Vec<String> {
+    let mut descriptions = Vec::new();
+    for role in [Role::Gateway, Role::Aggregator] {
+        let holders = Vec::from_iter(config.nodes.iter().filter(|node| node.roles.contains(&role)));
+        let Some(&NodeConfig { id, name, region, .. }) = holders.first() else { continue };
+        let is_region_lost = |node: &NodeConfig| node.region == *region;
+        if holders.len() == 1 && count_stopped_lanes(config, |node| node.id == *id) == 0 {
+            descriptions.push(format!("{name}: is the only node with the role {role}"));
+        }
+        if holders.iter().all(|node| is_region_lost(node))
+            && count_stopped_lanes(config, is_region_lost) == 0
+        {
+            descriptions.push(format!("region {region}: has all nodes with the role {role}"));
+        }
+    }
+    descriptions
+}
+
+/// Describes each region that has a majority of a lane, although three members in three regions
+/// would tolerate its loss.
+pub(crate) fn list_regional_majorities(config: &ClusterConfig) -> Vec<String> {
+    let lane_nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
+    let regions = BTreeSet::from_iter(lane_nodes.map(|node| &node.region));
+    if regions.len() < 3 || config.lanes.iter().all(|lane| lane.members.len() == 1) {
+        return Vec::new();
+    }
+    let describe_region = |region: &String| {
+        let lane_count = count_stopped_lanes(config, |node| node.region == *region);
+        (lane_count > 0).then(|| {
+            format!(
+                "region {region}: has a majority of the members of {lane_count} lanes; use \
+                 member_count=3, or add lane nodes in other regions"
+            )
+        })
+    };
+    regions.into_iter().filter_map(describe_region).collect()
+}
+
+fn count_stopped_lanes(config: &ClusterConfig, is_lost: impl Fn(&NodeConfig) -> bool) -> usize {
+    let lost_ids =
+        BTreeSet::from_iter(config.nodes.iter().filter(|node| is_lost(node)).map(|node| node.id));
+    let is_stopped = |LaneConfig { members, .. }: &&LaneConfig| {
+        2 * members.iter().filter(|id| lost_ids.contains(id)).count() >= members.len()
+    };
+    config.lanes.iter().filter(is_stopped).count()
+}
