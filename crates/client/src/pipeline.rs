@@ -224,7 +224,7 @@ fn start_call(
     let sequence = state.core.get_next_sequence();
     let is_poll_due =
         state.core.try_submit(tag, id, payload).map_err(|MemoryFull| TrySubmitError::Full)?;
-    state.pacer.record_call();
+    state.pacer.record_call(id.len() + payload.len());
     let is_stored = state.core.get_next_sequence() > sequence;
     if is_poll_due {
         wake_driver(state);

@@ -304,6 +304,16 @@ impl GatewayPool {
         }
     }
 
+    pub fn get_detector(&mut self, gateway: GatewayIndex) -> &mut FailureDetector {
+        &mut self.gateways[gateway.to_index()].detector
+    }
+
+    /// All connections share the client's link, so a receipt from one gateway concerns them all.
+    pub fn handle_receipt(&mut self, now: Timestamp, gateway: GatewayIndex) {
+        self.handle_frame(now, gateway);
+        self.gateways.iter_mut().for_each(|gateway| gateway.detector.record_slow_link(now));
+    }
+
     /// Records a failed dial or a lost connection.
     pub fn handle_failure(&mut self, now: Timestamp, gateway: GatewayIndex, is_permanent: bool) {
         let gateway = &mut self.gateways[gateway.to_index()];

@@ -240,6 +240,7 @@ impl PipelineCore {
                 return self.flush_timer.record_cutoff(cutoff);
             }
             Response::Status(_) => return self.pool.handle_frame(now, gateway),
+            Response::Receipt(_) => return self.pool.handle_receipt(now, gateway),
             Response::Credit(credit) => {
                 if credit.refusal.is_some() {
                     self.rate_meter.reset_rate(now);
@@ -256,7 +257,6 @@ impl PipelineCore {
             | Response::Head(_)
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
-            | Response::Receipt(_)
             | Response::Frontiers(_)
             | Response::Revision(_)
             | Response::Query { .. }
@@ -267,6 +267,9 @@ impl PipelineCore {
             }
         };
         self.pool.handle_frame(now, gateway);
+        if !statuses.is_empty() {
+            self.pool.get_detector(gateway).finish_upload();
+        }
         let has_positions = statuses.iter().any(|(_, status)| status.get_position().is_some());
         let is_result_due = results.is_empty() && self.calls.has_acknowledged_calls();
         self.result_wait_start = is_result_due.then(|| self.result_wait_start.unwrap_or(now));
@@ -375,6 +378,11 @@ impl PipelineCore {
     ) {
         let send = &mut |gateway, request| actions.push(Action::Send { gateway, request });
         let standby = self.pool.select_standby(active);
+        let idle_gateways = [Some(active), standby].map(|gateway| {
+            let index = gateway?.to_index();
+            let is_idle = self.calls.get_in_flight_counts()[index] == 0;
+            gateway.filter(|_| is_idle).zip(Some(self.credits[index].get_sent_bytes()))
+        });
         self.calls.resend_calls((active, standby), &mut self.credits, send);
         let counts = self.calls.get_in_flight_counts();
         let alternative = standby.filter(|&standby| {
@@ -392,6 +400,10 @@ impl PipelineCore {
                 self.pool.record_probe(gateway, sent_at);
                 send(gateway, Request::CutoffProbe { sent_at });
             }
+        }
+        for (gateway, initial_bytes) in idle_gateways.into_iter().flatten() {
+            let byte_count = self.credits[gateway.to_index()].get_sent_bytes() - initial_bytes;
+            self.pool.get_detector(gateway).start_upload(byte_count);
         }
     }
 

@@ -21,9 +21,9 @@ use lanecast_protocol::{
 
 use super::{Event, GatewayIndex};
 
-/// A frame is closed once its batch reaches this size. With tags of at most 10 bytes for records of
-/// at least 8, it stays below `REQUEST_FRAME_BYTES_MAX`.
-const FRAME_BATCH_BYTES: usize = 128 << 10;
+/// The batch of a frame has at most this size, or one record. No call of a frame gets a position before
+/// all of it has arrived, which takes 0.5 s at 0.5 Mbit/s: well within `PROGRESS_TIMEOUT_INITIAL`.
+const FRAME_BATCH_BYTES: usize = 32 << 10;
 /// Open calls are flushed at once when their records reach this size.
 pub(super) const LARGE_FRAME_BYTES: usize = 16 << 10;
 /// An attempt's tag is its call's sequence number in the low bits and its attempt number above.
@@ -189,7 +189,7 @@ impl CallTable {
             self.events.push(Event::Status { tag, status: SubmitStatus::Refused(refusal) });
             return;
         }
-        if self.open_records.get_byte_count() >= FRAME_BATCH_BYTES {
+        if is_frame_full(&self.open_records, transaction) {
             self.seal_segment();
         }
         self.open_records.push(transaction);
@@ -439,6 +439,10 @@ impl CallTable {
         let is_unfinished = segment.calls.get(call_index)?.phase != Phase::Finished;
         is_unfinished.then_some((segment_index, call_index))
     }
+}
+
+fn is_frame_full(records: &BatchBuilder, next: Transaction<'_>) -> bool {
+    !records.is_empty() && records.get_byte_count() + next.get_record_bytes() > FRAME_BATCH_BYTES
 }
 
 fn split_attempt_tag(attempt: AttemptTag) -> (u64, u16) {

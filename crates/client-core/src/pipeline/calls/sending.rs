@@ -4,7 +4,7 @@ use std::mem;
 
 use lanecast_protocol::{BatchBuilder, Refusal, Request, Timestamp, Transaction};
 
-use super::{CallTable, FRAME_BATCH_BYTES, GatewayIndex, Phase, SEQUENCE_BITS, Segment};
+use super::{CallTable, GatewayIndex, Phase, SEQUENCE_BITS, Segment, is_frame_full};
 use crate::pipeline::credit::CreditBalance;
 
 type Sender<'a> = &'a mut dyn FnMut(GatewayIndex, Request);
@@ -150,14 +150,15 @@ impl CallTable {
             let (id, rest) =
                 batch.as_bytes()[call.id_offset as usize..].split_at(usize::from(call.id_bytes));
             let payload = &rest[..usize::from(call.payload_bytes)];
-            records.push(Transaction { client_id, id, payload });
-            tags.push(u64::from(call.attempt_number) << SEQUENCE_BITS | sequence);
-            if records.get_byte_count() >= FRAME_BATCH_BYTES {
+            let transaction = Transaction { client_id, id, payload };
+            if is_frame_full(&records, transaction) {
                 send(
                     gateway,
                     Request::Submit { tags: mem::take(&mut tags), batch: records.take_batch() },
                 );
             }
+            records.push(transaction);
+            tags.push(u64::from(call.attempt_number) << SEQUENCE_BITS | sequence);
         }
         if !tags.is_empty() {
             send(gateway, Request::Submit { tags, batch: records.take_batch() });

@@ -269,3 +269,39 @@ fn gateways_that_give_positions_but_no_results_are_left_for_another_region() {
     }
     assert!(harness.attempts.iter().any(|attempt| attempt.gateway.0 >= 64), "{:?}", harness.dials);
 }
+
+/// Submits calls of 2,000 bytes in one flush.
+fn submit_large_calls(harness: &mut Harness, call_count: u64) {
+    for tag in 0..call_count {
+        harness.core.try_submit(tag, &tag.to_le_bytes(), &[0; 2000]).unwrap();
+    }
+    harness.execute_actions();
+}
+
+#[test]
+fn slow_upload_is_not_resent_until_its_receipts_stop() {
+    let mut harness = Harness::connect_default();
+    submit_large_calls(&mut harness, 64);
+    assert!(harness.frame_sizes.iter().all(|&size| size < 33 << 10), "{:?}", harness.frame_sizes);
+    for (index, gap_ms) in [300, 130, 700].into_iter().enumerate() {
+        harness.advance_time(gap_ms);
+        harness.core.handle_response(harness.now, FIRST, Response::Receipt(0));
+        harness.finish_attempt(index);
+    }
+    assert_eq!(harness.attempts.len(), 64);
+    harness.advance_time(1100);
+    assert_eq!((harness.attempts.len(), harness.get_latest_gateway()), (64 + 61, SECOND));
+}
+
+#[test]
+fn silent_gateway_is_left_within_600_ms_of_a_large_upload_and_50_ms_of_a_status() {
+    for (has_status, silence_ms) in [(false, 600), (true, 50)] {
+        let mut harness = Harness::connect_default();
+        submit_large_calls(&mut harness, 1000);
+        if has_status {
+            harness.deliver_status(0, ORDERED);
+        }
+        harness.advance_time(silence_ms);
+        assert_eq!(harness.get_latest_gateway(), SECOND, "has_status={has_status}");
+    }
+}
