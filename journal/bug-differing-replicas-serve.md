@@ -7,5 +7,4 @@
 - **Fix.** A tie suspends results, queries and tails, besides offers, archiving and trimming. It ends when a majority that includes a peer agrees at or after its position, when a peer's snapshot replaces the state, or when no peer is left in the cluster file. Silence of the differing peer does not end it.
 - **Tests.** `replicas_serve_nothing_until_their_difference_is_resolved` in `replica-core`; `two_replicas_that_differ_answer_no_query` on processes.
 - **Cost.** The correct replica of a tie serves nothing either, so no client gets results until a third opinion arrives.
-- **Remains.** A restart forgets the tie until the next comparison; see `disputed_replica_is_no_donor_after_its_restart`. A snapshot that only its donor vouches for is served from, and then has a vote of its own; see
-  `unconfirmed_snapshot_is_not_served_from`. No fix was tried: refusing would stop a restored replica whenever all others but its donor are down.
+- **Continued in** [ties and copies](bug-ties-and-copies.md).

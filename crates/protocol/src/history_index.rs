@@ -28,7 +28,8 @@ pub enum BackfillRequest {
     ReadHistory { positions: Range<Position>, groups: SyncSender<Vec<HistoryBatch>> },
 }
 
-/// An index of applied positions, such as the ledger's statements. No method waits for I/O.
+/// An index of applied positions, such as the ledger's statements. Only
+/// `discard_unconfirmed_positions` waits for I/O.
 pub trait HistoryIndex {
     /// Gives the position of the next batch, at the replica's start and after each peer's snapshot.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
@@ -36,7 +37,8 @@ pub trait HistoryIndex {
     /// Reports that another replica has this one's hashes at `end`.
     fn confirm_positions(&mut self, end: Position);
 
-    /// Reports that a peer's snapshot has just replaced a state that may have diverged.
+    /// Reports that a peer's snapshot has just replaced a state, which may have diverged. Returns once a
+    /// restart would not bring the unconfirmed positions back.
     fn discard_unconfirmed_positions(&mut self);
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest>;

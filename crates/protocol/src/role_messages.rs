@@ -9,8 +9,8 @@ use strum::IntoStaticStr;
 use crate::{
     AdmissionResult, Batch, ClockReply, CommitTime, ConsensusMessage, FeedCursor, FeedEntries,
     HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime, Incarnation, LaneId,
-    LogIndex, MarkReport, MemberId, NodeId, Position, Readiness, RecoveryProbeReply, ResultCode,
-    Round, SnapshotMessage, StateSample, Summary, SyncedRecords, Term, Timestamp,
+    LogIndex, MarkReport, MemberId, NodeId, PeerStanding, Position, Readiness, RecoveryProbeReply,
+    ResultCode, Round, SnapshotMessage, StateSample, Summary, SyncedRecords, Term, Timestamp,
 };
 
 /// A message to a lane node.
@@ -140,7 +140,11 @@ pub enum ReplicaMessage {
     SampleRequest { state_machine: String, position: Position },
     /// The reply. `latest_position` is that of the sender's latest sample. It is `None` if the
     /// sender has none, runs another state machine or has stopped serving.
-    SampleReply { sample: Option<StateSample>, latest_position: Option<Position> },
+    SampleReply {
+        sample: Option<StateSample>,
+        latest_position: Option<Position>,
+        standing: PeerStanding,
+    },
     /// From a replica.
     Snapshot(SnapshotMessage),
     /// See [`LaneMessage::RecoveryProbe`].

@@ -95,6 +95,26 @@ pub struct SnapshotOffer {
     pub is_near_head: bool,
     /// The sender's own hashes at the position of `selected`, if it has them.
     pub sample: Option<StateSample>,
+    /// Present if the sender's state is an unconfirmed copy.
+    pub origin: Option<StateOrigin>,
+}
+
+/// The replica from whose snapshot at `position` a state descends. The two count as one opinion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateOrigin {
+    pub node: NodeId,
+    pub position: Position,
+}
+
+/// What a replica says about the weight of its own samples.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerStanding {
+    /// The node of the [`StateOrigin`], if the sender's state is an unconfirmed copy.
+    pub origin: Option<NodeId>,
+    /// Whether the sender serves nothing until a peer agrees with it.
+    pub is_suspended: bool,
+    /// Whether the sender has halted, or has no state of the requested state machine and cannot compute one.
+    pub has_withdrawn: bool,
 }
 
 /// What a replica reports about its snapshots.
@@ -112,7 +132,8 @@ pub struct SnapshotStatus {
 /// How far a replica has come in fetching a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransferStatus {
-    /// The replica needs a snapshot, and no peer has offered a suitable one yet.
+    /// The replica needs a snapshot, and no peer has offered a suitable one yet. Or it has restored one
+    /// that only its donor had, and waits for a peer to agree with it.
     WaitingForOffer,
     /// It applies the archive, unless a peer offers a snapshot.
     ReplayingArchive,

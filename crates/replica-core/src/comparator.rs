@@ -5,17 +5,21 @@
 //!   state machine has no vote in it.
 //! - A replica is outvoted only if more than half of those compared, itself included, differ from
 //!   it. That takes at least two peers, so one faulty peer halts no replica.
-//! - A tie lasts until a peer agrees. The silence of the differing peer does not show who was right.
+//! - An unconfirmed copy has no vote besides its origin's, unless the two differ.
+//! - A tie lasts, also across a restart, until a majority agrees or each opponent has agreed or withdrawn its
+//!   state. The silence of an opponent does not show who was right.
 //! - It is outvoted before the last attempt only if no missing answer could change the outcome.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, NodeId, Outbox, Position, ReplicaMessage, Role, Round, StateSample,
-    Timestamp,
+    ClusterConfig, Endpoint, NodeId, Outbox, PeerStanding, Position, ReplicaMessage, Role, Round,
+    StateOrigin, StateSample, Timestamp,
 };
 
 use crate::sample_log::SampleLog;
+use crate::standing::{Dispute, Standing};
 
 const PEER_COUNT_MAX: usize = 6;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,6 +38,8 @@ enum Vote {
 struct Peer {
     node: NodeId,
     name: String,
+    /// The peer itself, or the replica of whose state its own is an unconfirmed copy.
+    origin: NodeId,
     /// The next two fields hold what the peer has answered during the current comparison.
     vote: Vote,
     latest_position: Option<Position>,
@@ -52,19 +58,25 @@ pub(crate) struct Comparator {
     comparison: Option<Comparison>,
     next_request: Timestamp,
     undisputed_position: Position,
-    /// The lowest position of the comparisons that have ended in a tie since the last resolution.
-    disputed_position: Option<Position>,
+    node: NodeId,
+    pub standing: Standing,
 }
 
 impl Comparator {
-    pub fn new(now: Timestamp, config: &ClusterConfig, node: NodeId) -> Comparator {
+    pub fn new(
+        now: Timestamp,
+        config: &ClusterConfig,
+        node: NodeId,
+        standing: Standing,
+    ) -> Comparator {
         let mut comparator = Comparator {
             samples: SampleLog::new(config.get_round_duration()),
             peers: Vec::new(),
             comparison: None,
             next_request: now,
             undisputed_position: Position(0),
-            disputed_position: None,
+            node,
+            standing,
         };
         comparator.update_peers(config, node);
         comparator
@@ -89,12 +101,16 @@ impl Comparator {
             self.peers.push(previous.unwrap_or_else(|| Peer {
                 node: peer.id,
                 name: peer.name.clone(),
+                origin: peer.id,
                 vote: Vote::Pending,
                 latest_position: None,
                 is_differing: false,
             }));
         }
-        self.disputed_position.take_if(|_| self.peers.is_empty());
+        self.remove_opponents(|opponent| {
+            config.find_node(opponent).is_none_or(|peer| !peer.roles.contains(&Role::Replica))
+        });
+        self.standing.is_unvouched &= self.peers.len() > 1;
     }
 
     /// Returns the position of the latest comparison in which more replicas agreed with this one,
@@ -103,16 +119,33 @@ impl Comparator {
         self.undisputed_position
     }
 
-    /// Returns whether as many replicas differed from this one as agreed with it, itself included, and
-    /// no majority that includes a peer has agreed with it since, at that position or a later one.
-    pub fn is_disputed(&self) -> bool {
-        self.disputed_position.is_some()
+    /// Returns why the replica must serve nothing until a peer agrees with it, if it must.
+    pub fn describe_suspension(&self) -> Option<&'static str> {
+        if self.standing.dispute.is_some() {
+            Some("the replica's hashes differ from a peer's, and no majority has confirmed them")
+        } else if self.standing.is_unvouched {
+            Some("the replica has restored a snapshot that no serving peer has confirmed yet")
+        } else {
+            None
+        }
     }
 
-    /// Ends the comparisons of a state that a snapshot at `round` has replaced.
+    pub fn is_suspended(&self) -> bool {
+        self.describe_suspension().is_some()
+    }
+
+    /// Forgets the samples, since the state continues after `round` without the earlier rounds.
     pub fn restart_at(&mut self, round: Round) {
         self.samples.restart_at(round);
-        (self.comparison, self.disputed_position) = (None, None);
+        self.comparison = None;
+    }
+
+    /// Records that a peer's snapshot has replaced the state, of which the history below
+    /// `confirmed_position` remains. With one peer, no other opinion than the donor's is to be had.
+    pub fn replace_state(&mut self, confirmed_position: Position, origin: Option<StateOrigin>) {
+        let is_unvouched = origin.is_some() && self.peers.len() > 1;
+        self.standing =
+            Standing { confirmed_position, origin, is_unvouched, dispute: None, ..self.standing };
     }
 
     pub fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -120,12 +153,53 @@ impl Comparator {
     }
 
     pub fn list_differing_peers(&self) -> Vec<NodeId> {
-        self.peers.iter().filter(|peer| peer.is_differing).map(|peer| peer.node).collect()
+        let differing = self.peers.iter().filter(|peer| peer.is_differing).map(|peer| peer.node);
+        let opponents = self.standing.dispute.iter().flat_map(|dispute| dispute.opponents.clone());
+        Vec::from_iter(BTreeSet::from_iter(differing.chain(opponents)))
     }
 
+    /// Returns the position of `sample` if this replica has the same one.
     pub fn handle_reply(
         &mut self,
         source: NodeId,
+        sample: Option<StateSample>,
+        latest_position: Option<Position>,
+        standing: PeerStanding,
+    ) -> Option<Position> {
+        let origin = standing.origin.unwrap_or(source);
+        self.record_vote((source, origin), sample, latest_position);
+        let equal_sample =
+            sample.filter(|&sample| self.samples.find_sample(sample.position) == Some(sample));
+        let position = equal_sample.map(|sample| sample.position);
+        let disputed_position = self.standing.dispute.as_ref().map(|dispute| dispute.position);
+        if standing.has_withdrawn || position >= disputed_position {
+            self.remove_opponents(|opponent| opponent == source);
+        }
+        let confirmed_position = position?;
+        // Once all peers agree, no other state is left for the copies to outvote.
+        let is_independent =
+            origin != self.get_origin() || self.peers.iter().all(|peer| peer.vote == Vote::Agrees);
+        let own = &mut self.standing;
+        own.confirmed_position = own.confirmed_position.max(confirmed_position);
+        own.origin.take_if(|_| is_independent);
+        own.is_unvouched &= standing.is_suspended && !is_independent;
+        position
+    }
+
+    fn get_origin(&self) -> NodeId {
+        self.standing.origin.map_or(self.node, |origin| origin.node)
+    }
+
+    fn remove_opponents(&mut self, is_removed: impl Fn(NodeId) -> bool) {
+        self.standing.dispute.take_if(|dispute| {
+            dispute.opponents.retain(|&opponent| !is_removed(opponent));
+            dispute.opponents.is_empty()
+        });
+    }
+
+    fn record_vote(
+        &mut self,
+        (source, origin): (NodeId, NodeId),
         sample: Option<StateSample>,
         latest_position: Option<Position>,
     ) {
@@ -133,7 +207,7 @@ impl Comparator {
         let (Some(peer), Some(Comparison { sample: own, .. })) = (peer, &self.comparison) else {
             return;
         };
-        peer.latest_position = latest_position;
+        (peer.origin, peer.latest_position) = (origin, latest_position);
         peer.vote = match sample {
             _ if latest_position.is_none() => Vote::Abstains,
             Some(sample) if sample == *own => Vote::Agrees,
@@ -164,21 +238,20 @@ impl Comparator {
         let is_due = now >= self.next_request;
         if let Some(Comparison { sample, attempt_count }) = self.comparison {
             let is_final = is_due && attempt_count == ATTEMPT_COUNT_MAX;
-            let pending_count = if is_final { 0 } else { self.count_votes(Vote::Pending) };
-            let agreeing_count = 1 + self.count_votes(Vote::Agrees);
-            let differing_count = self.count_votes(Vote::Differs);
+            let pending_count = if is_final { 0 } else { self.list_voters(Vote::Pending).len() };
+            let agreeing_count = self.count_opinions(Vote::Agrees, Vote::Differs);
+            let differing_count = self.count_opinions(Vote::Differs, Vote::Agrees);
             if differing_count > agreeing_count + pending_count {
                 return Err(self.describe_divergence(sample.position));
             }
             if differing_count == agreeing_count + pending_count {
-                let position = self.disputed_position.get_or_insert(sample.position);
-                *position = sample.position.min(*position);
+                self.record_tie(sample.position);
             } else if agreeing_count > (differing_count + pending_count).max(1) {
-                self.disputed_position.take_if(|position| *position <= sample.position);
+                self.standing.dispute.take_if(|dispute| dispute.position <= sample.position);
             }
             if is_due && (pending_count == 0 || agreeing_count > differing_count + pending_count) {
                 self.comparison = None;
-                if !self.is_disputed() {
+                if !self.is_suspended() {
                     self.undisputed_position = self.undisputed_position.max(sample.position);
                 }
             }
@@ -190,8 +263,31 @@ impl Comparator {
         Ok(())
     }
 
-    fn count_votes(&self, vote: Vote) -> usize {
-        self.peers.iter().filter(|peer| peer.vote == vote).count()
+    /// Returns the node and the origin of each replica that has `vote`. This one agrees.
+    fn list_voters(&self, vote: Vote) -> Vec<(NodeId, NodeId)> {
+        let peers = self.peers.iter().filter(|peer| peer.vote == vote);
+        let own = (vote == Vote::Agrees).then(|| (self.node, self.get_origin()));
+        peers.map(|peer| (peer.node, peer.origin)).chain(own).collect()
+    }
+
+    /// Counts the replicas that have `vote`. Those of one origin count once, unless one of that origin has
+    /// `opposite_vote`, which shows that the difference has arisen after the copy.
+    fn count_opinions(&self, vote: Vote, opposite_vote: Vote) -> usize {
+        let opposite = self.list_voters(opposite_vote);
+        let opinions = self.list_voters(vote).into_iter().map(|(node, origin)| {
+            (origin, opposite.iter().any(|&(_, other)| other == origin).then_some(node))
+        });
+        BTreeSet::from_iter(opinions).len()
+    }
+
+    fn record_tie(&mut self, position: Position) {
+        let differing = self.list_voters(Vote::Differs).into_iter().map(|(node, _)| node);
+        let earlier = self.standing.dispute.take();
+        let Dispute { position: earlier_position, opponents } =
+            earlier.unwrap_or(Dispute { position, opponents: Vec::new() });
+        let opponents = Vec::from_iter(BTreeSet::from_iter(differing.chain(opponents)));
+        self.standing.dispute =
+            Some(Dispute { position: position.min(earlier_position), opponents });
     }
 
     fn describe_divergence(&self, position: Position) -> String {

@@ -17,6 +17,7 @@ mod result_repair;
 pub(crate) mod retention_reports;
 mod sessions;
 mod snapshot_service;
+mod standing_service;
 mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -38,15 +39,15 @@ use crate::query_limiter::QueryLimiter;
 use crate::query_queue::QueryQueue;
 use crate::snapshot::SnapshotStore;
 use crate::snapshot::catalog::Catalog;
+use crate::standing::Standing;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
 use index_service::IndexService;
 use result_repair::ResultRepair;
 use sessions::Session;
 use snapshot_service::Snapshots;
+use standing_service::StandingService;
 
-const DISPUTE_MESSAGE: &str =
-    "the replica's hashes differ from a peer's, and no majority has confirmed them";
 /// Separates the forwarder's stream ID from the replica's others.
 const FORWARDER_STREAM_ID_OFFSET: u64 = 1 << 61;
 
@@ -87,6 +88,7 @@ pub struct Replica<S> {
     /// Whether the state machine is the cluster's `settings.state_machine`.
     is_primary: bool,
     comparator: Comparator,
+    standing_service: StandingService,
     pub(crate) round_duration: Duration,
     next_verification: Timestamp,
     halt_reason: Option<String>,
@@ -142,7 +144,9 @@ impl<S: StateMachine> Replica<S> {
                  its state machine"
             );
         }
-        let mut comparator = Comparator::new(now, &config, node.id);
+        let stored = store.standing_file.load_standing();
+        let standing = Standing::resume_at(stored.clone(), start.order_point.position, &config);
+        let mut comparator = Comparator::new(now, &config, node.id, standing);
         comparator.restart_at(start.order_point.round);
         let forwarder_id = first_stream_id.wrapping_add(FORWARDER_STREAM_ID_OFFSET);
         let mut replica = Replica {
@@ -160,6 +164,7 @@ impl<S: StateMachine> Replica<S> {
             gateways: Subscribers::default(),
             is_primary,
             comparator,
+            standing_service: StandingService { stored, pending_install: None },
             round_duration: config.get_round_duration(),
             next_verification: now,
             halt_reason: None,
@@ -176,7 +181,7 @@ impl<S: StateMachine> Replica<S> {
             node: node.clone(),
             config,
         };
-        replica.open_history_index(false);
+        replica.open_history_index();
         Ok(replica)
     }
 
@@ -276,14 +281,17 @@ impl<S: StateMachine> Replica<S> {
         if self.halt_reason.is_some() {
             return Ok(false);
         }
-        let checks = self.check_divergence(now, outbox);
-        if let Err(reason) = checks.and_then(|()| self.poll_snapshots(now, host, outbox)) {
+        let outcome = match self.check_divergence(now, outbox) {
+            Ok(()) => self.poll_snapshots(now, host, outbox)?,
+            divergence => divergence,
+        };
+        if let Err(reason) = outcome {
             self.halt_service(now, reason, outbox);
             return Ok(false);
         }
-        if self.comparator.is_disputed() {
+        if let Some(reason) = self.comparator.describe_suspension() {
             self.gateways = Subscribers::default();
-            self.tails.end_all_tails(DISPUTE_MESSAGE, outbox);
+            self.tails.end_all_tails(reason, outbox);
         }
         let has_apply_work = if self.snapshots.fetcher.is_replay_suspended(now) {
             false

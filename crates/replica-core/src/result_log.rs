@@ -105,6 +105,7 @@ impl ResultLog {
     ) {
         self.unwritten = last_records.iter().copied().map(join_fields).collect();
         self.time = find_last_time(&self.unwritten);
+        (self.index, self.cached_block_index) = (BTreeMap::new(), None);
         (self.block_count, self.missing_end) = (blocks.end, position);
         self.missing_blocks = Vec::from_iter(Some(blocks).filter(|blocks| !blocks.is_empty()));
     }
@@ -142,6 +143,23 @@ impl ResultLog {
     /// Returns the number of blocks before the first missing one.
     pub fn get_complete_block_count(&self) -> u64 {
         self.get_missing_blocks().start
+    }
+
+    /// Returns a number of blocks at the start of the log that depend on no result at or after `position`.
+    pub fn count_blocks_below(&mut self, position: Position) -> io::Result<u64> {
+        loop {
+            match self.find_block(position) {
+                Ok(block_index) => return Ok(block_index),
+                // The search has found damage, which the next one passes over.
+                Err(ReadError::MissingBlock) => {}
+                Err(ReadError::Io(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// Removes the blocks from `block_count` on from the file. Requires that they are missing.
+    pub fn truncate_file(&self, block_count: u64) -> io::Result<()> {
+        self.file.set_length(self.file.get_length()?.min(block_count * BLOCK_BYTES as u64))
     }
 
     /// Records that the file now holds `filled`.

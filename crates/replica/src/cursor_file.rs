@@ -15,8 +15,8 @@ use std::time::Duration;
 use lanecast_protocol::{ChainHash, ClusterId, EntryId, LogIndex, OrderPoint, Position, Round};
 use lanecast_storage::disk::SystemDisk;
 
-use crate::field_file::FieldFile;
 use crate::periodic_writer::PeriodicWriter;
+use lanecast_replica_core::FieldFile;
 use lanecast_replica_core::{CURSOR_COUNT_MAX, CursorList, StreamCursor};
 
 const FILE_NAME: &str = "cursors";

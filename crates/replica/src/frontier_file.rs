@@ -11,8 +11,8 @@ use std::time::Duration;
 use lanecast_protocol::{ClusterConfig, ClusterId, LogEnd, LogIndex, Term};
 use lanecast_storage::disk::{Disk, SystemDisk};
 
-use crate::field_file::FieldFile;
 use crate::periodic_writer::PeriodicWriter;
+use lanecast_replica_core::FieldFile;
 
 const FILE_NAME: &str = "frontiers";
 const MAGIC: [u8; 8] = *b"LCFRONTS";

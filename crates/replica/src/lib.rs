@@ -7,7 +7,6 @@
 mod audit;
 mod cursor_file;
 mod driver;
-mod field_file;
 mod frontier_file;
 mod periodic_writer;
 mod snapshot_worker;

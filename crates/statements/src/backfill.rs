@@ -81,20 +81,25 @@ impl Backfill {
             .any(|other| other.start <= gap.start && gap.end <= other.end)
     }
 
-    /// Fails with [`ErrorKind::NotFound`] if no source has the start of `gap`.
+    /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`.
     fn reduce_gap(&self, gap: &Range<Position>) -> io::Result<()> {
         self.catalog.check_free_space()?;
         let (reply, peers) = channel();
         self.requests.send(BackfillRequest::ListPeers { reply }).ok();
+        // The failure of a peer that may have the gap.
+        let mut peer_error = None;
         for peer in self.receive_reply(&peers, Duration::MAX)? {
             if let Err(error) = self.copy_segments(peer, gap) {
                 tracing::debug!(%peer, %error, "cannot copy statements");
+                if error.kind() != ErrorKind::NotFound {
+                    peer_error = Some(io::Error::other(format!("node_id={peer}: {error}")));
+                }
             }
             if !self.is_unchanged(gap) {
                 return Ok(());
             }
         }
-        self.index_history(gap)
+        self.index_history(gap).map_err(|error| peer_error.unwrap_or(error))
     }
 
     fn receive_reply<T>(&self, receiver: &Receiver<T>, timeout: Duration) -> io::Result<T> {
@@ -123,9 +128,11 @@ impl Backfill {
         let (reply, receiver) = channel();
         self.requests.send(BackfillRequest::AskPeer { peer, request, reply }).ok();
         let reply = self.receive_reply(&receiver, PEER_TIMEOUT)?;
-        let fields =
-            postcard::take_from_bytes(&reply).map(|(header, chunk)| (header, chunk.to_vec()));
-        fields.map_err(|_| io::Error::other("the peer has no further segment"))
+        match postcard::take_from_bytes(&reply) {
+            Ok((Some(header), chunk)) => Ok((header, chunk.to_vec())),
+            Ok((None, _)) => Err(io::Error::other("the peer has not confirmed the segment yet")),
+            Err(_) => Err(io::Error::new(ErrorKind::NotFound, "the peer has no further segment")),
+        }
     }
 
     fn copy_segments(&self, peer: NodeId, gap: &Range<Position>) -> io::Result<()> {

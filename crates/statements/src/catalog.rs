@@ -90,7 +90,12 @@ impl Catalog {
             }
             outcome => outcome.ok(),
         };
-        let confirmation = stored_confirmation.unwrap_or_default();
+        // Without the file, as in the data of version 0.2.0, the replica's snapshot is all there is to go by.
+        let confirmation = stored_confirmation.unwrap_or(Confirmation {
+            epoch: config.map_or(0, ClusterConfig::get_epoch),
+            confirmed_end: position,
+            trimmed_end: Position(0),
+        });
         let confirmation =
             config.map_or(confirmation, |config| confirmation.convert_to_epoch(config));
         let mut names = Vec::from_iter(
@@ -145,6 +150,21 @@ impl Catalog {
 
     pub fn get_confirmed_end(&self) -> Position {
         self.lock_state().confirmation.confirmed_end
+    }
+
+    /// Returns whether a segment that cannot be given to a peer yet has, or will have, `position`.
+    pub fn is_position_pending(&self, position: Position) -> bool {
+        let state = self.lock_state();
+        let is_pending = |segment: &StoredSegment| match segment.state {
+            FileState::Unchecked => true,
+            FileState::Intact => segment.end_position > state.confirmation.confirmed_end,
+            FileState::Damaged => false,
+        };
+        position >= state.open_position
+            || state.segments.iter().any(|segment| {
+                (segment.name.first_position..segment.end_position).contains(&position)
+                    && is_pending(segment)
+            })
     }
 
     pub fn set_open_position(&self, position: Position) {

@@ -94,7 +94,9 @@ impl HistoryIndex for StatementLedger {
     }
 
     fn discard_unconfirmed_positions(&mut self) {
-        self.workers.get_mut().submit_task(Task::DiscardUnconfirmedPositions);
+        let (sender, receiver) = channel();
+        self.workers.get_mut().submit_task(Task::DiscardUnconfirmedPositions(sender));
+        receiver.recv().ok();
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {

@@ -17,7 +17,8 @@ pub(crate) struct ChunkRequest {
     pub offset: u64,
 }
 
-/// A reply is this header and the chunk, or empty if the peer has no such segment.
+/// A reply is `Some` of this header and the chunk. It is `None` if the peer is yet to store or confirm the
+/// requested position, and empty if it has no such segment.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ChunkHeader {
     pub name: SegmentName,
@@ -29,6 +30,7 @@ pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
     let Ok(ChunkRequest { position, offset }) = postcard::from_bytes(request) else {
         return Vec::new();
     };
+    let is_pending = catalog.is_position_pending(position);
     let confirmed_end = catalog.get_confirmed_end();
     for segment in catalog.list_segments().iter().filter(|segment| {
         segment.state == FileState::Intact
@@ -45,7 +47,10 @@ pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
             }
         }
     }
-    Vec::new()
+    match is_pending {
+        true => postcard::to_vec(&None::<ChunkHeader>).expect("a header is serializable"),
+        false => Vec::new(),
+    }
 }
 
 fn read_chunk(catalog: &Catalog, segment: &StoredSegment, offset: u64) -> io::Result<Vec<u8>> {
@@ -54,7 +59,7 @@ fn read_chunk(catalog: &Catalog, segment: &StoredSegment, offset: u64) -> io::Re
         catalog.open_segment(name)?.verify_blocks()?;
     }
     let header = ChunkHeader { name, end_position, file_bytes };
-    let mut reply = postcard::to_vec(&header).expect("a header is serializable");
+    let mut reply = postcard::to_vec(&Some(header)).expect("a header is serializable");
     let header_bytes = reply.len();
     reply.resize(header_bytes + file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize, 0);
     catalog.open_file(name)?.read_at(&mut reply[header_bytes..], offset.min(file_bytes))?;

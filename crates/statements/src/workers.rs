@@ -45,7 +45,8 @@ pub(crate) enum Task {
     OpenIndex(Position, Arc<ClusterConfig>),
     IndexBatch(HistoryBatch),
     ConfirmPositions(Position),
-    DiscardUnconfirmedPositions,
+    /// Drops the sender once it is done.
+    DiscardUnconfirmedPositions(Sender<()>),
     ReplaceBalances(Balances),
     /// Drops the sender once all earlier batches are durable, or their write has failed.
     StoreOpenSegment(Sender<()>),
@@ -171,7 +172,7 @@ fn run_task(task: Task, indexer: &mut Indexer, reads: &Sender<(AccountView, Page
             indexer.index_transactions(first_position, time, batch.iter().zip(&results));
         }
         Task::ConfirmPositions(end) => indexer.confirm_positions(end),
-        Task::DiscardUnconfirmedPositions => indexer.discard_unconfirmed_positions(),
+        Task::DiscardUnconfirmedPositions(_completion) => indexer.discard_unconfirmed_positions(),
         Task::ReplaceBalances(balances) => indexer.replace_balances(balances),
         Task::StoreOpenSegment(_completion) => indexer.store_open_segment(),
         Task::ReadPage(position, request) => {

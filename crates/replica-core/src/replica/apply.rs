@@ -6,6 +6,7 @@ use lanecast_protocol::{GatewayMessage, Outbox, Round, StateMachine, Timestamp};
 
 use super::{Replica, ReplicaHost};
 use crate::snapshot::DiskTask;
+use crate::standing::Standing;
 
 /// A pass applies whole rounds until their batches reach this size.
 pub(super) const APPLY_BYTES_MAX: usize = 1 << 20;
@@ -86,8 +87,10 @@ impl<S: StateMachine> Replica<S> {
         self.stream.poll_agreement(now)?;
         let name = self.state.state_machine.get_name();
         // A restart must not restore the diverged state.
-        (self.comparator.poll_comparison(now, name, outbox))
-            .inspect_err(|_| self.snapshots.tasks.push(DiskTask::RejectAll))
+        self.comparator.poll_comparison(now, name, outbox).inspect_err(|_| {
+            self.snapshots.tasks.push(DiskTask::RejectAll);
+            self.store_standing(Standing::default());
+        })
     }
 
     pub(super) fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {

@@ -7,7 +7,7 @@ use std::sync::mpsc::{Sender, SyncSender, TryRecvError, TrySendError};
 use bytes::Bytes;
 use lanecast_protocol::{
     BackfillRequest, DeferredAnswer, HistoryBatch, HistoryIndex, NodeId, Outbox, Position,
-    SnapshotMessage, StateMachine, StateSample, Timestamp,
+    SnapshotMessage, StateMachine, Timestamp,
 };
 
 use super::Replica;
@@ -68,25 +68,20 @@ impl IndexService {
 }
 
 impl<S: StateMachine> Replica<S> {
-    /// Tells the index the position of the next batch. If `is_state_suspect`, a peer's snapshot has
-    /// replaced a state whose hashes differed from a peer's.
-    pub(super) fn open_history_index(&mut self, is_state_suspect: bool) {
+    /// Tells the index the position of the next batch.
+    pub(super) fn open_history_index(&mut self) {
         let position = self.state.get_position();
         if let Some(index) = self.state.state_machine.get_history_index() {
-            if is_state_suspect {
-                index.discard_unconfirmed_positions();
-            }
             index.open_index(position, self.config.clone());
         }
     }
 
-    pub(super) fn confirm_indexed_positions(&mut self, peer_sample: StateSample) {
-        if peer_sample.position > self.index_service.confirmed_end
-            && self.comparator.samples.find_sample(peer_sample.position) == Some(peer_sample)
+    pub(super) fn confirm_indexed_positions(&mut self, end: Position) {
+        if end > self.index_service.confirmed_end
             && let Some(index) = self.state.state_machine.get_history_index()
         {
-            self.index_service.confirmed_end = peer_sample.position;
-            index.confirm_positions(peer_sample.position);
+            self.index_service.confirmed_end = end;
+            index.confirm_positions(end);
         }
     }
 

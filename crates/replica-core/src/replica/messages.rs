@@ -23,7 +23,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let is_serving = self.halt_reason.is_none();
-        let has_results = is_serving && self.is_primary && !self.comparator.is_disputed();
+        let has_results = is_serving && self.is_primary && !self.comparator.is_suspended();
         match message {
             ReplicaMessage::Relay(message) => {
                 self.handle_relay_message(now, source, message, outbox)
@@ -48,19 +48,12 @@ impl<S: StateMachine> Replica<S> {
                 outbox.send_message(source, GatewayMessage::ResultLookupReply(results));
             }
             ReplicaMessage::SampleRequest { state_machine, position } => {
-                let has_vote = is_serving
-                    && !self.snapshots.fetcher.is_replay_suspended(now)
-                    && state_machine == self.state.state_machine.get_name();
-                let samples = has_vote.then_some(&self.comparator.samples);
-                let sample = samples.and_then(|samples| samples.find_sample(position));
-                let latest = samples.and_then(|samples| samples.get_latest_sample());
-                let latest_position = latest.map(|latest| latest.position);
-                outbox
-                    .send_message(source, ReplicaMessage::SampleReply { sample, latest_position });
+                outbox.send_message(source, self.build_sample_reply(now, &state_machine, position));
             }
-            ReplicaMessage::SampleReply { sample, latest_position } if is_serving => {
-                sample.into_iter().for_each(|sample| self.confirm_indexed_positions(sample));
-                self.comparator.handle_reply(source.node, sample, latest_position);
+            ReplicaMessage::SampleReply { sample, latest_position, standing } if is_serving => {
+                let end =
+                    self.comparator.handle_reply(source.node, sample, latest_position, standing);
+                end.into_iter().for_each(|end| self.confirm_indexed_positions(end));
             }
             ReplicaMessage::Snapshot(message) if is_serving => {
                 self.handle_snapshot_message(now, source.node, message, outbox);

@@ -79,7 +79,7 @@ impl<S: StateMachine> Replica<S> {
             self.snapshots.reports.next_report = now + interval;
             // The snapshots of another state machine cannot restore the cluster's results.
             let snapshot = (self.snapshots.producer.catalog.find_latest_complete())
-                .filter(|_| is_reporter && self.is_primary && !self.comparator.is_disputed());
+                .filter(|_| is_reporter && self.is_primary && !self.comparator.is_suspended());
             let report = LaneMessage::RetentionReport {
                 snapshot_indexes: snapshot
                     .map(|manifest| list_indexes(&manifest.entries))

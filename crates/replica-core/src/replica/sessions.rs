@@ -8,7 +8,7 @@ use lanecast_protocol::{
     StateMachine, Timestamp,
 };
 
-use super::{DISPUTE_MESSAGE, Replica, ReplicaHost};
+use super::{Replica, ReplicaHost};
 use crate::query_limiter::count_answer_bytes;
 use crate::query_queue::{QueryContext, QueryQueue};
 
@@ -48,11 +48,11 @@ impl Session {
         &self,
         state_machine: &str,
         halt_reason: Option<&str>,
-        is_disputed: bool,
+        suspension: Option<&str>,
     ) -> Option<String> {
         match halt_reason {
             Some(reason) => Some(format!("the replica has halted: {reason}")),
-            None if is_disputed => Some(DISPUTE_MESSAGE.to_owned()),
+            None if suspension.is_some() => suspension.map(str::to_owned),
             None if self.has_selected_state_machine => None,
             None => Some(format!(
                 "the replica runs state_machine={state_machine:?}, which the client has not selected"
@@ -155,7 +155,11 @@ impl<S: StateMachine> Replica<S> {
         let (name, position) = (self.state.state_machine.get_name(), self.state.get_position());
         let is_replaying = self.catch_up_position.is_some_and(|end| position < end);
         self.sessions[&session]
-            .describe_refusal(name, self.halt_reason.as_deref(), self.comparator.is_disputed())
+            .describe_refusal(
+                name,
+                self.halt_reason.as_deref(),
+                self.comparator.describe_suspension(),
+            )
             .or_else(|| {
                 (is_replaying && from > position).then(|| {
                     format!(
@@ -208,8 +212,9 @@ impl<S: StateMachine> Replica<S> {
             let client = self.sessions.get_mut(&session).expect("a queue ends with its session");
             let queue = self.query_queues.get_mut(&session).expect("the session has a queue");
             let ended_epoch = client.query_epoch.filter(|epoch| epoch.0 != self.config.get_epoch());
-            let (name, is_disputed) = (state_machine.get_name(), self.comparator.is_disputed());
-            let refusal = (client.describe_refusal(name, self.halt_reason.as_deref(), is_disputed))
+            let (name, suspension) =
+                (state_machine.get_name(), self.comparator.describe_suspension());
+            let refusal = (client.describe_refusal(name, self.halt_reason.as_deref(), suspension))
                 .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)));
             loop {
                 let (refusal, is_session_full) =

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, Outbox, Response, Role,
     Round, SessionId, SnapshotManifest, SnapshotMessage, SnapshotOffer, SnapshotStatus,
-    StateMachine, Timestamp, TransferStatus,
+    StateMachine, StateOrigin, Timestamp, TransferStatus,
 };
 use lanecast_storage::disk::DiskFile;
 
@@ -117,7 +117,7 @@ impl<S: StateMachine> Replica<S> {
             }
             DiskCompletion::ReadFailed(round, error) => {
                 donor.handle_finished_read();
-                if producer.catalog.remove_snapshot(round) {
+                if producer.catalog.remove_snapshots(|manifest| manifest.get_round() == round) {
                     tracing::error!(%round, %error, "dropped a snapshot that cannot be read");
                 }
             }
@@ -135,6 +135,7 @@ impl<S: StateMachine> Replica<S> {
             None | Some(TransferStatus::WaitingForOffer) if self.get_replay().is_some() => {
                 Some(TransferStatus::ReplayingArchive)
             }
+            None if self.comparator.standing.is_unvouched => Some(TransferStatus::WaitingForOffer),
             transfer => transfer,
         };
         SnapshotStatus {
@@ -163,13 +164,13 @@ impl<S: StateMachine> Replica<S> {
         producer.begin_snapshot(now, cursor, &mut self.state, tasks, outbox);
     }
 
-    /// Returns the reason to halt if a failed restore has changed the state.
+    /// The inner error is the reason to halt, if a failed restore has changed the state.
     pub(super) fn poll_snapshots(
         &mut self,
         now: Timestamp,
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
-    ) -> Result<(), String> {
+    ) -> io::Result<Result<(), String>> {
         let lag = self.measure_lag();
         let is_trimmed =
             self.get_replay().is_some() || !self.stream.list_trimmed_lanes(now).is_empty();
@@ -185,15 +186,17 @@ impl<S: StateMachine> Replica<S> {
             outbox,
         );
         if producer.get_active_round().is_none()
-            && let Some((manifest, file)) = fetcher.take_snapshot(now)
+            && let Some(snapshot) = fetcher.take_snapshot(now)
+            && let Err(reason) = self.install_snapshot(now, snapshot, host, outbox)?
         {
-            self.install_snapshot(now, manifest, &*file, host, outbox)?;
+            return Ok(Err(reason));
         }
+        self.poll_standing();
         self.snapshots.poll_retention(now);
         if self.config.retention.history != HistoryPolicy::Keep {
             self.report_retention(now, outbox);
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
     pub(super) fn handle_snapshot_request(
@@ -224,7 +227,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) {
         let (name, is_donor) =
-            (self.state.state_machine.get_name(), !self.comparator.is_disputed());
+            (self.state.state_machine.get_name(), self.comparator.standing.dispute.is_none());
         // The archive gives a peer the state with all results, and as fast as it gives it to this one.
         let is_archive_better = self.get_replay().is_some()
             || (self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty());
@@ -253,7 +256,8 @@ impl<S: StateMachine> Replica<S> {
                 } else {
                     Vec::new()
                 };
-                let offer = SnapshotOffer { manifests, is_current, is_near_head, sample };
+                let origin = self.comparator.standing.origin;
+                let offer = SnapshotOffer { manifests, is_current, is_near_head, sample, origin };
                 send_to_peer(peer, SnapshotMessage::Offer(offer), outbox);
             }
             SnapshotMessage::Offer(offer) => fetcher.handle_offer(now, peer, offer),
@@ -278,8 +282,10 @@ impl<S: StateMachine> Replica<S> {
                     tasks,
                 );
             }
+            // An empty reply would say that this replica lacks the history for good.
+            SnapshotMessage::IndexRequest { .. } if !is_donor => {}
             SnapshotMessage::IndexRequest { state_machine, request_id, request } => {
-                let is_served = is_donor && state_machine == name;
+                let is_served = state_machine == name;
                 let index = self.state.state_machine.get_history_index().filter(|_| is_served);
                 self.index_service.handle_request((peer, request_id, request), index, outbox);
             }
@@ -321,31 +327,31 @@ impl<S: StateMachine> Replica<S> {
     fn install_snapshot(
         &mut self,
         now: Timestamp,
-        manifest: SnapshotManifest,
-        file: &dyn DiskFile,
+        (manifest, file, origin): (SnapshotManifest, Arc<dyn DiskFile>, Option<StateOrigin>),
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
-    ) -> Result<(), String> {
-        let (previous, snapshot) =
+    ) -> io::Result<Result<(), String>> {
+        let confirmed_history @ (_, block_count) = self.find_confirmed_history(origin)?;
+        let (previous, mut snapshot) =
             (self.state.build_sample(), self.state.describe_snapshot(manifest));
+        snapshot.complete_block_count = snapshot.complete_block_count.min(block_count);
         let order_point = snapshot.manifest.order_point;
-        if let Err(error) = self.state.restore_snapshot(&snapshot, file) {
+        if let Err(error) = self.state.restore_snapshot(&snapshot, &*file) {
             if self.state.build_sample() != previous {
-                return Err(format!(
-                    "the restore of round={} has failed: {error}",
-                    order_point.round
-                ));
+                let round = order_point.round;
+                return Ok(Err(format!("the restore of round={round} has failed: {error}")));
             }
             self.snapshots.fetcher.reject_snapshot(snapshot.manifest, &error.to_string());
-            return Ok(());
+            return Ok(Ok(()));
         }
         tracing::info!(position = %order_point.position, "restored a peer's snapshot");
         host.record_restore(order_point.position);
-        self.open_history_index(self.comparator.is_disputed());
+        self.discard_unconfirmed_history(confirmed_history, &snapshot.manifest, origin)?;
+        self.open_history_index();
         self.continue_from_cursor(now, StreamCursor::from(&snapshot.manifest), outbox);
         self.snapshots.producer.commit_snapshot(snapshot, &mut self.snapshots.tasks);
         self.snapshots.transfer_count += 1;
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// Replaces the applied stream, after a snapshot or the archive has moved the state to `cursor`.

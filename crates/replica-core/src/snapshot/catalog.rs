@@ -108,12 +108,9 @@ impl Catalog {
         self.snapshots.push((snapshot, Timestamp(0)));
     }
 
-    /// Returns whether there was a snapshot at `round`.
-    pub fn remove_snapshot(&mut self, round: Round) -> bool {
-        self.snapshots
-            .extract_if(.., |(snapshot, _)| snapshot.manifest.get_round() == round)
-            .count()
-            > 0
+    /// Returns whether there was a snapshot that `is_removed`.
+    pub fn remove_snapshots(&mut self, is_removed: impl Fn(&SnapshotManifest) -> bool) -> bool {
+        self.snapshots.extract_if(.., |(snapshot, _)| is_removed(&snapshot.manifest)).count() > 0
     }
 
     /// Drops the old snapshots that no peer needs. If too many are leased, it drops the newest,

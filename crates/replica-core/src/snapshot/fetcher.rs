@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanecast_protocol::{
     ClusterConfig, NodeConfig, NodeId, Outbox, Round, SnapshotManifest, SnapshotMessage,
-    SnapshotOffer, Timestamp, TransferStatus,
+    SnapshotOffer, StateOrigin, Timestamp, TransferStatus,
 };
 use lanecast_storage::disk::DiskFile;
 
@@ -55,6 +55,8 @@ struct Search {
     next_request: Timestamp,
     fresh: Option<FreshRequest>,
     download: Option<Download>,
+    /// That of `download`.
+    origin: Option<StateOrigin>,
     /// Whether the peers' timeout has expired, and none of them has a snapshot or is taking one.
     has_no_donor: bool,
 }
@@ -255,12 +257,13 @@ impl Fetcher {
         }
     }
 
-    /// Returns the downloaded snapshot and ends the search, once it is complete and confirmed.
+    /// Returns the downloaded snapshot and ends the search, once it is complete and not contradicted. Returns
+    /// its origin too, unless two independent states have its hashes.
     pub fn take_snapshot(
         &mut self,
         now: Timestamp,
-    ) -> Option<(SnapshotManifest, Arc<dyn DiskFile>)> {
-        let Search { offers, download, .. } = self.search.as_ref()?;
+    ) -> Option<(SnapshotManifest, Arc<dyn DiskFile>, Option<StateOrigin>)> {
+        let Search { offers, download, origin, .. } = self.search.as_ref()?;
         let download = download.as_ref()?;
         let file = download.get_complete_file().filter(|_| {
             download.has_expected_content() && !self.rejected.contains(&download.manifest)
@@ -271,7 +274,8 @@ impl Fetcher {
         if !is_unopposed && agreeing_count <= differing_count.max(1) {
             return None;
         }
-        Some((self.search.take()?.download?.manifest, file))
+        let origin = origin.filter(|_| agreeing_count < 2);
+        Some((self.search.take()?.download?.manifest, file, origin))
     }
 
     pub fn record_restore(&mut self, now: Timestamp, lag: &Lag) {
@@ -317,6 +321,7 @@ impl Fetcher {
             next_request: now,
             fresh: None,
             download: None,
+            origin: None,
             has_no_donor: false,
         }
     }
@@ -378,6 +383,7 @@ impl Fetcher {
             CatchUpMethod::Download(donor, manifest) => {
                 let SnapshotManifest { order_point, state_bytes, .. } = *manifest;
                 tracing::info!(%donor, position = %order_point.position, state_bytes, "downloading a snapshot");
+                search.origin = Some(search.offers.find_origin(donor, order_point.position));
                 search.download = Some(Download::new(now, *manifest, donor, tasks));
                 (search.fresh, search.next_request) = (None, now);
                 self.hold_until = now + HOLD_TIMEOUT;

@@ -1,9 +1,11 @@
 //! The peers that a lagging replica asks for snapshots, and their recent answers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, NodeConfig, NodeId, Role, SnapshotManifest, SnapshotOffer, Timestamp,
+    ClusterConfig, NodeConfig, NodeId, Position, Role, SnapshotManifest, SnapshotOffer,
+    StateOrigin, Timestamp,
 };
 
 /// Some peers of every region are asked, since a whole region may be catching up.
@@ -91,19 +93,29 @@ impl Offers {
             .collect()
     }
 
-    /// Returns how many peers have the hashes of `manifest` at its position, and how many have others.
+    /// Returns how many independent states have the hashes of `manifest` at its position, and how many peers
+    /// have others.
     pub fn count_votes(&self, manifest: &SnapshotManifest) -> (usize, usize) {
         let expected = manifest.to_sample();
-        let samples = self.iter_offers().filter_map(|(_, offer)| {
-            let mut samples = offer
-                .sample
-                .into_iter()
-                .chain(offer.manifests.iter().map(|manifest| manifest.to_sample()));
-            samples.find(|sample| sample.position == expected.position)
-        });
-        let (agreeing, differing): (Vec<_>, Vec<_>) =
-            samples.partition(|&sample| sample == expected);
-        (agreeing.len(), differing.len())
+        let (mut agreeing_origins, mut differing_count) = (BTreeSet::new(), 0);
+        for (peer, offer) in self.iter_offers() {
+            let stored_samples = offer.manifests.iter().map(SnapshotManifest::to_sample);
+            let mut samples = offer.sample.into_iter().chain(stored_samples);
+            match samples.find(|sample| sample.position == expected.position) {
+                Some(sample) if sample == expected => {
+                    agreeing_origins.insert(offer.origin.map_or(peer.node, |origin| origin.node));
+                }
+                Some(_) => differing_count += 1,
+                None => {}
+            }
+        }
+        (agreeing_origins.len(), differing_count)
+    }
+
+    /// Returns the origin of a copy of the snapshot that `donor` has at `position`.
+    pub fn find_origin(&self, donor: NodeId, position: Position) -> StateOrigin {
+        let offer = self.iter_offers().find(|(peer, _)| peer.node == donor);
+        offer.and_then(|(_, offer)| offer.origin).unwrap_or(StateOrigin { node: donor, position })
     }
 
     fn iter_offers(&self) -> impl Iterator<Item = (&Peer, &SnapshotOffer)> {

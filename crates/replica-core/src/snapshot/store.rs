@@ -22,6 +22,7 @@ use super::format::{
     encode_manifest_file, locate_chunk, read_chunk,
 };
 use crate::result_log::{BLOCK_BYTES, is_valid_block, read_valid_block};
+use crate::standing::{Standing, StandingFile};
 
 const MANIFEST: &str = "manifest";
 const STATE: &str = "state";
@@ -51,6 +52,8 @@ pub enum DiskTask {
     Retain(Vec<Round>),
     /// Renames all snapshots, so that they are neither used nor deleted.
     RejectAll,
+    /// No later snapshot is committed before this is durable.
+    StoreStanding(Standing),
     ReadResults {
         peer: NodeId,
         blocks: Range<u64>,
@@ -98,6 +101,7 @@ pub struct SnapshotStore {
     lane_count: usize,
     pub(crate) options: SnapshotOptions,
     pub(crate) result_file: Arc<dyn DiskFile>,
+    pub(crate) standing_file: StandingFile,
     /// The state files that are being written, and have had no error.
     open_files: BTreeMap<Round, Arc<dyn DiskFile>>,
 }
@@ -118,6 +122,7 @@ impl SnapshotStore {
         // A process may have been killed between the rename of a manifest and its sync.
         disk.sync_directory(&directory)?;
         Ok(SnapshotStore {
+            standing_file: StandingFile::new(disk.clone(), replica_directory, config.cluster_id),
             disk,
             directory,
             cluster_id: config.cluster_id,
@@ -161,6 +166,10 @@ impl SnapshotStore {
             }
             DiskTask::Retain(rounds) => report_cleanup(self.retain_snapshots(&rounds)),
             DiskTask::RejectAll => report_cleanup(self.reject_snapshots(|_| true)),
+            DiskTask::StoreStanding(standing) => {
+                self.standing_file.store_standing(standing);
+                None
+            }
             DiskTask::ReadResults { peer, blocks } => Some(
                 self.read_results(peer, blocks).unwrap_or_else(DiskCompletion::ResultLogFailed),
             ),
@@ -258,6 +267,7 @@ impl SnapshotStore {
 
     fn commit_snapshot(&mut self, snapshot: &StoredSnapshot) -> io::Result<()> {
         let round = snapshot.manifest.get_round();
+        self.standing_file.flush_standing()?;
         self.get_open_file(round)?.sync()?;
         self.open_files.remove(&round);
         self.disk.sync_directory(&self.directory)?;

@@ -45,6 +45,9 @@ pub struct Faults {
     pub is_next_result_wrong: bool,
     pub is_damaged: bool,
     pub lacks_initial_state: bool,
+    /// The confirmed end of the history index at its last discard.
+    pub kept_index_end: Option<Position>,
+    confirmed_index_end: Position,
 }
 
 /// Rejects every third position, and echoes queries. Clones share their faults.
@@ -65,7 +68,33 @@ pub fn compute_expected_result(position: Position) -> ResultCode {
     ResultCode(if position.0.is_multiple_of(3) { 1 + (position.0 % 7) as u16 } else { 0 })
 }
 
+impl HistoryIndex for Counter {
+    fn open_index(&mut self, _: Position, _: Arc<ClusterConfig>) {}
+
+    fn confirm_positions(&mut self, end: Position) {
+        let mut faults = self.faults.lock().unwrap();
+        faults.confirmed_index_end = faults.confirmed_index_end.max(end);
+    }
+
+    fn discard_unconfirmed_positions(&mut self) {
+        let mut faults = self.faults.lock().unwrap();
+        faults.kept_index_end = Some(faults.confirmed_index_end);
+    }
+
+    fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
+        None
+    }
+
+    fn answer_peer(&mut self, _: Vec<u8>) -> Option<DeferredAnswer> {
+        None
+    }
+}
+
 impl StateMachine for Counter {
+    fn get_history_index(&mut self) -> Option<&mut dyn HistoryIndex> {
+        Some(self)
+    }
+
     fn get_name(&self) -> &str {
         self.name
     }
@@ -170,6 +199,8 @@ pub struct Cluster {
     pub logs: Vec<Vec<Entry>>,
     round: Round,
     pub now_ms: u64,
+    /// The time of the replica's last start.
+    start_ms: u64,
     /// Keyed by delivery time and send order.
     in_flight: BTreeMap<(u64, u64), Delivery>,
     message_count: u64,
@@ -265,6 +296,7 @@ impl Cluster {
             logs: vec![Vec::new(); lane_count],
             round: Round(0),
             now_ms: 0,
+            start_ms: 0,
             in_flight: BTreeMap::new(),
             message_count: 0,
             random: StdRng::seed_from_u64(replica_index as u64),
@@ -330,10 +362,34 @@ impl Cluster {
     pub fn restart_replica(&mut self) {
         let Cluster { config, replica_index, counter, disk, now_ms, .. } = self;
         (self.replica, self.store) = create_replica(config, *replica_index, counter, disk, *now_ms);
+        self.start_ms = self.now_ms;
         self.host.applied_count = self.replica.build_status().applied.position.0 as usize;
         // The scripted sources have no leases, which would end the earlier stream's cursors.
         self.in_flight.retain(|_, delivery| matches!(delivery, Delivery::ToReplica(..)));
         self.sources.iter_mut().for_each(ScriptedSource::clear_cursors);
+    }
+
+    /// Tells a replica that has restored no peer's snapshot that every source has trimmed lane 0.
+    pub fn report_trimmed_log(&mut self) {
+        let (stream_id, first_index) = (self.start_ms << 16, LogIndex(self.logs[0].len() as u64));
+        for node in (0..3).map(NodeId) {
+            let message = ReplicaMessage::Relay(RelayMessage::FeedTrimmed {
+                stream_id,
+                lane: LaneId(0),
+                first_index,
+            });
+            self.deliver_input(Input::Message {
+                source: Endpoint { node, role: Role::Lane },
+                message,
+            });
+        }
+    }
+
+    pub fn count_result_blocks(&self) -> u64 {
+        let mut length = 0;
+        let path = Path::new(DIRECTORY).join("results");
+        self.disk.modify_file(&path, |bytes| length = bytes.len()).unwrap();
+        (length / crate::result_repair::BLOCK_BYTES) as u64
     }
 
     pub fn get_head(&self) -> Position {

@@ -1,7 +1,7 @@
 //! Several replicas that apply the same order and compare their hashes.
 
+use lanecast_protocol::ReplicaMessage;
 use lanecast_protocol::*;
-use lanecast_protocol::{RelayMessage, ReplicaMessage};
 
 use crate::cluster::{Cluster, Counter, FIRST_REPLICA_ID, GATEWAY, ROUND_MS};
 
@@ -61,7 +61,7 @@ impl Replicas {
         indexes.filter(|&index| predicate(self.clusters[index].replica.build_status())).collect()
     }
 
-    fn list_halted(&self) -> Vec<usize> {
+    pub fn list_halted(&self) -> Vec<usize> {
         self.list_matching(|status| status.halt_reason.is_some())
     }
 
@@ -72,6 +72,14 @@ impl Replicas {
 
 fn is_unavailable(response: &Response) -> bool {
     matches!(response, Response::Error { kind: ErrorKind::Unavailable, .. })
+}
+
+/// Returns whether the replica answers a query.
+pub fn is_serving(cluster: &mut Cluster) -> bool {
+    let session = cluster.open_session(8, ClientId(1));
+    cluster.send_request(session, Request::Query { min_position: Position(0), request: vec![1] });
+    cluster.deliver_input(Input::SessionClosed { session });
+    matches!(cluster.take_responses(session)[..], [Response::Query { .. }])
 }
 
 #[track_caller]
@@ -261,7 +269,6 @@ fn disputed_or_halted_replica_is_no_donor_and_restarts_without_its_snapshots() {
     }
 }
 
-/// The peers are scripted. Only the first offers the snapshot, and the second has `sample`.
 #[test]
 fn replicas_serve_nothing_until_their_difference_is_resolved() {
     let count_refusals = |cluster: &mut Cluster| {
@@ -293,9 +300,7 @@ fn replicas_serve_nothing_until_their_difference_is_resolved() {
     assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(count_refusals)), [2, 0, 0]);
 }
 
-/// A known issue: the tie is not stored.
 #[test]
-#[should_panic(expected = "the restart has ended the tie")]
 fn disputed_replica_is_no_donor_after_its_restart() {
     let mut replicas = Replicas::new(2);
     replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(20));
@@ -307,6 +312,8 @@ fn disputed_replica_is_no_donor_after_its_restart() {
     replicas.run_rounds(2 * SECOND);
     let offer = request_offer(&mut replicas.clusters[1]).unwrap();
     assert!(offer.manifests.is_empty(), "the restart has ended the tie");
+    assert!(!is_serving(&mut replicas.clusters[1]));
+    assert_eq!(replicas.list_alarmed(), [0, 1]);
 }
 
 #[test]
@@ -327,9 +334,7 @@ fn snapshot_is_not_restored_while_another_replica_contradicts_its_hashes() {
     assert_eq!(offer_snapshot(Some(true)).get_applied(), Position(0));
 }
 
-/// A known issue: if the donor has diverged and the other replicas are silent, its copy answers wrongly too.
 #[test]
-#[should_panic(expected = "served from an unconfirmed snapshot")]
 fn unconfirmed_snapshot_is_not_served_from() {
     let mut cluster = offer_snapshot(None);
     cluster.sources.iter_mut().for_each(|source| source.is_paused = false);
@@ -359,13 +364,7 @@ fn offer_snapshot(is_contradicted: Option<bool>) -> Cluster {
         let source = Endpoint { node: NodeId(FIRST_REPLICA_ID + index), role: Role::Replica };
         Input::Message { source, message }
     };
-    for node in (0..3).map(NodeId) {
-        let (stream_id, lane, first_index) = (0, LaneId(0), LogIndex(100));
-        let message =
-            ReplicaMessage::Relay(RelayMessage::FeedTrimmed { stream_id, lane, first_index });
-        lagging_replica
-            .deliver_input(Input::Message { source: Endpoint { node, role: Role::Lane }, message });
-    }
+    lagging_replica.report_trimmed_log();
     for _ in 0..300 {
         lagging_replica.deliver_input(build_input(
             2,

@@ -10,3 +10,4 @@ mod result_repair;
 mod sessions;
 mod shared_history;
 mod source;
+mod unconfirmed_state;

@@ -7,7 +7,7 @@ use lanecast_protocol::*;
 use crate::cluster::{Cluster, FIRST_REPLICA_ID, GATEWAY, compute_expected_result};
 use crate::divergence::{Replicas, SECOND};
 
-const BLOCK_BYTES: usize = 4008;
+pub const BLOCK_BYTES: usize = 4008;
 
 fn damage_blocks(cluster: &Cluster, indexes: &[usize]) {
     let flip_bits =
@@ -16,7 +16,7 @@ fn damage_blocks(cluster: &Cluster, indexes: &[usize]) {
 }
 
 /// Looks up every applied position, checks the answers, and returns the number of missing blocks.
-fn check_results(cluster: &mut Cluster) -> u64 {
+pub fn check_results(cluster: &mut Cluster) -> u64 {
     let message =
         ReplicaMessage::ResultLookup((0..cluster.get_applied().0).map(Position).collect());
     cluster.deliver_input(Input::Message { source: GATEWAY, message });

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use lanecast_ledger::{AccountId, StatementQuery};
 use lanecast_protocol::*;
 use lanecast_statements::StatementOptions;
-use lanecast_storage::disk::MemoryDisk;
+use lanecast_storage::disk::{Disk, MemoryDisk};
 
 use crate::support::*;
 use crate::{BATCH_COUNT, build_query, count_refused_statements, get_earliest_position};
@@ -214,9 +214,8 @@ fn skipped_positions_come_back_from_the_log_or_a_peer_and_stay_after_a_restart()
 fn gap_is_final_only_after_every_source_has_failed_and_is_retried() {
     let order = Order::generate(23, BATCH_COUNT);
     let ((_, snapshot), (mut peer, _)) = (build_peer(&order, 250, 60), build_peer(&order, 100, 60));
-    // The peer does not give away what nobody has confirmed.
-    peer.apply_until(&order, 250);
-    peer.take_snapshot();
+    // The peer has skipped the same positions.
+    restore_snapshot(&mut peer, &snapshot);
     let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
     restore_snapshot(&mut replica, &snapshot);
     let query = build_query(Position(0));
@@ -241,6 +240,57 @@ fn gap_is_final_only_after_every_source_has_failed_and_is_retried() {
             .for_each(|request| sources.serve_request(request));
         std::thread::sleep(Duration::from_millis(1));
     }
+    replica.check_all_statements(&order);
+}
+
+#[test]
+fn gap_is_not_final_while_a_peer_is_silent_or_has_not_confirmed_its_segments() {
+    let order = Order::generate(26, BATCH_COUNT);
+    let ((_, snapshot), (mut peer, _)) = (build_peer(&order, 250, 60), build_peer(&order, 100, 60));
+    peer.apply_until(&order, 250);
+    peer.take_snapshot();
+    for is_silent in [true, false] {
+        let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+        restore_snapshot(&mut replica, &snapshot);
+        let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+        // The second read of the log follows the verdict on the first one.
+        let (deadline, mut read_count, mut unanswered) = (Instant::now() + TIMEOUT, 0, Vec::new());
+        while read_count < 2 {
+            let outcome = replica.check_statement(&order, build_query(Position(0)));
+            assert!(matches!(outcome, Err(QueryError::Unavailable(_))), "{outcome:?}");
+            assert!(Instant::now() < deadline);
+            match replica.ledger.take_backfill_request() {
+                Some(request @ BackfillRequest::AskPeer { .. }) if is_silent => {
+                    unanswered.push(request)
+                }
+                Some(request) => {
+                    read_count +=
+                        usize::from(matches!(request, BackfillRequest::ReadHistory { .. }));
+                    sources.serve_request(request);
+                }
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+        if !is_silent {
+            sources.peer.as_mut().unwrap().ledger.confirm_positions(Order::get_position(250));
+            sources.wait_until_complete(&mut replica);
+        }
+    }
+}
+
+#[test]
+fn statements_without_a_confirmation_file_survive_a_peers_snapshot() {
+    let (order, disk) = (Order::generate(27, BATCH_COUNT), MemoryDisk::default());
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.apply_until(&order, 200);
+    let (snapshot, paths) = (replica.take_snapshot(), replica.list_files());
+    drop(replica);
+    disk.remove_file(&paths[0].with_file_name("confirmed")).unwrap();
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    replica.restore_snapshot(&snapshot);
+    replica.ledger.discard_unconfirmed_positions();
+    open_index(&mut replica);
     replica.check_all_statements(&order);
 }
 

@@ -1,4 +1,4 @@
-//! The layout that a replica's cursor and frontier files share.
+//! The layout that a replica's cursor, frontier and standing files share.
 //!
 //! ```text
 //! file = magic: 8 bytes, version: u32, cluster_id: 16 bytes, field: u64..., checksum: u64
@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 const FIELD_BYTES: usize = 8;
 
-pub(crate) struct FieldFile {
+pub struct FieldFile {
     disk: Arc<dyn Disk>,
     pub path: PathBuf,
     header: Vec<u8>,

@@ -1,0 +1,146 @@
+//! States that no independent replica has confirmed: their history, and their copies.
+
+use crate::cluster::Cluster;
+use crate::divergence::{Replicas, SECOND, is_serving};
+use crate::result_repair::check_results;
+
+fn start_replicas(replica_count: usize) -> Replicas {
+    let mut replicas = Replicas::new(replica_count);
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
+    replicas
+}
+
+fn pause_all_except(replicas: &mut Replicas, running: &[usize]) {
+    for (index, cluster) in replicas.clusters.iter_mut().enumerate() {
+        cluster.is_replica_paused = !running.contains(&index);
+    }
+}
+
+fn inject_wrong_result(cluster: &Cluster) {
+    cluster.counter.faults.lock().unwrap().is_next_result_wrong = true;
+}
+
+/// Restarts the replica at `index`, and reports its log as trimmed until it has restored a peer's snapshot.
+fn restart_after_trim(replicas: &mut Replicas, index: usize) {
+    let cluster = &mut replicas.clusters[index];
+    cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
+    cluster.restart_replica();
+    cluster.report_trimmed_log();
+    for _ in 0..5 * SECOND {
+        replicas.run_rounds(1);
+        let cluster = &mut replicas.clusters[index];
+        if cluster.replica.build_status().snapshots.transfer_count == 1 {
+            return cluster.sources.iter_mut().for_each(|source| source.is_paused = false);
+        }
+    }
+    panic!("the replica at index={index} has restored no snapshot");
+}
+
+#[test]
+fn peers_snapshot_drops_the_history_that_no_peer_has_confirmed_and_only_that() {
+    let mut replicas = start_replicas(3);
+    replicas.run_rounds(5 * SECOND + 10);
+    pause_all_except(&mut replicas, &[0]);
+    let diverged_position = replicas.clusters[0].get_applied();
+    inject_wrong_result(&replicas.clusters[0]);
+    replicas.run_rounds(5 * SECOND);
+    pause_all_except(&mut replicas, &[1, 2]);
+    replicas.run_rounds(5 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    restart_after_trim(&mut replicas, 0);
+
+    let status = replicas.clusters[0].replica.build_status().snapshots;
+    let block_count = replicas.clusters[1].count_result_blocks();
+    assert!((1..block_count - 1).contains(&status.missing_result_block_count), "{status:?}");
+    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end.unwrap();
+    assert!((diverged_position.0 / 2..=diverged_position.0).contains(&kept_end.0), "{kept_end}");
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!(check_results(&mut replicas.clusters[0]), 0);
+}
+
+/// The peer has had no time to confirm the history, or to copy it.
+#[test]
+fn snapshot_that_continues_a_replicas_own_state_drops_none_of_its_earlier_history() {
+    let mut replicas = start_replicas(3);
+    pause_all_except(&mut replicas, &[0]);
+    replicas.run_rounds(5 * SECOND + 10);
+    pause_all_except(&mut replicas, &[0, 1]);
+    restart_after_trim(&mut replicas, 1);
+    let copied_position = replicas.clusters[1].get_applied();
+    pause_all_except(&mut replicas, &[1]);
+    replicas.run_rounds(5 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1]);
+    restart_after_trim(&mut replicas, 0);
+    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
+    assert_eq!(kept_end, Some(copied_position));
+}
+
+/// Returns replicas of which the second has just copied the first's state, while the third is paused.
+fn copy_state(is_donor_diverged: bool) -> Replicas {
+    let mut replicas = start_replicas(3);
+    pause_all_except(&mut replicas, &[0]);
+    if is_donor_diverged {
+        inject_wrong_result(&replicas.clusters[0]);
+    }
+    replicas.run_rounds(2 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1]);
+    restart_after_trim(&mut replicas, 1);
+    replicas
+}
+
+#[test]
+fn unconfirmed_copy_is_ready_only_once_its_donor_agrees_even_after_a_restart() {
+    let mut replicas = copy_state(false);
+    pause_all_except(&mut replicas, &[1]);
+    replicas.run_rounds(SECOND);
+    replicas.clusters[1].restart_replica();
+    for is_donor_running in [false, true] {
+        replicas.clusters[0].is_replica_paused = !is_donor_running;
+        replicas.run_rounds(3 * SECOND);
+        let copy = &mut replicas.clusters[1];
+        assert_eq!(is_serving(copy), is_donor_running);
+        assert_eq!(copy.replica.build_status().snapshots.transfer.is_none(), is_donor_running);
+    }
+}
+
+#[test]
+fn diverged_replica_and_its_copy_do_not_outvote_a_correct_one() {
+    let mut replicas = copy_state(true);
+    replicas.run_rounds(2 * SECOND);
+    replicas.clusters[1].restart_replica();
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    replicas.run_rounds(5 * SECOND);
+    assert_eq!(replicas.list_halted(), [0; 0]);
+    assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(is_serving)), [false; 3]);
+}
+
+#[test]
+fn copy_has_its_own_vote_once_an_independent_replica_has_agreed() {
+    let mut replicas = copy_state(false);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    replicas.run_rounds(3 * SECOND);
+    inject_wrong_result(&replicas.clusters[2]);
+    replicas.run_rounds(2 * SECOND);
+    assert_eq!(replicas.list_halted(), [2]);
+}
+
+#[test]
+fn tie_ends_when_the_opponent_halts_or_has_no_state() {
+    for is_emptied in [false, true] {
+        let mut replicas = start_replicas(2);
+        inject_wrong_result(&replicas.clusters[1]);
+        replicas.run_rounds(3 * SECOND);
+        assert!(!is_serving(&mut replicas.clusters[0]));
+        if is_emptied {
+            replicas.clusters[1].disk = Default::default();
+            restart_after_trim(&mut replicas, 1);
+        } else {
+            replicas.clusters[1].counter.faults.lock().unwrap().is_damaged = true;
+        }
+        replicas.run_rounds(2 * SECOND);
+        assert_eq!(
+            Vec::from_iter(replicas.clusters.iter_mut().map(is_serving)),
+            [true, is_emptied]
+        );
+    }
+}
