@@ -42,6 +42,8 @@ const OVERDUE_AGE: Duration = Duration::from_millis(250);
 /// A call that has had no credit this long before its deadline, or after half of a shorter
 /// one, is refused. Sent later, it would use capacity and still end as `unknown`.
 const SEND_MARGIN: Duration = Duration::from_secs(2);
+/// A refused call is not resent this long before its deadline, or in the last quarter of a shorter one.
+const RESEND_MARGIN: Duration = Duration::from_millis(700);
 /// Without `retry_refusals`, a call waits this long for the credit of a congested gateway, so that
 /// a burst or a failover causes no refusal.
 const BUSY_WAIT_MAX: Duration = Duration::from_millis(400);
@@ -289,6 +291,7 @@ impl PipelineCore {
             wait_for_results: self.options.wait_for_results,
             jitter_factor,
             overdue_deadline,
+            resend_margin: RESEND_MARGIN.min(self.options.get_deadline() / 4),
         };
         for (attempt, status) in statuses {
             if matches!(status, SubmitStatus::Unknown | SubmitStatus::Refused(Refusal::Unavailable))

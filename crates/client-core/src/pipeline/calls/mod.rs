@@ -57,14 +57,29 @@ struct Call {
     /// The gateway that failed the latest attempt of a call older than `OVERDUE_AGE`. The resend
     /// prefers another.
     avoided_gateway: Option<GatewayIndex>,
-    /// Whether an attempt was given up without a refusal.
-    is_possibly_recorded: bool,
+    /// Bit `n` is set unless the `n`th attempt before the latest was refused or does not exist. The highest
+    /// bit stands for all earlier ones, and is never cleared.
+    unrefused_attempts: u32,
     is_acknowledged: bool,
 }
 
 impl Call {
     fn get_record_bytes(&self) -> u64 {
         (RECORD_HEADER_BYTES + usize::from(self.id_bytes) + usize::from(self.payload_bytes)) as u64
+    }
+
+    fn start_attempt(&mut self, gateway: GatewayIndex, in_flight_counts: &mut [usize]) {
+        let attempts = self.unrefused_attempts;
+        self.unrefused_attempts = (attempts & 1 << (u32::BITS - 1)) | attempts << 1 | 1;
+        self.set_phase(Phase::InFlight(gateway), in_flight_counts);
+    }
+
+    /// An attempt that was given up is also refused, if its gateway was only late.
+    fn record_refusal(&mut self, attempt_number: u16) {
+        let age = u32::from(self.attempt_number.wrapping_sub(attempt_number));
+        if age < u32::BITS - 1 {
+            self.unrefused_attempts &= !(1 << age);
+        }
     }
 
     fn set_phase(&mut self, phase: Phase, in_flight_counts: &mut [usize]) {
@@ -81,7 +96,7 @@ impl Call {
         let tag = self.tag;
         if self.is_acknowledged {
             Event::Result { tag, result: None }
-        } else if self.is_possibly_recorded || matches!(self.phase, Phase::InFlight(_)) {
+        } else if self.unrefused_attempts != 0 {
             Event::Status { tag, status: SubmitStatus::Unknown }
         } else {
             Event::Status { tag, status: SubmitStatus::Refused(refusal) }
@@ -122,6 +137,8 @@ pub(super) struct RetryPolicy {
     pub jitter_factor: f32,
     /// A call is overdue if its deadline is at or before this time.
     pub overdue_deadline: Timestamp,
+    /// A call whose attempts were all refused is not resent within this time of its deadline.
+    pub resend_margin: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -137,7 +154,7 @@ pub(super) struct CallTable {
     /// The calls from this sequence number on have never been sent or refused.
     unsent_sequence: u64,
     resend_queue: VecDeque<u64>,
-    /// The calls that were refused as stalled, while the credit still reports that stall.
+    /// The calls that have had a refusal, while the credit reports an outage.
     stalled_queue: VecDeque<u64>,
     backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
     in_flight_counts: Vec<usize>,
@@ -203,7 +220,7 @@ impl CallTable {
             refusal_count: 0,
             latest_refusal: None,
             avoided_gateway: None,
-            is_possibly_recorded: false,
+            unrefused_attempts: 0,
             is_acknowledged: false,
         });
         self.call_bytes += transaction.get_record_bytes() + CALL_OVERHEAD_BYTES;
@@ -294,7 +311,6 @@ impl CallTable {
         for segment in &mut self.segments {
             for (sequence, call) in (segment.first_sequence..).zip(&mut segment.calls) {
                 if call.phase == Phase::InFlight(gateway) {
-                    call.is_possibly_recorded = true;
                     call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
                     self.resend_queue.push_back(sequence);
                 }
@@ -303,7 +319,7 @@ impl CallTable {
     }
 
     /// Applies a gateway's `status`. A position counts from any attempt; a refusal or `Unknown`
-    /// counts only from the attempt in flight, because earlier ones have been replaced.
+    /// causes a resend or ends the call only from the attempt in flight, because earlier ones have been replaced.
     pub fn handle_status(&mut self, attempt: AttemptTag, status: SubmitStatus, retry: RetryPolicy) {
         let (sequence, attempt_number) = split_attempt_tag(attempt);
         let Some((segment_index, call_index)) = self.find_call(sequence) else { return };
@@ -318,6 +334,10 @@ impl CallTable {
             );
             let is_overdue = deadline.is_some_and(|deadline| deadline <= retry.overdue_deadline);
             call.avoided_gateway = (may_be_cut_off && is_overdue).then_some(gateway);
+        }
+        if let SubmitStatus::Refused(refusal) = status {
+            call.record_refusal(attempt_number);
+            call.latest_refusal.get_or_insert(refusal);
         }
         let event = Event::Status { tag: call.tag, status };
         match status {
@@ -334,7 +354,6 @@ impl CallTable {
                 self.finish_call(segment_index, call_index, event);
             }
             SubmitStatus::Unknown if is_in_flight => {
-                call.is_possibly_recorded = true;
                 call.set_phase(Phase::Waiting, &mut self.in_flight_counts);
                 self.resend_queue.push_back(sequence);
             }
@@ -348,7 +367,13 @@ impl CallTable {
                         .min(BACKOFF_MAX)
                         .mul_f32(retry.jitter_factor);
                     call.refusal_count = call.refusal_count.saturating_add(1);
-                    self.backoff_queue.push(Reverse((retry.now + delay, sequence)));
+                    // An attempt in flight at the deadline would turn the refusal into `unknown`.
+                    let resend_time = retry.now + delay;
+                    let late_deadline = deadline.filter(|&deadline| {
+                        call.unrefused_attempts == 0 && deadline < resend_time + retry.resend_margin
+                    });
+                    self.backoff_queue
+                        .push(Reverse((late_deadline.unwrap_or(resend_time), sequence)));
                 } else {
                     let event = call.build_final_event(refusal);
                     self.finish_call(segment_index, call_index, event);

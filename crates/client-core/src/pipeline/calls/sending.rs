@@ -30,7 +30,11 @@ impl CallTable {
         credits: &mut [CreditBalance],
         send: Sender<'_>,
     ) {
-        let is_stalled = credits[active.to_index()].get_refusal() == Some(Refusal::Stalled);
+        // Such a gateway forwards nothing, and may hold an attempt for 500 ms before it refuses it.
+        let is_stalled = matches!(
+            credits[active.to_index()].get_refusal(),
+            Some(Refusal::Stalled | Refusal::Unavailable)
+        );
         if !is_stalled {
             self.resend_queue.append(&mut self.stalled_queue);
         }
@@ -45,7 +49,7 @@ impl CallTable {
                 let mut try_spend = |gateway: GatewayIndex| {
                     credits[gateway.to_index()].try_spend(call.get_record_bytes())
                 };
-                if is_stalled && call.latest_refusal == Some(Refusal::Stalled) {
+                if is_stalled && call.latest_refusal.is_some() {
                     self.stalled_queue.push_back(sequence);
                 } else if call.avoided_gateway == Some(active)
                     && standby.is_some_and(&mut try_spend)
@@ -90,7 +94,7 @@ impl CallTable {
                 continue;
             }
             for call in &mut segment.calls {
-                call.set_phase(Phase::InFlight(gateway), &mut self.in_flight_counts);
+                call.start_attempt(gateway, &mut self.in_flight_counts);
             }
             send(
                 gateway,
@@ -144,7 +148,7 @@ impl CallTable {
             let Segment { batch, calls, .. } = &mut self.segments[segment_index];
             let call = &mut calls[call_index];
             call.attempt_number = call.attempt_number.wrapping_add(1);
-            call.set_phase(Phase::InFlight(gateway), &mut self.in_flight_counts);
+            call.start_attempt(gateway, &mut self.in_flight_counts);
 
             let client_id = batch.iter().next().expect("a segment has a call").client_id;
             let (id, rest) =

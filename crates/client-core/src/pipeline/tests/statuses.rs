@@ -354,3 +354,56 @@ fn a_cancelled_call_is_neither_sent_nor_resent() {
     (1..3).for_each(|attempt_index| harness.finish_attempt(attempt_index));
     assert!(!harness.core.has_unfinished_calls());
 }
+
+#[test]
+fn a_call_whose_abandoned_attempt_is_refused_late_ends_as_refused() {
+    let refused = SubmitStatus::Refused(Refusal::Unavailable);
+    for (refused_indexes, expected) in [([0, 1], refused), ([1, 1], UNKNOWN), ([0, 0], UNKNOWN)] {
+        let mut harness = connect_with_deadline(60);
+        harness.submit_call(5);
+        harness.advance_time(50);
+        assert_eq!(harness.get_routes(), [(0, FIRST), (41, SECOND)]);
+        refused_indexes.into_iter().for_each(|index| harness.deliver_status(index, refused));
+        harness.advance_time(10);
+        assert_eq!(harness.take_events(), [build_status(5, expected)], "{refused_indexes:?}");
+    }
+}
+
+/// Each refusal takes 200 ms, as from a distant gateway.
+#[test]
+fn a_refused_call_has_no_attempt_in_flight_at_its_deadline() {
+    let refused = SubmitStatus::Refused(Refusal::Unavailable);
+    for deadline_ms in (1000..2000).step_by(100) {
+        let mut harness = connect_with_deadline(deadline_ms);
+        harness.submit_call(5);
+        let mut refused_count = 0;
+        while harness.core.has_unfinished_calls() {
+            harness.advance_time_with_frames(10);
+            let now_ms = harness.now.0 / 1000;
+            let attempt = harness.attempts.get(refused_count);
+            if attempt.is_some_and(|attempt| attempt.time_ms + 200 <= now_ms) {
+                harness.deliver_status(refused_count, refused);
+                refused_count += 1;
+            }
+        }
+        assert!(refused_count >= 3, "refused_count={refused_count}");
+        assert_eq!(harness.take_events(), [build_status(5, refused)], "deadline_ms={deadline_ms}");
+    }
+}
+
+#[test]
+fn a_refused_call_is_resent_only_after_the_outage_of_all_gateways() {
+    for refusal in [Refusal::Stalled, Refusal::Unavailable] {
+        let mut harness = Harness::new(EAST_GATEWAYS, build_options());
+        let healthy = harness.initial_credit;
+        harness.initial_credit.refusal = Some(refusal);
+        harness.execute_actions();
+        harness.submit_call(5);
+        harness.deliver_status(0, SubmitStatus::Refused(Refusal::Unavailable));
+        harness.advance_time_with_frames(1000);
+        assert_eq!(harness.attempts.len(), 1);
+        harness.core.handle_response(harness.now, SECOND, Response::Credit(healthy));
+        harness.execute_actions();
+        assert_eq!((harness.attempts.len(), harness.get_latest_gateway()), (2, SECOND));
+    }
+}
