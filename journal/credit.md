@@ -109,4 +109,3 @@ A gateway waits for its cutoff only from 32 transactions per round: at 200 tx/s 
   on 32 cores, `capacity::backlog_of_a_stall_drains_at_80_percent_of_capacity` failed 4 of 4 runs, at latencies of 150 to 400 ms. With CPU priority it passed 3 of 3.
 - Jitter lengthens real queues, so it slows a flood. With stops of 1 to 20 ms on all lane nodes, the simulated cluster carried about 0.35 of its
   capacity, against 0.29 with the first controller.
-- A bank with over 40% of the load and a large backlog after a stall counts as a flood, and drains below the capacity.

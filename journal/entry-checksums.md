@@ -20,4 +20,4 @@ after it has copied the record, so the stored checksum covers verified bytes.
 
 ## Limit
 
-A bit that flips before the leader computes the checksum, in the gateway for instance, is not detected. That needs a checksum from the client.
+A bit that flips in the leader before it computes the checksum is not detected. [Another checksum](bug-gateway-bit-flip.md) covers the gateway.

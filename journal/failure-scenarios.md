@@ -132,6 +132,9 @@ stopped lanes ended as `busy` instead of `unavailable`. In the run that was trac
 Reporting a leader's `busy` as a stall did not cure it either. The throttle now stops covering first attempts at the first
 `unavailable`, in a client that does not retry; doing so in all clients failed the simulated stall test.
 
+It failed so again on a loaded machine, for 16 of 13,789 calls. A leader whose followers were late may take 5 s to resign, and until then its lane is
+refused as stalled, like the others. The test now waits for the resignations, and requires `unavailable` from then or from 2 s on, whichever is later.
+
 The CPU-limited runs fail on a busy machine. Both [passed their one run](overload.md#on-one-cpu) on an idle one:
 
 ```sh

@@ -50,6 +50,16 @@ impl Connection {
         Ok(Connection { reader, writer, activity: (Instant::now(), 0), confirmation_time: None })
     }
 
+    /// Opens a connection on which a frame that takes long to upload is not met with silence.
+    pub async fn open_with_receipts(
+        connector: Connector,
+        endpoint: Endpoint,
+    ) -> Result<Connection, ConnectError> {
+        let mut connection = Connection::open(connector, endpoint).await?;
+        connection.writer.queue_message(Request::EnableReceipts);
+        Ok(connection)
+    }
+
     /// Queues `request`, from which `read_unless_silent` measures the silence.
     pub fn queue_request(&mut self, request: Request) {
         self.writer.queue_message(request);
@@ -71,6 +81,9 @@ impl Connection {
             let expiry = self.confirmation_time.unwrap_or(self.activity.0 + silence_timeout);
             if let Ok(response) = timeout_at(expiry, self.flush_and_read()).await {
                 self.record_activity();
+                if matches!(response, Ok(Response::Receipt(_))) {
+                    continue;
+                }
                 return Some(response);
             }
             if self.reader.get_received_bytes() > self.activity.1 {
@@ -85,15 +98,22 @@ impl Connection {
 
     /// Returns the next frame, or the cause of the connection's end. Cancel-safe.
     pub async fn read_response(&mut self) -> Result<Response, String> {
-        let response = self.reader.read_message().await.map_err(|error| describe_error(&error))?;
-        response.ok_or_else(|| "the node closed the connection".to_owned())
+        read_response(&mut self.reader).await
     }
 
-    /// Writes the queued requests, then returns the next frame. Cancel-safe.
+    /// Writes the queued requests until the next frame arrives, and returns it. Cancel-safe.
     pub async fn flush_and_read(&mut self) -> Result<Response, String> {
-        self.writer.flush().await.map_err(|error| describe_error(&error))?;
-        self.read_response().await
+        tokio::select! {
+            biased;
+            Err(error) = self.writer.flush() => Err(describe_error(&error)),
+            response = read_response(&mut self.reader) => response,
+        }
     }
+}
+
+async fn read_response(reader: &mut MessageReader<Response>) -> Result<Response, String> {
+    let response = reader.read_message().await.map_err(|error| describe_error(&error))?;
+    response.ok_or_else(|| "the node closed the connection".to_owned())
 }
 
 /// Asks one role for its status over a new connection, with a timeout of 2 s.

@@ -210,7 +210,8 @@ impl Driver {
         for action in self.actions.drain(..) {
             match action {
                 Action::Dial { gateway, endpoint } => {
-                    let dial = Box::pin(Connection::open(self.connector.clone(), endpoint));
+                    let dial =
+                        Box::pin(Connection::open_with_receipts(self.connector.clone(), endpoint));
                     let (state, is_redial) = (LinkState::Dialing(dial), self.has_connected);
                     self.links.push(Link { gateway, endpoint, state, is_redial });
                     has_new_dial = true;

@@ -154,7 +154,7 @@ impl NodeDialer {
         let is_due = |node| !excluded_nodes.contains(&node) && !dialed_nodes.contains(&node);
         let candidate = self.nodes.iter().find(|(endpoint, _)| is_due(endpoint.node));
         let Some(&(endpoint, round_trip)) = candidate else { return false };
-        let dial = Connection::open(self.connector.clone(), endpoint);
+        let dial = Connection::open_with_receipts(self.connector.clone(), endpoint);
         dials.spawn(async move { (endpoint, dial.await) });
         dialed_nodes.insert(endpoint.node);
         *stagger = Some((endpoint, Instant::now() + compute_dial_stagger(round_trip)));

@@ -19,6 +19,9 @@ use lanecast_client_core::rank_by_distance;
 /// A replica that sends no byte for this long is replaced. It exceeds the 2 s for which a replica
 /// holds a query that waits for a position.
 const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(2500);
+/// The least initial silence timeout of a query. Above it, half of a short deadline is left for another
+/// replica.
+const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 /// The initial silence timeout of a tail, which gets a frame every 200 ms. It doubles with each
 /// consecutive expiry.
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
@@ -181,7 +184,7 @@ impl NodeLink {
         let initial_timeout = match request {
             Request::Tail { .. } => TAIL_SILENCE_TIMEOUT,
             Request::LookUp { .. } | Request::Head => GATEWAY_SILENCE_TIMEOUT,
-            _ => SILENCE_TIMEOUT_MAX,
+            _ => (self.deadline / 2).clamp(QUERY_SILENCE_TIMEOUT_MIN, SILENCE_TIMEOUT_MAX),
         };
         loop {
             if self.misses.nodes.len() == self.count_nodes()

@@ -136,6 +136,15 @@ async fn queries_with_short_waits_leave_a_paused_replica() {
 }
 
 #[tokio::test]
+async fn a_query_with_a_short_deadline_leaves_a_replica_that_holds_it() {
+    let (cluster, config) = create_cluster();
+    let _lagging = cluster.start_node(Role::Replica, 0, |_, _| Vec::new());
+    let _replica = start_replica_with_history(&cluster, 1, 0);
+    let answer = open_reader(&cluster, config, 2).query(Position(100), b"").await;
+    assert_eq!(answer.unwrap().position, Position(100));
+}
+
+#[tokio::test]
 async fn a_frame_that_takes_longer_than_the_silence_timeout_arrives() {
     let (cluster, mut config) = create_cluster();
     let response = Response::Query { position: Position(0), response: vec![7; 150_000] };

@@ -148,7 +148,7 @@ impl Harness {
 
     fn check_outbox(&mut self, outbox: Outbox) {
         for (_, message) in outbox.messages {
-            let NodeMessage::Lane(LaneMessage::Forward { request_id, lanes, batch }) = message
+            let NodeMessage::Lane(LaneMessage::Forward { request_id, lanes, batch, .. }) = message
             else {
                 continue;
             };

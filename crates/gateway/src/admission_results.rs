@@ -52,13 +52,15 @@ impl Gateway {
             if leader.region == self.region {
                 self.cutoff.record_sample(cutoff);
             }
+            let round_trip = self.config.get_round_trip(&self.region, &leader.region);
+            let remote_round_trip = (leader.region != self.region).then_some(round_trip);
+            self.congestion.record_leader(remote_round_trip, admission_results.len());
             let old_end = self.sessions.old_end;
             let is_old = |result: &AdmissionResult| match *result {
                 AdmissionResult::Final { position, .. } => position < old_end,
                 AdmissionResult::Pending { .. } | AdmissionResult::Refused(_) => false,
             };
             if admission_results.iter().any(is_old) {
-                let round_trip = self.config.get_round_trip(&self.region, &leader.region);
                 self.congestion.record_index_delay(now, now.duration_since(cutoff + round_trip));
             }
         }

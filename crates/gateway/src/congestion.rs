@@ -12,12 +12,14 @@
 //! `journal/credit.md` has the reasons and the measurements.
 
 mod path_excess;
+mod usual_rate;
 
 use std::time::Duration;
 
 use lanecast_protocol::{ClusterConfig, Position, Timestamp};
 
 use path_excess::PathExcess;
+pub use usual_rate::UsualRate;
 
 /// Each update uses the lowest latency of this long, which ignores the late answers after a stall.
 const INTERVAL: Duration = Duration::from_millis(32);
@@ -49,7 +51,10 @@ pub struct Usage {
     pub completed_cost: usize,
     pub ordered_count: u64,
     pub ordered_bytes: usize,
+    pub position_count: u64,
     pub is_backlogged: bool,
+    /// Of one client: whether it is behind its [`UsualRate`].
+    pub has_deficit: bool,
 }
 
 /// The limits of each client.
@@ -120,6 +125,10 @@ pub struct CongestionControl {
     /// The configured round trip to the nearest other region, plus a round.
     path_latency_s: f64,
     path_excess: PathExcess,
+    /// The one-way delay to the leaders, averaged over the attempts of the last interval that had any.
+    leader_delay_s: f64,
+    leader_delay_sum_s: f64,
+    leader_attempt_count: usize,
     /// The upper quartile of the recent latencies, without those that a flood has raised.
     usual_latency_s: f64,
     /// The sum and count of the latencies since the last `is_update_due`, whose mean is one sample.
@@ -157,6 +166,9 @@ impl CongestionControl {
             round_s,
             path_latency_s,
             path_excess: PathExcess::default(),
+            leader_delay_s: 0.0,
+            leader_delay_sum_s: 0.0,
+            leader_attempt_count: 0,
             usual_latency_s: path_latency_s,
             latency_sum_s: 0.0,
             latency_count: 0,
@@ -182,6 +194,14 @@ impl CongestionControl {
     pub fn record_index_delay(&mut self, now: Timestamp, delay: Duration) {
         self.first_sample_at.get_or_insert(now);
         lower_minimum(&mut self.index_delay_s, delay.as_secs_f64());
+    }
+
+    /// Records that a leader has answered `count` attempts. `round_trip` is the configured one, or `None`
+    /// if the leader is in this region.
+    pub fn record_leader(&mut self, round_trip: Option<Duration>, count: usize) {
+        let delay = round_trip.map(|round_trip| (round_trip + self.path_excess.get_estimate()) / 2);
+        self.leader_delay_sum_s += delay.unwrap_or_default().as_secs_f64() * count as f64;
+        self.leader_attempt_count += count;
     }
 
     /// Records that a round trip to another region took `excess` longer than `rtt_ms`.
@@ -227,10 +247,12 @@ impl CongestionControl {
         self.client.record_completions(largest, elapsed_s);
 
         let queue_delay_s = QUEUE_DELAY_S * (TOTAL_WINDOW_IDLE / self.total.size).powf(1.0 / 6.0);
-        if total.is_backlogged {
-            self.path_excess.record_backlog();
+        self.path_excess.record_interval(now, total.completed_cost, total.is_backlogged);
+        if let count @ 1.. = std::mem::take(&mut self.leader_attempt_count) {
+            self.leader_delay_s = std::mem::take(&mut self.leader_delay_sum_s) / count as f64;
         }
-        let path_latency_s = self.path_latency_s + self.path_excess.get_estimate().as_secs_f64();
+        let excess_s = self.path_excess.get_estimate().as_secs_f64();
+        let path_latency_s = self.path_latency_s + excess_s + self.leader_delay_s;
         self.total.adjust_size(latency_s, path_latency_s + queue_delay_s, total, elapsed_s);
 
         // A short queue gains nothing for a client that has the cluster to itself.
@@ -248,7 +270,7 @@ impl CongestionControl {
                 || index_delay_s > Some(self.round_s));
         let is_dominant = is_dominant(FLOOD_SHARE);
         self.is_flood = is_flood_start || (self.is_flood && total.is_backlogged);
-        let client_target_s = if self.is_flood && is_dominant {
+        let client_target_s = if self.is_flood && is_dominant && !largest.has_deficit {
             FLOOD_LATENCY_FACTOR * self.usual_latency_s
         } else {
             1.5 * latency_s
@@ -276,6 +298,7 @@ impl CongestionControl {
             total_window_kb = (self.total.size / 1e3) as u32,
             client_window_kb = (self.client.size / 1e3) as u32,
             is_flood = self.is_flood,
+            has_deficit = largest.has_deficit,
             "interval"
         );
     }

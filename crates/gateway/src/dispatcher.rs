@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchBuilder, Endpoint, LaneId, LaneMessage, NodeId, Outbox, Refusal, Role, Term, Timestamp,
-    Transaction,
+    BatchBuilder, Endpoint, ForwardChecksum, LaneId, LaneMessage, NodeId, Outbox, RecordChecksum,
+    Refusal, Role, Term, Timestamp, Transaction,
 };
 use lanecast_timing::RoundCutoff;
 
@@ -42,6 +42,7 @@ struct Leadership {
 #[derive(Default)]
 struct LeaderQueue {
     batch: BatchBuilder,
+    checksum: ForwardChecksum,
     attempts: Vec<(LaneId, Option<Attempt>)>,
     unanswered_bytes: usize,
 }
@@ -131,6 +132,7 @@ impl Dispatcher {
         lane: LaneId,
         attempt: Attempt,
         transaction: Transaction<'_>,
+        checksum: RecordChecksum,
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
         let leadership = self.leaderships[lane.to_index()];
@@ -145,6 +147,7 @@ impl Dispatcher {
         }
         self.transaction_count = self.transaction_count.saturating_add(1);
         queue.batch.push(transaction);
+        queue.checksum.add_record(lane, checksum);
         queue.attempts.push((lane, Some(attempt)));
         if queue.batch.get_byte_count() >= REQUEST_BYTES_MAX {
             self.send_request(now, leader, outbox);
@@ -223,7 +226,8 @@ impl Dispatcher {
         queue.unanswered_bytes += byte_count;
         let attempts: Vec<_> = queue.attempts.drain(..).collect();
         let lanes = attempts.iter().map(|&(lane, _)| lane).collect();
-        let message = LaneMessage::Forward { request_id, lanes, batch: queue.batch.take_batch() };
+        let (checksum, batch) = (std::mem::take(&mut queue.checksum), queue.batch.take_batch());
+        let message = LaneMessage::Forward { request_id, lanes, checksum, batch };
         outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
         self.requests
             .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
@@ -251,7 +255,8 @@ mod tests {
         };
         let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: b"payload" };
         let outbox = &mut Outbox::default();
-        dispatcher.forward_transaction(now, lane, attempt, transaction, outbox).unwrap();
+        let checksum = RecordChecksum::from_transaction(transaction);
+        dispatcher.forward_transaction(now, lane, attempt, transaction, checksum, outbox).unwrap();
 
         let mut abandoned_tags = Vec::new();
         dispatcher.abandon_lanes(&[lane], |attempt| abandoned_tags.push(attempt.tag));

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AttemptTag, Batch, ClientId, ClientLimits, LimitsConfig, Refusal, SessionId, SubmitStatus,
-    Timestamp, TokenBucket,
+    AttemptTag, Batch, ClientId, ClientLimits, LimitsConfig, RecordChecksum, Refusal, SessionId,
+    SubmitStatus, Timestamp, TokenBucket,
 };
 
-use crate::congestion::{Usage, Windows};
+use crate::congestion::{Usage, UsualRate, Windows};
 use crate::sessions::Attempt;
 
 /// The cost of an old ID in addition to its record bytes: a random read of the ID index takes as
@@ -39,6 +39,8 @@ pub struct QueuedRequest {
     pub session: SessionId,
     pub tags: Vec<AttemptTag>,
     pub batch: Batch,
+    /// One element per record, computed when the request arrived.
+    pub checksums: Vec<RecordChecksum>,
     pub next_index: usize,
     pub received_at: Timestamp,
 }
@@ -58,6 +60,7 @@ pub struct Quota {
     unanswered_bytes: usize,
     /// Its completions are those since the last [`Quotas::take_usage`].
     usage: Usage,
+    usual_rate: UsualRate,
     backlogged_until: Timestamp,
     /// The cost that pacing has yet to allow for. The cost that may be forwarded now is the burst
     /// size minus this value.
@@ -145,6 +148,7 @@ impl Quota {
             self.usage.ordered_bytes += usize::from(attempt.record_bytes);
         }
         if status.get_position().is_some() {
+            self.usage.position_count += 1;
             self.usage.completed_cost += attempt.get_cost();
             // The truncation to 0 avoids subnormal numbers.
             let step = (f32::from(is_old) - self.old_share) / OLD_SHARE_SAMPLE_COUNT;
@@ -192,6 +196,7 @@ impl Quota {
 pub struct Quotas {
     indexes: BTreeMap<ClientId, QuotaIndex>,
     quotas: Vec<Quota>,
+    usage_taken_at: Timestamp,
 }
 
 impl Quotas {
@@ -223,8 +228,12 @@ impl Quotas {
     /// Returns the usage of all clients, and that of the one which has completed the most.
     pub fn take_usage(&mut self, now: Timestamp) -> (Usage, Usage) {
         let (mut total, mut largest) = (Usage::default(), Usage::default());
+        let elapsed = now.duration_since(std::mem::replace(&mut self.usage_taken_at, now));
         for quota in &mut self.quotas {
-            let usage = Usage { is_backlogged: quota.is_backlogged(now), ..quota.usage };
+            let is_backlogged = quota.is_backlogged(now);
+            quota.usual_rate.record_interval(elapsed, quota.usage.position_count, is_backlogged);
+            let has_deficit = quota.usual_rate.has_deficit();
+            let usage = Usage { is_backlogged, has_deficit, ..quota.usage };
             quota.usage = Usage { unanswered_cost: usage.unanswered_cost, ..Usage::default() };
             total.unanswered_cost += usage.unanswered_cost;
             total.is_backlogged |= usage.is_backlogged;

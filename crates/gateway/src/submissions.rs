@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AttemptTag, Batch, ErrorKind, Outbox, Refusal, Response, SessionId, SubmitStatus, Timestamp,
+    AttemptTag, Batch, ErrorKind, Outbox, RecordChecksum, Refusal, Response, SessionId,
+    SubmitStatus, Timestamp,
 };
 
 use crate::Gateway;
@@ -47,8 +48,16 @@ impl Gateway {
             (quota.queued_bytes, quota.record_bytes) =
                 (quota.queued_bytes + byte_count, byte_count / count);
             self.queued_bytes += byte_count;
-            let request =
-                QueuedRequest { session: session_id, tags, batch, next_index: 0, received_at: now };
+            let mut checksums = Vec::with_capacity(count);
+            checksums.extend(batch.iter().map(RecordChecksum::from_transaction));
+            let request = QueuedRequest {
+                session: session_id,
+                tags,
+                batch,
+                checksums,
+                next_index: 0,
+                received_at: now,
+            };
             quota.queue.push_back(request);
         }
         self.sessions.record_excess(now, session_id, excess_bytes, outbox);
@@ -119,6 +128,7 @@ impl Gateway {
                         lane,
                         attempt,
                         transaction,
+                        request.checksums[request.next_index],
                         outbox,
                     );
                     Some(result.map(|()| quota.add_attempt(attempt)))

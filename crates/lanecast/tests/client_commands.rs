@@ -80,7 +80,9 @@ impl SerialOrder {
                 }
             }
             Request::Head => Response::Head(end),
-            Request::ProcessStatus => unreachable!("the transport answers it"),
+            Request::ProcessStatus | Request::EnableReceipts => {
+                unreachable!("the transport answers it")
+            }
             Request::Snapshot { .. } => panic!("no test requests a snapshot"),
             Request::CutoffProbe { sent_at } => Response::Cutoff(sent_at),
             Request::SelectStateMachine { .. }

@@ -64,6 +64,9 @@ pub enum Request {
     EpochQuery { min_position: Position, request: Vec<u8>, epoch: Epoch },
     /// To a gateway or a lane node: asks for the committed entries that its summaries have named.
     Frontiers,
+    /// To any role, without a response: from now on the transport sends a [`Response::Receipt`] while a
+    /// frame of this session arrives slowly.
+    EnableReceipts,
 }
 
 /// A frame from a node to a client.
@@ -120,7 +123,8 @@ pub enum Response {
     Revision(u64),
     /// From a gateway, to a session that has submitted. It replaces the previous credit.
     Credit(Credit),
-    /// Only to a node, on its link: the number of messages that the receiving role has read from it.
+    /// To a node on its link, or after [`Request::EnableReceipts`]: the number of messages that the
+    /// receiving role has read from the connection.
     Receipt(u64),
     /// One entry per lane; the default ID if none is known.
     Frontiers(Vec<EntryId>),

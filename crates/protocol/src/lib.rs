@@ -13,6 +13,7 @@ mod codec;
 mod commit_time;
 mod entry;
 mod feed;
+mod forward_checksum;
 mod generation;
 mod health;
 mod history_index;
@@ -55,6 +56,7 @@ pub use feed::{
     FEED_CONNECTION_COUNT_MAX, FeedCounters, FeedCursor, FeedEntries, FeedPriority,
     ForwarderStatus, SourceChange,
 };
+pub use forward_checksum::{ForwardChecksum, RecordChecksum};
 pub use generation::{Generation, GenerationState};
 pub use health::{
     Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth, count_elections,

@@ -140,6 +140,9 @@ impl Outbox {
             Request::Tail { .. } => refuse("only a replica accepts a Tail request"),
             Request::TailPong => refuse("only a replica accepts a TailPong request"),
             Request::ProcessStatus => refuse("only the transport answers a ProcessStatus request"),
+            Request::EnableReceipts => {
+                refuse("only the transport accepts an EnableReceipts request")
+            }
             Request::Snapshot { .. } => refuse("only a replica accepts a Snapshot request"),
             Request::SelectStateMachine { .. } => {
                 refuse("only a replica accepts a SelectStateMachine request")

@@ -49,6 +49,7 @@ pub enum LaneMessage {
     Forward {
         request_id: u64,
         lanes: Vec<LaneId>,
+        checksum: crate::ForwardChecksum,
         #[serde(skip)]
         batch: Batch,
     },

@@ -56,8 +56,12 @@ async fn main() -> Result<(), Box<dyn Error>> {
     for (message_count, transaction_count) in [(1, 1), (20, 1), (1, 80), (7, 80), (1, 400)] {
         let batch: Batch = std::iter::repeat_n(transaction, transaction_count).collect();
         let batch_bytes = batch.as_bytes().len();
-        let message =
-            NodeMessage::Lane(LaneMessage::Forward { request_id: 1, lanes: Vec::new(), batch });
+        let message = NodeMessage::Lane(LaneMessage::Forward {
+            request_id: 1,
+            lanes: Vec::new(),
+            checksum: Default::default(),
+            batch,
+        });
         let start_ns = read_cpu_time_ns();
         for _ in 0..ITERATION_COUNT {
             (0..message_count).for_each(|_| outbox.send_message(destination, message.clone()));

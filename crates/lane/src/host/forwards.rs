@@ -3,8 +3,8 @@
 //! queues the admission results for the end of the round.
 
 use lanecast_protocol::{
-    AdmissionResult, Batch, Endpoint, GatewayMessage, IdKey, IdRecord, LaneId, LaneMessage,
-    PayloadHash, Refusal, Role, Round, Timestamp, Transaction,
+    AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey, IdRecord, LaneId,
+    LaneMessage, PayloadHash, Refusal, Role, Round, Timestamp, Transaction,
 };
 
 use super::LaneHost;
@@ -21,6 +21,7 @@ impl LaneHost {
         gateway: Endpoint,
         request_id: u64,
         lanes: Vec<LaneId>,
+        checksum: ForwardChecksum,
         batch: Batch,
         effects: &mut Effects,
     ) {
@@ -34,8 +35,20 @@ impl LaneHost {
             return;
         }
         // Half of the queue is reserved for inserts, which followers need in order to make progress.
-        if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
-            let admission_results = vec![AdmissionResult::Refused(Refusal::Busy); lanes.len()];
+        let refusal = if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
+            Some(Refusal::Busy)
+        } else if ForwardChecksum::from_request(&lanes, &batch) != checksum {
+            tracing::error!(
+                gateway = %gateway.node,
+                request_id,
+                "refusing transactions that do not match their checksum; check the memory of both nodes"
+            );
+            Some(Refusal::Unavailable)
+        } else {
+            None
+        };
+        if let Some(refusal) = refusal {
+            let admission_results = vec![AdmissionResult::Refused(refusal); lanes.len()];
             let message =
                 GatewayMessage::AdmissionResults { request_id, admission_results, slack_us: None };
             effects.outbox.send_message(gateway, message);

@@ -81,8 +81,8 @@ impl LaneHost {
                     disk_check.handle_probe_reply(source, nonce, probe_reply);
                 }
             }
-            LaneMessage::Forward { request_id, lanes, batch } => {
-                self.handle_forward(source, request_id, lanes, batch, effects);
+            LaneMessage::Forward { request_id, lanes, checksum, batch } => {
+                self.handle_forward(source, request_id, lanes, checksum, batch, effects);
             }
             LaneMessage::IdQuery(query) => {
                 let lane = self.find_lane_index(query.lane).map(|index| &mut self.lanes[index]);

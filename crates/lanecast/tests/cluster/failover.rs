@@ -85,6 +85,8 @@ async fn lane_without_a_majority_refuses_promptly_and_recovers() {
     const FILL_DURATION: Duration = Duration::from_secs(25);
     const MEASURED_DURATION: Duration = Duration::from_secs(15);
     const GROWTH_KIB_MAX: u64 = 32 << 10;
+    const ANNOUNCEMENT_DELAY_MAX: Duration = Duration::from_millis(200);
+    const RESIGNATION_BOUND: Duration = Duration::from_secs(6);
     let topology = Topology { replica_count: 3, ..Topology::default() };
     let mut cluster = TestCluster::start_with_topology(topology).await;
     let config = cluster.get_config().clone();
@@ -98,7 +100,20 @@ async fn lane_without_a_majority_refuses_promptly_and_recovers() {
 
     cluster.kill_nodes(&names).unwrap();
     let killed_at = Instant::now();
-    tokio::time::sleep(FILL_DURATION).await;
+    // A leader whose followers were late before they died takes longer to resign.
+    for (lane, lane_config) in config.iter_lanes() {
+        let mut survivors = lane_config.members.iter().filter(|node| !followers.contains(node));
+        let (Some(&node), None) = (survivors.next(), survivors.next()) else { continue };
+        let name = cluster.get_node_name(node);
+        wait_until("the leader resigns", async || {
+            let members = cluster.fetch_members(&name).await;
+            members.iter().any(|member| member.lane == lane && member.leader != Some(node))
+        })
+        .await;
+    }
+    let resigned_at = Instant::now() + ANNOUNCEMENT_DELAY_MAX;
+    assert!(resigned_at < killed_at + RESIGNATION_BOUND, "{:?}", resigned_at - killed_at);
+    tokio::time::sleep_until((killed_at + FILL_DURATION).into()).await;
     let usage_before = cluster.read_node_usage();
     tokio::time::sleep(MEASURED_DURATION).await;
     cluster.assert_memory_growth(&usage_before, GROWTH_KIB_MAX);
@@ -116,7 +131,10 @@ async fn lane_without_a_majority_refuses_promptly_and_recovers() {
         .filter(|call| call.submitted_at > killed_at + RESUME_BOUND)
         .partition(has_majority);
     // A call that the client moved to its other gateway is `unknown`, although that one refused it.
-    let mut statuses = count_statuses(stopped_calls.clone());
+    // Until its leader has resigned, a lane is refused like the others.
+    let mut statuses = count_statuses(stopped_calls.iter().copied().filter(|call| {
+        call.submitted_at > resigned_at || call.status != SubmitStatus::Refused(Refusal::Stalled)
+    }));
     eprintln!("statuses of the stopped lanes: {statuses:?}");
     let unknown_count = statuses.remove("unknown").unwrap_or(0);
     assert!(unknown_count <= stopped_calls.len() / 100, "unknown_count={unknown_count}");

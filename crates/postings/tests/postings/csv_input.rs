@@ -121,6 +121,15 @@ fn no_prefix_of_a_file_yields_another_payment() {
     assert_eq!(read_postings(inputs[2].trim_end(), ReadOptions::default()), expected);
 }
 
+/// The prefix is also a complete file; see `journal/bug-truncated-last-memo.md`.
+#[test]
+#[should_panic(expected = "the truncated memo is accepted")]
+fn a_row_that_is_cut_within_its_memo_is_invalid() {
+    let input = format!("{HEADER}a,1,2,1250,invoice 1234\n");
+    let rows = read_rows(&input[..input.len() - 3]);
+    assert!(rows[0].content.is_err(), "the truncated memo is accepted: {rows:?}");
+}
+
 #[test]
 fn an_ambiguous_file_stops_the_reader() {
     let cases = [

@@ -101,6 +101,7 @@ impl<S: StateMachine> Replica<S> {
             | Request::LookUp { .. }
             | Request::ProcessStatus
             | Request::Frontiers
+            | Request::EnableReceipts
             | Request::Head => {
                 let get_status = || RoleStatus::Replica(self.build_status());
                 outbox.answer_status_request(session, &request, get_status);

@@ -69,7 +69,7 @@ impl Oracle {
         message: &NodeMessage,
     ) {
         match message {
-            NodeMessage::Lane(LaneMessage::Forward { request_id, lanes, batch })
+            NodeMessage::Lane(LaneMessage::Forward { request_id, lanes, batch, .. })
                 if !self.horizons.requested.is_empty() =>
             {
                 let request = (lanes.clone(), batch.clone());

@@ -349,7 +349,61 @@ fn round_trips_above_the_configured_ones_do_not_limit_the_throughput() {
 }
 
 #[test]
-#[should_panic(expected = "status=None")]
 fn round_trips_that_rise_under_load_do_not_limit_the_throughput() {
     check_longer_round_trips(false);
+}
+
+/// The last bank has 65% of the load, which is 80% of the capacity. The spare capacity can drain the
+/// backlog in 4 s.
+#[test]
+fn backlog_of_a_dominant_bank_drains_after_a_stall() {
+    let mut scenario = Scenario::start(60_000_000, 3, ClientOptions::default());
+    let run_load = |scenario: &mut Scenario, duration| {
+        scenario.run_load(0.28, Extra::Postings(0.52), duration)
+    };
+    let baseline = run_load(&mut scenario, 3 * SECOND);
+    run_load(&mut scenario, SECOND / 5);
+    let lane_nodes = scenario.cluster.list_nodes_with_role(Role::Lane);
+    lane_nodes.iter().for_each(|&node| scenario.cluster.pause_node(node));
+    run_load(&mut scenario, SECOND);
+    lane_nodes.iter().for_each(|&node| scenario.cluster.resume_node(node));
+    let drain = run_load(&mut scenario, 7 * SECOND);
+    let after = run_load(&mut scenario, SECOND / 2);
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let [baseline_p99, p99] =
+        [baseline, after].map(|period| scenario.compute_p99(&period, |_| true));
+    let shares = scenario.compute_shares(&drain);
+    eprintln!("baseline_p99={baseline_p99:?} p99={p99:?} shares={shares:.2?}");
+    assert!(p99 <= baseline_p99.mul_f64(1.2), "baseline_p99={baseline_p99:?} p99={p99:?}");
+}
+
+/// The last bank repeats one old posting for every four new ones. The ID index has spare capacity, and
+/// the lane nodes stop for a few milliseconds at a time.
+#[test]
+#[ignore = "slow"]
+fn late_retries_below_the_capacity_do_not_delay_new_postings() {
+    let mut scenario = Scenario::start(400_000_000, 0, ClientOptions::default());
+    let last_bank = scenario.get_last_bank();
+    scenario.old_calls = (0..1000).map(|_| scenario.submit_posting(last_bank, 0)).collect();
+    scenario.run_load(0.01, Extra::None, 8 * SECOND);
+    let stutter = Some(Stutter { stop_ms: [1, 8], run_ms: [2, 10] });
+    for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
+        scenario.cluster.set_id_read_time(node, Duration::from_micros(50));
+        scenario.cluster.set_node_limits(node, NodeLimits { stutter, ..NodeLimits::default() });
+    }
+    let mut run_load = |extra, second_count| {
+        let start_time = scenario.cluster.get_time();
+        for _ in 0..second_count * 500 {
+            (0..48).for_each(|_| _ = scenario.submit_posting(last_bank, 200));
+            scenario.run_load(0.01, extra, 4 * STEP);
+        }
+        start_time..scenario.cluster.get_time()
+    };
+    run_load(Extra::None, 3);
+    run_load(Extra::OldIds(6000.0), 4);
+    let period = run_load(Extra::OldIds(6000.0), 1);
+    scenario.cluster.heal_all();
+    scenario.cluster.wait_until_converged(TIMEOUT);
+    let p99 = scenario.compute_p99(&period, |_| true);
+    assert!(p99 < Duration::from_millis(250), "p99={p99:?}");
 }

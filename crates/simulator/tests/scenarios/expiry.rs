@@ -7,6 +7,8 @@ use lanecast_protocol::{
     NodeMessage, Refusal, SubmitStatus,
 };
 use lanecast_simulator::{CallId, Cluster, Delivery, Load, Topology};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
 
 use crate::support::*;
 
@@ -210,4 +212,19 @@ fn clock_that_jumps_a_day_ahead_does_not_move_the_horizon() {
     let call = cluster.submit_uuid_to_lane(LANE, horizon);
     assert!(cluster.wait_for_status(call, TIMEOUT).is_acknowledged());
     assert_eq!(cluster.get_expiry_horizon(LANE), horizon);
+}
+
+/// The ID is one of the random ones that are also valid UUIDv7; see `journal/bug-random-id-expires.md`.
+#[test]
+#[should_panic(expected = "status=Refused(TooOld)")]
+fn random_id_is_ordered_after_an_expiry() {
+    let (mut cluster, _, horizon) = start_with_old_id(build_single_lane_topology());
+    commit_horizon(&mut cluster, horizon);
+    let mut ids = (0u64..).map(|seed| Xoshiro256PlusPlus::seed_from_u64(seed).random::<[u8; 16]>());
+    let id = ids.find(|id| IdTime::from_id(id).is_some_and(|time| time < horizon)).unwrap();
+    let client = cluster.get_bank(LANE);
+    let payload = cluster.generate_transfer(client, 0);
+    let call = cluster.submit_transaction(client, &id, &payload);
+    let status = cluster.wait_for_status(call, TIMEOUT);
+    assert!(status.is_acknowledged(), "status={status:?}");
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{
-    AdmissionResult, DuplicateStatus, GatewayMessage, LaneMessage, NodeMessage, Role, SubmitStatus,
+    AdmissionResult, Batch, DuplicateStatus, GatewayMessage, LaneMessage, NodeMessage, Role,
+    SubmitStatus,
 };
-use lanecast_simulator::{Cluster, RareState, Topology};
+use lanecast_simulator::{Cluster, Delivery, RareState, Topology};
 
 use crate::support::*;
 
@@ -91,5 +92,38 @@ fn timed_out_attempt_with_a_refused_retry_is_unknown() {
         // The first attempt commits after all, so a refusal would have been false.
         assert_recovery(&mut cluster);
         assert!(cluster.find_position(call).is_some());
+    }
+}
+
+/// The bytes are in the client ID, the transaction ID and the payload.
+#[test]
+fn transaction_with_a_bit_flipped_in_the_gateway_is_refused_and_resent() {
+    let byte_indexes: [fn(usize) -> usize; 3] = [|_| 0, |_| 7, |byte_count| byte_count - 1];
+    for select_byte in byte_indexes {
+        let mut cluster = Cluster::start(Topology::default(), 1);
+        let forwards = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+        let writer = forwards.clone();
+        let filter = cluster.add_filter(move |envelope| match envelope.message {
+            NodeMessage::Lane(LaneMessage::Forward { .. }) => {
+                writer.borrow_mut().push(envelope.clone());
+                Delivery::Drop
+            }
+            _ => Delivery::Deliver,
+        });
+        let call = cluster.submit_to_lane(LANE);
+        cluster.wait_until(TIMEOUT, "the gateway forwards", |_| !forwards.borrow().is_empty());
+        cluster.remove_filter(filter);
+        let mut envelope = forwards.borrow_mut().remove(0);
+        let NodeMessage::Lane(LaneMessage::Forward { batch, .. }) = &mut envelope.message else {
+            unreachable!("the filter keeps only Forward requests");
+        };
+        let (expected, mut bytes) = (batch.clone(), batch.as_bytes().to_vec());
+        bytes[select_byte(expected.as_bytes().len())] ^= 1;
+        *batch = Batch::from_bytes(bytes.into()).unwrap();
+        cluster.inject_message(envelope);
+
+        let status = cluster.wait_for_status(call, Duration::from_millis(500));
+        assert_eq!(Some(status), cluster.find_position(call).map(SubmitStatus::Ordered));
+        assert_recovery(&mut cluster);
     }
 }

@@ -20,10 +20,11 @@ use super::ready_list::ReadyList;
 use super::request_limiter::RequestLimiter;
 use super::response_budget::{ResponseBudget, SessionShare};
 use super::shared_connection::SharedConnection;
+use super::upload_receipts::UploadReceipts;
 use crate::access::{Peer, PeerClaim};
 use crate::admission::Permit;
 use crate::wire::Connection;
-use crate::{NodeView, ReadError};
+use crate::{NodeView, ReadError, read_clock};
 
 /// The most frames in one turn of a connection, which bounds the role's work on tiny frames.
 const TURN_FRAME_COUNT_MAX: usize = 1024;
@@ -49,6 +50,7 @@ pub(super) struct InboundConnection {
     waker: Waker,
     /// The socket is not read until this expires.
     read_pause: Option<Pin<Box<Sleep>>>,
+    upload_receipts: UploadReceipts,
     _close_sender: oneshot::Sender<()>,
 }
 
@@ -85,6 +87,7 @@ impl InboundConnection {
             shared,
             waker,
             read_pause: None,
+            upload_receipts: UploadReceipts::default(),
             _close_sender: close_sender,
         })
     }
@@ -161,6 +164,17 @@ impl InboundConnection {
             None => Ok(ReadOutcome::Closed),
         };
         state.received_message_count += (inputs.len() - initial_count) as u64;
+        if inputs.len() > initial_count {
+            self.upload_receipts.record_complete_frame();
+        } else if self.upload_receipts.is_enabled
+            && matches!(result, Ok(ReadOutcome::Open { byte_count: 1.. }))
+            && self.upload_receipts.record_partial_read(read_clock())
+            && state.get_queued_bytes() == 0
+        {
+            let receipt = Response::Receipt(state.received_message_count);
+            state.queue_message(receipt);
+            shared.changed.notify_one();
+        }
         match result {
             Ok(turn @ ReadOutcome::Open { .. }) => return turn,
             Ok(ReadOutcome::Closed) | Err(ReadError::Io(_) | ReadError::Truncated) => {}
@@ -197,9 +211,13 @@ impl InboundConnection {
             let Some(frame) = frame else { return Ok(ReadOutcome::Closed) };
             let input = inputs.push_mut(self.decode_input(&frame)?);
             byte_count += INPUT_OVERHEAD_BYTES;
-            if let Input::Request { request, .. } = input
-                && self.charge_client(limiter, Some(request))
-            {
+            let Input::Request { request, .. } = input else { continue };
+            let is_limited = self.charge_client(limiter, Some(request));
+            if matches!(request, Request::EnableReceipts) {
+                self.upload_receipts.is_enabled = true;
+                inputs.pop();
+            }
+            if is_limited {
                 break;
             }
         }

@@ -13,6 +13,7 @@ mod receipts;
 mod request_limiter;
 mod response_budget;
 mod shared_connection;
+mod upload_receipts;
 
 use std::future::poll_fn;
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::pin::pin;
 use std::sync::{LazyLock, Once};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use tokio::net::{TcpSocket, TcpStream};
 const LISTEN_BACKLOG: i32 = 65_535;
 /// The round trip times the rate that a distant sender reaches with Linux's largest send buffer.
 const BULK_RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+/// Below the 250 ms after which a client also dials another node.
+const CONNECTION_ATTEMPT_DELAY: Duration = Duration::from_millis(150);
 /// An idle connection to a machine that has failed closes after about 25 s.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(10))
@@ -45,18 +48,25 @@ pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
     Ok(socket.into())
 }
 
-/// Connects to the first of `addresses` that accepts, or returns the last error.
+/// Connects to the first of `addresses` that accepts, or returns the last error. Each is tried once the
+/// previous one has failed or been silent for `CONNECTION_ATTEMPT_DELAY`, as in RFC 8305.
 pub async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
-    let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
-    for &address in addresses {
-        let create_stream = || create_socket(address).map(std::net::TcpStream::from);
-        result =
-            async { TcpSocket::from_std_stream(create_stream()?).connect(address).await }.await;
-        if result.is_ok() {
-            break;
-        }
+    let (&address, others) = addresses.split_first().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let mut attempt = pin!(async {
+        TcpSocket::from_std_stream(create_socket(address)?.into()).connect(address).await
+    });
+    if others.is_empty() {
+        return attempt.await;
     }
-    result
+    let mut other_attempts = Box::pin(connect_socket(others));
+    match tokio::time::timeout(CONNECTION_ATTEMPT_DELAY, &mut attempt).await {
+        Ok(Ok(stream)) => Ok(stream),
+        Ok(Err(_)) => other_attempts.await,
+        Err(_) => tokio::select! {
+            result = &mut attempt => if result.is_ok() { result } else { other_attempts.await },
+            result = &mut other_attempts => if result.is_ok() { result } else { attempt.await },
+        },
+    }
 }
 
 /// Returns a non-blocking socket with the options of every connection. An accepted connection
@@ -112,6 +122,21 @@ pub fn set_user_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn an_address_that_drops_packets_does_not_block_the_next_one() {
+        // Linux drops the SYN segments for a listener whose queue is full.
+        let silent_socket = create_socket(([127, 0, 0, 1], 0).into()).unwrap();
+        silent_socket.bind(&SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+        silent_socket.listen(0).unwrap();
+        let silent_address = silent_socket.local_addr().unwrap().as_socket().unwrap();
+        let _queued_stream = connect_socket(&[silent_address]).await.unwrap();
+
+        let listener = bind_listener("127.0.0.1:0").unwrap();
+        let addresses = [silent_address, silent_address, listener.local_addr().unwrap()];
+        let stream = tokio::time::timeout(Duration::from_secs(4), connect_socket(&addresses)).await;
+        assert_eq!(stream.unwrap().unwrap().peer_addr().unwrap(), addresses[2]);
+    }
 
     #[tokio::test]
     async fn both_ends_have_the_options_after_an_address_has_failed() {

@@ -16,7 +16,12 @@ pub fn build_control(number: u64) -> NodeMessage {
 }
 
 pub fn build_bulk(request_id: u64, batch: Batch) -> NodeMessage {
-    NodeMessage::Lane(LaneMessage::Forward { request_id, lanes: Vec::new(), batch })
+    NodeMessage::Lane(LaneMessage::Forward {
+        request_id,
+        lanes: Vec::new(),
+        checksum: Default::default(),
+        batch,
+    })
 }
 
 /// Sends `message` repeatedly until it arrives, and returns the other messages that arrived.
