@@ -1,11 +1,13 @@
-# Open: an emptied member at a round trip of 350 ms does not vote under load
+# An emptied member at a round trip of 350 ms did not vote under load
 
 **Found by** a model checking the clients' record under faults.
 
-**How it shows.** It stays a learner until the load stops.
+**How it showed.** It stayed a learner until the load stopped.
 
-**Cause**, from reading the code. Its promotion requires a lag below a fixed time, which the round trip alone exceeds.
+**Cause.** Its replies had to be within 300 ms of the leader's log, which the round trip alone exceeded. The same limit applied to the end of a move, and to the return of a lane.
 
-**Fix.** None has been tried.
+**Fix.** The limit is the round trip plus 200 ms, and at least 300 ms. A removed member keeps its incarnation until it is beyond the limit for twice its own longest round trip.
 
-**Test.** `reproductions/record/distant_learner_never_votes.py`.
+**Test.** `distant_member_is_replaced_moved_and_leads_under_load`.
+
+**Cost.** At a round trip of 80 ms, a member retires 60 ms later.

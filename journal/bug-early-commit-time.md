@@ -19,5 +19,16 @@ followers stay silent resigns first.
 
 **Cost.** After a pause of more than 2 s, a leader waits for a new report, or for up to 1 s.
 
-**What remains.** A leader that hears no other lane node for 2 s still closes batches without a time, as the sole member of a lane can. Its own clock alone could freeze
-the commit time for years. `sole_member_that_hears_no_lane_node_gives_no_early_commit_time` is expected to fail.
+## A leader that hears no other lane node
+
+The sole member of a lane still closed batches without a time, 2 s after its last reading. Its wall clock alone could freeze the commit time for years, so it now has two
+clocks: it continues the last median on its monotonic clock, and takes the wall clock only if that is at most 2 s ahead. After a gap on the round clock it takes the wall clock if
+that is behind, since the gap may have been a step of the monotonic one.
+
+A process that has had no median admits nothing. The exception is a node that holds all lanes alone, which takes its wall clock after 1 s, like the only lane node of a cluster.
+
+**Tests.** The three with `sole_member` in their names.
+
+**Cost.** A sole member that starts while it reaches no other lane node answers `unavailable`, even if the other lanes run.
+
+**What remains.** A machine that is suspended while it hears no lane node stops its monotonic clock. That looks like a step of the wall clock, so its times are early until it hears one.

@@ -76,6 +76,10 @@ impl Admission {
         self.first_lookup_sequence = self.first_lookup_sequence.min(first_lookup_sequence);
     }
 
+    pub fn has_started(&self) -> bool {
+        self.first_lookup_sequence != u64::MAX
+    }
+
     /// Adds a batch of an earlier term for which no insert has been issued. Requires log order.
     pub fn inherit_batch(&mut self, entry: &Entry, hasher: &IdHasher) {
         let batch = entry.batch.to_batch();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use lanecast_protocol::{Entry, LaneId};
 
 use crate::consensus::Log;
-use crate::effects::DiskRead;
+use crate::effects::{Consumer, DiskRead};
 
 /// For followers that no commit waits for. A returning node gets this from each leader at once, and
 /// must write it beside its live traffic.
@@ -45,9 +45,11 @@ impl CatchUpScheduler {
     }
 
     /// Queues `read` of `log`, instead of any earlier one of its consumer. Returns `read` if it
-    /// is live traffic, which a small cache has evicted.
+    /// is live traffic, which a small cache has evicted, or if the order waits for that voter.
     pub fn queue_read(&mut self, mut read: DiskRead, log: &Log) -> Option<DiskRead> {
-        if !log.is_historical(read.first_index) {
+        let is_for_voter =
+            log.get_voters().iter().any(|voter| read.consumer == Consumer::Follower(voter.node));
+        if !log.is_historical(read.first_index) || (is_for_voter && log.is_commit_stalled()) {
             return Some(read);
         }
         let is_background = !log.is_commit_stalled();
@@ -91,7 +93,6 @@ mod tests {
     use lanecast_protocol::{LogIndex, NodeId};
 
     use super::*;
-    use crate::effects::Consumer;
 
     const MIB: usize = 1 << 20;
 

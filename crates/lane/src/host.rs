@@ -166,10 +166,9 @@ impl LaneHost {
 
     /// Calls `update` if this node hosts `lane`.
     fn update_backfill(&mut self, lane: LaneId, update: impl FnOnce(&mut IdBackfill)) {
-        let lookup_count = self.context.lookup_count;
-        if let Some(lane) = self.find_lane(lane) {
-            update(&mut lane.backfill);
-            lane.update_admission(lookup_count);
+        if let Some(index) = self.find_lane_index(lane) {
+            update(&mut self.lanes[index].backfill);
+            self.lanes[index].update_admission(&self.context);
         }
     }
 

@@ -39,6 +39,8 @@ pub struct Lane {
     /// The fields that no other state implies.
     measurements: MemberMeasurements,
     next_voters_request: Timestamp,
+    /// Whether a peer has shown that the lane runs without this member, which has had no leader since.
+    is_replaced: bool,
     /// When the member stops requiring the longest log that its disk check saw, and what it requires then.
     final_requirement: Option<(Timestamp, LogEnd)>,
 }
@@ -52,7 +54,8 @@ impl Lane {
     ) -> Lane {
         let mut lane = Lane {
             backfill: IdBackfill::new(member.get_lane()),
-            next_voters_request: now,
+            next_voters_request: now + membership::get_first_request_delay(&member),
+            is_replaced: false,
             final_requirement: None,
             liveness: Liveness::new(&member, now),
             member,
@@ -85,7 +88,7 @@ impl Lane {
         context: &mut HostContext,
         effects: &mut Effects,
     ) {
-        if self.member.is_retired() {
+        if self.is_dormant() {
             return;
         }
         self.backfill.poll(now, &mut context.next_chunk_request, effects);
@@ -188,6 +191,7 @@ impl Lane {
 
     /// Runs at the end of each round. Requires that `update_leadership` has just run.
     pub fn handle_tick(&mut self, now: Timestamp, ended_round: Round, context: &mut HostContext) {
+        self.update_admission(context);
         self.close_due_rounds(now, ended_round, context);
         self.poll_succession(context);
         self.liveness.poll_election(now, context, &mut self.member, &mut self.output);
@@ -221,7 +225,7 @@ impl Lane {
             leader: self.member.get_leader(),
             membership: self.member.build_membership_status(disk_voter_status),
             is_voter: disk_voter_status == VoterStatus::CheckedVoter && self.member.is_voter(),
-            is_admitting: self.member.is_leader() && self.has_all_ids(),
+            is_admitting: self.is_admitting(),
             id_copy_percent: (!self.has_all_ids()).then(|| self.backfill.get_percent()),
             first_index: log.get_first_index(),
             last_index: log.get_last().id.index,

@@ -129,23 +129,25 @@ impl MaintenanceScheduler {
         }
     }
 
-    /// Handles the index through which the ID index durably holds each lane, in the order of `members`.
+    /// Handles the index through which the ID index durably holds each lane, in the order of `lanes`.
     ///
-    /// A retired member never learns the positions of its last batches, so no checkpoint waits for
+    /// A dormant member never learns the positions of its last batches, so no checkpoint waits for
     /// their IDs. Recovery takes those from the log, or records them as a gap.
     pub fn handle_durable_indexes<'a>(
         &mut self,
         indexes: &[(LaneId, LogIndex)],
-        members: impl Iterator<Item = &'a Member>,
+        lanes: impl Iterator<Item = &'a Lane>,
     ) {
         self.is_waiting_for_ids = false;
         let Some(PendingCheckpoint { checkpoint, are_ids_durable }) = &mut self.pending else {
             return;
         };
-        let lanes = checkpoint.iter_lane_checkpoints().zip(indexes).zip(members);
-        let durable_indexes = lanes.map(|((lane, durable), member)| {
-            let is_durable = lane.totals.last_batch_index <= durable.1;
-            is_durable.then_some(lane.point.id.index).or(member.is_retired().then_some(LogIndex(0)))
+        let lanes = checkpoint.iter_lane_checkpoints().zip(indexes).zip(lanes);
+        let durable_indexes = lanes.map(|((checkpoint, durable), lane)| {
+            let is_durable = checkpoint.totals.last_batch_index <= durable.1;
+            is_durable
+                .then_some(checkpoint.point.id.index)
+                .or(lane.is_dormant().then_some(LogIndex(0)))
         });
         if let Some(durable_indexes) = durable_indexes.collect() {
             (*are_ids_durable, self.durable_indexes) = (true, durable_indexes);

@@ -70,6 +70,10 @@ impl Peer {
         if self.is_frequent() { self.report_delay + overdue_time } else { Duration::ZERO }
     }
 
+    fn is_live(&self, time: Timestamp) -> bool {
+        time < self.last_contact + TIMEOUT_MAX
+    }
+
     fn is_frequent(&self) -> bool {
         !self.report_interval.is_zero() && self.report_interval < BACKGROUND_INTERVAL
     }
@@ -210,7 +214,7 @@ impl PeerMonitor {
             .max(select_common_value(timeouts, majority_count.max(2)).min(TIMEOUT_MAX))
             .max(self.timeout_min);
 
-        let live_peers = self.peers.values().filter(|peer| time < peer.last_contact + TIMEOUT_MAX);
+        let live_peers = self.peers.values().filter(|peer| peer.is_live(time));
         let select_reported_value = |get_us: fn(&HealthReport) -> u32, count| {
             let reports = live_peers.clone().filter_map(|peer| peer.report.as_ref());
             select_common_value(
@@ -440,12 +444,34 @@ impl PeerMonitor {
     /// Returns whether so many peers are degraded or late that no other node can take this node's
     /// load.
     pub fn is_fleet_slow(&self) -> bool {
-        let degraded_peers = self.peers.keys().filter(|&&node| self.is_degraded(node));
+        // The last report of a node that has died stays degraded.
+        let live_peers = self.peers.values().filter(|peer| peer.is_live(self.get_time()));
+        let degraded_peers =
+            live_peers.filter(|peer| peer.report.as_ref().is_some_and(|report| report.is_degraded));
         degraded_peers.count() >= self.get_degraded_count_max()
             || self.get_fleet_lateness() > 2 * self.timeout_min
     }
 
     fn get_degraded_count_max(&self) -> usize {
         ((self.peers.len() + 1) / 3).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn peer_that_dies_while_degraded_does_not_make_the_fleet_slow() {
+        let mut monitor = PeerMonitor::new(&ClusterConfig::default(), Timestamp(0));
+        monitor.peers.extend([2, 3].map(|id| (NodeId(id), Peer::default())));
+        let report = HealthReport { is_degraded: true, ..HealthReport::default() };
+        monitor.record_report(NodeId(2), report, Duration::ZERO);
+        assert!(monitor.is_fleet_slow());
+        let tick_interval = Duration::from_millis(8);
+        for tick in 1..=125 {
+            monitor.advance_clock(Timestamp(0) + tick * tick_interval, tick_interval);
+        }
+        assert!(!monitor.is_fleet_slow());
     }
 }

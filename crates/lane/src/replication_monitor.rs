@@ -23,14 +23,17 @@ const RESIGNATION_TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// A leader resigns when its own disk is this far behind the commits, which bounds its memory. Twice the
 /// fleet's lateness is added, up to `RESIGNATION_TIMEOUT_MAX`: under overload, a successor's disk is no faster.
 const DISK_LAG_MAX: Duration = Duration::from_secs(1);
-/// A member has caught up while it is no further behind than this.
-pub const CAUGHT_UP_LAG: Duration = Duration::from_millis(300);
+/// A member has caught up while its replies are no further behind than this, or than its round trip
+/// and `CAUGHT_UP_EXCESS`.
+const CAUGHT_UP_LAG: Duration = Duration::from_millis(300);
+const CAUGHT_UP_EXCESS: Duration = Duration::from_millis(200);
 
 struct MemberRecord {
     node: NodeId,
     /// The incarnation that replies, and the leader's last index when it began to.
     replier: Option<(MemberId, LogIndex)>,
     synced_index: LogIndex,
+    round_trip: Duration,
     /// What the follower stated with its highest synced index.
     readiness: Readiness,
     /// Times the leader's entries until the member has synced them and replied.
@@ -56,6 +59,11 @@ pub fn estimate_lag(
     round_duration * u32::try_from(end_index.0.saturating_sub(start_index.0)).unwrap_or(u32::MAX)
 }
 
+/// Returns how far the replies of a member that has caught up may be behind the leader's log.
+pub fn compute_caught_up_lag(round_trip: Duration) -> Duration {
+    CAUGHT_UP_LAG.max(round_trip + CAUGHT_UP_EXCESS)
+}
+
 impl ReplicationMonitor {
     pub fn new(round_duration: Duration, inherited_index: LogIndex) -> ReplicationMonitor {
         ReplicationMonitor { records: Vec::new(), round_duration, inherited_index }
@@ -65,11 +73,12 @@ impl ReplicationMonitor {
     /// While the leader `is_waiting` for their reports, having synced all entries is no progress.
     pub fn update_records(
         &mut self,
-        time: Timestamp,
+        context: &HostContext,
         is_waiting: bool,
         member: &mut Member,
         output: &mut MemberOutput,
     ) {
+        let time = context.peers.get_time();
         let (own_node, last_index) = (member.get_id().node, member.get_log().get_last().id.index);
         self.records.retain(|record| {
             record.node == own_node || member.find_follower(record.node).is_some()
@@ -80,6 +89,7 @@ impl ReplicationMonitor {
                     node,
                     replier: None,
                     synced_index: LogIndex(0),
+                    round_trip: Duration::ZERO,
                     readiness: Readiness::CopyingIds,
                     timer: QueueTimer::default(),
                     advanced_at: time,
@@ -100,6 +110,7 @@ impl ReplicationMonitor {
                 record.advanced_at = time;
             }
             record.synced_index = synced_index;
+            record.round_trip = context.get_round_trip_to(record.node);
             record.timer.record_progress(time, last_index.0, synced_index.0);
             if time.duration_since(record.advanced_at.max(record.probed_at)) >= PROBE_INTERVAL {
                 record.probed_at = time;
@@ -192,7 +203,7 @@ impl ReplicationMonitor {
         member.find_follower(node).is_some_and(|follower| {
             follower.get_member_id().is_some_and(|id| voters.contains(&id))
                 && follower.synced_index >= change_index
-                && self.has_caught_up(follower.synced_index, log.get_commit_index())
+                && self.has_caught_up(node, follower.synced_index, log.get_commit_index())
         })
     }
 
@@ -205,7 +216,11 @@ impl ReplicationMonitor {
             follower.get_member_id().is_some_and(|id| !voters.contains(&id))
                 && members.contains(&node)
                 && self.is_incarnation_current(follower)
-                && self.has_caught_up(follower.synced_index, member.get_log().get_last().id.index)
+                && self.has_caught_up(
+                    node,
+                    follower.synced_index,
+                    member.get_log().get_last().id.index,
+                )
                 && (voters.len() < members.len()
                     || voters.iter().any(|voter| voter.node == node)
                     || (self.get_readiness(node) >= Readiness::Draining
@@ -223,8 +238,9 @@ impl ReplicationMonitor {
         let removable = unlisted.min_by_key(|&voter| member.get_synced_index_of(voter))?;
         let others: Vec<_> = voters.iter().copied().filter(|&voter| voter != removable).collect();
         let last_index = member.get_log().get_last().id.index;
-        let has_caught_up =
-            |voter| self.has_caught_up(member.get_synced_index_of(voter), last_index);
+        let has_caught_up = |voter: MemberId| {
+            self.has_caught_up(voter.node, member.get_synced_index_of(voter), last_index)
+        };
         let is_copying = |&voter: &MemberId| {
             voter != member.get_id()
                 && has_caught_up(voter)
@@ -234,9 +250,11 @@ impl ReplicationMonitor {
             .then_some(removable.node)
     }
 
-    fn has_caught_up(&self, synced_index: LogIndex, end_index: LogIndex) -> bool {
+    fn has_caught_up(&self, node: NodeId, synced_index: LogIndex, end_index: LogIndex) -> bool {
+        let round_trip = self.find_record(node).map_or(Duration::ZERO, |record| record.round_trip);
         synced_index > LogIndex(0)
-            && estimate_lag(synced_index, end_index, self.round_duration) <= CAUGHT_UP_LAG
+            && estimate_lag(synced_index, end_index, self.round_duration)
+                <= compute_caught_up_lag(round_trip)
     }
 
     /// Returns whether `follower` has synced an entry that is newer than its incarnation's first

@@ -2,8 +2,11 @@
 //! which their health reports carry.
 //!
 //! Commit times never decrease, so one time that is far ahead would freeze them. No time is therefore
-//! taken from one clock alone, unless the cluster has one lane node. Without a time, a batch has the
-//! commit time of the batch before it, so after a pause its leader waits for one. See `journal/commit-time.md`.
+//! taken from one clock alone, unless one node holds all lanes. A node that hears no peer compares its
+//! wall clock with the last median, continued on its monotonic clock.
+//!
+//! Without a time, a batch would have the commit time of the batch before it. A leader therefore admits
+//! nothing before its first median, and closes no round just after a pause. See `journal/commit-time.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -45,6 +48,8 @@ pub struct WallClock {
     clock_us: u64,
     gap_end_us: u64,
     estimate: Option<Reading>,
+    /// The last estimate from current readings, and the round clock at that time.
+    last_median: Option<(Reading, u64)>,
 }
 
 impl WallClock {
@@ -56,6 +61,11 @@ impl WallClock {
     /// Returns the time at the last `update_estimate`, or this machine's if there was none.
     pub fn get_unix_ms(&self) -> u64 {
         self.estimate.map_or(self.local_unix_ms, |estimate| estimate.unix_ms)
+    }
+
+    /// Returns whether this process has had a time. From then on, it lacks one only while it `is_settling`.
+    pub fn is_initialized(&self) -> bool {
+        self.last_median.is_some()
     }
 
     /// Returns whether reports that were sent after the last pause or clock jump may still be under way.
@@ -83,8 +93,31 @@ impl WallClock {
         if Duration::from_micros(elapsed_us) >= SETTLING_TIME {
             self.gap_end_us = clock_us;
         }
-        self.estimate =
-            self.compute_estimate(now, config).map(|unix_ms| Reading { time: now, unix_ms });
+        let mut unix_ms = self.compute_estimate(now, config);
+        if unix_ms.is_none() && !self.is_initialized() && !self.is_settling() {
+            unix_ms = has_single_holder(config).then_some(self.local_unix_ms);
+        }
+        match unix_ms {
+            Some(unix_ms) => self.last_median = Some((Reading { time: now, unix_ms }, clock_us)),
+            None if self.is_settling() => {}
+            None => unix_ms = self.extrapolate_median(now),
+        }
+        self.estimate = unix_ms.map(|unix_ms| Reading { time: now, unix_ms });
+    }
+
+    /// Continues the last median on the monotonic clock. A gap since then may have been a step of that
+    /// clock, so the wall clock then limits the result.
+    fn extrapolate_median(&self, now: Timestamp) -> Option<u64> {
+        let (median, median_clock_us) = self.last_median?;
+        let age_ms = now.duration_since(median.time).as_millis() as u64;
+        let unix_ms = median.unix_ms.saturating_add(age_ms);
+        Some(if self.local_unix_ms > unix_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
+            unix_ms
+        } else if self.gap_end_us > median_clock_us {
+            self.local_unix_ms
+        } else {
+            unix_ms.max(self.local_unix_ms)
+        })
     }
 
     /// Of two middle clocks, it takes the one nearer to the last estimate, or else the earlier one.
@@ -98,7 +131,7 @@ impl WallClock {
         }
         times.sort_unstable();
         let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
-        let previous = self.estimate.and_then(|estimate| estimate.extrapolate_unix_ms(now));
+        let previous = self.last_median.and_then(|(median, _)| median.extrapolate_unix_ms(now));
         let is_upper_nearer =
             previous.is_some_and(|time| time.abs_diff(upper) < time.abs_diff(lower));
         let median = if is_upper_nearer { upper } else { lower };
@@ -121,4 +154,10 @@ impl WallClock {
             unix_ms.is_none_or(|unix_ms| self.local_unix_ms <= unix_ms.saturating_add(lead_max_ms))
         })
     }
+}
+
+/// Returns whether one node is the only member of all lanes, so that the order needs no other lane node.
+fn has_single_holder(config: &ClusterConfig) -> bool {
+    let mut members = config.lanes.iter().flat_map(|lane| &lane.members);
+    members.next().is_some_and(|first| members.all(|member| member == first))
 }

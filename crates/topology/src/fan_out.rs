@@ -12,7 +12,8 @@ use std::collections::BTreeSet;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, FEED_CONNECTION_COUNT_MAX, LaneId, NodeConfig, NodeId, Role,
+    ClusterConfig, Endpoint, FEED_CONNECTION_COUNT_MAX, LaneConfig, LaneId, NodeConfig, NodeId,
+    Role,
 };
 
 /// In a region without relays, up to this many replicas read from the members.
@@ -29,13 +30,15 @@ const CONNECTION_COUNT_MIN: usize = 8;
 /// The forwarders that a consumer tries after its parent, before the members.
 const FALLBACK_COUNT: usize = 2;
 
-/// For each lane, the sources of one consumer in order of preference: forwarders, then members.
+/// For each lane, the sources of one consumer in order of preference: forwarders, members, former members.
 pub type FeedRoutes = Vec<Vec<Endpoint>>;
 
 /// The trees of one region, which are a function of the cluster file alone.
 pub struct FanOutPlan {
     /// The members of each lane: nearest first, but draining ones last.
     members: FeedRoutes,
+    /// The latest former members of each lane. Until a move ends, they may alone have its entries.
+    former_members: FeedRoutes,
     /// The stripe of each lane.
     stripes: Vec<usize>,
     /// The tree of each stripe. They are empty in a region without trees.
@@ -117,7 +120,9 @@ impl FanOutPlan {
                 stripes[lane.to_index()] = first_stripe + rank * ascending_count / lanes.len();
             }
         }
-        FanOutPlan { members, stripes, trees, replicas }
+        let former_members =
+            config.lanes.iter().map(|lane| list_former_members(config, lane)).collect();
+        FanOutPlan { members, former_members, stripes, trees, replicas }
     }
 
     /// Returns the number of connections over which a forwarder sends to each consumer.
@@ -125,9 +130,14 @@ impl FanOutPlan {
         CONNECTION_COUNT_MIN.div_ceil(self.trees.len()).min(FEED_CONNECTION_COUNT_MAX)
     }
 
-    /// Returns the routes of a reader of history, which no forwarder caches.
+    /// Returns routes that have only the present members.
     pub fn build_member_routes(&self) -> FeedRoutes {
         self.members.clone()
+    }
+
+    /// Returns the routes of a reader of history, which no forwarder caches.
+    pub fn build_history_routes(&self) -> FeedRoutes {
+        self.build_routes(|_| Vec::new())
     }
 
     /// Returns the routes of `forwarder`. They cover all lanes, since a consumer with another
@@ -171,8 +181,10 @@ impl FanOutPlan {
 
     fn build_routes(&self, list_parents: impl Fn(&Tree) -> Vec<Endpoint>) -> FeedRoutes {
         let parents: Vec<_> = self.trees.iter().map(list_parents).collect();
-        let lanes = self.stripes.iter().zip(&self.members);
-        lanes.map(|(&stripe, members)| [&parents[stripe][..], members].concat()).collect()
+        let lanes = self.stripes.iter().zip(&self.members).zip(&self.former_members);
+        lanes
+            .map(|((&stripe, members), former)| [&parents[stripe][..], members, former].concat())
+            .collect()
     }
 
     /// Returns the replicas that read the stripe of `group` from another node or role.
@@ -208,6 +220,18 @@ impl FanOutPlan {
             parents[..index].iter().filter(|&&earlier_parent| earlier_parent == parent).count(),
         ))
     }
+}
+
+/// Returns the former members of `lane` that `config` lists, latest first. They are at most as many as its
+/// members, since one that has retired costs a consumer a timeout.
+fn list_former_members(config: &ClusterConfig, lane: &LaneConfig) -> Vec<Endpoint> {
+    let mut seen_nodes = BTreeSet::from_iter(lane.members.iter().copied());
+    let nodes = lane.moves.iter().rev().filter_map(|lane_move| config.find_node(lane_move.from));
+    let nodes = nodes.filter(|node| node.roles.contains(&Role::Lane) && seen_nodes.insert(node.id));
+    nodes
+        .take(lane.members.len())
+        .map(|node| Endpoint { node: node.id, role: Role::Lane })
+        .collect()
 }
 
 /// Returns the peers to which `endpoint` stays connected, so that a failover across regions waits

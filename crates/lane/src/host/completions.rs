@@ -33,8 +33,7 @@ impl LaneHost {
                 self.maintenance.handle_maintained(is_scrubbed)
             }
             Completion::DurableIndexes(indexes) => {
-                let members = self.lanes.iter().map(|lane| lane.get_member());
-                self.maintenance.handle_durable_indexes(&indexes, members)
+                self.maintenance.handle_durable_indexes(&indexes, self.lanes.iter())
             }
             Completion::AdmissionLookup(reply) => {
                 self.request_ticks(now, effects);

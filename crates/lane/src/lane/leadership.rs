@@ -42,13 +42,21 @@ pub(super) struct Leadership {
 }
 
 impl Lane {
-    /// Lets this member admit transactions, if it leads and the last gap has just closed.
-    pub fn update_admission(&mut self, lookup_count: u64) {
+    /// Lets this member admit transactions, if it leads, has all IDs and can give them a commit time.
+    pub fn update_admission(&mut self, context: &HostContext) {
         if self.has_all_ids()
+            && context.wall_clock.is_initialized()
             && let Some(admission) = self.get_admission()
         {
-            admission.start_admitting(lookup_count);
+            admission.start_admitting(context.lookup_count);
         }
+    }
+
+    pub(super) fn is_admitting(&self) -> bool {
+        self.member.is_leader()
+            && self.has_all_ids()
+            && (self.leadership.as_ref())
+                .is_some_and(|leadership| leadership.admission.has_started())
     }
 
     /// Raises the expiry horizon with one of the next entries, if this member leads the lane.
@@ -98,11 +106,11 @@ impl Lane {
         tracing::info!(lane = %self.member.get_lane(), %term, %cause, "leader elected");
         self.measurements.election_counts[cause as usize] += 1;
         let last = log.get_last();
-        let sequence = if self.has_all_ids() { context.lookup_count } else { u64::MAX };
         let bytes_max = context.limits.pending_bytes;
-        let mut admission = Admission::new(term, last.id.index.next(), sequence, bytes_max);
+        let mut admission = Admission::new(term, last.id.index.next(), u64::MAX, bytes_max);
         for entry in self.id_tracker.iter_unpositioned().chain(log.iter_unapplied()) {
-            if !entry.batch.is_empty() {
+            // After a restart, the ID index can be ahead of the commit index. No insert would release those.
+            if !entry.batch.is_empty() && entry.index > self.id_tracker.get_recovered_index() {
                 admission.inherit_batch(entry, &context.hasher);
             }
         }
@@ -121,6 +129,7 @@ impl Lane {
             succession: Succession::None,
             has_stepped_down: false,
         });
+        self.update_admission(context);
         // The first entry of the term commits the inherited ones and skips the missed rounds.
         self.close_round(ended_round.max(last.round), context);
         self.member.send_heartbeats(&mut self.output);
@@ -158,8 +167,12 @@ impl Lane {
         }
         self.member.send_heartbeats(&mut self.output);
         let leadership = self.leadership.as_mut().expect("this member leads");
-        let time = context.peers.get_time();
-        leadership.replication.update_records(time, lacks_time, &mut self.member, &mut self.output);
+        leadership.replication.update_records(
+            context,
+            lacks_time,
+            &mut self.member,
+            &mut self.output,
+        );
     }
 
     pub(super) fn build_measurements(

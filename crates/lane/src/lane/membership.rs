@@ -1,7 +1,8 @@
 //! Follows the cluster file: the members of one lane, and the retirement of a former member.
 //!
 //! No leader tells a removed voter that its removal has committed, so it asks the members. A
-//! retired member stays on its node, receives no entries, and catches up if it is listed again.
+//! retired member stays on its node, receives no entries, and catches up if it is listed again. One
+//! whose cluster file still lists it takes the same steps, or it would block its node's checkpoints.
 //!
 //! A leader may have added a member that does not know it yet. A member therefore discards its
 //! identity only once the committed log has passed every index at which such an addition can be.
@@ -15,9 +16,16 @@ use lanecast_protocol::{
 use super::Lane;
 use crate::consensus::Member;
 use crate::host_context::HostContext;
-use crate::replication_monitor::{CAUGHT_UP_LAG, estimate_lag};
+use crate::replication_monitor::{compute_caught_up_lag, estimate_lag};
 
 const VOTERS_REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// A listed member that has had no leader for less than this is probably in an election.
+const LISTED_REQUEST_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns how long `member` must have had no leader before it asks for the voters.
+pub(super) fn get_first_request_delay(member: &Member) -> Duration {
+    if member.is_listed() { LISTED_REQUEST_DELAY } else { Duration::ZERO }
+}
 
 /// Gives `member` the members and draining nodes of `config`.
 pub fn configure_member(member: &mut Member, config: &ClusterConfig) {
@@ -45,14 +53,23 @@ impl Lane {
         self.member.renew_identity(context.draw_nonce(), &mut self.output);
     }
 
-    /// Takes the next step of a member that is no longer listed and hears from no leader.
+    /// Returns whether the member is known to receive no entries, because it has left its lane.
+    pub fn is_dormant(&self) -> bool {
+        self.is_replaced || self.member.is_retired()
+    }
+
+    /// Takes the next step of a member that hears from no leader, and may have been removed.
     pub fn poll_retirement(&mut self, now: Timestamp, outbox: &mut Outbox) {
         let member = &self.member;
-        if member.is_listed() || !member.is_leaderless() || now < self.next_voters_request {
+        if !member.is_leaderless() {
+            self.is_replaced = false;
+            self.next_voters_request = now + get_first_request_delay(member);
+            return;
+        } else if now < self.next_voters_request {
             return;
         }
         self.next_voters_request = now + VOTERS_REQUEST_INTERVAL;
-        if !member.is_retired() || self.is_trimming_blocked() {
+        if !self.is_dormant() || self.is_trimming_blocked() {
             for node in member.iter_peers() {
                 let request = LaneMessage::VotersRequest { lane: member.get_lane() };
                 outbox.send_message(Endpoint { node, role: Role::Lane }, request);
@@ -87,14 +104,17 @@ impl Lane {
     ) {
         let member = &self.member;
         let last_index = member.get_log().get_last().id.index;
-        // A leader whose log reaches `commit_index` may find that this member has caught up.
+        // A leader whose log reaches `commit_index` may find that this member has caught up. Its
+        // measurement of the round trip may exceed this node's.
         let may_be_promoted =
             estimate_lag(last_index, commit_index, context.config.get_round_duration())
-                <= CAUGHT_UP_LAG;
-        if member.is_listed() || !member.is_replaced_by(commit_index, voters) || may_be_promoted {
+                <= compute_caught_up_lag(2 * context.get_longest_round_trip(member));
+        let has_returned = member.is_listed() && !member.is_leaderless();
+        if has_returned || !member.is_replaced_by(commit_index, voters) || may_be_promoted {
             return;
         }
-        if !member.is_retired() {
+        self.is_replaced = true;
+        if member.get_log().iter_possible_voters().any(|voter| voter == member.get_id()) {
             tracing::info!(lane = %member.get_lane(), %commit_index, "member retired");
             self.renew_identity(context);
         } else if self.is_trimming_blocked() {

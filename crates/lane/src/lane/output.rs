@@ -32,7 +32,7 @@ impl Lane {
             });
         });
         self.issue_id_commands(&mut effects.id_commands);
-        self.member.evict_entries(if self.member.is_retired() { 0 } else { limits.cache_bytes });
+        self.member.evict_entries(if self.is_dormant() { 0 } else { limits.cache_bytes });
 
         let (incarnation, readiness) = (self.member.get_id().incarnation, self.get_readiness());
         for (node, message) in self.output.messages.drain(..) {

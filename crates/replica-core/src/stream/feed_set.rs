@@ -60,6 +60,8 @@ pub(crate) struct FeedSet {
     /// The open lanes.
     lanes: BTreeMap<LaneId, LaneFeed>,
     routes: FeedRoutes,
+    /// The number of present members of each lane, which precede the former ones in its route.
+    member_counts: Vec<usize>,
     sources: Sources,
     credit: Credit,
     /// After a stall of this process, its sockets are read several times before a source times out.
@@ -86,6 +88,7 @@ impl FeedSet {
             kind: options.kind,
             lanes: BTreeMap::new(),
             routes: Vec::new(),
+            member_counts: Vec::new(),
             sources: Sources::new(options.failure_timeout, config.get_round_duration()),
             credit: Credit::new(total_bytes, in_flight_bytes),
             detector_clock: DetectorClock::new(now),
@@ -99,11 +102,12 @@ impl FeedSet {
         let plan = FanOutPlan::new(config, &node.region);
         self.routes = match self.kind {
             StreamKind::Applied => plan.build_replica_routes(node.id),
-            StreamKind::History => plan.build_member_routes(),
+            StreamKind::History => plan.build_history_routes(),
             StreamKind::Forwarded(role) => {
                 plan.build_forwarder_routes(Endpoint { node: node.id, role })
             }
         };
+        self.member_counts = config.lanes.iter().map(|lane| lane.members.len()).collect();
         self.sources.update_config(config, &node.region);
         for (lane, feed) in &mut self.lanes {
             feed.update_route(&self.routes[lane.to_index()], node.id, &mut self.sources);
@@ -147,9 +151,9 @@ impl FeedSet {
         self.lanes[&lane].buffer.get_committed()
     }
 
-    /// Iterates over the members of the open `lane`, each with the duration of its silence.
+    /// Iterates over the present members of the open `lane`, each with the duration of its silence.
     pub fn iter_member_silences(&self, lane: LaneId) -> impl Iterator<Item = (NodeId, Duration)> {
-        let members = self.lanes[&lane].iter_members();
+        let members = self.lanes[&lane].iter_members().take(self.member_counts[lane.to_index()]);
         members.map(|member| (member.node, self.sources.get_silence(member, self.next_assignment)))
     }
 

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, LaneId, LogIndex, NodeId, Timestamp};
+use lanecast_protocol::{Endpoint, LaneId, LogIndex, NodeId, Role, Timestamp};
 
 use super::OrderedStream;
-use super::source::is_forwarder;
 
 /// The time that each member gets to answer, from the first report of a trimmed log or from the start
 /// of its silence if that is earlier.
@@ -30,7 +29,11 @@ impl OrderedStream {
         lane: LaneId,
         first_index: LogIndex,
     ) {
-        if !self.feeds.handle_trim(source, lane, first_index) || is_forwarder(source) {
+        // A former member may have no entry at all from its `first_index` on.
+        if !self.feeds.handle_trim(source, lane, first_index)
+            || source.role != Role::Lane
+            || self.feeds.iter_member_silences(lane).all(|(member, _)| member != source.node)
+        {
             return;
         }
         let committed_index = self.feeds.get_committed(lane).index;

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::NodeId;
-use lanecast_simulator::{Cluster, Load, Topology, WALL_CLOCK_ORIGIN};
+use lanecast_protocol::{LaneMessage, NodeId, NodeMessage, Role};
+use lanecast_simulator::{Cluster, Delivery, Load, Topology, WALL_CLOCK_ORIGIN};
 
 use crate::support::*;
 
@@ -208,21 +208,72 @@ fn step_of_both_clocks_of_a_leader_changes_no_commit_time() {
     }
 }
 
-/// A known bug: without a second clock, a batch gets the commit time of the batch before it.
-#[test]
-#[should_panic(expected = "time_ms=")]
-fn sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
+/// Returns a cluster of one lane with one member, that member, and the two other lane nodes.
+fn start_sole_member() -> (Cluster, NodeId, Vec<NodeId>) {
     let topology = Topology { member_count: 1, ..build_single_lane_topology() };
     let mut cluster = Cluster::start(separate_roles(topology), 1);
     cluster.run_for(Duration::from_secs(1));
     measure_delivery(&mut cluster);
+    let (leader, mut others) = (cluster.get_leader(LANE), cluster.list_nodes_with_role(Role::Lane));
+    others.retain(|&node| node != leader);
+    (cluster, leader, others)
+}
+
+#[test]
+fn sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
+    let faults: [fn(&mut Cluster, NodeId); 3] =
+        [|_, _| {}, Cluster::pause_node, Cluster::crash_node];
+    for (fault, recover) in
+        faults.into_iter().zip([faults[0], Cluster::resume_node, Cluster::start_node])
+    {
+        let (mut cluster, leader, others) = start_sole_member();
+        let call_count = cluster.iter_calls().count();
+        others.into_iter().for_each(|node| cluster.pause_node(node));
+        fault(&mut cluster, leader);
+        cluster.run_for(Duration::from_secs(3));
+        recover(&mut cluster, leader);
+        for _ in 0..3 {
+            let call = cluster.submit_to_lane(LANE);
+            cluster.wait_until_delivered(call, TIMEOUT);
+        }
+        assert_times_follow_submissions(&mut cluster, call_count);
+    }
+}
+
+#[test]
+fn wrong_clock_of_a_sole_member_that_hears_no_lane_node_changes_no_commit_time() {
+    for origin in WRONG_ORIGINS.map(Some).into_iter().chain([None]) {
+        let (mut cluster, leader, others) = start_sole_member();
+        others.into_iter().for_each(|node| cluster.pause_node(node));
+        cluster.run_for(Duration::from_secs(3));
+        match origin {
+            Some(origin) => cluster.set_wall_clock_origin(leader, origin),
+            None => cluster.step_clock(leader, Duration::from_hours(24)),
+        }
+        cluster.run_for(Duration::from_secs(2));
+        cluster.start_load(Load::default());
+        assert_correct_times(&mut cluster);
+    }
+}
+
+/// The other lanes advance, since only the links between lane nodes are cut.
+#[test]
+fn sole_member_that_starts_without_a_second_clock_admits_nothing() {
+    let topology = Topology { member_count: 1, ..Topology::default() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    measure_delivery(&mut cluster);
     let (leader, call_count) = (cluster.get_leader(LANE), cluster.iter_calls().count());
-    for node in [1, 2, 3].map(NodeId).into_iter().filter(|&node| node != leader) {
-        cluster.pause_node(node);
-    }
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Health(_)) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.crash_node(leader);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.start_node(leader);
+    let calls = [(); 3].map(|()| cluster.submit_to_lane(LANE));
     cluster.run_for(Duration::from_secs(3));
-    for _ in 0..3 {
-        measure_delivery(&mut cluster);
-    }
+    assert_eq!(cluster.find_leader(LANE), Some(leader));
+    assert_eq!(calls.map(|call| cluster.find_position(call)), [None; 3]);
+    cluster.remove_filter(filter);
     assert_times_follow_submissions(&mut cluster, call_count);
 }

@@ -2,8 +2,12 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{ConsensusMessage, LaneMessage, MemberId, NodeId, NodeMessage};
-use lanecast_simulator::{Cluster, Delivery, LinkState, Load, RareState, RestoreMode, Topology};
+use lanecast_protocol::{
+    ConsensusMessage, LaneMessage, MemberId, NodeId, NodeMessage, RetentionConfig,
+};
+use lanecast_simulator::{
+    Cluster, Delivery, Envelope, LinkState, Load, RareState, RestoreMode, Topology,
+};
 
 use crate::support::*;
 
@@ -122,5 +126,49 @@ fn delayed_replies_of_an_earlier_incarnation_do_not_remove_the_current_one() {
         !cluster.find_member(leader, LANE).unwrap().get_log().get_voters().contains(&id)
     });
     assert!(!is_removed, "{id:?} was removed\n{cluster}");
+    assert_recovery(&mut cluster);
+}
+
+/// The first restart logs all positions beside an old commit index, which the second one starts from.
+#[test]
+fn leader_admits_after_it_inherits_a_full_backlog_that_its_id_index_holds() {
+    let retention = RetentionConfig { checkpoint_interval_s: 60.0, ..RetentionConfig::default() };
+    let topology = Topology { retention, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    let drop_summaries = |envelope: &Envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Summary(_)) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    };
+    let filter = cluster.add_filter(drop_summaries);
+    let count_batches = |cluster: &Cluster| {
+        cluster.get_committed_entries(LANE).iter().filter(|entry| !entry.batch.is_empty()).count()
+    };
+    while count_batches(&cluster) < 1024 {
+        cluster.submit_to_lane(LANE);
+        cluster.run_for(Duration::from_millis(16));
+        assert!(cluster.get_time() < 6 * TIMEOUT, "the backlog does not fill");
+    }
+    let members = get_members(&cluster);
+    members.into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.remove_filter(filter);
+    // The insert of a later batch would release the backlog.
+    cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Forward { .. }) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.run_for(Duration::from_secs(1));
+    members.into_iter().for_each(|node| cluster.start_node(node));
+    cluster.wait_until(TIMEOUT, "a member leads", |cluster| cluster.find_leader(LANE).is_some());
+    // No later order point may state a later commit index.
+    cluster.add_filter(drop_summaries);
+    cluster.run_for(Duration::from_secs(1));
+    members.into_iter().for_each(|node| cluster.restart_node(node));
+    let log = cluster.find_member(members[0], LANE).unwrap().get_log();
+    let batches = log.iter_after(log.get_commit_index()).filter(|entry| !entry.batch.is_empty());
+    let counts = (batches.count(), cluster.count_id_records(members[0], LANE));
+    assert!(counts.0 == 1024 && counts.1 >= 1024, "counts={counts:?}");
+    cluster.wait_until(TIMEOUT, "a member leads", |cluster| cluster.find_leader(LANE).is_some());
+    cluster.heal_network();
+    measure_delivery(&mut cluster);
     assert_recovery(&mut cluster);
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanecast_protocol::{
     ConsensusMessage, HistoryPolicy, LaneMessage, LogIndex, NodeId, NodeMessage, Role,
 };
-use lanecast_simulator::{Cluster, Delivery, RestoreMode, Topology};
+use lanecast_simulator::{Cluster, Delivery, Load, RestoreMode, Topology};
 
 use crate::drain::measure_longest_stall;
 use crate::installation::*;
@@ -145,15 +145,87 @@ fn node_keeps_trimming_after_it_has_left_a_lane() {
     let [_, _, from] = get_members(&cluster);
     start_move(&mut cluster, from);
     wait_until_moved(&mut cluster, from);
-    let mut old_files = cluster.list_wal_files(from);
+    assert_segments_are_removed(&mut cluster, from);
+    cluster.cut_power(from);
+    assert_ids_survive(&mut cluster);
+}
+
+#[track_caller]
+fn assert_segments_are_removed(cluster: &mut Cluster, node: NodeId) {
+    let mut old_files = cluster.list_wal_files(node);
     old_files.retain(|file| file.0.extension().is_some());
     cluster.run_for(4 * SECOND);
-    let files = cluster.list_wal_files(from);
+    let files = cluster.list_wal_files(node);
     let is_kept =
         |old: &std::path::Path| files.iter().any(|(path, _)| path.file_stem() == old.file_stem());
     assert!(!old_files.is_empty() && !old_files.iter().any(|(path, _)| is_kept(path)), "{files:?}");
-    cluster.cut_power(from);
-    assert_ids_survive(&mut cluster);
+}
+
+#[test]
+fn node_with_the_old_file_keeps_trimming_after_its_removal_and_can_return() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_lanes(HistoryPolicy::Discard, 2);
+        let [_, _, from] = get_members(&cluster);
+        let to = cluster.add_node("central", &[Role::Lane]);
+        cluster.start_node(to);
+        cluster.distribute_config();
+        cluster.move_member(LANE, from, to);
+        for node in cluster.list_nodes().into_iter().filter(|&node| node != from) {
+            cluster.deliver_config(node);
+        }
+        cluster.wait_until(TIMEOUT, "the removal commits", Cluster::are_moves_complete);
+        if is_restarted {
+            cluster.restart_node(from);
+        }
+        cluster.run_for(3 * SECOND);
+        assert_segments_are_removed(&mut cluster, from);
+        cluster.move_member(LANE, to, from);
+        cluster.distribute_config();
+        wait_until_moved(&mut cluster, to);
+        assert_ids_survive(&mut cluster);
+    }
+}
+
+#[test]
+fn replicas_read_from_the_old_voters_while_the_new_members_have_no_log() {
+    for (crashed_rank, is_restarted) in [(0, false), (1, false), (2, false), (0, true)] {
+        let mut cluster = start_cluster(HistoryPolicy::Keep);
+        let members = get_members(&cluster);
+        let first_new_node = NodeId(cluster.list_nodes().len() as u16 + 1);
+        cluster.add_filter(move |envelope| match envelope.message {
+            NodeMessage::Lane(LaneMessage::Consensus { .. })
+                if envelope.destination.node >= first_new_node =>
+            {
+                Delivery::Drop
+            }
+            _ => Delivery::Deliver,
+        });
+        for from in members.into_iter().filter(|&node| node != members[crashed_rank]) {
+            start_move(&mut cluster, from);
+        }
+        assert_continuous_delivery(&mut cluster, SECOND);
+        cluster.crash_node(members[crashed_rank]);
+        if is_restarted {
+            cluster.restart_node(cluster.list_nodes_with_role(Role::Replica)[0]);
+        }
+        let time = assert_continuous_delivery(&mut cluster, 5 * SECOND);
+        println!("crashed_rank={crashed_rank} time={time:?}");
+    }
+}
+
+#[test]
+fn distant_member_is_replaced_moved_and_leads_under_load() {
+    let topology = Topology { rtt_ms: [400, 30, 400], ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    cluster.start_load(Load { rate: 2000.0, ..Load::default() });
+    let [from, ..] = get_members(&cluster);
+    cluster.wipe_disk(from);
+    cluster.run_for(2 * SECOND);
+    cluster.start_node(from);
+    cluster.wait_until(TIMEOUT, "the emptied member votes", |cluster| cluster.is_full_voter(from));
+    cluster.wait_until(TIMEOUT, "it leads", |cluster| cluster.find_leader(LANE) == Some(from));
+    start_move(&mut cluster, from);
+    wait_until_moved(&mut cluster, from);
 }
 
 /// The copy and its file know nothing of the lane, and no recovery peer remembers the node.
