@@ -31,7 +31,7 @@ pub enum BackfillRequest {
 /// An index of applied positions, such as the ledger's statements. Only
 /// `discard_unconfirmed_positions` waits for I/O.
 pub trait HistoryIndex {
-    /// Gives the position of the next batch, at the replica's start and after each peer's snapshot.
+    /// Gives the position of the next batch, at the replica's start, after each peer's snapshot and in a new epoch.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
 
     /// Reports that another replica has this one's hashes at `end`.

@@ -112,6 +112,15 @@ impl<S: StateMachine> AppliedState<S> {
         Ok(())
     }
 
+    /// Returns to position 0. `initial_state` is a snapshot of the state machine there.
+    pub fn restore_initial_state(&mut self, mut initial_state: &[u8]) -> io::Result<()> {
+        self.state_machine.restore_snapshot(&mut initial_state)?;
+        (self.position, self.chain) = Default::default();
+        self.recent.clear_batches();
+        self.result_log.restore_end(self.position, 0..0, &[]);
+        Ok(())
+    }
+
     /// Applies the next batch and appends its rejections to `rejections`.
     pub fn apply_batch(
         &mut self,

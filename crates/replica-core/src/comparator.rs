@@ -60,6 +60,8 @@ pub(crate) struct Comparator {
     undisputed_position: Position,
     node: NodeId,
     pub standing: Standing,
+    /// Whether the lanes are yet to confirm that the state is of this epoch's order.
+    pub is_epoch_unchecked: bool,
 }
 
 impl Comparator {
@@ -77,6 +79,7 @@ impl Comparator {
             undisputed_position: Position(0),
             node,
             standing,
+            is_epoch_unchecked: false,
         };
         comparator.update_peers(config, node);
         comparator
@@ -119,9 +122,13 @@ impl Comparator {
         self.undisputed_position
     }
 
-    /// Returns why the replica must serve nothing until a peer agrees with it, if it must.
+    /// Returns why the replica must serve nothing for now, if it must.
     pub fn describe_suspension(&self) -> Option<&'static str> {
-        if self.standing.dispute.is_some() {
+        if self.is_epoch_unchecked {
+            Some(
+                "the replica's snapshot may precede a restore, and the lanes have not confirmed it yet",
+            )
+        } else if self.standing.dispute.is_some() {
             Some("the replica's hashes differ from a peer's, and no majority has confirmed them")
         } else if self.standing.is_unvouched {
             Some("the replica has restored a snapshot that no serving peer has confirmed yet")

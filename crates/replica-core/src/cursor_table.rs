@@ -57,6 +57,10 @@ impl CursorTable {
         }
     }
 
+    pub fn remove_cursors_from(&mut self, round: Round) {
+        self.cursors.retain(|(_, cursor)| cursor.order_point.round < round);
+    }
+
     pub fn list_cursors(&self) -> CursorList {
         self.cursors.clone()
     }

@@ -9,6 +9,7 @@
 
 mod apply;
 mod archive_replay;
+mod epoch_check;
 mod fan_out;
 mod history_service;
 mod index_service;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use lanecast_merge::{Subscribers, SummarySubscription, rank_summary_sources};
 use lanecast_protocol::{
     ClusterConfig, Input, LogEnd, NodeConfig, OrderPoint, Outbox, Position, ReplicaMessage,
-    ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Timestamp,
+    ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Term, Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
@@ -42,6 +43,7 @@ use crate::snapshot::catalog::Catalog;
 use crate::standing::Standing;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
+use epoch_check::EpochCheck;
 use index_service::IndexService;
 use result_repair::ResultRepair;
 use sessions::Session;
@@ -60,7 +62,7 @@ pub trait ReplicaHost {
     /// Observes each batch right after it is applied.
     fn record_batch(&mut self, applied: AppliedBatch<'_>);
 
-    /// Observes that a peer's snapshot has replaced the state. The next batch is at `position`, and
+    /// Observes that a snapshot has replaced the state. The next batch is at `position`, and
     /// in a later pass.
     fn record_restore(&mut self, _position: Position) {}
 
@@ -89,6 +91,8 @@ pub struct Replica<S> {
     is_primary: bool,
     comparator: Comparator,
     standing_service: StandingService,
+    /// While it is present, the replica applies nothing.
+    epoch_check: Option<EpochCheck>,
     pub(crate) round_duration: Duration,
     next_verification: Timestamp,
     halt_reason: Option<String>,
@@ -127,7 +131,7 @@ impl<S: StateMachine> Replica<S> {
             store.result_file.clone(),
             config.get_round_duration(),
         );
-        let catalog = Catalog::load(store, &mut state)?;
+        let (catalog, fallback) = Catalog::load(store, &mut state)?;
         let start = catalog.get_latest().map_or(StreamCursor::new(config.lanes.len()), Into::into);
         let ranked_aggregators = rank_summary_sources(&config, node);
         let (name, primary_name) = (state.state_machine.get_name(), &config.settings.state_machine);
@@ -164,6 +168,7 @@ impl<S: StateMachine> Replica<S> {
             gateways: Subscribers::default(),
             is_primary,
             comparator,
+            epoch_check: None,
             standing_service: StandingService { stored, pending_install: None },
             round_duration: config.get_round_duration(),
             next_verification: now,
@@ -181,7 +186,7 @@ impl<S: StateMachine> Replica<S> {
             node: node.clone(),
             config,
         };
-        replica.open_history_index();
+        replica.start_epoch_check(now, fallback);
         Ok(replica)
     }
 
@@ -208,12 +213,20 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Takes what `build_witnessed_frontiers` returned before a restart. Call it before the first input.
-    pub fn restore_frontiers(&mut self, frontiers: Vec<LogEnd>) {
+    pub fn restore_frontiers(&mut self, mut frontiers: Vec<LogEnd>) {
         assert_eq!(
             frontiers.len(),
             self.restored_frontiers.len(),
             "expected one frontier per lane"
         );
+        let is_restored = self.standing_service.stored.as_ref().is_some_and(|stored| {
+            let mut restores = self.config.restores.iter();
+            restores.any(|restore| restore.generation_id.is_some() && restore.epoch > stored.epoch)
+        });
+        if is_restored {
+            // The backup may lack these entries. In term 0 they still witness, but bar no log from an election.
+            frontiers.iter_mut().for_each(|frontier| frontier.term = Term(0));
+        }
         self.witness = witness::Witness::new(&frontiers);
         self.restored_frontiers = frontiers;
     }
@@ -280,6 +293,11 @@ impl<S: StateMachine> Replica<S> {
         host.flush_outbox(outbox);
         if self.halt_reason.is_some() {
             return Ok(false);
+        }
+        if self.epoch_check.is_some() {
+            self.poll_epoch_check(now, host, outbox)?;
+            self.aggregators.poll(now, Round(u64::MAX), outbox);
+            return Ok(self.epoch_check.is_none());
         }
         let outcome = match self.check_divergence(now, outbox) {
             Ok(()) => self.poll_snapshots(now, host, outbox)?,

@@ -31,6 +31,7 @@ pub(crate) struct Dispute {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
+    /// The last epoch whose order the state is known to be of.
     pub(crate) epoch: u64,
     /// A peer has had this replica's hashes at or after this position.
     pub(crate) confirmed_position: Position,
@@ -55,9 +56,12 @@ impl Standing {
         if standing.origin.take_if(|origin| origin.position > position).is_some() {
             standing.is_unvouched = false;
         }
-        let reassigned_position = config.find_first_reassigned_position(standing.epoch);
-        if let (Some(dispute), Some(position)) = (&mut standing.dispute, reassigned_position) {
-            dispute.position = dispute.position.min(position);
+        if let Some(position) = config.find_first_reassigned_position(standing.epoch) {
+            standing.confirmed_position = standing.confirmed_position.min(position);
+            standing
+                .dispute
+                .iter_mut()
+                .for_each(|dispute| dispute.position = dispute.position.min(position));
         }
         standing
     }

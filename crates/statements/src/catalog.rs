@@ -91,11 +91,8 @@ impl Catalog {
             outcome => outcome.ok(),
         };
         // Without the file, as in the data of version 0.2.0, the replica's snapshot is all there is to go by.
-        let confirmation = stored_confirmation.unwrap_or(Confirmation {
-            epoch: config.map_or(0, ClusterConfig::get_epoch),
-            confirmed_end: position,
-            trimmed_end: Position(0),
-        });
+        let confirmation = stored_confirmation
+            .unwrap_or(Confirmation { confirmed_end: position, ..Confirmation::default() });
         let confirmation =
             config.map_or(confirmation, |config| confirmation.convert_to_epoch(config));
         let mut names = Vec::from_iter(
@@ -145,6 +142,15 @@ impl Catalog {
     pub fn confirm_positions(&self, end: Position) {
         let mut state = self.lock_state();
         state.confirmation.confirmed_end = state.confirmation.confirmed_end.max(end);
+        self.store_confirmation(&mut state);
+    }
+
+    /// Follows a forced recovery, after which the peers confirm the later positions again.
+    pub fn update_epoch(&self, config: &ClusterConfig) {
+        let mut state = self.lock_state();
+        let Confirmation { trimmed_end, .. } = state.confirmation;
+        state.confirmation =
+            Confirmation { trimmed_end, ..state.confirmation.convert_to_epoch(config) };
         self.store_confirmation(&mut state);
     }
 

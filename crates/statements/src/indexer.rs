@@ -72,6 +72,9 @@ impl Indexer {
 
     /// Records that the next batch is at `position`.
     pub fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
+        if self.is_loaded {
+            self.catalog.update_epoch(&config);
+        }
         self.config = Some(config);
         self.head = self.take_head(position).ok();
     }

@@ -37,6 +37,7 @@ mod permissions;
 #[path = "../../../ledger/tests/reference/mod.rs"]
 #[allow(dead_code)]
 mod reference;
+mod replica_history;
 mod restart;
 mod restore_guards;
 mod snapshots;

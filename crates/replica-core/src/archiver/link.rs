@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lanecast_archive::{ArchiveRequest, ArchivedBatch, Segment};
-use lanecast_protocol::Position;
+use lanecast_archive::{ArchiveError, ArchiveRequest, ArchivedBatch, BlockContents, Segment};
+use lanecast_protocol::{ClusterConfig, Position};
 
 use crate::stream::StreamCursor;
 
@@ -18,6 +18,8 @@ pub(crate) struct ArchiveLink {
     pub verified_head: Option<Arc<Segment>>,
     /// Why the lanes neither confirm nor contradict `head`.
     pub verification_failure: Option<String>,
+    /// Whether the lanes have trimmed the entries that could confirm `head`. Other doubts may pass.
+    pub is_head_unverifiable: bool,
     /// Whether a reader has needed the archive since the last pass.
     pub is_verification_needed: bool,
     /// Whether any reply has reported the head, or that the archive is empty.
@@ -69,9 +71,10 @@ impl ArchiveLink {
     }
 
     /// Returns the ID of a new request for the block at `position`, unless too many are unanswered or
-    /// no verified head has it yet. `hint` is a segment near `position`.
+    /// no readable head has it yet. `hint` is a segment near `position`.
     pub fn request_read(&mut self, position: Position, hint: Option<Arc<Segment>>) -> Option<u64> {
-        let head = self.verified_head.clone().filter(|head| position < head.get_end_position());
+        let head = if self.is_head_unverifiable { &self.head } else { &self.verified_head };
+        let head = head.clone().filter(|head| position < head.get_end_position());
         self.is_verification_needed |= head.is_none();
         let head = head.filter(|_| self.pending_read_count < PENDING_READ_COUNT_MAX)?;
         self.last_request_id += 1;
@@ -79,6 +82,27 @@ impl ArchiveLink {
         let (request_id, hint) = (self.last_request_id, hint.unwrap_or_else(|| head.clone()));
         self.requests.push(ArchiveRequest::ReadBlock { request_id, position, head, hint });
         Some(request_id)
+    }
+
+    /// Fails if `block` is beyond the verified head, and a restore since its segment's epoch may have assigned
+    /// one of its positions again.
+    pub fn check_block(
+        &self,
+        config: &ClusterConfig,
+        block: BlockContents,
+    ) -> Result<BlockContents, ArchiveError> {
+        let Segment { sequence, ref contents, .. } = *block.segment;
+        let end = block.batches.last().map_or(Position(0), ArchivedBatch::get_end_position);
+        let restores = config.find_restores_through(contents.generation_id);
+        if self.verified_head.as_ref().is_some_and(|head| sequence <= head.sequence)
+            || restores
+                .is_some_and(|restores| config.find_first_lost_position(restores, end) == end)
+        {
+            return Ok(block);
+        }
+        let cause =
+            "it may be of a discarded order, and the lanes' logs start after the archive's end";
+        Err(ArchiveError::InvalidSegment { sequence, cause: cause.to_owned() })
     }
 
     /// Requests the blocks from `position`, if the verified head has any and no such request is unanswered.
@@ -99,6 +123,35 @@ mod tests {
     use lanecast_protocol::ClusterId;
 
     use super::*;
+
+    #[test]
+    fn unverified_block_is_used_only_if_no_later_restore_has_lost_its_positions() {
+        let text = "format_version = 1
+            cluster_id = '00000000000000000000000000000000'
+            regions = ['east']
+            restores = [{ epoch = 5, first_position = 1, generation_id = 7 }]
+            lanes = [{ home_region = 'east', members = [0] }]
+            nodes = [{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator', 'replica'] }]";
+        let config = ClusterConfig::from_toml(text).unwrap();
+        for (generation_id, end, expected) in
+            [(None, 1, true), (None, 2, false), (Some(7), 2, true), (Some(8), 1, false)]
+        {
+            let contents = SegmentContents { generation_id, ..SegmentContents::default() };
+            let segment = Arc::new(Segment::new(config.cluster_id, None, contents));
+            let batches = vec![ArchivedBatch {
+                first_position: Position(end),
+                batch: Default::default(),
+                results: Vec::new(),
+                round: Default::default(),
+                entry_hash: Default::default(),
+                time: None,
+                lane: None,
+            }];
+            let outcome =
+                ArchiveLink::default().check_block(&config, BlockContents { segment, batches });
+            assert_eq!(outcome.is_ok(), expected, "generation_id={generation_id:?} end={end}");
+        }
+    }
 
     #[test]
     fn block_is_read_only_once_a_verified_head_lists_it() {

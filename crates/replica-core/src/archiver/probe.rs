@@ -1,18 +1,18 @@
-//! Asks the lanes' members for single entries, to compare the archive with their logs.
+//! Asks the lanes' members for single entries, to compare the archive or a snapshot with their logs.
 //!
 //! An entry's chain hash covers its lane's log before it. A segment is therefore part of this cluster's
 //! order if each lane has committed the entry at which it ends, and no further batch through its round.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanecast_archive::Segment;
 use lanecast_protocol::{
     Endpoint, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex, NodeId, Outbox,
-    Timestamp,
+    Round, Timestamp,
 };
 use lanecast_topology::FeedRoutes;
+
+use crate::stream::StreamCursor;
 
 /// The wait for a member before the next one is asked. It grows with each pass over the members.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
@@ -21,7 +21,7 @@ const REQUEST_INTERVAL_MAX: Duration = Duration::from_secs(2);
 const TRIM_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Sends the feed requests of one stream ID.
-pub(super) struct EntryRequester {
+pub(crate) struct EntryRequester {
     pub stream_id: u64,
     /// Each lane's members, in order of preference.
     pub routes: FeedRoutes,
@@ -56,12 +56,14 @@ impl EntryRequester {
     }
 }
 
-/// Finds out whether the archive through `head` is a prefix of the lanes' order.
-pub(super) struct HeadProbe {
-    pub head: Arc<Segment>,
+/// Finds out whether the order through a cursor, the *head*, is a prefix of the lanes' order.
+pub(crate) struct HeadProbe {
+    round: Round,
     pub started_at: Timestamp,
     /// Why a member could not answer, which may also be its own lag or that of `head`.
     pub doubt: Option<(LaneId, String)>,
+    /// The undecided lanes in which a member has trimmed the needed entry.
+    trimmed_lanes: BTreeSet<LaneId>,
     /// The lanes that are undecided, each with the entry whose successor is needed.
     entries: BTreeMap<LaneId, EntryId>,
     attempt_count: usize,
@@ -69,10 +71,11 @@ pub(super) struct HeadProbe {
 }
 
 impl HeadProbe {
-    pub fn new(now: Timestamp, head: Arc<Segment>) -> HeadProbe {
-        let entries = (0..).map(LaneId).zip(head.contents.end.entries.iter().copied()).collect();
+    pub fn new(now: Timestamp, head: &StreamCursor) -> HeadProbe {
+        let entries = (0..).map(LaneId).zip(head.entries.iter().copied()).collect();
         HeadProbe {
-            head,
+            round: head.order_point.round,
+            trimmed_lanes: BTreeSet::new(),
             started_at: now,
             doubt: None,
             entries,
@@ -83,6 +86,10 @@ impl HeadProbe {
 
     pub fn is_confirmed(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub fn is_trimmed(&self) -> bool {
+        !self.trimmed_lanes.is_empty()
     }
 
     pub fn poll_requests(
@@ -111,7 +118,7 @@ impl HeadProbe {
 
     /// Takes the answer to any request, also an earlier probe's. Fails if it contradicts `head`.
     pub fn handle_feed(&mut self, feed: &FeedEntries) -> Result<(), String> {
-        let (lane, round) = (feed.lane, self.head.contents.end.order_point.round);
+        let (lane, round) = (feed.lane, self.round);
         let Some(&expected) = self.entries.get(&lane) else { return Ok(()) };
         let index = expected.index;
         let successor = (feed.entries.iter())
@@ -123,6 +130,7 @@ impl HeadProbe {
         match successor {
             Some(entry) if entry.round > round => {
                 self.entries.remove(&lane);
+                self.trimmed_lanes.remove(&lane);
                 self.doubt.take_if(|doubt| doubt.0 == lane);
             }
             Some(entry) if entry.batch.get_count() > 0 => {
@@ -142,6 +150,7 @@ impl HeadProbe {
 
     pub fn handle_trim(&mut self, lane: LaneId, first_index: LogIndex) {
         if self.entries.get(&lane).is_some_and(|entry| first_index > entry.index.next()) {
+            self.trimmed_lanes.insert(lane);
             self.doubt = Some((lane, describe_trimmed_log(lane, first_index)));
         }
     }

@@ -1,7 +1,8 @@
 //! Decides which heads of the archive are prefixes of this cluster's order.
 //!
 //! Only such a head is continued, replayed, or reported to the lanes. Segments are hash-chained, so
-//! a verdict covers all predecessors of a verified head, and all successors of a foreign one.
+//! a verdict covers all predecessors of a verified head, and all successors of a foreign one. Tails also read
+//! a head that the lanes can no longer confirm, as far as its segments' epochs allow.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +20,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct HeadVerifier {
     pub requester: EntryRequester,
-    probe: Option<HeadProbe>,
+    probe: Option<(Arc<Segment>, HeadProbe)>,
     /// The sequence number of a segment that contradicts the lanes, and how it does.
     foreign: Option<(u64, String)>,
 }
@@ -46,23 +47,29 @@ impl HeadVerifier {
         link: &mut ArchiveLink,
         outbox: &mut Outbox,
     ) {
+        link.is_head_unverifiable = false;
         if link.is_head_verified() {
             (self.probe, link.verification_failure) = (None, None);
             return;
         }
-        let is_outdated = |probe: &mut HeadProbe| {
-            Some(probe.head.hash) != link.head.as_ref().map(|head| head.hash)
+        let is_outdated = |(probed, probe): &mut (Arc<Segment>, HeadProbe)| {
+            Some(probed.hash) != link.head.as_ref().map(|head| head.hash)
                 && (probe.doubt.is_some() || now >= probe.started_at + PROBE_TIMEOUT)
         };
         self.probe.take_if(is_outdated);
         if self.probe.is_none() && is_needed {
-            self.probe = link.head.clone().map(|head| HeadProbe::new(now, head));
+            self.probe = link
+                .head
+                .as_ref()
+                .map(|head| (head.clone(), HeadProbe::new(now, &(&**head).into())));
         }
-        link.verification_failure = self.probe.as_mut().and_then(|probe| {
+        link.verification_failure = self.probe.as_mut().and_then(|(_, probe)| {
             probe.poll_requests(now, &mut self.requester, outbox);
             let doubt = probe.doubt.as_ref().filter(|_| now >= probe.started_at + DOUBT_TIMEOUT);
             doubt.map(|(_, cause)| cause.clone())
         });
+        link.is_head_unverifiable = link.verification_failure.is_some()
+            && self.probe.as_ref().is_some_and(|(_, probe)| probe.is_trimmed());
     }
 
     /// Fails if the answer shows a foreign segment, which `link` then forgets.
@@ -71,8 +78,8 @@ impl HeadVerifier {
         feed: &FeedEntries,
         link: &mut ArchiveLink,
     ) -> Result<(), ArchiveError> {
-        let Some(probe) = &mut self.probe else { return Ok(()) };
-        let (result, head) = (probe.handle_feed(feed), Arc::clone(&probe.head));
+        let Some((head, probe)) = &mut self.probe else { return Ok(()) };
+        let (result, head) = (probe.handle_feed(feed), Arc::clone(head));
         if let Err(cause) = result {
             (self.probe, self.foreign) = (None, Some((head.sequence, cause)));
             link.head.clone_from(&link.verified_head);
@@ -88,6 +95,6 @@ impl HeadVerifier {
     }
 
     pub fn handle_trim(&mut self, lane: LaneId, first_index: LogIndex) {
-        self.probe.iter_mut().for_each(|probe| probe.handle_trim(lane, first_index));
+        self.probe.iter_mut().for_each(|(_, probe)| probe.handle_trim(lane, first_index));
     }
 }

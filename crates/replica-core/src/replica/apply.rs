@@ -88,7 +88,7 @@ impl<S: StateMachine> Replica<S> {
         let name = self.state.state_machine.get_name();
         // A restart must not restore the diverged state.
         self.comparator.poll_comparison(now, name, outbox).inspect_err(|_| {
-            self.snapshots.tasks.push(DiskTask::RejectAll);
+            self.snapshots.tasks.push(DiskTask::RejectAfter(Round(0)));
             self.store_standing(Standing::default());
         })
     }

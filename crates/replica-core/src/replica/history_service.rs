@@ -33,6 +33,8 @@ impl<S: StateMachine> Replica<S> {
             }
             ArchiveReply::BlockRead { request_id, result } => {
                 archiver.link.pending_read_count -= 1;
+                let result =
+                    result.and_then(|block| archiver.link.check_block(&self.config, block));
                 self.tails.handle_block(request_id, result);
             }
             ArchiveReply::BlocksRead { position, result } => {

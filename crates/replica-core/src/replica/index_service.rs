@@ -68,9 +68,10 @@ impl IndexService {
 }
 
 impl<S: StateMachine> Replica<S> {
-    /// Tells the index the position of the next batch.
+    /// Tells the index the position of the next batch, and the epoch.
     pub(super) fn open_history_index(&mut self) {
         let position = self.state.get_position();
+        self.index_service.confirmed_end = Position(0);
         if let Some(index) = self.state.state_machine.get_history_index() {
             index.open_index(position, self.config.clone());
         }

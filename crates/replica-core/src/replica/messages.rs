@@ -53,7 +53,7 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::SampleReply { sample, latest_position, standing } if is_serving => {
                 let end =
                     self.comparator.handle_reply(source.node, sample, latest_position, standing);
-                end.into_iter().for_each(|end| self.confirm_indexed_positions(end));
+                end.into_iter().for_each(|end| self.record_confirmation(end));
             }
             ReplicaMessage::Snapshot(message) if is_serving => {
                 self.handle_snapshot_message(now, source.node, message, outbox);
@@ -90,6 +90,10 @@ impl<S: StateMachine> Replica<S> {
             Some(RelayMessage::Feed(feed)) => {
                 if let Some(stream) = self.find_stream(feed.stream_id) {
                     stream.handle_feed(source, feed);
+                } else if let Some(check) = &mut self.epoch_check
+                    && check.requester.stream_id == feed.stream_id
+                {
+                    check.handle_feed(&feed);
                 } else if let Some(archiver) = &mut self.archiver {
                     archiver.handle_feed(now, source.node, &feed, outbox);
                 }
@@ -102,6 +106,10 @@ impl<S: StateMachine> Replica<S> {
             Some(RelayMessage::FeedTrimmed { stream_id, lane, first_index }) => {
                 if let Some(stream) = self.find_stream(stream_id) {
                     stream.handle_trim(now, source, lane, first_index);
+                } else if let Some(check) = &mut self.epoch_check
+                    && check.requester.stream_id == stream_id
+                {
+                    check.handle_trim(lane, first_index);
                 } else if let Some(archiver) = &mut self.archiver {
                     archiver.handle_trim(now, source.node, stream_id, lane, first_index);
                 }
@@ -118,6 +126,7 @@ impl<S: StateMachine> Replica<S> {
             self.catch_up_position.get_or_insert(summary.end.position);
         }
         self.witness.handle_summary(summary);
+        self.epoch_check.iter_mut().for_each(|check| check.handle_summary(summary));
         self.stream.handle_summary(summary);
         self.forwarder.handle_summary(summary);
         self.iter_history_readers().for_each(|reader| reader.stream.handle_summary(summary));

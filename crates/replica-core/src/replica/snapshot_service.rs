@@ -135,7 +135,9 @@ impl<S: StateMachine> Replica<S> {
             None | Some(TransferStatus::WaitingForOffer) if self.get_replay().is_some() => {
                 Some(TransferStatus::ReplayingArchive)
             }
-            None if self.comparator.standing.is_unvouched => Some(TransferStatus::WaitingForOffer),
+            None if self.comparator.standing.is_unvouched || self.epoch_check.is_some() => {
+                Some(TransferStatus::WaitingForOffer)
+            }
             transfer => transfer,
         };
         SnapshotStatus {
@@ -210,7 +212,7 @@ impl<S: StateMachine> Replica<S> {
             (ErrorKind::Unauthorized, "only the operator may request a snapshot".to_owned())
         } else if let Some(reason) = &self.halt_reason {
             (ErrorKind::Unavailable, format!("the replica has halted: {reason}"))
-        } else if self.snapshots.fetcher.build_status().is_some() {
+        } else if self.snapshots.fetcher.build_status().is_some() || self.epoch_check.is_some() {
             (ErrorKind::Unavailable, "the replica is catching up from a peer".to_owned())
         } else {
             return self.snapshots.producer.handle_operator_request(now, session, round, outbox);
@@ -226,8 +228,10 @@ impl<S: StateMachine> Replica<S> {
         message: SnapshotMessage,
         outbox: &mut Outbox,
     ) {
-        let (name, is_donor) =
-            (self.state.state_machine.get_name(), self.comparator.standing.dispute.is_none());
+        let (name, is_donor) = (
+            self.state.state_machine.get_name(),
+            self.comparator.standing.dispute.is_none() && self.epoch_check.is_none(),
+        );
         // The archive gives a peer the state with all results, and as fast as it gives it to this one.
         let is_archive_better = self.get_replay().is_some()
             || (self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty());

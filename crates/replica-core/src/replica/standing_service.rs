@@ -48,6 +48,15 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
+    /// Records that a peer has this replica's hashes at `end`, in the present epoch.
+    pub(super) fn record_confirmation(&mut self, end: Position) {
+        let epoch = self.config.get_epoch();
+        if std::mem::replace(&mut self.comparator.standing.epoch, epoch) != epoch {
+            self.open_history_index();
+        }
+        self.confirm_indexed_positions(end);
+    }
+
     /// Stores the standing of the state that a restart would continue from, if it has changed.
     pub(super) fn poll_standing(&mut self) {
         let catalog = &mut self.snapshots.producer.catalog;
@@ -63,7 +72,6 @@ impl<S: StateMachine> Replica<S> {
         }
         let standing = &self.comparator.standing;
         self.store_standing(Standing {
-            epoch: self.config.get_epoch(),
             confirmed_position: standing.confirmed_position.min(latest.position),
             ..standing.clone()
         });

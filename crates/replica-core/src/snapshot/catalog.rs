@@ -1,14 +1,17 @@
 //! The durable snapshots of a replica, and how long each is kept.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
 use lanecast_protocol::{Round, SnapshotManifest, StateMachine, Timestamp};
 
+use lanecast_storage::disk::DiskFile;
+
 use super::SnapshotStore;
 use super::format::StoredSnapshot;
 use crate::applied_state::AppliedState;
-use crate::result_log::BLOCK_BYTES;
+use crate::stream::StreamCursor;
 
 /// The newest snapshots that are always kept. The older one is used if the newer one is damaged.
 const RETAINED_COUNT_MIN: usize = 2;
@@ -19,6 +22,13 @@ const LEASE_DURATION: Duration = Duration::from_secs(10);
 /// After an offer, this many more snapshots are kept for this long, until the peer has selected one.
 const OFFERED_COUNT_EXTRA: usize = 2;
 const OFFER_DURATION: Duration = Duration::from_secs(1);
+
+/// What [`Catalog::restore_previous`] needs once the store has moved to its thread.
+#[derive(Default)]
+pub(crate) struct Fallback {
+    initial_state: Vec<u8>,
+    state_files: BTreeMap<Round, Box<dyn DiskFile>>,
+}
 
 #[derive(Default)]
 pub(crate) struct Catalog {
@@ -35,13 +45,13 @@ impl Catalog {
     pub fn load(
         store: &SnapshotStore,
         state: &mut AppliedState<impl StateMachine>,
-    ) -> io::Result<Catalog> {
+    ) -> io::Result<(Catalog, Fallback)> {
         let (rounds, state_rounds) = store.list_rounds()?;
         let partial_round = state_rounds.into_iter().rfind(|round| !rounds.contains(round));
         let mut catalog = Catalog { partial_round, ..Catalog::default() };
-        let mut initial_state = Vec::new();
+        let mut fallback = Fallback::default();
         if !rounds.is_empty() {
-            state.state_machine.write_snapshot(&mut initial_state)?;
+            state.state_machine.write_snapshot(&mut fallback.initial_state)?;
         }
         for &round in rounds.iter().rev() {
             let snapshot = store.read_manifest(round);
@@ -53,6 +63,7 @@ impl Catalog {
                 if catalog.snapshots.is_empty() {
                     state.restore_snapshot(&snapshot, &*file)?;
                 }
+                fallback.state_files.insert(round, file);
                 Ok(snapshot)
             });
             match snapshot {
@@ -64,10 +75,33 @@ impl Catalog {
             }
         }
         if catalog.snapshots.is_empty() && !rounds.is_empty() {
-            state.state_machine.restore_snapshot(&mut &initial_state[..])?;
+            state.restore_initial_state(&fallback.initial_state)?;
         }
-        store.result_file.set_length(state.result_log.get_block_count() * BLOCK_BYTES as u64)?;
-        Ok(catalog)
+        state.result_log.truncate_file(state.result_log.get_block_count())?;
+        Ok((catalog, fallback))
+    }
+
+    /// Drops the newest snapshot, and restores the next usable one or else the initial state. Returns the
+    /// cursor of that snapshot. Requires that no snapshot has been added since `load`.
+    pub fn restore_previous(
+        &mut self,
+        fallback: &Fallback,
+        state: &mut AppliedState<impl StateMachine>,
+    ) -> io::Result<Option<StreamCursor>> {
+        loop {
+            self.snapshots.pop();
+            let Some((snapshot, _)) = self.snapshots.last() else {
+                state.restore_initial_state(&fallback.initial_state)?;
+                break;
+            };
+            let round = snapshot.manifest.get_round();
+            match state.restore_snapshot(snapshot, &*fallback.state_files[&round]) {
+                Ok(()) => break,
+                Err(error) => tracing::error!(%round, %error, "rejected a snapshot"),
+            }
+        }
+        state.result_log.truncate_file(state.result_log.get_block_count())?;
+        Ok(self.get_latest().map(Into::into))
     }
 
     pub fn iter_manifests(&self) -> impl DoubleEndedIterator<Item = &SnapshotManifest> {

@@ -50,8 +50,8 @@ pub enum DiskTask {
     },
     /// Deletes the snapshots of all other rounds.
     Retain(Vec<Round>),
-    /// Renames all snapshots, so that they are neither used nor deleted.
-    RejectAll,
+    /// Renames the snapshots after this round, so that they are neither used nor deleted.
+    RejectAfter(Round),
     /// No later snapshot is committed before this is durable.
     StoreStanding(Standing),
     ReadResults {
@@ -165,7 +165,9 @@ impl SnapshotStore {
                 })
             }
             DiskTask::Retain(rounds) => report_cleanup(self.retain_snapshots(&rounds)),
-            DiskTask::RejectAll => report_cleanup(self.reject_snapshots(|_| true)),
+            DiskTask::RejectAfter(last) => {
+                report_cleanup(self.reject_snapshots(|round| round > last))
+            }
             DiskTask::StoreStanding(standing) => {
                 self.standing_file.store_standing(standing);
                 None

@@ -199,11 +199,7 @@ impl ScanSource {
                     Some(error) => {
                         Err(describe_missing_history(position..position, end, error.to_string()))
                     }
-                    None if position >= end => Ok(true),
-                    None if reader.batches.is_empty() && reader.request_id.is_none() => {
-                        context.check_archive_readable(position).map(|()| false)
-                    }
-                    None => Ok(false),
+                    None => Ok(position >= end),
                 }
             }
         }
@@ -226,15 +222,6 @@ impl HistoryContext<'_> {
     fn get_archive_end(&self) -> Position {
         let head = self.archive.as_ref().and_then(|link| link.head.as_ref());
         head.map_or(Position(0), |head| head.get_end_position())
-    }
-
-    /// Fails if only a head that the lanes cannot confirm has `position`.
-    fn check_archive_readable(&self, position: Position) -> Result<(), TailFailure> {
-        let Some(link) = &self.archive else { return Ok(()) };
-        let is_verified =
-            link.verified_head.as_ref().is_some_and(|head| position < head.get_end_position());
-        let cause = link.verification_failure.as_ref().filter(|_| !is_verified);
-        cause.map_or(Ok(()), |cause| Err(self.describe_archive_failure(position, cause.clone())))
     }
 
     fn describe_archive_failure(&self, position: Position, cause: String) -> TailFailure {
@@ -269,7 +256,8 @@ fn open_source(
         }
         // Lanes trim only what is archived, so the next head will hold the position.
         let head_reply_count = awaited_reply_count.unwrap_or(link.head_reply_count + 2);
-        let failure = link.failure.as_ref().or(link.verification_failure.as_ref());
+        let doubt = link.verification_failure.as_ref().filter(|_| link.is_head_unverifiable);
+        let failure = link.failure.as_ref().or(doubt);
         let Some(cause) = failure.filter(|_| link.head_reply_count >= head_reply_count).cloned()
         else {
             return Ok(ScanSource::WaitingForHead { head_reply_count });

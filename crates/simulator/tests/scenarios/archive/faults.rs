@@ -206,7 +206,30 @@ fn archive_of_another_order_is_reported_and_not_continued() {
 }
 
 #[test]
-fn tail_of_an_archive_that_ends_before_the_logs_fails_with_a_position_that_works() {
+fn tail_waits_while_the_only_running_member_is_behind_the_archive() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    cluster.run_for(HISTORY_DURATION);
+    let members = get_members(&cluster);
+    cluster.crash_node(members[0]);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.stop_load();
+    wait_until_archived(&mut cluster, 3);
+    members[1..].iter().chain(&replicas).for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_millis(100));
+    members[..1].iter().chain(&replicas).for_each(|&node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(7));
+    assert_failures(&cluster, &replicas, "ends before index");
+    let tail = cluster.open_tail(replicas[0], ClientId(0), Position(0));
+    cluster.run_for(Duration::from_secs(1));
+    let error = cluster.get_tail(tail).error;
+    assert!(!matches!(error, Some(ErrorKind::HistoryUnavailable { .. })), "{error:?}");
+    members[1..].iter().for_each(|&node| cluster.start_node(node));
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(run_tail(&mut cluster, replicas[0], 0, Position(0)).error, None);
+}
+
+#[test]
+fn tail_of_an_archive_that_ends_before_the_logs_has_its_rows_and_then_a_position_that_works() {
     // The same seed gives the same order, so `earlier` has a backup of the archive.
     let [(mut cluster, replicas), (mut earlier, _)] =
         [(); 2].map(|()| start_loaded_cluster(HistoryPolicy::Archive));
@@ -219,7 +242,8 @@ fn tail_of_an_archive_that_ends_before_the_logs_fails_with_a_position_that_works
     replicas.iter().for_each(|&node| cluster.start_node(node));
     cluster.run_for(Duration::from_secs(7));
     assert_failures(&cluster, &replicas, "after the archive's end");
-    let error = run_tail(&mut cluster, replicas[0], 0, Position(0)).error;
+    let TailState { position, error, .. } = run_tail(&mut cluster, replicas[0], 0, Position(0));
+    assert!(position > Position(0) && position == cluster.get_archived_position(), "{position}");
     let Some(ErrorKind::HistoryUnavailable { earliest_position }) = error else {
         panic!("{error:?}");
     };

@@ -1,0 +1,139 @@
+//! Checks a local snapshot that a restore or a forced recovery may have left outside the order.
+//!
+//! One below the first lost position is in the order. For any other, the replica applies and serves nothing
+//! until every lane has confirmed its cursor. Otherwise it rejects the snapshot, and takes the previous one.
+
+use std::io;
+use std::time::Duration;
+
+use lanecast_protocol::{
+    EntryId, FeedEntries, LaneId, LogEnd, LogIndex, Outbox, Round, StateMachine, Summary, Timestamp,
+};
+use lanecast_topology::FanOutPlan;
+
+use super::witness::Witness;
+use super::{Replica, ReplicaHost};
+use crate::archiver::{EntryRequester, HeadProbe};
+use crate::snapshot::DiskTask;
+use crate::snapshot::catalog::Fallback;
+use crate::standing::Standing;
+use crate::stream::StreamCursor;
+
+/// A snapshot is rejected once the order has advanced for this long, and the lanes' logs still end before its
+/// cursor or start after it.
+const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Separates the probe's stream ID from the replica's others.
+const STREAM_ID_OFFSET: u64 = 1 << 60;
+
+pub(super) struct EpochCheck {
+    fallback: Fallback,
+    pub requester: EntryRequester,
+    cursor: StreamCursor,
+    probe: HeadProbe,
+    contradiction: Option<String>,
+    /// Whether a lane had not reached the cursor in the latest summary.
+    is_beyond_logs: bool,
+    /// The time and the head since which the logs lack the cursor.
+    missing_since: Option<(Timestamp, Round)>,
+}
+
+impl EpochCheck {
+    pub fn handle_feed(&mut self, feed: &FeedEntries) {
+        if let Err(cause) = self.probe.handle_feed(feed) {
+            self.contradiction = Some(cause);
+        }
+    }
+
+    pub fn handle_trim(&mut self, lane: LaneId, first_index: LogIndex) {
+        self.probe.handle_trim(lane, first_index);
+    }
+
+    pub fn handle_summary(&mut self, summary: &Summary) {
+        let mut pairs = summary.frontiers.iter().zip(&self.cursor.entries);
+        self.is_beyond_logs = !summary.frontiers.contains(&EntryId::default())
+            && pairs.any(|(frontier, entry)| frontier.index < entry.index);
+    }
+
+    fn take_rejection(
+        &mut self,
+        now: Timestamp,
+        head: Round,
+        round_duration: Duration,
+    ) -> Option<String> {
+        if !self.is_beyond_logs && !self.probe.is_trimmed() {
+            self.missing_since = None;
+        } else if let (time, round) = *self.missing_since.get_or_insert((now, head))
+            && now >= time + MISSING_ENTRY_TIMEOUT
+            && head.0 - round.0 >= MISSING_ENTRY_TIMEOUT.div_duration_f64(round_duration) as u64
+        {
+            return Some("the lanes' logs do not have its last entries".to_owned());
+        }
+        self.contradiction.take()
+    }
+}
+
+impl<S: StateMachine> Replica<S> {
+    /// Starts the check of the restored local snapshot if it needs one, and otherwise accepts it.
+    pub(super) fn start_epoch_check(&mut self, now: Timestamp, fallback: Fallback) {
+        let cursor = self.stream.build_cursor();
+        let lost_position =
+            self.config.find_first_reassigned_position(self.comparator.standing.epoch);
+        if cursor.order_point.round == Round(0)
+            || lost_position.is_none_or(|position| cursor.order_point.position < position)
+        {
+            return self.accept_local_state();
+        }
+        let routes = FanOutPlan::new(&self.config, &self.node.region).build_member_routes();
+        let stream_id = self.stream.get_stream_id().wrapping_add(STREAM_ID_OFFSET);
+        self.comparator.is_epoch_unchecked = true;
+        self.epoch_check = Some(EpochCheck {
+            fallback,
+            requester: EntryRequester::new(stream_id, routes),
+            probe: HeadProbe::new(now, &cursor),
+            cursor,
+            contradiction: None,
+            is_beyond_logs: false,
+            missing_since: None,
+        });
+    }
+
+    pub(super) fn poll_epoch_check(
+        &mut self,
+        now: Timestamp,
+        host: &mut impl ReplicaHost,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let Some(mut check) = self.epoch_check.take() else { return Ok(()) };
+        let head = self.head.unwrap_or_default().round;
+        if let Some(cause) = check.take_rejection(now, head, self.round_duration) {
+            let point = check.cursor.order_point;
+            tracing::error!(position = %point.position, cause, "rejected a snapshot that is not of this epoch's order");
+            let catalog = &mut self.snapshots.producer.catalog;
+            let cursor = catalog.restore_previous(&check.fallback, &mut self.state)?;
+            let cursor = cursor.unwrap_or_else(|| StreamCursor::new(self.config.lanes.len()));
+            self.snapshots.tasks.push(DiskTask::RejectAfter(cursor.order_point.round));
+            host.record_restore(cursor.order_point.position);
+            let standing = Some(self.comparator.standing.clone());
+            self.comparator.standing =
+                Standing::resume_at(standing, cursor.order_point.position, &self.config);
+            self.tails.cursor_table.remove_cursors_from(cursor.order_point.round);
+            self.continue_from_cursor(now, cursor, outbox);
+            self.restored_frontiers.fill(LogEnd::default());
+            self.witness = Witness::new(&self.restored_frontiers);
+            self.start_epoch_check(now, check.fallback);
+        } else if check.probe.is_confirmed() {
+            self.accept_local_state();
+        } else {
+            check.probe.poll_requests(now, &mut check.requester, outbox);
+            self.epoch_check = Some(check);
+        }
+        Ok(())
+    }
+
+    /// The index is opened only now, as it keeps all positions below the state's.
+    fn accept_local_state(&mut self) {
+        self.comparator.is_epoch_unchecked = false;
+        self.comparator.standing.epoch = self.config.get_epoch();
+        self.open_history_index();
+    }
+}
