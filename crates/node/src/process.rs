@@ -19,6 +19,7 @@ use lanecast_metrics::Monitor;
 use lanecast_protocol::{ClusterConfig, Outbox, Role};
 use lanecast_storage::GenerationFile;
 use lanecast_storage::disk::{SystemDisk, sync_tree};
+use lanecast_transport::cluster_files::ADOPTED_CLUSTER_FILE;
 use lanecast_transport::{
     BusHandle, ClusterDirectory, NodeCredentials, NodeNetwork, Reloader, SetupError, bind_listener,
     confirm_id_hash_key, discover_generation, read_clock,
@@ -93,13 +94,10 @@ pub fn run_roles(
     let config = options.select_config(config)?;
     let node = config.find_node_by_name(&options.name).cloned();
     // Unlike a misspelled name, or a new node that lacks its file, a removed node has run before.
-    let has_data = || {
-        ["identity.toml", "adopted-cluster.toml"]
-            .iter()
-            .any(|name| options.data_directory.join(name).exists())
-    };
-    if node.is_none() && has_data() && NodeCredentials::load(&options.credentials_directory).is_ok()
-    {
+    let has_data = ["identity.toml", ADOPTED_CLUSTER_FILE]
+        .iter()
+        .any(|name| options.data_directory.join(name).exists());
+    if node.is_none() && has_data && NodeCredentials::load(&options.credentials_directory).is_ok() {
         tracing::info!("stopping, because the cluster file no longer has this node");
         return Ok(());
     }
@@ -137,16 +135,19 @@ pub fn run_roles(
     let state = generation.get_state().clone();
     let mut network =
         NodeNetwork::bind(config.clone(), node.id, &credentials, listen_address, state)?;
-    let view = network.watch_view();
-    threads.spawn_thread("discovery", move || {
-        Ok(run_future(discover_generation(view, |found| generation.adopt_generation(found)))??)
-    })?;
     let mut reloader = Reloader::new(
         &network,
         options.cluster_path.clone(),
         options.credentials_directory.clone(),
     );
+    if !has_data {
+        reloader.record_empty_directory();
+    }
     let (writer, data_directory) = (reloader.create_writer(), options.data_directory.clone());
+    let view = network.watch_view();
+    threads.spawn_thread("discovery", move || {
+        Ok(run_future(discover_generation(view, |found| generation.adopt_generation(found)))??)
+    })?;
     threads.spawn_thread("adopted-file", move || {
         writer.store_files(|config| adopted_file::store_file(&data_directory, config));
         Ok(())

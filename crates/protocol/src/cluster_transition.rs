@@ -6,7 +6,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccessConfig, ClusterConfig, ConfigError, LaneId, MemberMove, NodeId, Restore};
+use crate::{
+    AccessConfig, ClusterConfig, ConfigError, LaneConfig, LaneId, LimitsConfig, MemberMove,
+    NodeConfig, NodeId, Restore, Settings,
+};
 
 /// What the operator's commands have written to a cluster file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,12 +26,17 @@ impl ChangeSummary {
         self.moves.get(lane.to_index()).map_or(&[], Vec::as_slice)
     }
 
-    /// Describes a revocation, restore or move of `self` that `other` lacks. No revision removes one.
+    /// Describes a revocation, restore or move of `self` that `other` lacks, or a suspension that it
+    /// lacks without a resumption. No revision removes one.
     pub fn find_missing_permanent_change(&self, other: &ChangeSummary) -> Option<String> {
         let serials = &self.access.revoked_certificates;
         let mut moves = self.moves.iter().zip(&other.moves);
         if let Some(serial) = serials.difference(&other.access.revoked_certificates).next() {
             Some(format!("access.revoked_certificates lacks serial={serial}"))
+        } else if let Some(client_id) = self.access.iter_missing_suspensions(&other.access).next() {
+            Some(format!(
+                "access.suspended_clients lacks {client_id}, which only `lanecast client resume` removes"
+            ))
         } else if !other.restores.starts_with(&self.restores) {
             let epoch = self.restores.last()?.epoch;
             Some(format!("restores lacks or changes an entry up to epoch={epoch}"))
@@ -38,12 +46,10 @@ impl ChangeSummary {
         }
     }
 
-    /// Also describes a missing suspension or node, which only a higher revision may remove.
+    /// Also describes a missing node, which only a higher revision may remove.
     pub fn find_missing_change(&self, other: &ChangeSummary) -> Option<String> {
-        let mut clients = self.access.suspended_clients.difference(&other.access.suspended_clients);
         let mut nodes = self.node_ids.difference(&other.node_ids);
         (self.find_missing_permanent_change(other))
-            .or_else(|| Some(format!("access.suspended_clients lacks {}", clients.next()?)))
             .or_else(|| Some(format!("nodes lacks node_id={}", nodes.next()?)))
     }
 
@@ -77,10 +83,7 @@ impl ClusterConfig {
         }
         if self.get_epoch() > adopted.get_epoch() {
             // A restore may return to the nodes, lanes and revision of its backup.
-            self.access.revoked_certificates.extend(adopted.access.revoked_certificates);
-            if self.revision <= adopted.revision {
-                self.access.suspended_clients.extend(adopted.access.suspended_clients);
-            }
+            self.access = self.access.merge_with(&adopted.access);
             return self;
         }
         match adopted.summarize_changes().find_outdated_part(adopted.revision, &self) {
@@ -130,6 +133,9 @@ impl ClusterConfig {
 
     /// Sets the keys that `node` reads only at its start to their values in `running`. Returns
     /// those that differed.
+    ///
+    /// The patterns have no `..`, so a new key does not compile until it is classified here. A binding
+    /// that is not restored is an unused variable.
     pub fn restore_startup_keys(
         &mut self,
         running: &ClusterConfig,
@@ -137,29 +143,77 @@ impl ClusterConfig {
     ) -> Vec<&'static str> {
         let mut keys = Vec::new();
         macro_rules! restore_keys {
-            ($next:expr, $running:expr, $($key:ident),*) => {$(
-                if $next.$key != $running.$key {
-                    $next.$key.clone_from(&$running.$key);
+            ($running:expr, $($key:ident),*) => {$(
+                if *$key != $running.$key {
+                    $key.clone_from(&$running.$key);
                     keys.push(stringify!($key));
                 }
             )*};
         }
-        restore_keys!(self, running, retention, rtt_ms);
-        restore_keys!(self.settings, running.settings, idle_tick_ms, failure_timeout_ms);
-        restore_keys!(self.settings, running.settings, log_cache_mib, state_machine);
-        if let Some(next) = self.nodes.iter_mut().find(|next| next.id == node)
+        let ClusterConfig {
+            rtt_ms,
+            retention,
+            settings,
+            limits,
+            nodes,
+            lanes,
+            // `validate` or `validate_transition` refuses a change.
+            format_version: _,
+            cluster_id: _,
+            regions: _,
+            // Applied by the transport, and `restores` by every role.
+            revision: _,
+            access: _,
+            proxy: _,
+            restores: _,
+            // Not a key.
+            relative_archive_url: _,
+        } = self;
+        restore_keys!(running, retention, rtt_ms);
+
+        // `round_ms` is fixed, and a lane node reads `compression` in each round.
+        let Settings {
+            idle_tick_ms,
+            failure_timeout_ms,
+            log_cache_mib,
+            state_machine,
+            round_ms: _,
+            compression: _,
+        } = settings;
+        restore_keys!(running.settings, idle_tick_ms, failure_timeout_ms);
+        restore_keys!(running.settings, log_cache_mib, state_machine);
+
+        // Gateways and lane nodes apply all of these.
+        let LimitsConfig {
+            transactions_per_s: _,
+            in_flight_kib: _,
+            look_ups_per_s: _,
+            node_look_ups_per_s: _,
+            clients: _,
+        } = limits;
+        // `home_region` is fixed, and lane nodes apply the others.
+        for LaneConfig { home_region: _, members: _, moves: _ } in lanes {}
+
+        // Of another node, every key that this one uses is applied.
+        if let Some(next) = nodes.iter_mut().find(|next| next.id == node)
             && let Some(running) = running.find_node(node)
         {
-            restore_keys!(
-                next,
-                running,
+            let NodeConfig {
                 roles,
                 address,
                 http_address,
                 metrics_address,
                 statements,
-                statement_limit_mib
-            );
+                statement_limit_mib,
+                // `validate_transition` refuses a change.
+                id: _,
+                name: _,
+                region: _,
+                // Applied by every role.
+                draining: _,
+            } = next;
+            restore_keys!(running, roles, address, http_address, metrics_address);
+            restore_keys!(running, statements, statement_limit_mib);
         }
         keys
     }

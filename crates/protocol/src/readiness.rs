@@ -15,32 +15,41 @@ pub fn compute_round_lag(round: Round, head: Round, round_duration: Duration) ->
     round_duration * u32::try_from(head.0.saturating_sub(round.0)).unwrap_or(u32::MAX)
 }
 
+impl RoleStatus {
+    /// Describes what the role has not received for too long, if it is cut off or the order is stalled.
+    pub fn describe_silence(
+        &self,
+        process: &ProcessStatus,
+        round_duration: Duration,
+    ) -> Option<String> {
+        let silence = match self {
+            // A root computes its summaries, and receives none.
+            RoleStatus::Aggregator(root) if !root.closed_rounds.is_empty() => {
+                compute_round_lag(root.head.round, root.clock_round, round_duration)
+            }
+            RoleStatus::Relay(_) | RoleStatus::Http(_) => return None,
+            _ => Duration::from_micros(process.silence_us),
+        };
+        let alternative =
+            if let RoleStatus::Gateway(_) = self { ", or no replica's results," } else { "" };
+        (silence > SILENCE_MAX).then(|| {
+            format!("no new round of the order{alternative} has arrived for {silence:.1?}")
+        })
+    }
+}
+
 /// Returns one reason why the role is not ready, if there is any.
 pub fn check_readiness(
     status: &RoleStatus,
     process: &ProcessStatus,
     round_duration: Duration,
 ) -> Result<(), String> {
-    let silence = match status {
-        // A root computes its summaries, and receives none.
-        RoleStatus::Aggregator(root) if !root.closed_rounds.is_empty() => {
-            compute_round_lag(root.head.round, root.clock_round, round_duration)
-        }
-        _ => Duration::from_micros(process.silence_us),
-    };
     match status {
         _ if process.is_stopping => Err("the node is stopping".to_owned()),
         RoleStatus::Replica(replica) if replica.halt_reason.is_some() => {
             Err("the replica has halted".to_owned())
         }
-        RoleStatus::Lane(_)
-        | RoleStatus::Gateway(_)
-        | RoleStatus::Aggregator(_)
-        | RoleStatus::Replica(_)
-            if silence > SILENCE_MAX =>
-        {
-            Err(format!("no new round of the order has arrived for {silence:.1?}"))
-        }
+        _ if let Some(reason) = status.describe_silence(process, round_duration) => Err(reason),
         RoleStatus::Lane(members) => members.iter().try_for_each(|member| {
             (check_member_readiness(member, round_duration))
                 .map_err(|reason| format!("in lane {}, {reason}", member.lane))

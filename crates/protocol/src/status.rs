@@ -142,6 +142,7 @@ pub struct ProcessStatus {
     /// Whether the process has been asked to exit.
     pub is_stopping: bool,
     /// The time since the last summary with a new round. One that repeats an old head does not count.
+    /// For a gateway, the time since a replica's results last kept up with the order, if that is longer.
     pub silence_us: u64,
     /// The file system of the data directory.
     pub disk: Option<DiskSpace>,

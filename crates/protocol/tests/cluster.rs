@@ -87,3 +87,86 @@ fn client_uses_exactly_its_home_lanes() {
         (0..5000_u64).map(|id| router.select_lane(&id.to_le_bytes())).collect();
     assert_eq!(lanes, (2..64).step_by(3).map(LaneId).collect());
 }
+
+/// Appends one copy of `root` for each value below `path`, in which only that value differs.
+fn edit_each_value(root: &toml::Value, path: &[String], edits: &mut Vec<(String, toml::Value)>) {
+    let mut edited = root.clone();
+    let value = path.iter().fold(&mut edited, |value, key| match value {
+        toml::Value::Array(array) => &mut array[0],
+        table => &mut table[key.as_str()],
+    });
+    match value {
+        toml::Value::Table(table) => {
+            for key in table.keys() {
+                edit_each_value(root, &[path, std::slice::from_ref(key)].concat(), edits);
+            }
+            return;
+        }
+        toml::Value::Array(array) if array[0].is_table() => {
+            return edit_each_value(root, &[path, &["0".to_owned()]].concat(), edits);
+        }
+        toml::Value::Array(array) => array.rotate_left(1),
+        toml::Value::Integer(number) => *number += 1,
+        toml::Value::Float(number) => *number += 1.0,
+        toml::Value::Boolean(flag) => *flag = !*flag,
+        toml::Value::String(text) if text == "keep" => *text = "discard".to_owned(),
+        toml::Value::String(text) if text == "all" => *text = "cross_region".to_owned(),
+        toml::Value::String(text) => text.replace_range(..1, "9"),
+        toml::Value::Datetime(_) => panic!("{path:?} is a time"),
+    }
+    edits.push((path.join("."), edited));
+}
+
+#[test]
+fn each_changed_key_is_refused_applied_or_named_for_a_restart() {
+    let mut running = create_config(3);
+    running.proxy = Some(ProxyConfig { address: "proxy:1".into(), scope: ProxyScope::All });
+    running.retention.archive_url = Some("archive".into());
+    let (client_id, limit) = (ClientId(1), Some(1));
+    running.limits.clients.push(LimitOverride {
+        client_id,
+        transactions_per_s: limit,
+        in_flight_kib: limit,
+        look_ups_per_s: limit,
+    });
+    let node = &mut running.nodes[0];
+    node.roles.extend([Role::Replica, Role::Http]);
+    (node.http_address, node.metrics_address) = (Some("host:1".into()), Some("host:2".into()));
+    (node.draining, node.statements, node.statement_limit_mib) = (true, true, Some(1));
+    // The tests of `lanecast-transport` cover `access`, `restores` and `lanes[].moves`.
+    let (mut root, mut edits) = (toml::Value::try_from(&running).unwrap(), Vec::new());
+    root.as_table_mut().unwrap().retain(|key, _| key != "access");
+    root["revision"] = 1.into();
+    edit_each_value(&root, &[], &mut edits);
+
+    let (mut refused_keys, mut applied_keys) = (Vec::new(), Vec::new());
+    for (key, edited) in edits {
+        let Ok(mut next) = ClusterConfig::from_toml(&toml::to_string(&edited).unwrap()) else {
+            refused_keys.push(key);
+            continue;
+        };
+        let restart_keys = next.restore_startup_keys(&running, NodeId(0));
+        if running.validate_transition(&next).is_err() {
+            refused_keys.push(key);
+        } else if let [restart_key] = restart_keys[..] {
+            assert!(key.split('.').any(|part| part == restart_key), "{key}");
+            assert_eq!(next, ClusterConfig { revision: 1, ..running.clone() }, "{key}");
+        } else {
+            applied_keys.push(key);
+        }
+    }
+    refused_keys.sort();
+    applied_keys.sort();
+    assert_eq!(
+        refused_keys.join(" "),
+        "cluster_id format_version lanes.0.home_region nodes.0.id nodes.0.name nodes.0.region \
+         regions settings.round_ms"
+    );
+    assert_eq!(
+        applied_keys.join(" "),
+        "lanes.0.members limits.clients.0.client_id limits.clients.0.in_flight_kib \
+         limits.clients.0.look_ups_per_s limits.clients.0.transactions_per_s limits.in_flight_kib \
+         limits.look_ups_per_s limits.node_look_ups_per_s limits.transactions_per_s \
+         nodes.0.draining proxy.address proxy.scope revision settings.compression"
+    );
+}

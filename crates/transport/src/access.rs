@@ -1,6 +1,7 @@
 //! Who may hold a connection. One rule decides at the hello and again at each change of the view.
 
 use std::sync::Arc;
+use std::time::{Instant, SystemTime};
 
 use lanecast_protocol::{
     AccessConfig, CertificateSerial, Channel, ClientId, ClientIdentity, ClusterConfig, Endpoint,
@@ -61,13 +62,36 @@ pub(crate) enum Peer {
     Client(ClientIdentity),
 }
 
+/// When a node's certificate stops being accepted on an open connection. The wall clock and the monotonic
+/// clock must both have reached it, so that a step of either closes no link.
+#[derive(Clone, Copy)]
+pub(crate) struct LinkExpiry(SystemTime, Instant);
+
+impl LinkExpiry {
+    /// Requires that a handshake has just accepted `certificate`.
+    pub fn new(certificate: &Certificate) -> LinkExpiry {
+        let end_time = certificate.compute_acceptance_end();
+        let remaining = end_time.duration_since(SystemTime::now()).unwrap_or_default();
+        LinkExpiry(end_time, Instant::now() + remaining)
+    }
+
+    pub fn has_passed(self) -> bool {
+        self.0 < SystemTime::now() && self.1 < Instant::now()
+    }
+}
+
 /// What a dialer has proved in the TLS handshake, and what it has stated in its hello.
 pub(crate) struct PeerClaim {
     pub certificate: Certificate,
     pub source: Source,
+    pub expiry: LinkExpiry,
 }
 
 impl PeerClaim {
+    pub fn new(certificate: Certificate, source: Source) -> PeerClaim {
+        PeerClaim { expiry: LinkExpiry::new(&certificate), certificate, source }
+    }
+
     pub fn authorize_peer(&self, config: &ClusterConfig) -> Result<Peer, AccessError> {
         let Certificate { identity, serial, .. } = &self.certificate;
         check_revocation(&config.access, *serial).map_err(|error| match self.source {
@@ -76,7 +100,7 @@ impl PeerClaim {
             _ => error,
         })?;
         let client = match (self.source.clone(), self.certificate.get_client()) {
-            (Source::Node(role, channel, _), _) => {
+            (Source::Node(role, channel, ..), _) => {
                 return Ok(Peer::Node { source: self.authorize_role(role, config)?, channel });
             }
             (Source::Discovery(role), _) => {

@@ -113,6 +113,7 @@ impl Dialer<'_> {
         let frame = poll_fn(|context| connection.poll_frame(context)).await?;
         match decode_message(&frame.ok_or(ReadError::Truncated)?).map_err(ReadError::from)? {
             reply @ (HelloReply::Accepted
+            | HelloReply::AcceptedWithChanges(_)
             | HelloReply::Report { .. }
             | HelloReply::Generation(..)) => {
                 Ok(DialedConnection { connection, certificate, reply })
@@ -127,7 +128,7 @@ impl Dialer<'_> {
         }
     }
 
-    fn select_proxy(&self, node: &NodeConfig) -> Option<&str> {
+    pub fn select_proxy(&self, node: &NodeConfig) -> Option<&str> {
         let proxy = self.config.proxy.as_ref()?;
         let is_in_scope = match proxy.scope {
             ProxyScope::CrossRegion => node.region != self.source_region,

@@ -9,6 +9,7 @@ use lanecast_protocol::{ClusterConfig, Endpoint, Generation, GenerationState, No
 use tokio::task::JoinSet;
 
 use crate::hello::{HelloReply, Source};
+use crate::peer_changes::PeerChanges;
 use crate::{ConnectError, NodeView, NodeWatch, ReadError};
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(10);
@@ -170,25 +171,28 @@ async fn ask_target(
     let Some(endpoint) = endpoint.filter(|_| !is_known) else {
         return (target, attempt_count, None);
     };
-    (
-        target,
-        attempt_count,
-        Some((endpoint, fetch_state(&view, endpoint).await.map(|state| state.0))),
-    )
+    let answer = match fetch_state(&view, endpoint).await {
+        Ok((state, _, changes)) => {
+            view.adopt_peer_changes(changes).await;
+            Ok(state)
+        }
+        Err(error) => Err(error),
+    };
+    (target, attempt_count, Some((endpoint, answer)))
 }
 
-/// Returns the generation of `endpoint`, and the check value of its `id-hash-key`.
+/// Returns the generation of `endpoint`, the check value of its `id-hash-key`, and its changes.
 pub(crate) async fn fetch_state(
     view: &NodeView,
     endpoint: Endpoint,
-) -> Result<(GenerationState, Option<u64>), ConnectError> {
+) -> Result<(GenerationState, Option<u64>, PeerChanges), ConnectError> {
     let source = Source::Discovery(view.node.roles[0]);
     let result = view.build_dialer().dial_endpoint(endpoint, source).await;
     if let Err(ConnectError::Revoked(_)) = result {
         view.credentials.record_refusal();
     }
     match result?.reply {
-        HelloReply::Generation(state, key_check) => Ok((state, key_check)),
+        HelloReply::Generation(state, key_check, changes) => Ok((state, key_check, changes)),
         reply => Err(ConnectError::Rejected(format!("expected a generation, found {reply:?}"))),
     }
 }

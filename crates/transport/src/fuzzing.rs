@@ -56,8 +56,7 @@ pub fn check_hello(config: &ClusterConfig, input: &[u8]) -> bool {
             expiry: std::time::UNIX_EPOCH,
             issuer: String::new(),
         };
-        let Ok(peer) = PeerClaim { certificate, source: hello.source }.authorize_peer(config)
-        else {
+        let Ok(peer) = PeerClaim::new(certificate, hello.source).authorize_peer(config) else {
             continue;
         };
         match (peer, identity.subject) {
@@ -87,7 +86,7 @@ pub fn build_hello_seeds(config: &ClusterConfig) -> Vec<Vec<u8>> {
         serial: CertificateSerial([1; 16]),
     };
     assert!(!check_hello(config, &encode_to_vec(build_hello(delegate))));
-    [Source::Client, Source::Node(Role::Lane, Channel::Bulk, None)]
+    [Source::Client, Source::Node(Role::Lane, Channel::Bulk, None, None)]
         .map(build_hello)
         .map(encode_to_vec)
         .into()

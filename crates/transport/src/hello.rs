@@ -8,6 +8,7 @@ use lanecast_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::peer_changes::PeerChanges;
 use crate::{ClusterFileState, ConnectError, Identity};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -27,8 +28,9 @@ pub(crate) struct Hello {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Source {
     Client,
-    /// The sending role and the channel of a node, and the check value of a lane node's `id-hash-key`.
-    Node(Role, Channel, Option<u64>),
+    /// The sending role and the channel of a node, the check value of a lane node's `id-hash-key`, and
+    /// [`PeerChanges::compute_hash`] if it asks for different changes.
+    Node(Role, Channel, Option<u64>, Option<u64>),
     /// A node with the role `http`, for the client whose certificate it has verified.
     Delegate {
         client_id: ClientId,
@@ -55,12 +57,14 @@ pub(crate) enum HelloReply {
     /// The dialer's certificate, or that of the client for which it acts, is revoked.
     Revoked(String),
     /// With the check value of a lane node's `id-hash-key`.
-    Generation(GenerationState, Option<u64>),
+    Generation(GenerationState, Option<u64>, PeerChanges),
     /// The dialing node is of another generation than this one, which `restore` has started.
     OtherGeneration {
         cause: String,
         restore: Restore,
     },
+    /// Accepts a link whose hello has the hash of other changes.
+    AcceptedWithChanges(PeerChanges),
 }
 
 impl Message for Hello {}

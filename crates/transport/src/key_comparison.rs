@@ -58,7 +58,7 @@ pub async fn confirm_id_hash_key(
 async fn compare_key(view: Arc<NodeView>, peer: NodeId) -> (NodeId, bool) {
     loop {
         let endpoint = Endpoint { node: peer, role: Role::Lane };
-        if let Ok((_, key_check)) = fetch_state(&view, endpoint).await {
+        if let Ok((_, key_check, _)) = fetch_state(&view, endpoint).await {
             return (peer, key_check == view.get_key_check());
         }
         tokio::time::sleep(RETRY_DELAY).await;

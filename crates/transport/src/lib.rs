@@ -17,6 +17,7 @@ pub mod fuzzing;
 mod hello;
 mod key_comparison;
 mod listener;
+mod peer_changes;
 mod process_local;
 mod reload;
 mod revocations;

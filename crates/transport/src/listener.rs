@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::limits::{FRAME_BYTES_MAX, REQUEST_FRAME_BYTES_MAX};
-use lanecast_protocol::{Channel, ClusterConfig, GenerationState, NodeId, Role};
+use lanecast_protocol::{Channel, ClientId, ClusterConfig, GenerationState, NodeId, Role};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -19,6 +19,7 @@ use crate::admission::{ConnectionLimits, Handshakes, Permit};
 use crate::bus::{AcceptedConnection, BusEvent, BusMonitor, RoleProbe};
 use crate::dialer::HANDSHAKE_TIMEOUT;
 use crate::hello::{HelloReply, Source, build_generation_error, verify_generation, verify_hello};
+use crate::peer_changes::PeerChanges;
 use crate::view::ViewPublisher;
 use crate::wire::{
     Connection, FrameQueue, TlsSession, bind_listener, enlarge_receive_buffer, get_open_file_limit,
@@ -233,7 +234,7 @@ impl Acceptor {
         let NodeView { config, node, credentials, layout_hash, generation, .. } = &*view;
         let hello = verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
             .map_err(ConnectError::Rejected)?;
-        let claim = Box::new(PeerClaim { certificate, source: hello.source });
+        let claim = Box::new(PeerClaim::new(certificate, hello.source));
         if claim.source == Source::Probe {
             claim.authorize_peer(config)?;
             let cluster_file = self.publisher.lock_file_state().clone();
@@ -243,10 +244,25 @@ impl Acceptor {
         let peer = view.authorize_peer(&claim)?;
         if let Source::Discovery(_) = claim.source {
             let state = generation.borrow().clone();
-            return Ok(Admission::Probe(HelloReply::Generation(state, view.get_key_check())));
+            // A view that is read after the generation has what the node has learned with it.
+            let view = self.publisher.get_view();
+            let reply =
+                HelloReply::Generation(state, view.get_key_check(), PeerChanges::new(&view.config));
+            return Ok(Admission::Probe(reply));
+        }
+        // The peer that tells the generation also tells the revocations that the cluster file lacks.
+        // The operator still gets the status of the roles that take no transactions.
+        if let Peer::Client(client) = &peer
+            && !matches!(*generation.borrow(), GenerationState::Known(_))
+            && (client.client_id != ClientId::OPERATOR || hello.target_role == Role::Gateway)
+        {
+            return Err(ConnectError::Busy(format!(
+                "{} has not joined its cluster yet",
+                node.name
+            )));
         }
         // Lane nodes copy hashed IDs from each other, and count on each other's indexes when they trim.
-        if let Source::Node(_, _, Some(key_check)) = claim.source
+        if let Source::Node(_, _, Some(key_check), _) = claim.source
             && view.get_key_check().is_some_and(|own_check| own_check != key_check)
         {
             let cause = format!("the dialer and {} have different id-hash-key files", node.name);
@@ -270,7 +286,14 @@ impl Acceptor {
             connection.set_frame_bytes_max(FRAME_BYTES_MAX);
         }
         let mut queue = FrameQueue::default();
-        queue.push_message(HelloReply::Accepted);
+        // The view may have changed during the wait for the generation.
+        let view = self.publisher.get_view();
+        queue.push_message(match claim.source {
+            Source::Node(.., Some(hash)) if hash != PeerChanges::compute_hash(&view.config) => {
+                HelloReply::AcceptedWithChanges(PeerChanges::new(&view.config))
+            }
+            _ => HelloReply::Accepted,
+        });
         connection.flush_queue(&mut queue).await?;
         Ok(Admission::Connection { role: hello.target_role, claim, peer, permit })
     }

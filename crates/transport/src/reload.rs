@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster_files::{CREDENTIAL_FILES, read_small_file};
 use crate::view::ViewPublisher;
-use crate::{NodeCredentials, NodeNetwork, NodeView, SetupError, load_cluster_config};
+use crate::{NodeCredentials, NodeNetwork, SetupError, load_cluster_config};
 
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const EXPIRY_WARNING_INTERVAL: Duration = Duration::from_hours(1);
@@ -121,7 +121,14 @@ pub struct Reloader {
     was_refused: bool,
     /// Whether the last valid cluster file lists a restore of a backup that the node has not adopted.
     is_superseded: bool,
-    adopted_configs: Option<mpsc::Sender<Arc<ClusterConfig>>>,
+    adopter: ConfigAdopter,
+}
+
+struct ConfigAdopter {
+    publisher: Arc<ViewPublisher>,
+    /// The last adopted file, also with the keys that take effect at the next start.
+    file: Arc<ClusterConfig>,
+    writer: Option<mpsc::Sender<Arc<ClusterConfig>>>,
 }
 
 impl Reloader {
@@ -139,15 +146,24 @@ impl Reloader {
             credentials_directory,
             was_refused: false,
             is_superseded: false,
-            adopted_configs: None,
+            adopter: ConfigAdopter {
+                publisher: network.publisher.clone(),
+                file: network.publisher.get_view().config.clone(),
+                writer: None,
+            },
         }
+    }
+
+    /// States that the data directory was empty at the start. Requires that no peer has been dialed yet.
+    pub fn record_empty_directory(&self) {
+        self.publisher.get_view().change_exchange.lock_state().is_emptied = true;
     }
 
     /// Requires that no file has been polled yet.
     pub fn create_writer(&mut self) -> AdoptedFileWriter {
         let (sender, configs) = mpsc::channel();
         sender.send(self.publisher.get_view().config.clone()).expect("the receiver exists");
-        self.adopted_configs = Some(sender);
+        self.adopter.writer = Some(sender);
         AdoptedFileWriter { publisher: self.publisher.clone(), configs }
     }
 
@@ -195,9 +211,10 @@ impl Reloader {
             self.is_superseded = config.cluster_id == current.cluster_id
                 && config.get_epoch() > current.get_epoch()
                 && config.get_restored_generation_id() != current.get_restored_generation_id();
-            adopt_config(publisher, config, self.adopted_configs.as_ref())
+            self.adopter.adopt_config(config)
         };
         let has_node = self.cluster_file.adopt_changes(adopt).unwrap_or(true);
+        self.adopter.adopt_peer_changes();
         let view = publisher.get_view();
         fence_id.into_iter().for_each(|id| view.record_fence_id(id));
         let is_superseded = self.is_superseded || view.get_unlisted_fence_id().is_some();
@@ -210,41 +227,64 @@ impl Reloader {
     }
 }
 
-/// Returns whether `config` has the node.
-fn adopt_config(
-    publisher: &ViewPublisher,
-    mut config: Arc<ClusterConfig>,
-    adopted_configs: Option<&mpsc::Sender<Arc<ClusterConfig>>>,
-) -> Result<bool, SetupError> {
-    let (current, file) = (publisher.get_view(), config.clone());
-    let (node, mut file_state) = (current.node.id, ClusterFileState::new(&config));
-    let keys = Arc::make_mut(&mut config).restore_startup_keys(&current.config, node);
-    if config != current.config {
-        current.config.validate_transition(&config)?;
-        if config.find_node(node).is_none() {
-            return Ok(false);
+impl ConfigAdopter {
+    /// Returns whether `file` has the node.
+    fn adopt_config(&mut self, file: Arc<ClusterConfig>) -> Result<bool, SetupError> {
+        let (current, mut config) = (self.publisher.get_view(), file.clone());
+        let node = current.node.id;
+        let keys = Arc::make_mut(&mut config).restore_startup_keys(&current.config, node);
+        if config != current.config {
+            current.config.validate_transition(&config)?;
+            if config.find_node(node).is_none() {
+                return Ok(false);
+            }
+            let view = current.build_successor(config, current.credentials.clone())?;
+            view.change_exchange.lock_state().is_emptied = false;
+            tracing::info!(revision = view.config.revision, "cluster file adopted");
+            if let Err(error) = view.check_own_certificate() {
+                tracing::error!(%error, "isolated until new credentials are installed");
+            }
+            self.publisher.publish_view(view);
         }
-        let view =
-            NodeView::new(config, node, current.credentials.clone(), current.generation.clone())?;
-        tracing::info!(revision = view.config.revision, "cluster file adopted");
-        if let Err(error) = view.check_own_certificate() {
-            tracing::error!(%error, "isolated until new credentials are installed");
+        if !keys.is_empty() {
+            tracing::warn!(?keys, "changed keys of the cluster file take effect at the next start");
         }
-        publisher.publish_view(view);
+        self.record_file(file, keys.into_iter().map(str::to_owned).collect());
+        Ok(true)
     }
-    if !keys.is_empty() {
-        tracing::warn!(?keys, "changed keys of the cluster file take effect at the next start");
+
+    /// Adds the changes that dials have received to the view and to the stored file.
+    fn adopt_peer_changes(&mut self) {
+        let current = self.publisher.get_view();
+        // The dials continue once these are dropped.
+        let pending = std::mem::take(&mut current.change_exchange.lock_state().pending_changes);
+        let [config, file] = [&current.config, &self.file].map(|config| {
+            (pending.iter()).fold(config.clone(), |config, (changes, _)| {
+                changes.complete_config(&config).into()
+            })
+        });
+        if pending.is_empty() || config == current.config {
+            return;
+        }
+        tracing::warn!("the cluster file is outdated; adopting changes from other nodes");
+        let view = current.build_successor(config, current.credentials.clone());
+        self.publisher.publish_view(view.expect("the node and its credentials are unchanged"));
+        let restart_keys = self.publisher.lock_file_state().restart_keys.clone();
+        self.record_file(file, restart_keys);
     }
-    file_state.restart_keys.extend(keys.into_iter().map(str::to_owned));
-    let mut state = publisher.lock_file_state();
-    if state.content_hash == file_state.content_hash {
-        file_state.storage_failure = state.storage_failure.take();
-    } else if let Some(sender) = adopted_configs {
-        // The writer ends only with a panic, which stops the node.
-        let _ = sender.send(file);
+
+    /// Reports `file` to probes, and has it stored.
+    fn record_file(&mut self, file: Arc<ClusterConfig>, restart_keys: Vec<String>) {
+        let mut file_state = ClusterFileState { restart_keys, ..ClusterFileState::new(&file) };
+        let mut state = self.publisher.lock_file_state();
+        if state.content_hash == file_state.content_hash {
+            file_state.storage_failure = state.storage_failure.take();
+        } else if let Some(writer) = &self.writer {
+            // The writer ends only with a panic, which stops the node.
+            let _ = writer.send(file.clone());
+        }
+        (*state, self.file) = (file_state, file);
     }
-    *state = file_state;
-    Ok(true)
 }
 
 fn adopt_credentials(
@@ -259,12 +299,7 @@ fn adopt_credentials(
     if credentials.files == current.credentials.files {
         return Ok(());
     }
-    let view = NodeView::new(
-        current.config.clone(),
-        current.node.id,
-        credentials,
-        current.generation.clone(),
-    )?;
+    let view = current.build_successor(current.config.clone(), credentials)?;
     (view.credentials.files.verify_certificate())
         .and_then(|()| Ok(view.check_own_certificate()?))
         .map_err(|error| SetupError::UnusableCredentials(error.to_string()))?;

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 use crate::access::{Peer, PeerClaim};
 use crate::bus::BusEvent;
 use crate::dialer::Dialer;
+use crate::peer_changes::ChangeExchange;
 use crate::reload::ClusterFileState;
 use crate::{AccessError, Certificate, ClientCertificate, Identity, NodeCredentials, SetupError};
 
@@ -29,6 +30,7 @@ pub struct NodeView {
     pub(crate) is_superseded: AtomicBool,
     /// The ID of an epoch that a peer or the archive has and `config` lacks, or 0.
     unlisted_fence_id: AtomicU64,
+    pub(crate) change_exchange: Arc<ChangeExchange>,
 }
 
 impl NodeView {
@@ -37,6 +39,26 @@ impl NodeView {
         node: NodeId,
         credentials: NodeCredentials,
         generation: watch::Sender<GenerationState>,
+    ) -> Result<Arc<NodeView>, SetupError> {
+        NodeView::build(config, node, credentials, generation, Arc::default())
+    }
+
+    /// Returns the next view of the same process.
+    pub(crate) fn build_successor(
+        &self,
+        config: Arc<ClusterConfig>,
+        credentials: NodeCredentials,
+    ) -> Result<Arc<NodeView>, SetupError> {
+        let (generation, change_exchange) = (self.generation.clone(), self.change_exchange.clone());
+        NodeView::build(config, self.node.id, credentials, generation, change_exchange)
+    }
+
+    fn build(
+        config: Arc<ClusterConfig>,
+        node: NodeId,
+        credentials: NodeCredentials,
+        generation: watch::Sender<GenerationState>,
+        change_exchange: Arc<ChangeExchange>,
     ) -> Result<Arc<NodeView>, SetupError> {
         let node = (config.find_node(node).cloned())
             .ok_or_else(|| SetupError::WrongCredentials(format!("no node has node_id={node}")))?;
@@ -56,6 +78,7 @@ impl NodeView {
             generation,
             is_superseded,
             unlisted_fence_id: AtomicU64::new(0),
+            change_exchange,
         }))
     }
 
@@ -103,6 +126,11 @@ impl NodeView {
         let peer = claim.authorize_peer(&self.config)?;
         if claim.certificate.get_client().is_some() {
             self.check_validity(&claim.certificate)?;
+        } else if claim.expiry.has_passed() {
+            let serial = claim.certificate.serial;
+            return Err(AccessError::Rejected(format!(
+                "the certificate with serial={serial} has expired"
+            )));
         }
         if matches!(peer, Peer::Client(_)) || self.get_unlisted_fence_id().is_some() {
             self.check_own_generation()?;
@@ -118,8 +146,8 @@ impl NodeView {
         }
     }
 
-    /// Repeats for a client's open connection what its handshake has checked. Links between nodes are
-    /// exempt, so that a wrong wall clock or `ca.pem` stops no lane.
+    /// Repeats for a client's open connection what its handshake has checked. Links between nodes end
+    /// only at their [`crate::access::LinkExpiry`], so that a wrong wall clock or `ca.pem` stops no lane.
     fn check_validity(&self, certificate: &Certificate) -> Result<(), AccessError> {
         let defect = if certificate.is_expired() {
             "has expired"

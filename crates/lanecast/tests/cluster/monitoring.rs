@@ -167,6 +167,19 @@ async fn check_stall(cluster: &TestCluster) {
     wait_until_all_ready(cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_that_reaches_no_replica_is_not_ready() {
+    let cluster = TestCluster::start().await;
+    wait_until_all_ready(&cluster).await;
+    let replica_names = ["replica-east-1", "replica-central-1", "replica-west-1"];
+    replica_names.iter().for_each(|name| cluster.pause_node(name).unwrap());
+    wait_for_readiness(&cluster, "lane-west-1", 503, "no replica's results").await;
+    let report = fetch_report(&cluster, "").await;
+    assert_eq!(report["has_disconnected_role"], true, "{report}");
+    cluster.resume_node(replica_names[0]).unwrap();
+    wait_for_readiness(&cluster, "lane-west-1", 200, "ok").await;
+}
+
 /// Runs a lane node with the unit's command line, and stops it as systemd does.
 async fn check_unit_command(cluster: &mut TestCluster) {
     let (name, directory) = ("lane-west-1", cluster.get_directory().clone());

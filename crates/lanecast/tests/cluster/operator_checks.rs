@@ -141,10 +141,13 @@ async fn remove_replicas(cluster: &TestCluster, address: &str) {
     cluster.run_operation("node remove replica-central-1").await;
     cluster.assert_refused_operation("node remove replica-east-1", "may be the last replica").await;
     let _process = spawn_node(cluster, "new", "--name new");
-    wait_until("the new replica has the state", async || {
-        cluster.build_command("node remove replica-east-1").output().await.unwrap().status.success()
+    wait_until("the new replica has the state, but no statements", async || {
+        let (_, message) =
+            run_command(&mut cluster.build_command("node remove replica-east-1"), 2).await;
+        message.contains("no other replica has statements = true")
     })
     .await;
+    cluster.run_operation("node remove new").await;
 }
 
 async fn replace_machine_twice(cluster: &mut TestCluster) {

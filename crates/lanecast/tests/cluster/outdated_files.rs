@@ -66,3 +66,53 @@ async fn an_older_file_undoes_no_revocation_and_no_suspension() {
     assert_all_acknowledged(&calls);
     cluster.verify_order(&calls).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn emptied_node_with_an_older_file_never_accepts_a_revoked_or_suspended_client() {
+    let (mut cluster, name) = (TestCluster::start().await, "lane-east-1");
+    let path = cluster.get_directory().get_config_path();
+    let older_contents = fs::read(&path).unwrap();
+    cluster.run_operation("certificate revoke --client bank-1").await;
+    cluster.run_operation("client suspend bank-2").await;
+    cluster.run_operation("node wait").await;
+    let current_contents = fs::read(&path).unwrap();
+    let endpoint = Endpoint { node: cluster.get_node_id(name), role: Role::Gateway };
+    let [revoked, suspended] = [1, 2].map(|bank| {
+        Connector::new(cluster.get_config().clone(), &cluster.load_credentials(bank)).unwrap()
+    });
+    let dial_clients = async || {
+        let errors = [revoked.connect(endpoint).await, suspended.connect(endpoint).await];
+        errors.map(|result| result.err().expect("the client was accepted"))
+    };
+    let wait_until_refused = async || {
+        wait_until("both clients are refused with their cause", async || {
+            matches!(dial_clients().await, [ConnectError::Revoked(_), ConnectError::Suspended(_)])
+        })
+        .await
+    };
+
+    replace_file(&path, &older_contents);
+    cluster.wipe_node(name).unwrap();
+    let mut peers = Vec::from_iter(cluster.get_config().nodes.iter().map(|node| node.name.clone()));
+    peers.retain(|peer| peer != name);
+    peers.iter().for_each(|peer| cluster.pause_node(peer).unwrap());
+    cluster.restart_node(name).unwrap();
+    wait_until("the node listens", async || {
+        matches!(dial_clients().await[0], ConnectError::Busy(_))
+    })
+    .await;
+    peers.iter().for_each(|peer| cluster.resume_node(peer).unwrap());
+    wait_until_refused().await;
+    cluster.wait_until_rejoined(name).await;
+
+    // It has stored what it has learned, and needs no peer for that again.
+    let stored_path = cluster.get_directory().get_node_data_path(name).join("adopted-cluster.toml");
+    wait_until("the file is stored", async || stored_path.exists()).await;
+    cluster.kill_node(name).unwrap();
+    peers.iter().for_each(|peer| cluster.pause_node(peer).unwrap());
+    cluster.restart_node(name).unwrap();
+    wait_until_refused().await;
+    peers.iter().for_each(|peer| cluster.resume_node(peer).unwrap());
+    replace_file(&path, &current_contents);
+    cluster.run_operation("node wait").await;
+}

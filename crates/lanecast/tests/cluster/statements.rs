@@ -235,3 +235,40 @@ async fn only_statement_replica_rebuilds_its_statements_from_the_logs() {
     .await;
     assert_eq!(read_first_pages(&mut reader).await, expected);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_is_removed_only_once_another_has_its_statements() {
+    let mut cluster = TestCluster::start_with_options(|options| {
+        options.retention = build_retention(HistoryPolicy::Discard, "");
+        options.retention.archive_url = None;
+    })
+    .await;
+    run_business_day(&cluster, 1).await;
+    trim_first_positions(&cluster).await;
+    cluster.run_operation("snapshot").await;
+    let expected = read_first_pages(&mut open_reader_at(&cluster, REPLICAS[0])).await;
+    REPLICAS.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    for name in &REPLICAS[1..] {
+        let directory = cluster.get_directory().get_node_data_path(name).join("replica/statements");
+        std::fs::remove_dir_all(directory).unwrap();
+        cluster.restart_node(name).unwrap();
+    }
+    let mut reader = open_reader_at(&cluster, REPLICAS[1]);
+    let arguments = format!("node remove {}", REPLICAS[0]);
+    wait_until("only the statements block the removal", async || {
+        let (_, message) = run_command(&mut cluster.build_command(&arguments), 2).await;
+        message.contains("may be the last replica with some statements")
+    })
+    .await;
+
+    cluster.restart_node(REPLICAS[0]).unwrap();
+    wait_until("the statements are copied", async || {
+        cluster.build_command(&arguments).output().await.unwrap().status.success()
+    })
+    .await;
+    wait_until("the remaining replicas serve the statements", async || {
+        read_with_rust(&mut reader, StatementQuery::new(AccountId(10))).await.is_ok()
+    })
+    .await;
+    assert_eq!(read_first_pages(&mut reader).await, expected);
+}

@@ -1,6 +1,6 @@
 //! A one-way connection to one endpoint on one channel, which is dialed on demand.
 //!
-//! When either node gets a new certificate, the link dials a second connection and then switches to
+//! When either node gets a new certificate, or the proxy changes, the link dials a second connection and then switches to
 //! it, so that the revocation of the old certificate interrupts nothing. It does the same when
 //! the receipts stop, so a peer that was only paused keeps its connection and loses no message.
 
@@ -16,8 +16,9 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use super::shared_connection::SharedConnection;
+use crate::access::LinkExpiry;
 use crate::dialer::NODE_WRITE_TIMEOUT;
-use crate::hello::Source;
+use crate::hello::{HelloReply, Source};
 use crate::wire::Connection;
 use crate::{ConnectError, NodeView, NodeWatch};
 
@@ -93,6 +94,8 @@ struct Route {
     address: Option<String>,
     local_serial: CertificateSerial,
     remote_serial: CertificateSerial,
+    remote_expiry: LinkExpiry,
+    proxy_address: Option<String>,
     receipt_timeout: Duration,
 }
 
@@ -136,6 +139,11 @@ impl LinkTask {
         view.config.find_node(self.destination.node).map(|node| &node.address)
     }
 
+    fn find_proxy_address(&self, view: &NodeView) -> Option<String> {
+        let node = view.config.find_node(self.destination.node)?;
+        view.build_dialer().select_proxy(node).map(str::to_owned)
+    }
+
     async fn wait_for_view(&self, condition: impl Fn(&NodeView) -> bool) {
         let is_closed = self.watch.clone().wait_for(|view| condition(view)).await.is_err();
         if is_closed {
@@ -148,7 +156,8 @@ impl LinkTask {
         loop {
             let view = self.watch.borrow().clone();
             let (dialer, address) = (view.build_link_dialer().await, self.find_address(&view));
-            let source = Source::Node(self.role, self.channel, view.get_key_check());
+            let change_hash = view.build_change_request(self.destination.node);
+            let source = Source::Node(self.role, self.channel, view.get_key_check(), change_hash);
             let result = tokio::select! {
                 result = dialer.dial_endpoint(self.destination, source) => result,
                 () = self.wait_for_view(|view| self.find_address(view) != address) => continue,
@@ -163,12 +172,28 @@ impl LinkTask {
                 _ => {}
             }
             let dialed = result?;
+            if change_hash.is_some() {
+                let was_outdated = match dialed.reply {
+                    HelloReply::AcceptedWithChanges(changes) => {
+                        view.adopt_peer_changes(changes).await
+                    }
+                    _ => false,
+                };
+                view.change_exchange.lock_state().compared_peers.insert(self.destination.node);
+                if was_outdated {
+                    // The failure discards what was queued for clients that have now lost their access.
+                    let cause = "the peer has changes of the cluster file that this node lacked";
+                    return Err(ConnectError::Io(std::io::Error::other(cause)));
+                }
+            }
             let node = view.config.find_node(self.destination.node).expect("the node was dialed");
             let route = Route {
                 receipt_timeout: dialer.extend_timeout(NODE_WRITE_TIMEOUT, node),
                 address: address.cloned(),
                 local_serial: view.credentials.get_certificate().serial,
                 remote_serial: dialed.certificate.serial,
+                remote_expiry: LinkExpiry::new(&dialed.certificate),
+                proxy_address: self.find_proxy_address(&view),
             };
             return Ok((dialed.connection, route));
         }
@@ -184,12 +209,13 @@ impl LinkTask {
             let replacement_request = Notify::new();
             let is_obsolete = |view: &NodeView| {
                 view.config.access.is_revoked(route.remote_serial)
+                    || route.remote_expiry.has_passed()
                     || self.find_address(view) != route.address.as_ref()
             };
             let (connection, next_route) = tokio::select! {
                 biased;
                 () = self.wait_for_view(is_obsolete) => {
-                    return "the peer's certificate is revoked or its address changed".to_owned();
+                    return "the peer's certificate is revoked or expired, or its address changed".to_owned();
                 }
                 cause = self.wait_for_close(&replacement_request) => return cause,
                 dialed = Box::pin(self.dial_replacement(&route, &replacement_request)) => dialed,
@@ -207,12 +233,14 @@ impl LinkTask {
         }
     }
 
-    /// Waits until this node has a new certificate or `request` is notified, and then dials.
+    /// Waits until this node has a new certificate or proxy, or `request` is notified, and then dials.
     async fn dial_replacement(&self, route: &Route, request: &Notify) -> (Connection, Route) {
-        let has_new_certificate =
-            |view: &NodeView| view.credentials.get_certificate().serial != route.local_serial;
+        let has_new_route = |view: &NodeView| {
+            view.credentials.get_certificate().serial != route.local_serial
+                || self.find_proxy_address(view) != route.proxy_address
+        };
         tokio::select! {
-            () = self.wait_for_view(has_new_certificate) => {}
+            () = self.wait_for_view(has_new_route) => {}
             () = request.notified() => {}
         }
         self.repeat_dials().await

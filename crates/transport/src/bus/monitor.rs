@@ -10,8 +10,9 @@ use std::task::{Context, Poll};
 use std::time::UNIX_EPOCH;
 
 use lanecast_protocol::{
-    ClientId, ClientIdentity, DiskSpace, Input, NodeId, Outbox, ProcessStatus, Request, Response,
-    RoleLoad, RoleStatus, Round, SessionId, Timestamp,
+    ClientId, ClientIdentity, DiskSpace, GatewayMessage, Input, NodeId, NodeMessage, Outbox,
+    Position, ProcessStatus, Request, Response, Role, RoleLoad, RoleStatus, Round, SessionId,
+    Timestamp,
 };
 use rustix::time::ClockId;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -75,6 +76,10 @@ pub(crate) struct BusMonitor {
     started_at: Timestamp,
     /// The highest round of any summary received, and when it arrived.
     head: (Round, Timestamp),
+    /// The end of the order in the latest summary of that round.
+    head_position: Position,
+    /// When a replica's results last reached the awaited position, and the next one: the head at that time.
+    results: (Timestamp, Position),
     sent_message_count: u64,
     received_message_count: u64,
 }
@@ -90,6 +95,8 @@ impl BusMonitor {
             next_probe_session: FIRST_PROBE_SESSION,
             started_at: now,
             head: (Round(0), now),
+            head_position: Position(0),
+            results: (now, Position(0)),
             sent_message_count: 0,
             received_message_count: 0,
         }
@@ -119,9 +126,17 @@ impl BusMonitor {
                 }
                 Input::Message { message, .. } => {
                     self.received_message_count += 1;
-                    head_round = message
-                        .as_summary()
-                        .map_or(head_round, |summary| head_round.max(summary.end.round));
+                    if let Some(summary) = message.as_summary()
+                        && summary.end.round >= head_round
+                    {
+                        (head_round, self.head_position) =
+                            (summary.end.round, summary.end.position);
+                    } else if let NodeMessage::Gateway(GatewayMessage::Results { end, .. }) =
+                        message
+                        && *end >= self.results.1.min(self.head_position)
+                    {
+                        self.results = (read_clock(), self.head_position);
+                    }
                 }
                 Input::ConfigChanged(config) if self.is_stopping => {
                     let nodes = Arc::make_mut(config).nodes.iter_mut();
@@ -204,7 +219,11 @@ impl Bus {
 
     /// Must be called on the role's thread.
     fn build_process_status(&self) -> ProcessStatus {
-        let BusHandle { monitor, view, .. } = &self.handle;
+        let BusHandle { monitor, view, role, .. } = &self.handle;
+        let needs_results = *role == Role::Gateway
+            && view.config.nodes.iter().any(|node| node.roles.contains(&Role::Replica));
+        let contact_time =
+            if needs_results { monitor.head.1.min(monitor.results.0) } else { monitor.head.1 };
         let link_count = self.links.values().filter(|link| link.is_connected()).count();
         let expiry = view.credentials.get_expiry().duration_since(UNIX_EPOCH);
         let now = read_clock();
@@ -213,7 +232,7 @@ impl Bus {
             revision: view.config.revision,
             is_draining: view.node.draining,
             is_stopping: monitor.is_stopping,
-            silence_us: now.duration_since(monitor.head.1).as_micros() as u64,
+            silence_us: now.duration_since(contact_time).as_micros() as u64,
             disk: *monitor.probe.disk.borrow(),
             certificate_expiry_s: expiry.unwrap_or_default().as_secs(),
             load: RoleLoad {

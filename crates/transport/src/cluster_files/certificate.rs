@@ -66,7 +66,11 @@ impl Certificate {
 
     /// Returns whether a handshake would refuse it as expired.
     pub(crate) fn is_expired(&self) -> bool {
-        self.expiry + CLOCK_TOLERANCE < SystemTime::now()
+        self.compute_acceptance_end() < SystemTime::now()
+    }
+
+    pub(crate) fn compute_acceptance_end(&self) -> SystemTime {
+        self.expiry + CLOCK_TOLERANCE
     }
 
     pub fn get_client(&self) -> Option<&ClientIdentity> {

@@ -80,7 +80,7 @@ async fn rejects_a_hello_that_the_certificate_does_not_support() {
     let renamed_node = cluster.directory.get_node_credentials_path("replica-east-1");
     let build_node_suffix = |role: Role, key_check: Option<u64>| {
         let layout_hash = Some(cluster.config.compute_layout_hash());
-        let source = Some((role, Channel::Control, key_check));
+        let source = Some((role, Channel::Control, key_check, None::<u64>));
         postcard::to_vec(&(layout_hash, Role::Gateway, source, Some(7_u64))).unwrap()
     };
     let (lane_suffix, replica_suffix) =
@@ -92,7 +92,7 @@ async fn rejects_a_hello_that_the_certificate_does_not_support() {
         (&client, WIRE_VERSION_BYTES, &[0, 3, 0, 0], "does not have target_role=replica"),
         (&client, WIRE_VERSION_BYTES, &lane_suffix, "cannot have source_role=lane"),
         (&node, WIRE_VERSION_BYTES, CLIENT_HELLO_SUFFIX, "cannot open a client session"),
-        (&node, WIRE_VERSION_BYTES, &[0, 1, 1, 0, 0, 0, 0], "has no layout_hash"),
+        (&node, WIRE_VERSION_BYTES, &[0, 1, 1, 0, 0, 0, 0, 0], "has no layout_hash"),
         (&node, WIRE_VERSION_BYTES, &lane_suffix, "belongs to another generation"),
         (&node, WIRE_VERSION_BYTES, &other_key_suffix, "have different id-hash-key files"),
         (&client, WIRE_VERSION_BYTES, &[0, 1, 0, 1, 7], "before the restore with generation_id=7"),
@@ -121,7 +121,7 @@ async fn closes_a_connection_that_does_not_complete_the_handshake() {
 }
 
 /// Accepts one connection, answers its request with `reply`, and forwards it to `address`.
-async fn serve_tunnel(proxy: &TcpListener, reply: &str, address: &str) -> String {
+pub async fn serve_tunnel(proxy: &TcpListener, reply: &str, address: &str) -> String {
     let (mut stream, _) = proxy.accept().await.unwrap();
     let mut request = Vec::new();
     while !request.ends_with(b"\r\n\r\n") {

@@ -4,6 +4,7 @@ mod bus;
 mod cluster;
 mod handshake;
 mod init;
+mod link_access;
 mod raw_client;
 mod reload;
 mod request_limits;

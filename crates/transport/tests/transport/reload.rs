@@ -16,17 +16,17 @@ use crate::cluster::*;
 const HTTP_NODE: Endpoint = Endpoint { node: NodeId(3), role: Role::Http };
 
 impl TestCluster {
-    fn get_credentials_path(&self, node: NodeId) -> PathBuf {
+    pub fn get_credentials_path(&self, node: NodeId) -> PathBuf {
         self.directory.get_node_credentials_path(&self.config.find_node(node).unwrap().name)
     }
 
-    fn start_reloading_role(&self, endpoint: Endpoint) -> (TestRole, Reloader) {
+    pub fn start_reloading_role(&self, endpoint: Endpoint) -> (TestRole, Reloader) {
         let (role, path) = (self.start_role(endpoint), self.get_credentials_path(endpoint.node));
         let reloader = Reloader::new(&role.network, self.directory.get_config_path(), path);
         (role, reloader)
     }
 
-    fn commit_change<T>(&mut self, change: impl FnOnce(&mut ClusterConfig) -> T) {
+    pub fn commit_change<T>(&mut self, change: impl FnOnce(&mut ClusterConfig) -> T) {
         let mut editor = ClusterEditor::open(self.directory.get_config_path()).unwrap();
         change(&mut editor.config);
         assert!(editor.commit_change().unwrap());
@@ -34,14 +34,14 @@ impl TestCluster {
     }
 
     /// Revokes the first certificate of the node or client `name`.
-    fn revoke_first_certificate(&mut self, name: &str) {
+    pub fn revoke_first_certificate(&mut self, name: &str) {
         let certificates = Registry::load(&self.directory).unwrap().certificates;
         let serial =
             certificates.iter().find(|certificate| certificate.name == name).unwrap().serial;
         self.commit_change(|config| config.access.revoked_certificates.insert(serial));
     }
 
-    fn issue_credentials(&self, holder: Holder, expiry: SystemTime) {
+    pub fn issue_credentials(&self, holder: Holder, expiry: SystemTime) {
         let authority = Authority::load(&self.directory, self.config.cluster_id).unwrap();
         authority.issue_credentials(&[holder], expiry).unwrap();
     }
@@ -51,7 +51,7 @@ impl TestCluster {
         self.issue_credentials(Holder::Node(node), compute_expiry(100));
     }
 
-    async fn get_dial_error(&self, client_name: &str) -> ConnectError {
+    pub async fn get_dial_error(&self, client_name: &str) -> ConnectError {
         self.create_connector(client_name).connect(EAST_GATEWAY).await.err().unwrap()
     }
 }
@@ -97,7 +97,7 @@ async fn suspension_discards_unread_requests_and_resumption_admits_again() {
     let error = cluster.get_dial_error("bank-1").await;
     assert!(matches!(error, ConnectError::Suspended(_)) && !error.is_permanent(), "{error}");
 
-    cluster.commit_change(|config| config.access.suspended_clients.clear());
+    cluster.commit_change(|config| config.access.resume_client(ClientId(1)));
     assert!(reloader.poll_files());
     assert!(connector.connect(EAST_GATEWAY).await.is_ok());
 }
@@ -221,7 +221,7 @@ async fn unusable_cluster_files_leave_the_view_unchanged() {
 }
 
 /// Every lane has the members 7 and 8, and none has the lane node 9. These nodes never run.
-fn create_cluster_with_movable_members() -> TestCluster {
+pub fn create_cluster_with_movable_members() -> TestCluster {
     let mut cluster = TestCluster::create();
     let config = cluster.edit_config();
     for id in 7..=9 {
@@ -249,11 +249,15 @@ fn build_outdated_files(cluster: &mut TestCluster) -> (ClusterConfig, [ClusterCo
 }
 
 #[tokio::test]
-async fn a_higher_revision_undoes_no_revocation_and_no_move() {
+async fn a_higher_revision_undoes_no_suspension_no_revocation_and_no_move() {
     let mut cluster = create_cluster_with_movable_members();
     let (_gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
-    let (current, [_, unrevoked, unmoved]) = build_outdated_files(&mut cluster);
-    for (config, expected) in [(unrevoked, "revoked_certificates lacks"), (unmoved, "of lane 0")] {
+    let (current, [unsuspended, unrevoked, unmoved]) = build_outdated_files(&mut cluster);
+    for (config, expected) in [
+        (unsuspended, "suspended_clients lacks 2"),
+        (unrevoked, "revoked_certificates lacks"),
+        (unmoved, "of lane 0"),
+    ] {
         assert!(reloader.poll_files());
         let text = ClusterConfig { revision: 9, ..config }.to_toml();
         fs::write(cluster.directory.get_config_path(), text).unwrap();
@@ -286,23 +290,22 @@ async fn the_complete_file_replaces_a_copy_that_ends_before_a_reversed_move() {
 #[test]
 fn a_start_selects_the_adopted_file_unless_the_given_one_is_later_or_restored() {
     let (adopted, outdated) = build_outdated_files(&mut create_cluster_with_movable_members());
-    for (index, config) in outdated.into_iter().enumerate() {
+    for config in outdated {
         for revision in [2, 3, 4] {
             let mut config = ClusterConfig { revision, ..config.clone() };
-            let is_resumption = index == 0 && revision > adopted.revision;
-            let expected = if is_resumption { config.clone() } else { adopted.clone() };
-            assert_eq!(config.clone().select_startup_file(adopted.clone()), expected);
+            assert_eq!(config.clone().select_startup_file(adopted.clone()), adopted);
 
             let (first_position, generation_id) = (Position(0), Some(7));
             let restore =
                 Restore { epoch: 1, first_position, generation_id, archive_segment: None };
             config.restores.push(restore);
-            let expected = ClusterConfig { access: expected.access, ..config.clone() };
+            let expected = ClusterConfig { access: adopted.access.clone(), ..config.clone() };
             assert_eq!(config.select_startup_file(adopted.clone()), expected);
         }
     }
     let mut edited = adopted.clone();
     edited.settings.log_cache_mib += 1;
+    edited.access.resume_client(ClientId(2));
     assert_eq!(edited.clone().select_startup_file(adopted.clone()), edited);
     let text = adopted.to_checksummed_toml();
     assert_eq!(ClusterConfig::from_checksummed_toml(&text).unwrap(), adopted);
@@ -360,7 +363,7 @@ async fn a_node_with_a_revoked_certificate_neither_serves_nor_is_dialed() {
 }
 
 /// Sends a message every 10 ms for `duration`. Returns whether one of them arrived.
-async fn is_link_working(
+pub async fn is_link_working(
     sender: &mut TestRole,
     receiver: &mut TestRole,
     duration: Duration,

@@ -96,15 +96,15 @@ fn enrol_client(arguments: EnrolArguments) -> Result<()> {
 fn set_suspension(NameArguments { name, flags }: NameArguments, is_suspended: bool) -> Result<()> {
     let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let client_id = find_client(&registry, &name)?.get_client().expect("a client").client_id;
-    let suspended_clients = &mut editor.config.access.suspended_clients;
+    let access = &mut editor.config.access;
     if is_suspended {
         ensure!(
             client_id != ClientId::OPERATOR,
             "the operator cannot be suspended; rotate and revoke its certificate instead"
         );
-        suspended_clients.insert(client_id);
+        access.suspended_clients.insert(client_id);
     } else {
-        suspended_clients.remove(&client_id);
+        access.resume_client(client_id);
     }
     commit_and_report(&mut editor)
 }

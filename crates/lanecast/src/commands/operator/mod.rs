@@ -13,6 +13,7 @@ mod outdated_directory;
 mod probe;
 mod removal;
 pub mod restore;
+mod statement_coverage;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -20,6 +20,7 @@ use serde::de::IntoDeserializer;
 use super::outdated_directory::describe_outdated_directory;
 use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_until_unblocked};
 use super::removal::{list_incomplete_lanes, list_incomplete_replicas};
+use super::statement_coverage::check_remaining_statements;
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, drain, find_node, load_authority, print_table,
     revoke_certificates,
@@ -270,6 +271,14 @@ fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
             remaining_nodes,
             &node,
         ))?;
+    }
+    if !force
+        && node.statements
+        && let Err(error) = check_remaining_statements(flags, &node)
+    {
+        ensure_no_blockers(&[format!(
+            "{name}: may be the last replica with some statements: {error}"
+        )])?;
     }
     if !force && node.roles.contains(&Role::Lane) {
         ensure_no_blockers(&list_incomplete_lanes(

@@ -25,7 +25,7 @@ const CLEAR_SCREEN: &[u8] = b"\x1b[H\x1b[2J";
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Exits with 1 if a role does not answer, the order is stalled, a lane has no leader, no replica serves results, or a replica has halted or differs from a peer."
+    after_help = "Exits with 1 if a role does not answer or is cut off, the order is stalled, a lane has no leader, no replica serves results, or a replica has halted or differs from a peer."
 )]
 pub struct Arguments {
     /// Print one JSON object per report, with every node, every lane and whole hashes.

@@ -26,6 +26,8 @@ pub struct ClusterReport<'a> {
     pub has_divergence: bool,
     /// Whether a replica of the default state machine is ready, so that submissions get results.
     pub has_serving_replica: bool,
+    /// Whether a role answers, but no longer receives the order or, as a gateway, results.
+    pub has_disconnected_role: bool,
     pub merge: Option<MergeReport<'a>>,
     pub nodes: Vec<NodeReport<'a>>,
     pub lanes: Vec<LaneReport<'a>>,
@@ -77,7 +79,12 @@ pub fn build_report<'a>(
     // A ready gateway knows a leader of every lane, whichever nodes those are.
     let has_ready_gateway = (nodes.iter().filter_map(|node| node.roles.get(&Role::Gateway)))
         .any(|gateway| gateway.report.is_reachable() && gateway.not_ready_reason.is_none());
+    let has_disconnected_role = answers.values().flatten().any(|(status, process)| {
+        let describe = |process| status.describe_silence(process, config.get_round_duration());
+        process.as_ref().and_then(describe).is_some()
+    });
     let is_healthy = !has_divergence
+        && !has_disconnected_role
         && has_serving_replica
         && merge.as_ref().is_some_and(|merge| !merge.is_stalled)
         && (is_complete || (is_file_outdated && has_ready_gateway));
@@ -89,6 +96,7 @@ pub fn build_report<'a>(
         is_ready: is_healthy && is_complete && nodes.iter().all(|node| node.is_ready),
         has_divergence,
         has_serving_replica,
+        has_disconnected_role,
         merge,
         nodes,
         lanes,

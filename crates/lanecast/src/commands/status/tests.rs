@@ -196,3 +196,15 @@ fn cluster_without_a_serving_replica_is_not_healthy() {
         assert!(text.contains("no result is served"), "{text}");
     }
 }
+
+#[test]
+fn cluster_with_a_lane_node_that_receives_no_round_is_not_healthy() {
+    let (config, mut answers) = build_cluster();
+    for (silence_us, expected) in [(1_900_000, true), (2_100_000, false)] {
+        let process = ProcessStatus { silence_us, ..ProcessStatus::default() };
+        find_answer(&mut answers, 4).as_mut().unwrap().1 = Some(process);
+        assert_eq!(build_report(&config, &answers, false).is_healthy, expected);
+    }
+    let text = format_text(&config, &answers, TableFlags::default());
+    assert!(text.contains("node-4 ") && text.contains("is cut off from the aggregators"), "{text}");
+}

@@ -184,6 +184,13 @@ fn write_summary(output: &mut impl Write, report: &ClusterReport) -> io::Result<
             "No replica of the default state machine is ready, so no result is served."
         )?;
     }
+    if report.has_disconnected_role && report.merge.as_ref().is_some_and(|merge| !merge.is_stalled)
+    {
+        writeln!(
+            output,
+            "A role is cut off from the aggregators, or a gateway from the replicas."
+        )?;
+    }
     if report.has_divergence {
         writeln!(output, "A replica has diverged.")?;
     }
