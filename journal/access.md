@@ -42,7 +42,3 @@ An audit of the docs found six warnings that described a wrong result under defa
 | After `lane recover`, transactions were acknowledged from one disk | The lane admits nothing until its quorum has the normal size | |
 
 The key of an `http` node can act as the operator. That stays: nodes are trusted, and a gateway's key can submit as any client too.
-
-## Open
-
-- A node that restarts with an older file accepts what that file accepts. `node wait` shows it.

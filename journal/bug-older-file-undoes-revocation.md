@@ -8,7 +8,6 @@
   disk delays a revocation, and starts with that copy if the given file is older. It therefore still rejoins. A file with a later epoch wins, because a restore may return to its
   backup's nodes and lanes, but keeps the stored revocations. A probe returns the node's revocations, suspensions, moves, restores and node IDs. Every command that
   writes compares them with its file first. `node wait` and `node replace` also wait until the copy is durable.
-- **Rejected.** Learning the file from peers would cover an emptied disk too, but would let the key of any node revoke every other.
-- **Remains.** A higher revision without a suspension is a resumption, also when it was raised by hand in an old copy. A node with an empty data directory and an older file has no record.
-- **Test.** `outdated_files` among the cluster tests; `a_higher_revision_undoes_no_revocation_and_no_move` and `a_start_selects_the_adopted_file_unless_the_given_one_is_later_or_restored` in `transport`.
+- **Fixed later.** [An emptied node, and a revision that was raised by hand](bug-emptied-node-forgets-revocation.md).
+- **Test.** `outdated_files` among the cluster tests; `a_higher_revision_undoes_no_suspension_no_revocation_and_no_move` and `a_start_selects_the_adopted_file_unless_the_given_one_is_later_or_restored` in `transport`.
 - **Cost.** Every node needs a writable data directory. The reply to a probe has two more fields. A command waits 1 s if a node is silent, and about 5 s if all are.
