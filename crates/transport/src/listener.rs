@@ -251,10 +251,10 @@ impl Acceptor {
             return Ok(Admission::Probe(reply));
         }
         // The peer that tells the generation also tells the revocations that the cluster file lacks.
-        // The operator still gets the status of the roles that take no transactions.
+        // The operator's commands must still reach the node. Until then it can forward nothing.
         if let Peer::Client(client) = &peer
             && !matches!(*generation.borrow(), GenerationState::Known(_))
-            && (client.client_id != ClientId::OPERATOR || hello.target_role == Role::Gateway)
+            && client.client_id != ClientId::OPERATOR
         {
             return Err(ConnectError::Busy(format!(
                 "{} has not joined its cluster yet",
