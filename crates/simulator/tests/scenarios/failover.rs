@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{
-    ConsensusMessage, Entry, LaneId, LaneMessage, NodeMessage, Role, SubmitStatus,
+    ConsensusMessage, Entry, LaneId, LaneMessage, NodeId, NodeMessage, Role, SubmitStatus,
 };
-use lanecast_simulator::{Cluster, Delivery, LinkState, Load, RareState, Topology};
+use lanecast_simulator::{Cluster, Delivery, LinkState, Load, NodeLimits, RareState, Topology};
 
 use crate::support::*;
 
@@ -214,4 +214,63 @@ fn catch_up_of_a_returning_node_is_spread_over_rounds() {
     // One message from each of the two leaders.
     assert!(round_sizes.iter().all(|&size| size < 3 << 20), "{round_sizes:?}");
     assert_recovery(&mut cluster);
+}
+
+/// Returns a cluster whose leader has just crashed, and a stopped voter that lacks over 12 MiB.
+fn crash_leader_beside_backlog() -> (Cluster, NodeId) {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [leader, _, lagging] = get_members(&cluster);
+    cluster.crash_node(lagging);
+    cluster.start_load(Load { rate: 1000.0, memo_bytes_max: 16_000, ..Load::default() });
+    cluster.run_for(Duration::from_secs(3));
+    cluster.stop_load();
+    cluster.run_for(Duration::from_secs(1));
+    assert!(count_entry_bytes(cluster.get_committed_entries(LANE)) > 12 << 20);
+    cluster.crash_node(leader);
+    (cluster, lagging)
+}
+
+#[test]
+fn voter_that_the_order_waits_for_gets_its_backlog_without_pacing() {
+    let (mut cluster, lagging) = crash_leader_beside_backlog();
+    // The lane stalls for long enough before the voter states where its log ends.
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::Rejected { .. },
+            ..
+        }) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.start_node(lagging);
+    cluster.wait_until(TIMEOUT, "the commits stall", |cluster| {
+        let leader = cluster.find_leader(LANE).and_then(|node| cluster.find_member(node, LANE));
+        leader.is_some_and(|member| member.get_log().is_commit_stalled())
+    });
+    cluster.remove_filter(filter);
+    let sizes = record_messages(&mut cluster, move |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::Append { entries, .. },
+            ..
+        }) if envelope.destination.node == lagging => Some(count_entry_bytes(entries)),
+        _ => None,
+    });
+    let round_sizes = Vec::from_iter((0..100).map(|_| {
+        cluster.run_for(cluster.get_config().get_round_duration());
+        sizes.take().iter().sum::<usize>()
+    }));
+    // A rate of 256 MiB/s would allow three messages in a round.
+    assert!(round_sizes.iter().any(|&size| size > 8 << 20), "{round_sizes:?}");
+    measure_delivery(&mut cluster);
+}
+
+/// An open bug; see `journal/bug-lagging-voter-delays-failover.md`.
+#[test]
+#[should_panic(expected = "timeout=2s waiting until each lane delivers")]
+fn crash_beside_a_voter_whose_disk_needs_seconds_for_its_backlog_delays_no_delivery() {
+    let (mut cluster, lagging) = crash_leader_beside_backlog();
+    let limits = NodeLimits { disk_bytes_per_s: Some(4 << 20), ..NodeLimits::default() };
+    cluster.set_node_limits(lagging, limits);
+    cluster.start_node(lagging);
+    cluster.wait_until(TIMEOUT, "a member leads", |cluster| cluster.find_leader(LANE).is_some());
+    measure_delivery(&mut cluster);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ConsensusMessage, LaneMessage, MemberId, NodeId, NodeMessage, RetentionConfig,
+    ConsensusMessage, LaneMessage, MemberId, NodeId, NodeMessage, RetentionConfig, Role,
 };
 use lanecast_simulator::{
     Cluster, Delivery, Envelope, LinkState, Load, RareState, RestoreMode, Topology,
@@ -148,6 +148,8 @@ fn leader_admits_after_it_inherits_a_full_backlog_that_its_id_index_holds() {
         cluster.run_for(Duration::from_millis(16));
         assert!(cluster.get_time() < 6 * TIMEOUT, "the backlog does not fill");
     }
+    // The last batch gets its position.
+    cluster.run_for(Duration::from_secs(1));
     let members = get_members(&cluster);
     members.into_iter().for_each(|node| cluster.crash_node(node));
     cluster.remove_filter(filter);
@@ -171,4 +173,41 @@ fn leader_admits_after_it_inherits_a_full_backlog_that_its_id_index_holds() {
     cluster.heal_network();
     measure_delivery(&mut cluster);
     assert_recovery(&mut cluster);
+}
+
+/// An open bug; see `journal/bug-second-disk-fault-stops-lane.md`.
+#[test]
+#[should_panic(expected = "waiting until the lane delivers again")]
+fn intact_leader_continues_after_a_second_disk_is_lost_during_a_catch_up() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [_, first, second] = get_members(&cluster);
+    cluster.wipe_disk(first);
+    cluster.start_node(first);
+    measure_delivery(&mut cluster);
+    assert!(!cluster.is_full_voter(first));
+    cluster.wipe_disk(second);
+    cluster.start_node(second);
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_until(TIMEOUT, "the lane delivers again", |cluster| cluster.is_delivered(call));
+}
+
+/// An open bug; see `journal/bug-lane-waits-for-a-witness.md`.
+#[test]
+#[should_panic(expected = "waiting until the intact majority elects a leader")]
+fn intact_majority_continues_without_a_witness() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    measure_delivery(&mut cluster);
+    let [absent_node, ..] = get_members(&cluster);
+    cluster.stop_all_nodes();
+    cluster
+        .list_nodes_with_role(Role::Replica)
+        .into_iter()
+        .for_each(|node| cluster.wipe_disk(node));
+    // A mark in flight would make an aggregator a witness.
+    cluster.run_for(Duration::from_secs(1));
+    let nodes = cluster.list_nodes().into_iter().filter(|&node| node != absent_node);
+    nodes.for_each(|node| cluster.start_node(node));
+    cluster.wait_until(TIMEOUT, "the intact majority elects a leader", |cluster| {
+        cluster.find_leader(LANE).is_some()
+    });
 }
