@@ -13,6 +13,14 @@ its last committed index and the lane then commits nothing for 3 s (`replica-cor
 
 **Test.** `merge/tests/order_view.rs`, and the last three tests of `replica-core/tests/scenarios/ordering.rs`.
 
-**What remains.** A receiver without an order takes the first summary that it gets. Nodes are still trusted not to omit a header from a mark or a rejection from their results.
+**What remains.** Three false statements are still trusted. Each needs a node with damaged memory or wrong code, and no fix has been built.
+
+| Statement | Why one copy cannot be checked | Expected failure |
+|---|---|---|
+| A mark omits a header | An aggregator has no entries to compare it with. A count in the mark would come from the same list. | `mark_that_omits_a_header_changes_no_position` |
+| Results omit a rejection | A gateway runs no state machine | `results_that_omit_a_rejection_change_no_answer` |
+| The first summary that a receiver gets is wrong, until most roots have contradicted it | The receiver has no order yet | `new_view_accepts_no_summary_that_most_roots_contradict` |
+
+Waiting for a second copy would find all three. It would also stop the service whenever only one member, replica or root is reachable, which P4 and P9 do not allow.
 
 **Cost.** A replica whose own order is wrong serves for 3 s before it halts, where it used to abort at once.

@@ -21,14 +21,7 @@ and a position from any lane resets the timeout, so one unreachable leader would
 | Resend a call older than 250 ms through the other gateway after `unknown` or `unavailable` | Chosen: it is per call, and ordinary takeovers end sooner. Alone, it did not fix the symptom. |
 | The gateway answers `unknown` after 500 ms if the lane has no leader | Chosen too; together they fix it |
 
-**What remains.** While the partition lasts, each posting of that region first spends 250 ms on its own
-gateway, or 1 s if the gateway hears the leader but cannot reach it. In one such state (the old leader
-can send to one follower and hear only the other), the posting that met the change took over 2 s: the
-new leader was elected after 1.03 s, and the next attempt was lost in the one-way link. The first draft
-of the test demanded 2 s there, which P4 promises only for a crash or pause. With all roles in one
-process, the test now allows that first posting 3 s, and every later one 2 s. With separate gateways it
-allows 2 s throughout. A shorter request timeout would close the gap; it was not tried, because it is
-close to the queueing delay that overload control permits.
+**What remained** is in [a later entry](bug-one-way-link-to-leader.md).
 
 ## Bug in the simulator: quadratic time in a stall
 

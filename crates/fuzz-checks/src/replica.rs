@@ -170,6 +170,7 @@ impl Harness {
         let mut messages = VecDeque::from([(
             Role::Aggregator,
             ReplicaMessage::Summary(Summary {
+                is_delayed: false,
                 after_round: end.round,
                 end,
                 low_watermark: OrderPoint::default(),

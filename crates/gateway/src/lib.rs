@@ -16,6 +16,7 @@ mod credit;
 mod dispatcher;
 mod lookups;
 mod quotas;
+mod reachability;
 mod results;
 mod role_core;
 mod sessions;
@@ -38,6 +39,7 @@ use admission_results::EntryWaiters;
 use congestion::{CongestionControl, Windows};
 use dispatcher::Dispatcher;
 use lookups::Lookups;
+use reachability::Reachability;
 use results::ResultTracker;
 use sessions::Sessions;
 use slowness::SlownessDetector;
@@ -66,6 +68,7 @@ pub struct Gateway {
     /// The next value of `sessions.old_end`, and when it takes effect.
     next_old_end: (Position, Timestamp),
     dispatcher: Dispatcher,
+    reachability: Reachability,
     /// When transactions must be forwarded to join the current round of a leader in this region.
     cutoff: RoundCutoff,
     node: NodeId,
@@ -106,6 +109,7 @@ impl Gateway {
             clock: CalibratedClock::new(&config, node, now),
             sessions: Sessions::new(node.draining, config.get_failure_timeout()),
             dispatcher: Dispatcher::new(config.lanes.len(), first_request_id),
+            reachability: Reachability::default(),
             cutoff: RoundCutoff::new(config.get_round_duration(), ON_TIME_REQUEST_COUNT),
             node: node.id,
             region: node.region.clone(),
@@ -172,6 +176,7 @@ impl Gateway {
         if now >= self.next_expiry {
             self.next_expiry = now + SUBSCRIPTION_RENEWAL;
             self.abandon_expired(now);
+            self.update_outages(now);
         }
         if now >= self.next_old_end.1 {
             self.sessions.old_end = self.next_old_end.0;
@@ -270,6 +275,7 @@ impl Gateway {
                 if !changed_lanes.is_empty() {
                     self.handle_new_leaders(now, &changed_lanes);
                 }
+                self.drop_unreachable_leader(now, source.node);
             }
             GatewayMessage::Results { start, end, rejections } => {
                 self.results.handle_results(
@@ -285,7 +291,10 @@ impl Gateway {
                 self.lookups.handle_results(&results);
             }
             GatewayMessage::IdQueryReply(reply) => self.lookups.handle_reply(&reply, &self.order),
-            GatewayMessage::LinkProbe => outbox.send_message(source, LaneMessage::LinkReply),
+            GatewayMessage::LinkProbe { is_answered } => {
+                self.handle_link_probe(now, source.node, is_answered);
+                outbox.send_message(source, LaneMessage::LinkReply);
+            }
             GatewayMessage::RateReply { sent_at, time } => {
                 self.clock.handle_reply(raw_now, source, sent_at, time);
                 let peer = self.config.find_node(source.node);

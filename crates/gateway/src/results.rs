@@ -63,6 +63,11 @@ impl ResultTracker {
         self.window.get_positions().end
     }
 
+    /// Returns whether the cluster has replicas, and none of them is current.
+    pub fn lacks_replica(&self, now: Timestamp) -> bool {
+        !self.fallback_replicas.is_empty() && self.subscription.iter_current(now).next().is_none()
+    }
+
     /// Records the end of the order, which some replica should soon reach.
     pub fn set_order_end(&mut self, end: Position) {
         self.subscription.set_expected_end(end.0);

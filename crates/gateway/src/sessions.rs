@@ -43,6 +43,8 @@ pub struct Session {
     is_active: bool,
     /// The value of the last [`Response::Draining`].
     is_draining_reported: bool,
+    /// Whether the gateway lacks the replicas, or the leader of one of `router`'s lanes.
+    has_outage: bool,
     /// The connection is not read until this time.
     paused_until: Timestamp,
     /// The attempts that still await their last status.
@@ -73,6 +75,7 @@ impl Session {
             Some(refusal) => (OUTAGE_CREDIT_BYTES, Some(refusal)),
             None => quota.compute_credit_window(terms.now, &terms.windows),
         };
+        let refusal = refusal.or(self.has_outage.then_some(Refusal::Unavailable));
         self.credit.renew_credit(window_bytes, refusal, terms.is_slow).map(Response::Credit)
     }
 }
@@ -98,6 +101,12 @@ impl Sessions {
         self.quotas.update_limits(limits);
     }
 
+    pub fn set_outages(&mut self, has_outage: impl Fn(&LaneRouter) -> bool) {
+        self.sessions
+            .values_mut()
+            .for_each(|session| session.has_outage = has_outage(&session.router));
+    }
+
     pub fn open_session(
         &mut self,
         id: SessionId,
@@ -111,6 +120,7 @@ impl Sessions {
             credit: SessionCredit::default(),
             is_active: false,
             is_draining_reported: false,
+            has_outage: false,
             paused_until: Timestamp::default(),
             unanswered_count: 0,
             acknowledged_count: 0,

@@ -29,6 +29,7 @@ fn submit_after_summary(summary_round: Option<Round>) -> Vec<SubmitStatus> {
     )];
     inputs.extend(summary_round.map(|round| {
         let summary = Summary {
+            is_delayed: false,
             after_round: Round(0),
             end: OrderPoint { round, position: Position(0) },
             low_watermark: OrderPoint::default(),

@@ -26,7 +26,7 @@ const HOLD_OFF_EXTENSION: Duration = Duration::from_millis(250);
 const FORGETTING_INTERVAL: Duration = Duration::from_secs(120);
 /// A degraded node transfers its lanes while it is this many times as late as the fleet. Overload is
 /// uneven, and a transfer would only move it.
-const TRANSFER_LATENESS_FACTOR: u32 = 6;
+pub const TRANSFER_LATENESS_FACTOR: u32 = 6;
 /// It also does for this long after it was deposed, to complete that failover.
 const TRANSFER_WINDOW: Duration = Duration::from_secs(1);
 

@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, GatewayMessage, NodeId, Outbox, Round, Timestamp};
+use lanecast_protocol::{
+    ClusterConfig, Endpoint, GatewayMessage, HealthReport, LaneId, NodeId, Outbox, Round, Timestamp,
+};
 
 use crate::peer_monitor::PeerMonitor;
 
@@ -24,12 +26,30 @@ const SUMMARY_TIMEOUT: Duration = Duration::from_millis(600);
 /// in each default round reaches `PENDING_BATCH_COUNT_MAX`.
 const SUMMARY_DELAY_MAX: Duration = Duration::from_secs(4);
 
+fn get_region_bit(region_index: usize) -> u64 {
+    1u64.rotate_left(region_index as u32)
+}
+
+/// Returns the regions whose clients submit to `lane`.
+pub fn compute_client_region_mask(config: &ClusterConfig, lane: LaneId) -> u64 {
+    let regions = config.regions.iter().enumerate();
+    let regions =
+        regions.filter(|(_, region)| config.iter_region_lanes(region).any(|id| id == lane));
+    regions.fold(0, |mask, (index, _)| mask | get_region_bit(index))
+}
+
 #[derive(Default)]
 pub struct LinkMonitor {
+    /// When the last probes were sent.
+    probed_at: Timestamp,
     next_probe: Timestamp,
     gateway_reply_times: BTreeMap<NodeId, Timestamp>,
     /// Since when a peer has reached more than twice as many gateways.
     gateway_deficit_start: Option<Timestamp>,
+    gateway_region_mask: u64,
+    /// Since when a peer has reached a gateway in a region in which this node reaches none.
+    region_deficit_start: Option<Timestamp>,
+    lacks_region: bool,
     /// The last complete round that this node knows, and when it learned that.
     complete_round: (Round, Timestamp),
     /// A round that a peer knows to be complete and this node does not, and since when.
@@ -43,8 +63,11 @@ impl LinkMonitor {
         if time >= self.next_probe {
             self.next_probe = time + PROBE_INTERVAL;
             for &gateway in gateways {
-                outbox.send_message(gateway, GatewayMessage::LinkProbe);
+                let is_answered =
+                    self.gateway_reply_times.get(&gateway.node) >= Some(&self.probed_at);
+                outbox.send_message(gateway, GatewayMessage::LinkProbe { is_answered });
             }
+            self.probed_at = time;
         }
     }
 
@@ -56,32 +79,30 @@ impl LinkMonitor {
     pub fn update_state(
         &mut self,
         complete_round: Round,
-        round_duration: Duration,
+        config: &ClusterConfig,
         peers: &PeerMonitor,
     ) {
-        let lacks_gateways = self.check_gateways(peers);
-        let lacks_summaries = self.check_summaries(complete_round, round_duration, peers);
+        let time = peers.get_time();
+        self.gateway_reply_times.retain(|&node, replied_at| {
+            time < *replied_at + GATEWAY_TIMEOUT && config.find_node(node).is_some()
+        });
+        let regions = self.gateway_reply_times.keys().map(|&node| config.get_region_index(node));
+        self.gateway_region_mask = regions.fold(0, |mask, index| mask | get_region_bit(index));
+        let (gateway_count, region_mask) = (self.count_gateways(), self.gateway_region_mask);
+        self.lacks_region = check_deficit(&mut self.region_deficit_start, peers, |report| {
+            report.gateway_region_mask & !region_mask != 0
+        });
+        let lacks_gateways = check_deficit(&mut self.gateway_deficit_start, peers, |report| {
+            report.gateway_count > 2 * gateway_count
+        });
+        let lacks_summaries =
+            self.check_summaries(complete_round, config.get_round_duration(), peers);
         let is_disconnected = lacks_gateways || lacks_summaries;
         match (std::mem::replace(&mut self.is_disconnected, is_disconnected), is_disconnected) {
             (false, true) => tracing::warn!(lacks_gateways, lacks_summaries, "node disconnected"),
             (true, false) => tracing::info!("node connected again"),
             _ => {}
         }
-    }
-
-    /// Returns whether a peer reaches more than twice as many gateways, also in a report that it sent
-    /// [`GATEWAY_SKEW_MAX`] later.
-    fn check_gateways(&mut self, peers: &PeerMonitor) -> bool {
-        let time = peers.get_time();
-        self.gateway_reply_times.retain(|_, replied_at| time < *replied_at + GATEWAY_TIMEOUT);
-        let reports = peers.iter_live_reports();
-        let reports =
-            reports.filter(|(_, report)| report.gateway_count > 2 * self.count_gateways());
-        let Some(sent_at) = reports.map(|(sent_at, _)| sent_at).max() else {
-            self.gateway_deficit_start = None;
-            return false;
-        };
-        sent_at >= *self.gateway_deficit_start.get_or_insert(time) + GATEWAY_SKEW_MAX
     }
 
     /// Returns whether a peer has summaries that this node has awaited for too long.
@@ -113,7 +134,31 @@ impl LinkMonitor {
         self.gateway_reply_times.len() as u32
     }
 
+    pub fn get_gateway_region_mask(&self) -> u64 {
+        self.gateway_region_mask
+    }
+
+    /// Returns whether a peer reaches a gateway in a region in which this node reaches none.
+    pub fn lacks_region(&self) -> bool {
+        self.lacks_region
+    }
+
     pub fn is_disconnected(&self) -> bool {
         self.is_disconnected
     }
+}
+
+/// Returns whether `is_better` has held for some peer's report since `start_time`, and holds for one
+/// that was sent [`GATEWAY_SKEW_MAX`] later.
+fn check_deficit(
+    start_time: &mut Option<Timestamp>,
+    peers: &PeerMonitor,
+    is_better: impl Fn(&HealthReport) -> bool,
+) -> bool {
+    let reports = peers.iter_live_reports().filter(|(_, report)| is_better(report));
+    let Some(sent_at) = reports.map(|(sent_at, _)| sent_at).max() else {
+        *start_time = None;
+        return false;
+    };
+    sent_at >= *start_time.get_or_insert(peers.get_time()) + GATEWAY_SKEW_MAX
 }

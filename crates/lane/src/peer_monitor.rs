@@ -17,6 +17,7 @@ use lanecast_protocol::{
 use lanecast_timing::DetectorClock;
 
 use crate::estimators::select_common_value;
+use crate::health::TRANSFER_LATENESS_FACTOR;
 
 /// The timeout never rises above this, so that a failure is handled well within 2 s.
 const TIMEOUT_MAX: Duration = Duration::from_millis(800);
@@ -256,7 +257,12 @@ impl PeerMonitor {
             self.receiving_lateness.max(self.get_fleet_lateness()).max(own_lateness);
         let silence_max = (self.timeout + self.receiving_lateness.min(self.timeout_min))
             .saturating_sub(self.round_duration);
-        let lateness_max = 2 * self.timeout_min + self.timeout.max(2 * ambient_lateness);
+        let overload_lateness = match self.is_fleet_late() {
+            true => self.get_fleet_lateness() * TRANSFER_LATENESS_FACTOR,
+            false => Duration::ZERO,
+        };
+        let lateness_max =
+            2 * self.timeout_min + self.timeout.max(2 * ambient_lateness).max(overload_lateness);
         for (node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.report.is_some()) {
             let deadline = peer.get_due_time() + silence_max;
             let suspicion = if time >= deadline {
@@ -448,8 +454,12 @@ impl PeerMonitor {
         let live_peers = self.peers.values().filter(|peer| peer.is_live(self.get_time()));
         let degraded_peers =
             live_peers.filter(|peer| peer.report.as_ref().is_some_and(|report| report.is_degraded));
-        degraded_peers.count() >= self.get_degraded_count_max()
-            || self.get_fleet_lateness() > 2 * self.timeout_min
+        degraded_peers.count() >= self.get_degraded_count_max() || self.is_fleet_late()
+    }
+
+    /// Returns whether a third of the lane nodes are overloaded.
+    pub fn is_fleet_late(&self) -> bool {
+        self.get_fleet_lateness() > 2 * self.timeout_min
     }
 
     fn get_degraded_count_max(&self) -> usize {

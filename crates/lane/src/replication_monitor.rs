@@ -20,8 +20,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// member's last sync is added without a maximum: a disk that is slow completes syncs, and a stalled one does not.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_millis(800);
 const RESIGNATION_TIMEOUT_MAX: Duration = Duration::from_secs(5);
-/// A leader resigns when its own disk is this far behind the commits, which bounds its memory. Twice the
-/// fleet's lateness is added, up to `RESIGNATION_TIMEOUT_MAX`: under overload, a successor's disk is no faster.
+/// A leader resigns when its own disk is this far behind the commits, which bounds its memory. While the
+/// fleet is late, the limit is `RESIGNATION_TIMEOUT_MAX`: under overload, a successor's disk is no faster.
 const DISK_LAG_MAX: Duration = Duration::from_secs(1);
 /// A member has caught up while its replies are no further behind than this, or than its round trip
 /// and `CAUGHT_UP_EXCESS`.
@@ -187,7 +187,7 @@ impl ReplicationMonitor {
         let start_index = log.get_synced_index().max(self.inherited_index);
         let disk_lag = estimate_lag(start_index, log.get_commit_index(), self.round_duration);
         let disk_lag_max =
-            (DISK_LAG_MAX + 2 * peers.get_fleet_lateness()).min(RESIGNATION_TIMEOUT_MAX);
+            if peers.is_fleet_late() { RESIGNATION_TIMEOUT_MAX } else { DISK_LAG_MAX };
         if !is_syncing(member.get_id()) || disk_lag > disk_lag_max {
             Some("disk_stalled")
         } else {

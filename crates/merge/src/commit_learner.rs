@@ -4,6 +4,9 @@
 //! that index. All logs that end in one term are prefixes of that term's leader's log, so the
 //! headers that came with those marks describe the committed log. Marks and headers of different
 //! terms are never combined.
+//!
+//! A report also states its member's commit index. That is later than the marks of a majority, but
+//! suffices if only one member reaches the aggregator.
 
 use std::collections::VecDeque;
 
@@ -39,6 +42,8 @@ pub struct CommitLearner {
     known_round: Round,
     closed_round: Round,
     frontier: LogPoint,
+    /// Whether a member stated `frontier` before the marks of a majority had arrived.
+    is_delayed: bool,
 }
 
 impl CommitLearner {
@@ -77,11 +82,12 @@ impl CommitLearner {
 
         let committed_marks = (self.marks.iter())
             .filter(|mark| is_majority(&mark.voters, |voter| self.has_marked(voter, mark.point)));
-        if let Some(commit) =
-            committed_marks.map(|mark| mark.point).max_by_key(|point| point.id.index)
+        let commits = committed_marks.map(|mark| (mark.point, false));
+        let commits = [(report.commit, true)].into_iter().chain(commits);
+        if let Some((commit, is_delayed)) = commits.max_by_key(|(point, _)| point.id.index)
             && commit.id.index > self.frontier.id.index
         {
-            self.frontier = commit;
+            (self.frontier, self.is_delayed) = (commit, is_delayed);
             self.close_through(commit.round, emit);
         }
         self.marks.retain(|mark| mark.point.id.index > self.frontier.id.index);
@@ -108,6 +114,10 @@ impl CommitLearner {
     /// Returns the round through which the committed log is closed.
     pub fn get_closed_round(&self) -> Round {
         self.closed_round
+    }
+
+    pub fn is_delayed(&self) -> bool {
+        self.is_delayed
     }
 
     /// Returns the last entry known to be committed.

@@ -77,6 +77,7 @@ impl Root {
             log.slots.push_back(Slot { lane, header, position });
         });
         log.end = self.merger.get_order_point();
+        log.is_delayed = self.lanes.iter().any(|lane| lane.learner.is_delayed());
     }
 
     /// Returns the oldest order point that any lane has committed.

@@ -13,13 +13,20 @@ pub struct SummaryLog {
     pub slots: VecDeque<Slot>,
     pub end: OrderPoint,
     pub frontiers: Vec<EntryId>,
+    pub is_delayed: bool,
     low_watermark: OrderPoint,
 }
 
 impl SummaryLog {
     pub fn new(lane_count: usize) -> SummaryLog {
-        let (slots, end, low_watermark) = Default::default();
-        SummaryLog { slots, end, frontiers: vec![EntryId::default(); lane_count], low_watermark }
+        let (slots, end, is_delayed, low_watermark) = Default::default();
+        SummaryLog {
+            slots,
+            end,
+            frontiers: vec![EntryId::default(); lane_count],
+            is_delayed,
+            low_watermark,
+        }
     }
 
     /// Appends another aggregator's `summary`, which extends this log by `new_slots`.
@@ -53,7 +60,7 @@ impl SummaryLog {
         };
         let slots = self.slots.range(first_index..self.count_slots_through(end.round));
         let (low_watermark, slots) = (self.low_watermark, slots.copied().collect());
-        Summary { after_round, end, low_watermark, slots, frontiers }
+        Summary { after_round, end, low_watermark, slots, frontiers, is_delayed: self.is_delayed }
     }
 
     fn count_slots_through(&self, round: Round) -> usize {

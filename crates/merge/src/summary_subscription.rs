@@ -40,7 +40,10 @@ impl SummarySubscription {
 
     pub fn record_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         // A root that cannot learn one lane's commits follows the low watermark, and has no slots.
-        if summary.end.round > summary.low_watermark.round || summary.end.round == Round(0) {
+        let has_slots =
+            summary.end.round > summary.low_watermark.round || summary.end.round == Round(0);
+        // A delayed root stays subscribed to, but another may be faster.
+        if has_slots && !summary.is_delayed {
             self.subscription.record_message(now, source, summary.end.round.0);
         }
     }

@@ -23,6 +23,7 @@ fn build_report(term: u64, index: u64, batch_rounds: &[u64]) -> MarkReport {
     MarkReport {
         lane: LaneId(0),
         mark: LogPoint { term, id, round: Round(index) },
+        commit: LogPoint::default(),
         incarnation: Default::default(),
         voters: (0..3).map(get_initial_member).collect(),
         after_round: Round(0),
@@ -112,6 +113,21 @@ fn mark_is_not_counted_while_its_headers_are_missing() {
     let repeated = MarkReport { after_round: Round(1), ..build_report(1, 3, &[2, 3]) };
     assert_eq!(count_mark(learner, get_initial_member(1), &repeated), (1, vec![1]));
     assert_eq!(count_mark(learner, get_initial_member(2), &partial), (3, vec![2, 3]));
+}
+
+#[test]
+fn commit_of_one_member_needs_no_majority_but_all_of_its_headers() {
+    let learner = &mut CommitLearner::default();
+    let commit = build_report(1, 2, &[]).mark;
+    let partial = MarkReport { commit, after_round: Round(2), ..build_report(1, 3, &[3]) };
+    let result = learner.handle_report(get_initial_member(0), &partial, |_| unreachable!());
+    assert_eq!(result, Err(HeaderGap { after_round: Round(0) }));
+
+    let complete = MarkReport { commit, ..build_report(1, 3, &[1, 2, 3]) };
+    assert_eq!(count_mark(learner, get_initial_member(0), &complete), (2, vec![1, 2]));
+    assert_eq!((learner.get_frontier(), learner.is_delayed()), (commit, true));
+    assert_eq!(count_mark(learner, get_initial_member(1), &complete), (3, vec![3]));
+    assert!(!learner.is_delayed());
 }
 
 #[test]

@@ -16,10 +16,11 @@ lanes = [{ home_region = "east", members = [1] }]
 "#;
 
 /// For 2 s, each root sends one summary per 100 ms, in the order of `roots`. A root is a node ID and
-/// the error of its positions. Each round has one transaction. Returns the error of the view's end.
-fn measure_position_error(roots: &[(u16, u64)]) -> u64 {
+/// the error of its positions. Each round has one transaction. Returns the error of each end that the view accepts.
+fn list_position_errors(roots: &[(u16, u64)]) -> Vec<u64> {
     let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
     let mut view = OrderView::new(&config, &config.nodes[0], Timestamp(0));
+    let mut errors = Vec::new();
     for round in 2..22 {
         for &(node, error) in roots {
             let build_point =
@@ -28,6 +29,7 @@ fn measure_position_error(roots: &[(u16, u64)]) -> u64 {
             let header =
                 BatchHeader { term: Term(1), index: LogIndex(round), round: end.round, count: 1 };
             let summary = Summary {
+                is_delayed: false,
                 after_round: low_watermark.round,
                 end,
                 low_watermark,
@@ -35,11 +37,27 @@ fn measure_position_error(roots: &[(u16, u64)]) -> u64 {
                 frontiers: vec![EntryId::default()],
             };
             let source = Endpoint { node: NodeId(node), role: Role::Aggregator };
-            view.handle_summary(Timestamp(round * 100_000), source, &summary);
+            if view.handle_summary(Timestamp(round * 100_000), source, &summary).is_some() {
+                errors.push(view.get_end().position.0 - round);
+            }
         }
     }
     assert_eq!(view.get_end().round, Round(21));
-    view.get_end().position.0 - 21
+    errors
+}
+
+fn measure_position_error(roots: &[(u16, u64)]) -> u64 {
+    *list_position_errors(roots).last().unwrap()
+}
+
+#[test]
+#[should_panic(expected = "the view has accepted wrong positions")]
+fn new_view_accepts_no_summary_that_most_roots_contradict() {
+    let errors = list_position_errors(&[(1, 7), (2, 0), (3, 0)]);
+    assert!(
+        errors.iter().all(|&error| error == 0),
+        "the view has accepted wrong positions: {errors:?}"
+    );
 }
 
 #[test]

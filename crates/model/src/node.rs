@@ -7,8 +7,8 @@ use std::rc::Rc;
 
 use lanecast_lane::consensus::{Member, MemberOutput, NewEntry, SyncToken};
 use lanecast_protocol::{
-    Batch, ClientId, ConsensusMessage, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId,
-    NodeId, Progress, Round, Term, Transaction, WalRecord,
+    Batch, ClientId, ConsensusMessage, Incarnation, LaneCheckpoint, LaneId, LogIndex, MarkReport,
+    MemberId, NodeId, Progress, Round, Term, Transaction, WalRecord,
 };
 
 use crate::hashed::{Hashed, compute_hash};
@@ -293,9 +293,12 @@ impl Node {
         let Some(full_report) = self.member.build_mark_report(Round(0)) else { return };
         let mark = full_report.mark;
         let last_report = self.member.build_mark_report(Round(mark.round.0 - 1));
+        // The members' commit indexes are checked directly. In the marks, they would multiply the states.
+        let reports = [full_report, last_report.expect("the mark is unchanged")]
+            .map(|report| MarkReport { commit: Default::default(), ..report });
         effects.marks.push(Hashed::new(PublishedMark {
             source: self.member.get_id(),
-            reports: [full_report, last_report.expect("the mark is unchanged")],
+            reports,
             log: self.log[..mark.id.index.0 as usize].to_vec(),
         }));
     }

@@ -149,6 +149,10 @@ pub struct LaneRouter {
 }
 
 impl LaneRouter {
+    pub fn get_lanes(&self) -> &[LaneId] {
+        &self.lanes
+    }
+
     /// Returns the lane that deduplicates and orders `transaction_id`.
     #[inline]
     pub fn select_lane(&self, transaction_id: &[u8]) -> LaneId {
@@ -252,12 +256,16 @@ impl ClusterConfig {
 
     /// Returns the client's lanes: those of its home region, or all if that region has none.
     pub fn build_lane_router(&self, client: &ClientIdentity) -> LaneRouter {
-        let is_home = |lane: &LaneConfig| lane.home_region == client.home_region;
-        let has_home_lanes = self.lanes.iter().any(is_home);
-        let lanes = (self.iter_lanes())
-            .filter_map(|(id, lane)| (!has_home_lanes || is_home(lane)).then_some(id))
-            .collect();
+        let lanes = self.iter_region_lanes(&client.home_region).collect();
         LaneRouter { seed: u64::from(client.client_id.0), lanes }
+    }
+
+    /// Iterates over the lanes of the clients whose home is `region`.
+    pub fn iter_region_lanes(&self, region: &str) -> impl Iterator<Item = LaneId> {
+        let is_home = move |lane: &LaneConfig| lane.home_region == region;
+        let has_home_lanes = self.lanes.iter().any(is_home);
+        self.iter_lanes()
+            .filter_map(move |(id, lane)| (!has_home_lanes || is_home(lane)).then_some(id))
     }
 
     /// Hashes every key and value, so that two files with one revision can be told apart. The

@@ -28,6 +28,10 @@ pub struct HealthReport {
     pub complete_round: Round,
     /// The number of gateways that answer the sender.
     pub gateway_count: u32,
+    /// The regions of those gateways: one bit for each index in the cluster file.
+    pub gateway_region_mask: u64,
+    /// Whether another lane node reaches a gateway in a further region.
+    pub lacks_region: bool,
     /// Whether the sender lacks the summaries or the gateways that another lane node has.
     pub is_disconnected: bool,
     /// The time since the sender's hold-off ended, if it has. A new process starts with one.

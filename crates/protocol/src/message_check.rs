@@ -48,8 +48,12 @@ impl NodeMessage {
             (are_of_lane(&feed.entries, feed.lane), "entries must be of the message's lane")
         } else if let NodeMessage::Aggregator(AggregatorMessage::Marks { reports, .. }) = self {
             (
-                reports.iter().all(|report| is_lane(report.lane) && has_ordered_headers(report)),
-                "a report needs a known lane, and headers that ascend within its rounds",
+                reports.iter().all(|report| {
+                    is_lane(report.lane)
+                        && has_ordered_headers(report)
+                        && report.commit.round <= report.mark.round
+                }),
+                "a report needs a known lane, and a commit and ascending headers within its rounds",
             )
         } else if let Some(summary) = self.as_summary() {
             (
@@ -121,7 +125,7 @@ impl GatewayMessage {
             | AdmissionResults { .. }
             | IdQueryReply(_)
             | RateReply { .. }
-            | LinkProbe => &[Role::Lane],
+            | LinkProbe { .. } => &[Role::Lane],
             Summary(_) => &[Role::Aggregator],
             Results { .. } | ResultLookupReply(_) => &[Role::Replica],
         }

@@ -132,6 +132,8 @@ pub struct MarkReport {
     pub incarnation: Incarnation,
     /// While its term was `mark.term`, the member synced its log through this entry of that term.
     pub mark: LogPoint,
+    /// The last entry through `mark` that the member knows to be committed.
+    pub commit: LogPoint,
     /// The voters in force at `mark`.
     pub voters: MarkVoters,
     /// All batches of that log with `after_round < round <= mark.round`.
@@ -165,6 +167,8 @@ pub struct Summary {
     /// For each lane, a committed entry that closes it through `end.round` or further; or the
     /// default ID if the aggregator has not learned one since it started.
     pub frontiers: Vec<EntryId>,
+    /// Whether the aggregator lacks the marks of some lane's majority, and waits for a member to state each commit.
+    pub is_delayed: bool,
 }
 
 /// Whether a transaction is the first with its ID and, if it is not, whether its payload equals

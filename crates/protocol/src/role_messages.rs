@@ -103,8 +103,9 @@ pub enum GatewayMessage {
     ResultLookupReply(Vec<(Position, ResultCode, Option<CommitTime>)>),
     /// The reply to [`LaneMessage::RateProbe`].
     RateReply { sent_at: Timestamp, time: Timestamp },
-    /// From each lane node, periodically: tests both directions of the link between them.
-    LinkProbe,
+    /// From each lane node, periodically: tests both directions of the link between them. `is_answered`
+    /// states whether a reply has arrived since the previous probe.
+    LinkProbe { is_answered: bool },
 }
 
 /// A message to an aggregator.

@@ -15,7 +15,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::failure_detector::FailureDetector;
-use super::{Action, GatewayIndex};
+use super::{Action, GatewayIndex, PROGRESS_TIMEOUT_INITIAL, RESULT_TIMEOUT};
 use crate::ranking::{compute_dial_stagger, rank_by_distance};
 
 /// One active connection and one standby.
@@ -76,6 +76,11 @@ struct Gateway {
     /// What the credit of the current connection reports.
     has_outage: bool,
     is_slow: bool,
+    /// The attempts in flight, and since when none of them has ended.
+    in_flight_count: usize,
+    wait_start: Timestamp,
+    /// Whether that wait is too long. The gateway may receive no requests, or no results.
+    is_overdue: bool,
     /// It was closed for a lack of progress, and is redialed last until any gateway makes progress.
     is_avoided: bool,
     /// The length and the end of the latest hold-off.
@@ -169,6 +174,9 @@ impl GatewayPool {
                 is_draining: false,
                 has_outage: false,
                 is_slow: false,
+                in_flight_count: 0,
+                wait_start: Timestamp(0),
+                is_overdue: false,
                 hold_off: Default::default(),
                 has_probe_reply: false,
                 unanswered_probes: None,
@@ -204,10 +212,11 @@ impl GatewayPool {
         matches!(self.gateways[gateway.to_index()].state, State::Suspected { .. })
     }
 
-    /// Returns whether `gateway` reports that it is slow, and `active` does not.
+    /// Returns whether `gateway` reports that it is slow or ends no attempt, and `active` does not.
     pub fn is_degraded(&self, gateway: GatewayIndex, active: GatewayIndex) -> bool {
         let [gateway, active] = [gateway, active].map(|index| &self.gateways[index.to_index()]);
-        gateway.is_draining && gateway.is_slow && !active.is_draining
+        (gateway.is_draining && gateway.is_slow && !active.is_draining)
+            || (gateway.is_overdue && !active.is_overdue && !active.has_outage)
     }
 
     pub fn is_write_blocked(&self, gateway: GatewayIndex) -> bool {
@@ -365,9 +374,16 @@ impl GatewayPool {
         self.iter_gateways().find(|(_, gateway)| is_silent(gateway)).map(|(index, _)| index)
     }
 
-    /// Starts the silence timer of each responsive gateway that has attempts in flight.
+    /// Starts the timers of each responsive gateway that has attempts in flight.
     pub fn update_timers(&mut self, now: Timestamp, in_flight_counts: &[usize]) {
         for (gateway, &in_flight_count) in self.gateways.iter_mut().zip(in_flight_counts) {
+            let previous_count = std::mem::replace(&mut gateway.in_flight_count, in_flight_count);
+            if previous_count == 0 || in_flight_count < previous_count {
+                gateway.wait_start = now;
+            }
+            let timeout =
+                if gateway.has_outage { PROGRESS_TIMEOUT_INITIAL } else { RESULT_TIMEOUT };
+            gateway.is_overdue = now >= gateway.wait_start + timeout;
             match (gateway.is_responsive(), in_flight_count) {
                 (true, 0) => gateway.detector.stop_timer(),
                 (true, _) => gateway.detector.start_timer(now),

@@ -287,6 +287,7 @@ impl Member {
             lane: self.lane,
             incarnation: self.id.incarnation,
             mark,
+            commit: self.log.get_point(self.log.get_commit_index().min(mark.id.index))?,
             voters: self.log.get_membership_at(mark.id.index).1.into(),
             after_round,
             headers: self.log.collect_headers(after_round, mark.round),

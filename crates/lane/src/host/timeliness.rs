@@ -61,7 +61,7 @@ impl LaneHost {
     pub(super) fn poll_links(&mut self, outbox: &mut Outbox) {
         let HostContext { links, peers, order, config, .. } = &mut self.context;
         links.send_probes(peers.get_time(), &self.gateways, outbox);
-        links.update_state(order.get_end().round, config.get_round_duration(), peers);
+        links.update_state(order.get_end().round, config, peers);
     }
 
     /// Records the lateness of the tick at `now`. Returns whether the node's health has changed.
@@ -123,6 +123,8 @@ impl LaneHost {
             is_degraded: health.is_degraded(),
             complete_round: order.get_end().round,
             gateway_count: links.count_gateways(),
+            gateway_region_mask: links.get_gateway_region_mask(),
+            lacks_region: links.lacks_region(),
             is_disconnected: links.is_disconnected(),
             healthy_ms: health.get_healthy_time().map(|time| convert_to_us(time) / 1000),
             led_lanes: led_members.map(|member| member.get_lane()).collect(),

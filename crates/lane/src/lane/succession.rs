@@ -1,6 +1,7 @@
 //! How a leader ends its term: the choice of its successor, and the rounds that it closes in
 //! advance to cover the change.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use lanecast_protocol::{
@@ -10,6 +11,7 @@ use lanecast_protocol::{
 use super::Lane;
 use super::leadership::Leadership;
 use crate::host_context::HostContext;
+use crate::link_monitor::compute_client_region_mask;
 
 /// A leader returns no lane earlier than this after its election.
 const TERM_DURATION_MIN: Duration = Duration::from_secs(2);
@@ -74,19 +76,29 @@ impl Lane {
                 && !member.is_draining(node)
                 && replication.get_readiness(node) == Readiness::Ready
         };
+        let is_serving = !is_disconnected && cause != ElectionCause::MissingIds;
+        let compare_regions = |node| self.compare_gateway_regions(node, context);
         let can_lead = |node| {
             replication.can_lead(member, node)
+                && (!is_serving || compare_regions(node).is_ge())
                 && peers.find_suspicion(node).is_none()
                 && peers.find_report(node).is_some_and(|report| !report.is_disconnected)
         };
+        if is_serving
+            && context.links.lacks_region()
+            && now >= leadership.elected_at + TERM_DURATION_MIN
+            && let Some(successor) = (member.iter_peers())
+                .filter(|&node| replication.get_readiness(node) > Readiness::CopyingIds)
+                .find(|&node| can_lead(node) && compare_regions(node).is_gt())
+        {
+            return Some(TermChange::Transfer(successor, ElectionCause::Degraded));
+        }
         let home_region = context.get_region_index(members[0]);
         let rank_by_location =
             |node| (node != members[0], context.get_region_index(node) != home_region);
         let is_eligible = |node| match cause {
             // This leader serves no transaction, so a successor that is slow or draining is better.
-            _ if is_disconnected || cause == ElectionCause::MissingIds => {
-                replication.get_readiness(node) > Readiness::CopyingIds
-            }
+            _ if !is_serving => replication.get_readiness(node) > Readiness::CopyingIds,
             ElectionCause::Drain => is_ready(node),
             // Any other successor would compete with a failover that may already be under way.
             ElectionCause::Degraded => {
@@ -116,6 +128,20 @@ impl Lane {
             )
         })?;
         Some(TermChange::Transfer(successor, cause))
+    }
+
+    /// Compares `node` with this member, by the regions of the lane's clients in which they reach a gateway.
+    fn compare_gateway_regions(&self, node: NodeId, context: &HostContext) -> Ordering {
+        let own_mask = context.links.get_gateway_region_mask();
+        // Two nodes notice the start or the failure of a gateway at different times.
+        let mask = match context.peers.find_report(node) {
+            Some(report) if report.lacks_region || context.links.lacks_region() => {
+                report.gateway_region_mask
+            }
+            _ => return Ordering::Equal,
+        };
+        let client_mask = compute_client_region_mask(&context.config, self.member.get_lane());
+        (mask & client_mask).count_ones().cmp(&(own_mask & client_mask).count_ones())
     }
 
     /// Plans a re-election, because `follower` has entered the leaderless `term`. A failover that

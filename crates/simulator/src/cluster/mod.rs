@@ -82,7 +82,9 @@ impl Cluster {
             trace::enable_trace(&filter);
         }
         let config = Arc::new(topology.build_config());
-        let mut random = Random::seed_from_u64(seed);
+        let seed_offset = std::env::var("LANECAST_SEED_OFFSET")
+            .map_or(0, |text| text.parse().expect("LANECAST_SEED_OFFSET is an unsigned integer"));
+        let mut random = Random::seed_from_u64(seed.wrapping_add(seed_offset));
         let nodes =
             config.nodes.iter().map(|node| Node::new(&config, node, &topology, &mut random));
         let mut cluster = Cluster {

@@ -11,13 +11,18 @@ use lanecast_simulator::{Cluster, Delivery, Load, NodeState, RareState, RestoreM
 use crate::support::*;
 
 /// Segments are small, so that creates and renames are lost as well as sectors. About one cut of a
-/// node in nine tears a write, so the test has 90 of them.
+/// node in nine tears a write, so the test has 90 of them, and more until both outcomes have occurred.
 #[test]
 fn power_loss_of_all_nodes_under_load_loses_nothing_acknowledged() {
     let disk_latency = Duration::from_millis(5);
     let topology = Topology { wal_segment_bytes: 64 << 10, disk_latency, ..Topology::default() };
     let mut cluster = Cluster::start(topology, 1);
-    for _ in 0..30 {
+    let states = [RareState::TornWrite, RareState::UnsyncedWriteSurvived];
+    for outage_index in 0..300 {
+        let coverage = cluster.get_coverage();
+        if outage_index >= 30 && states.iter().all(|&state| coverage.get_count(state) > 0) {
+            break;
+        }
         cluster.start_load(Load { rate: 500.0, memo_bytes_max: 2000, ..Load::default() });
         cluster.run_for(Duration::from_millis(300));
         assert!(cluster.get_unfinished_call_count() > 0);

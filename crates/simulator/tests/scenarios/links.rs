@@ -51,7 +51,7 @@ fn lane_delivers_in_every_link_state_with_a_connected_majority() {
 /// After the failover, a gateway may take its request timeout to find that it cannot reach the leader.
 #[test]
 fn nodes_with_all_roles_deliver_in_every_link_state_with_a_connected_majority() {
-    hold_each_link_state(Topology::default(), DELIVERY_TIME_MAX + Duration::from_secs(1));
+    hold_each_link_state(Topology::default(), DELIVERY_TIME_MAX);
 }
 
 /// Applies `lose_region` to each region under load. Every lane must then answer a client in another

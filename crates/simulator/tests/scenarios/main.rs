@@ -28,6 +28,7 @@ mod membership;
 mod moves;
 mod outages;
 mod overload;
+mod persistent_cuts;
 mod readers;
 mod replicas;
 mod retention;

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, HistoryPolicy, Message, NodeMessage, Role};
-use lanecast_simulator::{Cluster, Envelope, Load};
+use lanecast_protocol::{Endpoint, GatewayMessage, HistoryPolicy, Message, NodeMessage, Role};
+use lanecast_simulator::{Cluster, Envelope, Load, Topology};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -14,13 +14,11 @@ const UNKNOWN_ID: u16 = 9999;
 const ROLES: [Role; 4] = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica];
 /// Of the messages with one set of mutations, one in this many is mutated.
 const SAMPLE_INTERVAL: usize = 40;
-/// Mutations that are well-formed, but false. Nodes are trusted not to send those.
-const FALSE_STATEMENTS: [&str; 4] = [
-    "/Aggregator/Marks/reports/0/headers empty",
-    "/Aggregator/Marks/reports/0/headers shorter",
-    "/Gateway/Results/rejections empty",
-    "/Gateway/Results/rejections shorter",
-];
+/// Mutations that are well-formed, but false. Their receivers trust them.
+const OMITTED_HEADERS: [&str; 2] =
+    ["/Aggregator/Marks/reports/0/headers empty", "/Aggregator/Marks/reports/0/headers shorter"];
+const OMITTED_REJECTIONS: [&str; 2] =
+    ["/Gateway/Results/rejections empty", "/Gateway/Results/rejections shorter"];
 
 /// Appends the name of each mutation of `value`, the pointer to what it replaces, and the new value.
 fn list_mutations(
@@ -104,9 +102,13 @@ fn build_mutants(
     mutants
 }
 
-/// Mutants arrive before their originals, under load and while a member and a replica are replaced.
-#[test]
-fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
+fn is_listed(name: &str, mutations: [&str; 2]) -> bool {
+    mutations.iter().any(|mutation| name.contains(mutation))
+}
+
+/// The selected mutants arrive before their originals, under load and while a member and a replica
+/// are replaced. Returns their names.
+fn inject_mutants(is_selected: impl Fn(&str) -> bool) -> BTreeSet<String> {
     let mut cluster = Cluster::start(build_trimming_topology(HistoryPolicy::Discard, 3), 1);
     let envelopes = record_messages(&mut cluster, |envelope| Some(envelope.clone()));
     cluster.start_load(Load { rate: 200.0, ..Load::default() });
@@ -124,7 +126,7 @@ fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
         cluster.run_for(Duration::from_millis(1));
         for envelope in envelopes.take() {
             for (name, mutant) in build_mutants(&cluster, &envelope, &mut counts) {
-                if !FALSE_STATEMENTS.iter().any(|statement| name.contains(statement)) {
+                if is_selected(&name) {
                     cluster.inject_message(mutant);
                     injected_names.insert(name);
                 }
@@ -132,5 +134,37 @@ fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
         }
     }
     assert_recovery(&mut cluster);
-    assert!(injected_names.len() > 200, "{injected_names:?}");
+    injected_names
+}
+
+#[test]
+fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
+    let names = inject_mutants(|name| {
+        !is_listed(name, OMITTED_HEADERS) && !is_listed(name, OMITTED_REJECTIONS)
+    });
+    assert!(names.len() > 200, "{names:?}");
+}
+
+#[test]
+#[should_panic(expected = "violation of P1")]
+fn mark_that_omits_a_header_changes_no_position() {
+    inject_mutants(|name| is_listed(name, OMITTED_HEADERS));
+}
+
+#[test]
+#[should_panic(expected = "violation of P2")]
+fn results_that_omit_a_rejection_change_no_answer() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let mutants = record_messages(&mut cluster, |envelope| match envelope.message {
+        NodeMessage::Gateway(GatewayMessage::Results { start, end, .. }) => {
+            let message = GatewayMessage::Results { start, end, rejections: Vec::new() }.into();
+            Some(Envelope { message, ..envelope.clone() })
+        }
+        _ => None,
+    });
+    cluster.start_load(Load::default());
+    while cluster.get_time() < TIMEOUT {
+        cluster.run_until(TIMEOUT, |_| !mutants.borrow().is_empty());
+        mutants.take().into_iter().for_each(|mutant| cluster.inject_message(mutant));
+    }
 }

@@ -89,6 +89,29 @@ fn only_connected_member_gets_all_lanes_even_if_it_is_draining() {
     }
 }
 
+/// The only member that reaches the aggregators commits with one that does not.
+#[test]
+fn order_continues_while_one_member_reaches_the_aggregators() {
+    for is_crash in [true, false] {
+        let mut cluster = start_cluster();
+        let [leader, successor, _] = get_members(&cluster);
+        let disconnect_node = |cluster: &mut Cluster, node: NodeId| {
+            for aggregator in cluster.list_nodes_with_role(Role::Aggregator) {
+                cluster.set_link(node, aggregator, LinkState::Down);
+                cluster.set_link(aggregator, node, LinkState::Down);
+            }
+        };
+        disconnect_node(&mut cluster, leader);
+        assert_handover(&mut cluster, &[leader]);
+        match is_crash {
+            true => cluster.crash_node(successor),
+            false => disconnect_node(&mut cluster, successor),
+        }
+        assert_handover(&mut cluster, &[leader, successor]);
+        assert_recovery(&mut cluster);
+    }
+}
+
 #[test]
 fn leader_whose_revision_lists_only_removed_aggregators_hands_over() {
     let mut cluster = start_cluster();

@@ -1,0 +1,78 @@
+//! Whether this gateway lacks a leader or the replicas, which other gateways may reach.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanecast_protocol::{LaneId, NodeId, SubmitStatus, Timestamp};
+
+use crate::Gateway;
+
+/// A lane node does not receive this gateway's messages if its probes say so for this long, besides
+/// the round trip.
+const UNANSWERED_DURATION_MIN: Duration = Duration::from_millis(300);
+/// A lane has a leader elsewhere if the order advances this long after the gateway lost its last one.
+const LEADERLESS_DURATION_MIN: Duration = Duration::from_millis(500);
+/// A subscription replaces its replicas in less than this time.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Reachability {
+    /// Per lane node, when its probes began to report no reply, and whether that has lasted too long.
+    unanswered_probes: BTreeMap<NodeId, (Timestamp, bool)>,
+    /// Since when each lane has had no usable leader.
+    leaderless_times: BTreeMap<LaneId, Timestamp>,
+    /// Since when no replica has been current.
+    replica_loss_time: Option<Timestamp>,
+}
+
+impl Gateway {
+    /// `is_answered` states whether `source` has received a reply since its previous probe.
+    pub(super) fn handle_link_probe(&mut self, now: Timestamp, source: NodeId, is_answered: bool) {
+        let probes = &mut self.reachability.unanswered_probes;
+        let Some(node) = self.config.find_node(source).filter(|_| !is_answered) else {
+            probes.remove(&source);
+            return;
+        };
+        let round_trip = self.config.get_round_trip(&self.region, &node.region);
+        let (start_time, is_unreachable) = probes.entry(source).or_insert((now, false));
+        *is_unreachable = now >= *start_time + UNANSWERED_DURATION_MIN + round_trip;
+        self.drop_unreachable_leader(now, source);
+    }
+
+    /// If `leader` does not receive this gateway's messages, refuses new attempts for its lanes and
+    /// abandons those in flight. Clients then use another gateway.
+    pub(super) fn drop_unreachable_leader(&mut self, now: Timestamp, leader: NodeId) {
+        if !matches!(self.reachability.unanswered_probes.get(&leader), Some((_, true))) {
+            return;
+        }
+        let lanes = self.config.iter_lanes().map(|(lane, _)| lane).filter(|&lane| {
+            self.dispatcher.find_leader(now, lane).is_some_and(|endpoint| endpoint.node == leader)
+        });
+        self.dispatcher.abandon_lanes(&Vec::from_iter(lanes), |attempt| {
+            self.sessions.finish_status(attempt, SubmitStatus::Unknown);
+        });
+        self.dispatcher.handle_leaderships(now, leader, &[]);
+    }
+
+    /// Reports an outage to the sessions with a lane that advances without a leader known here, and to
+    /// all sessions while no replica sends results.
+    pub(super) fn update_outages(&mut self, now: Timestamp) {
+        let loss_time = &mut self.reachability.replica_loss_time;
+        *loss_time = self.results.lacks_replica(now).then(|| loss_time.unwrap_or(now));
+        let lacks_results = loss_time.is_some_and(|time| now >= time + REPLICA_TIMEOUT);
+        let times = &mut self.reachability.leaderless_times;
+        for (lane, _) in self.config.iter_lanes() {
+            if self.dispatcher.has_leader(now, lane) {
+                times.remove(&lane);
+            } else {
+                times.entry(lane).or_insert(now);
+            }
+        }
+        let times =
+            times.iter().filter(|(_, time)| self.advanced_at >= **time + LEADERLESS_DURATION_MIN);
+        let lanes = Vec::from_iter(times.map(|(&lane, _)| lane));
+        self.sessions.set_outages(|router| {
+            lacks_results || lanes.iter().any(|lane| router.get_lanes().contains(lane))
+        });
+    }
+}

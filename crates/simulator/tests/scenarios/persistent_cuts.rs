@@ -1,0 +1,97 @@
+//! Cuts that leave the order running, but keep one bank from using it.
+
+use std::time::Duration;
+
+use lanecast_client_core::ClientOptions;
+use lanecast_protocol::{ClientId, Role};
+use lanecast_simulator::{ClientHandle, ClientSetup, Cluster, Host, LinkState, Load, Topology};
+
+use crate::support::*;
+
+/// The time to find the cut, and for the client to give up its attempts in flight.
+const RECOVERY_TIME_MAX: Duration = Duration::from_secs(4);
+
+fn start_cluster(topology: Topology) -> Cluster {
+    let mut cluster = Cluster::start(topology, 1);
+    cluster.start_load(Load { conflict_ratio: 0.0, ..Load::default() });
+    cluster.run_for(Duration::from_secs(4));
+    cluster
+}
+
+fn cut_links(cluster: &mut Cluster, sources: &[Host], destinations: &[Host]) {
+    for &source in sources {
+        for &destination in destinations.iter().filter(|&&destination| destination != source) {
+            cluster.set_link(source, destination, LinkState::Down);
+        }
+    }
+}
+
+fn cut_regions(cluster: &mut Cluster, regions: [&str; 2]) {
+    let [first, second] = regions.map(|region| cluster.list_hosts_in_region(region));
+    cut_links(cluster, &first, &second);
+    cut_links(cluster, &second, &first);
+}
+
+/// `client` must get the result of a new call, and those of later ones without a further delay.
+#[track_caller]
+fn assert_results_resume(cluster: &mut Cluster, client: ClientHandle) {
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.wait_for_result(call, RECOVERY_TIME_MAX);
+    cluster.run_for(RECOVERY_TIME_MAX);
+    let election_count = cluster.count_elections();
+    for _ in 0..50 {
+        let call = cluster.submit_transfer(client, LANE);
+        cluster.wait_for_result(call, Duration::from_millis(400));
+    }
+    assert_eq!(cluster.count_elections(), election_count);
+}
+
+/// West has no gateway, so central's bank can use only its own.
+#[test]
+fn lane_moves_to_the_member_that_reaches_the_gateways_of_all_its_banks() {
+    let mut cluster = start_cluster(Topology { gateway_count: 2, ..build_single_lane_topology() });
+    let leader = cluster.get_leader(LANE);
+    cut_regions(&mut cluster, ["east", "central"]);
+    for bank in cluster.list_clients()[1..3].iter().rev() {
+        assert_results_resume(&mut cluster, *bank);
+    }
+    assert_recovery(&mut cluster);
+    cluster.wait_until(TIMEOUT, "the lane returns", |cluster| {
+        cluster.find_leader(LANE) == Some(leader)
+    });
+}
+
+#[test]
+fn client_leaves_a_region_whose_gateways_cannot_reach_its_leader() {
+    let mut cluster = start_cluster(Topology { gateway_count: 9, ..Topology::default() });
+    let options = ClientOptions { gateway_region: Some("west".into()), ..ClientOptions::default() };
+    let client = cluster.add_client(ClientSetup { client_id: ClientId(1), gateway: None, options });
+    let election_count = cluster.count_elections();
+    cut_regions(&mut cluster, ["east", "west"]);
+    assert_results_resume(&mut cluster, client);
+    // No lane has a bank whose home is beyond the cut.
+    assert_eq!(cluster.count_elections(), election_count);
+}
+
+#[test]
+fn client_leaves_a_gateway_that_reaches_no_replica() {
+    let mut cluster = start_cluster(Topology::default());
+    let gateway = cluster.list_nodes_with_role(Role::Gateway)[0];
+    let replicas =
+        Vec::from_iter(cluster.list_nodes_with_role(Role::Replica).into_iter().map(Host::from));
+    cut_links(&mut cluster, &replicas, &[gateway.into()]);
+    let bank = cluster.get_bank(LANE);
+    assert_results_resume(&mut cluster, bank);
+}
+
+/// The gateway still sends frames, because it owes results.
+#[test]
+fn client_resends_what_a_gateway_that_receives_nothing_holds() {
+    let mut cluster = start_cluster(Topology { gateway_count: 3, ..Topology::default() });
+    let (gateway, hosts) = (cluster.list_nodes_with_role(Role::Gateway)[0], cluster.list_hosts());
+    let call = cluster.submit_to_lane(LANE);
+    cluster.wait_for_status(call, TIMEOUT);
+    cut_links(&mut cluster, &hosts, &[gateway.into()]);
+    let bank = cluster.get_bank(LANE);
+    assert_results_resume(&mut cluster, bank);
+}
