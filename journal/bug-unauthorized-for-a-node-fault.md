@@ -14,3 +14,6 @@
 
 **Second attempt.** A model testing the fix found the same with one gateway's outdated `ca.pem`. A TLS alert now also needs most nodes; only a revocation
 is final from one (`reproductions/clients/stale_trust_bundle_unauthorized.py`).
+
+**Third case.** A model reading the code found that expired certificates of most gateways did so too. Such a node now counts as unreachable
+(`expired_certificates_of_all_gateways_make_a_call_unavailable`). A client whose own clock is far off therefore waits for its deadline.

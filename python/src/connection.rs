@@ -117,15 +117,24 @@ impl Session {
         let client = self.connect_client().await?;
         let mut stall_detector = StallDetector::new(Instant::now(), self.options.deadline);
         let (mut outcomes, mut submissions) = (Vec::with_capacity(postings.len()), VecDeque::new());
-        let mut postings = postings.into_iter();
+        let (posting_count, mut postings) = (postings.len(), postings.into_iter());
+        let mut stop_reason = None;
         loop {
-            while (submissions.is_empty() || client.has_credit())
+            while stop_reason.is_none()
+                && (submissions.is_empty() || client.has_credit())
                 && submissions.len() < INITIAL_CALL_COUNT + 2 * outcomes.len()
                 && !stall_detector.is_stalled()
                 && let Some(Posting { id, payload }) = postings.next()
             {
                 // If this task is aborted, dropping these futures cancels their calls.
-                submissions.push_back(client.submit(&id, &payload).await?.wait_for_outcome());
+                match client.submit(&id, &payload).await {
+                    Ok(submission) => submissions.push_back(submission.wait_for_outcome()),
+                    Err(error) if submissions.is_empty() && outcomes.is_empty() => {
+                        return Err(error);
+                    }
+                    // Earlier postings may be paid, so the caller needs their outcomes.
+                    Err(error) => stop_reason = Some(error),
+                }
                 // `submit` yields only when the pipeline is full.
                 tokio::task::coop::consume_budget().await;
             }
@@ -134,8 +143,10 @@ impl Session {
             stall_detector.record_status(Instant::now(), outcome.status);
             outcomes.push(outcome);
         }
-        let status = SubmitStatus::Refused(Refusal::Unavailable);
-        outcomes.extend(postings.map(|_| Outcome { status, result: None }));
+        let is_rejected = matches!(stop_reason, Some(ClientError::Rejected(_)));
+        let refusal = if is_rejected { Refusal::Unauthorized } else { Refusal::Unavailable };
+        let status = SubmitStatus::Refused(refusal);
+        outcomes.resize(posting_count, Outcome { status, result: None });
         Ok(outcomes)
     }
 }

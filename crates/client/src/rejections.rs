@@ -26,7 +26,9 @@ impl RejectionTracker {
     /// Returns whether the failed dial of `node` is a permanent rejection of the client.
     pub fn record_failure(&mut self, node: NodeId, error: &ConnectError) -> bool {
         let is_revoked = matches!(error, ConnectError::Revoked(_));
-        if is_revoked || !error.is_permanent() {
+        // The operator renews such a certificate, and the client needs no change.
+        let is_node_fault = matches!(error, ConnectError::PeerCertificateExpired(_));
+        if is_revoked || is_node_fault || !error.is_permanent() {
             self.mismatched_nodes.remove(&node);
             return is_revoked;
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lanecast_client::*;
 use lanecast_protocol::*;
+use lanecast_setup::{Authority, Holder};
 use lanecast_transport::ClientCredentials;
 use mock_cluster::MockCluster;
 use tokio::sync::mpsc;
@@ -132,6 +133,26 @@ async fn without_gateways_calls_are_unavailable_and_the_cause_is_named() {
     submitter.try_submit(1, b"id", b"").unwrap();
     let error = submitter.wait_until_connected().await.unwrap_err();
     assert!(error.to_string().contains("refused"), "{error}");
+    drop(submitter);
+    let status = SubmitStatus::Refused(Refusal::Unavailable);
+    assert_eq!(collect_events(receiver).await, [Event::Status { tag: 1, status }]);
+}
+
+#[tokio::test]
+async fn expired_certificates_of_all_gateways_make_a_call_unavailable() {
+    let cluster = MockCluster::new(0);
+    let authority = Authority::load(&cluster.directory, cluster.config.cluster_id).unwrap();
+    let holders = Vec::from_iter(cluster.config.nodes.iter().cloned().map(Holder::Node));
+    let expiry = std::time::SystemTime::now() - Duration::from_hours(48);
+    authority.issue_credentials(&holders, expiry).unwrap();
+    let _gateways =
+        [0, 1, 2].map(|rank| cluster.start_node(Role::Gateway, rank, order_transactions));
+
+    let options = ClientOptions { deadline: Duration::from_secs(2), ..ClientOptions::default() };
+    let (submitter, receiver) = open_operator(&cluster, options);
+    submitter.try_submit(1, b"id", b"").unwrap();
+    let error = submitter.wait_until_connected().await.unwrap_err();
+    assert!(error.to_string().contains("validity period"), "{error}");
     drop(submitter);
     let status = SubmitStatus::Refused(Refusal::Unavailable);
     assert_eq!(collect_events(receiver).await, [Event::Status { tag: 1, status }]);

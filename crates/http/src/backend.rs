@@ -27,7 +27,7 @@ pub(crate) struct Backend {
     head_readers: ReaderPool,
     query_readers: ReaderPool,
     /// The highest position of any answer to a query.
-    observed_position: AtomicU64,
+    observed_position: Arc<AtomicU64>,
 }
 
 impl Backend {
@@ -36,6 +36,7 @@ impl Backend {
         config: Arc<ClusterConfig>,
         credentials: ClientCredentials,
         region: &str,
+        observed_position: Arc<AtomicU64>,
     ) -> Backend {
         let options = ClientOptions {
             deadline: CALL_TIMEOUT,
@@ -52,13 +53,7 @@ impl Backend {
             permits: Semaphore::new(POOL_READER_COUNT),
             idle_readers: Mutex::default(),
         });
-        Backend {
-            submitter,
-            lookup_readers,
-            head_readers,
-            query_readers,
-            observed_position: AtomicU64::new(0),
-        }
+        Backend { submitter, lookup_readers, head_readers, query_readers, observed_position }
     }
 
     pub fn open_reader(&self) -> Result<Reader, ClientError> {

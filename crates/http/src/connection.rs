@@ -89,7 +89,10 @@ async fn serve_caller(
             Err(error) => return refuse_request(request, error).await,
         };
         request.extensions_mut().insert(caller.clone());
+        // Afterwards too, for the requests that wait for a session meanwhile.
+        server.release_idle_sessions();
         let Ok(response) = server.router.clone().oneshot(request).await;
+        server.release_idle_sessions();
         response
     };
     tokio::select! {

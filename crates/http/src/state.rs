@@ -4,21 +4,28 @@
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
 
 use axum::Router;
 use axum::http::StatusCode;
 use lanecast_protocol::{CertificateSerial, ClientId, ClientIdentity, HttpStatus};
 use lanecast_transport::{ClientCertificate, ClientCredentials, NodeWatch};
+use tokio::sync::Semaphore;
 
 use crate::backend::Backend;
 use crate::quota::{Quota, Resource};
 use crate::routes::build_router;
 
+const SESSION_COUNT_MAX: usize = 1 << 17;
+
 pub(crate) struct Server {
     pub view: NodeWatch,
     pub router: Router,
     quota: Arc<Quota>,
+    /// One for each session with a gateway or replica, of all clients.
+    session_permits: Arc<Semaphore>,
+    session_count_max: usize,
     clients: Mutex<Clients>,
     /// 2xx, 4xx and 5xx.
     response_counts: [AtomicU64; 3],
@@ -34,10 +41,13 @@ struct Clients {
 impl Server {
     pub fn new(view: NodeWatch, open_file_limit: usize) -> Server {
         let (clients, response_counts) = Default::default();
+        let session_count_max = SESSION_COUNT_MAX.min(open_file_limit / 4);
         Server {
             view,
             router: build_router(),
             quota: Quota::for_node(open_file_limit),
+            session_permits: Arc::new(Semaphore::new(session_count_max)),
+            session_count_max,
             clients,
             response_counts,
         }
@@ -51,7 +61,8 @@ impl Server {
             let quota = quotas.entry(client_id);
             let quota = quota.or_insert_with(|| Quota::for_client(self.quota.clone())).clone();
             let (backend, is_idle) = Default::default();
-            Arc::new(CallerState { certificate, quota, view: self.view.clone(), backend, is_idle })
+            let (view, session_permits) = (self.view.clone(), self.session_permits.clone());
+            Arc::new(CallerState { certificate, quota, view, session_permits, backend, is_idle })
         });
         caller.is_idle.store(false, Relaxed);
         caller.clone()
@@ -64,6 +75,22 @@ impl Server {
             Arc::strong_count(caller) > 1 || !caller.is_idle.swap(true, Relaxed)
         });
         clients.quotas.retain(|_, quota| Arc::strong_count(quota) > 1);
+    }
+
+    /// If under a quarter of the permits is free, closes the sessions of the least recently used quarter
+    /// of the certificates that have no request in progress.
+    pub fn release_idle_sessions(&self) {
+        if self.session_permits.available_permits() >= self.session_count_max / 4 {
+            return;
+        }
+        let clients = self.clients.lock().expect("the table does not panic");
+        let slots = clients.callers.values().map(|caller| caller.lock_backend());
+        let is_idle = |backend: &Arc<Backend>| Arc::strong_count(backend) == 1;
+        let mut slots =
+            Vec::from_iter(slots.filter(|slot| slot.backend.as_ref().is_some_and(is_idle)));
+        slots.sort_unstable_by_key(|slot| slot.used_at);
+        let release_count = slots.len().div_ceil(4);
+        slots[..release_count].iter_mut().for_each(|slot| slot.backend = None);
     }
 
     pub fn count_response(&self, code: StatusCode) {
@@ -89,9 +116,19 @@ pub(crate) struct CallerState {
     pub certificate: ClientCertificate,
     pub quota: Arc<Quota>,
     view: NodeWatch,
-    /// With the revision of its cluster file.
-    backend: Mutex<Option<(u64, Arc<Backend>)>>,
+    session_permits: Arc<Semaphore>,
+    backend: Mutex<BackendSlot>,
     is_idle: AtomicBool,
+}
+
+#[derive(Default)]
+struct BackendSlot {
+    backend: Option<Arc<Backend>>,
+    /// That of the backend's cluster file.
+    revision: u64,
+    used_at: Option<Instant>,
+    /// It outlasts the release of a backend, so that a connection's reads never go back.
+    observed_position: Arc<AtomicU64>,
 }
 
 impl CallerState {
@@ -102,14 +139,24 @@ impl CallerState {
     /// Returns the backend for the current cluster file. Running requests finish on the old one.
     pub fn get_backend(&self) -> Arc<Backend> {
         let view = self.view.borrow().clone();
-        let mut backend = self.backend.lock().expect("creating a backend does not panic");
-        backend.take_if(|(revision, _)| *revision < view.config.revision);
-        let (_, backend) = backend.get_or_insert_with(|| {
+        let BackendSlot { backend, revision, used_at, observed_position } =
+            &mut *self.lock_backend();
+        if *revision < view.config.revision {
+            (*backend, *observed_position) = Default::default();
+            *revision = view.config.revision;
+        }
+        *used_at = Some(Instant::now());
+        let backend = backend.get_or_insert_with(|| {
             let credentials =
-                ClientCredentials::delegate(self.view.clone(), self.certificate.clone());
-            let backend = Backend::new(view.config.clone(), credentials, &view.node.region);
-            (view.config.revision, Arc::new(backend))
+                ClientCredentials::delegate(self.view.clone(), self.certificate.clone())
+                    .with_session_permits(self.session_permits.clone());
+            let (config, region) = (view.config.clone(), &view.node.region);
+            Arc::new(Backend::new(config, credentials, region, observed_position.clone()))
         });
         backend.clone()
+    }
+
+    fn lock_backend(&self) -> MutexGuard<'_, BackendSlot> {
+        self.backend.lock().expect("creating a backend does not panic")
     }
 }

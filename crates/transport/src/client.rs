@@ -8,9 +8,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use lanecast_protocol::{
     ClientIdentity, ClusterConfig, Endpoint, Message, NodeConfig, Request, Response, decode_message,
 };
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::cluster_files::ClientKey;
-use crate::dialer::{DialedConnection, Dialer};
+use crate::dialer::{DialedConnection, Dialer, HANDSHAKE_TIMEOUT};
 use crate::hello::{HelloReply, Source};
 use crate::revocations::{CertificateWatch, Revocations};
 use crate::wire::{Connection, FrameQueue, raise_open_file_limit};
@@ -61,6 +62,7 @@ impl Connector {
         &self,
         endpoint: Endpoint,
     ) -> Result<(MessageReader<Response>, MessageWriter<Request>), ConnectError> {
+        let permit = self.acquire_session_permit().await?.map(Arc::new);
         let dialed = self.dial_endpoint(endpoint, Source::Client).await?;
         let mut peer = self.0.revocations.watch_certificate(dialed.certificate.serial);
         (peer.check_revocation())
@@ -69,10 +71,24 @@ impl Connector {
         let reader = MessageReader {
             connection: connection.clone(),
             peer: peer.clone(),
+            _permit: permit.clone(),
             message_type: PhantomData,
         };
         let queue = FrameQueue::default();
-        Ok((reader, MessageWriter { connection, peer, queue, message_type: PhantomData }))
+        Ok((
+            reader,
+            MessageWriter { connection, peer, _permit: permit, queue, message_type: PhantomData },
+        ))
+    }
+
+    async fn acquire_session_permit(&self) -> Result<Option<OwnedSemaphorePermit>, ConnectError> {
+        let Some(permits) = self.0.credentials.session_permits.clone() else { return Ok(None) };
+        match tokio::time::timeout(HANDSHAKE_TIMEOUT, permits.acquire_owned()).await {
+            Ok(Ok(permit)) => Ok(Some(permit)),
+            _ => {
+                Err(ConnectError::Busy("this process is at its limit of outgoing sessions".into()))
+            }
+        }
     }
 
     /// Asks `node` which files it runs with. Requires the operator's own credentials.
@@ -134,6 +150,7 @@ impl Connector {
 pub struct MessageReader<M> {
     connection: Arc<Mutex<Connection>>,
     peer: CertificateWatch,
+    _permit: Option<Arc<OwnedSemaphorePermit>>,
     message_type: PhantomData<fn() -> M>,
 }
 
@@ -156,6 +173,7 @@ impl<M: Message> MessageReader<M> {
 pub struct MessageWriter<M> {
     connection: Arc<Mutex<Connection>>,
     peer: CertificateWatch,
+    _permit: Option<Arc<OwnedSemaphorePermit>>,
     queue: FrameQueue,
     message_type: PhantomData<fn(M)>,
 }

@@ -55,6 +55,9 @@ pub enum ConnectError {
     Proxy { address: String, cause: io::Error },
     #[error("the peer's certificate is not valid for this cluster: {0}")]
     InvalidPeerCertificate(String),
+    /// The node's certificate has expired or is not valid yet, which says nothing about the local one.
+    #[error("the peer's certificate is outside its validity period: {0}")]
+    PeerCertificateExpired(String),
     #[error("the peer rejected the local certificate with the TLS alert {0:?}")]
     CertificateRejected(AlertDescription),
     #[error("the handshake failed: {0}")]
@@ -86,6 +89,7 @@ impl ConnectError {
             self,
             ConnectError::UnknownEndpoint(_)
                 | ConnectError::InvalidPeerCertificate(_)
+                | ConnectError::PeerCertificateExpired(_)
                 | ConnectError::CertificateRejected(_)
                 | ConnectError::Rejected(_)
                 | ConnectError::OtherGeneration { .. }
@@ -111,7 +115,11 @@ impl From<AccessError> for ConnectError {
 impl From<ReadError> for ConnectError {
     fn from(error: ReadError) -> ConnectError {
         use AlertDescription::*;
+        use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
         match error {
+            ReadError::Tls(rustls::Error::InvalidCertificate(
+                cause @ (Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }),
+            )) => ConnectError::PeerCertificateExpired(cause.to_string()),
             ReadError::Tls(rustls::Error::InvalidCertificate(cause)) => {
                 ConnectError::InvalidPeerCertificate(cause.to_string())
             }

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
@@ -17,6 +18,8 @@ use super::tail::{StartFlags, write_transactions};
 
 /// Ends a stream after a failure. The unclosed quote makes it invalid as CSV and as JSON.
 const FAILURE_LINE: &[u8] = b"\"INCOMPLETE: the export failed\n";
+/// How long after a signal a stream may take to accept its last rows and `FAILURE_LINE`.
+const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -102,6 +105,16 @@ fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd
 }
 
 fn export_to_stream(arguments: &Arguments, mut output: impl Write) -> anyhow::Result<RangeEnd> {
+    // A write to a full pipe blocks this thread, and with it the handling of signals.
+    std::thread::spawn(|| {
+        if let Ok(Completion::<()>::Interrupted { .. }) =
+            run_until_interrupted(std::future::pending())
+        {
+            std::thread::sleep(INTERRUPT_TIMEOUT);
+            // Standard error may be the same pipe, so there is no message.
+            std::process::exit(2);
+        }
+    });
     export_until_interrupted(arguments, &mut output).inspect_err(|_| {
         // If this write fails too, only the exit code reports the failure.
         let _ = output.write_all(FAILURE_LINE);

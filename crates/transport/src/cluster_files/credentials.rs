@@ -20,6 +20,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::time_provider::TimeProvider;
 use rustls::version::TLS13;
 use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use tokio::sync::Semaphore;
 
 use super::certificate::{RootCertificate, ValidityClock};
 use super::directory::{
@@ -107,6 +108,7 @@ pub struct ClientCredentials {
     identity: ClientIdentity,
     pub(crate) cluster_id: ClusterId,
     pub(crate) key: ClientKey,
+    pub(crate) session_permits: Option<Arc<Semaphore>>,
 }
 
 #[derive(Clone)]
@@ -138,7 +140,7 @@ impl ClientCredentials {
         let path = std::path::absolute(directory)
             .map_err(|error| SetupError::for_file(directory, error))?;
         let key = ClientKey::Own(Arc::new(ClientDirectory { path, loaded }));
-        Ok(ClientCredentials { identity, cluster_id, key })
+        Ok(ClientCredentials { identity, cluster_id, key, session_permits: None })
     }
 
     /// Returns credentials with which `node` acts for `client`. Other nodes accept them only from a
@@ -146,7 +148,12 @@ impl ClientCredentials {
     pub fn delegate(node: NodeWatch, client: ClientCertificate) -> ClientCredentials {
         let cluster_id = node.borrow().config.cluster_id;
         let key = ClientKey::Delegated { node, serial: client.serial };
-        ClientCredentials { identity: client.identity, cluster_id, key }
+        ClientCredentials { identity: client.identity, cluster_id, key, session_permits: None }
+    }
+
+    /// Makes each session and dial with these credentials hold one of `permits`, and wait for it.
+    pub fn with_session_permits(self, permits: Arc<Semaphore>) -> ClientCredentials {
+        ClientCredentials { session_permits: Some(permits), ..self }
     }
 
     pub fn get_identity(&self) -> &ClientIdentity {
