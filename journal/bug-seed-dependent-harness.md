@@ -9,3 +9,16 @@ Found by a model that ran the scenarios with other seeds, and seeds 100000 to 12
 | `power_loss_of_all_nodes_under_load_loses_nothing_acknowledged` failed after a change of the random stream | In none of its 30 outages had an unsynced write survived | It continues, for up to 300 outages, until one has. The first 30 and the assertions are unchanged. |
 
 The fixes cost nothing.
+
+## Scenarios with other seeds
+
+`LANECAST_SEED_OFFSET` from 100 to 1000, in steps of 100, on the eight scenarios that had failed with some seed:
+
+| Scenario | Failed | Verdict |
+|---|--:|---|
+| `fleet_that_is_slow_everywhere_holds_no_elections` | 4 | Two bugs of the system, [fixed](bug-resignation-under-overload.md) |
+| `replicas_apply_what_their_links_carry_if_that_is_half_of_the_stream` | 2 | Open. One replica used 88% or just under 90% of its link, against 90%; the cause is not isolated. |
+| `node_with_too_little_cpu_gives_up_its_lanes` | 1 | Open. The lane moved after 265 ms, and the p99 was 269 ms against 250. |
+| The other five | 0 | |
+
+The two open ones are misses of the system's speed, so their limits stay. A test for either would itself depend on its seed.
