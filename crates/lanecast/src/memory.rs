@@ -15,6 +15,15 @@ pub fn retain_freed_memory() {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
 }
 
+/// Returns the memory that `run` frees to the system.
+pub fn run_without_retention<T>(run: impl FnOnce() -> T) -> T {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
+    let output = run();
+    mimalloc::collect(true);
+    retain_freed_memory();
+    output
+}
+
 /// Writes to `byte_count` bytes on another thread and frees them, for the allocator to reuse.
 pub fn prefault_memory(byte_count: usize) {
     std::thread::spawn(move || {

@@ -91,6 +91,15 @@ pub fn run_roles(
     run_relay: RoleRunner,
 ) -> Result<(), NodeError> {
     thread::Builder::new().name("signals".to_owned()).spawn(ignored_signals::ignore_signals()?)?;
+    let (outcomes, first_outcome) = mpsc::channel();
+    let threads = Threads { outcomes: outcomes.clone() };
+    let (started_roles, shutdown_outcomes) = (shutdown::StartedRoles::default(), outcomes.clone());
+    let wait_for_termination = shutdown::handle_termination(started_roles.clone())?;
+    threads.spawn_thread("shutdown", move || {
+        wait_for_termination();
+        let _ = shutdown_outcomes.send(Ok(()));
+        Ok(())
+    })?;
     let config = options.select_config(config)?;
     let node = config.find_node_by_name(&options.name).cloned();
     // Unlike a misspelled name, or a new node that lacks its file, a removed node has run before.
@@ -106,8 +115,6 @@ pub fn run_roles(
     // An installation or a restore may have left these files only in the page cache.
     sync_tree(&options.credentials_directory).map_err(StorageError::Sync)?;
     sync_tree(&options.data_directory).map_err(StorageError::Sync)?;
-    let (outcomes, first_outcome) = mpsc::channel();
-    let threads = Threads { outcomes: outcomes.clone() };
     let monitor = Monitor::start(&config, &node, &options.data_directory)?;
 
     // Recovery comes first, so that peers never queue messages for a node that is not reading.
@@ -159,12 +166,7 @@ pub fn run_roles(
         Ok(())
     })?;
     monitor.attach_roles(&network);
-    let (probes, outcomes) = (network.create_probes(), threads.outcomes.clone());
-    threads.spawn_thread("shutdown", move || {
-        run_future(shutdown::wait_for_termination(node.id, &probes))??;
-        let _ = outcomes.send(Ok(()));
-        Ok(())
-    })?;
+    started_roles.get_or_init(|| (node.id, network.create_probes()));
 
     if let Some(((storage, recovery), hasher)) = lane_state {
         let confirmation = confirm_id_hash_key(config.clone(), node.id, credentials.clone());

@@ -28,7 +28,9 @@ impl IdConflictFinder {
     /// Creates one of `finder_count` finders that share the memory limit.
     pub fn new(finder_count: usize) -> IdConflictFinder {
         let run_record_count_max = RUN_RECORD_COUNT_MAX / finder_count;
-        IdConflictFinder { run_record_count_max, records: Vec::new(), run_files: Vec::new() }
+        // The allocator would keep each smaller buffer of a vector that grows. Unused pages cost nothing.
+        let records = Vec::with_capacity(run_record_count_max);
+        IdConflictFinder { run_record_count_max, records, run_files: Vec::new() }
     }
 
     pub fn add_posting(&mut self, line_number: u64, posting: &Posting) -> io::Result<()> {

@@ -74,12 +74,17 @@ pub(crate) fn create_credentials(
 
 impl Authority {
     /// Creates or replaces the credentials directory of each of `holders`. The certificates expire
-    /// at `expiry`, or with the authority if that is earlier.
+    /// at `expiry`, or with the authority if that is earlier. An expired authority issues none.
     pub fn issue_credentials(
         &self,
         holders: &[Holder],
         expiry: SystemTime,
     ) -> Result<Vec<Certificate>, SetupError> {
+        if self.root.expiry < SystemTime::now() {
+            let cause = "the authority has expired; replace it with `lanecast authority prepare` and \
+                         `lanecast authority activate --force`";
+            return Err(SetupError::for_file(&self.directory.get_authority_path(), cause));
+        }
         let registry_path = self.directory.get_registry_path();
         let mut registry = read_certificates(&registry_path)?;
         let (mut certificates, mut files) = (Vec::new(), Vec::new());

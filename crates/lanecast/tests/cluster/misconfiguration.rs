@@ -1,10 +1,13 @@
 //! A node that is given the wrong directory or cluster file refuses to run, and names the cause.
 
+use std::cell::OnceCell;
 use std::fs;
 use std::path::Path;
 
 use lanecast_protocol::ClusterConfig;
 use lanecast_transport::ClusterDirectory;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::net::unix::pipe;
 use tokio::process::Command;
 
 use crate::support::*;
@@ -78,4 +81,26 @@ async fn unlisted_node_exits_as_removed_only_if_it_has_run() {
     let identity_path = directory.get_node_data_path("replica-west-1").join("identity.toml");
     fs::copy(identity_path, data_path.join("identity.toml")).unwrap();
     run_command(&mut build_command("node --name new", &previous_path), 0).await;
+}
+
+#[tokio::test]
+async fn node_exits_with_0_after_sigterm_during_its_start() {
+    let files = initialize_other_cluster().await;
+    let directory = ClusterDirectory::new(files.path());
+    // The node blocks while it reads this pipe.
+    let path = directory.get_node_credentials_path("lane-east-1").join("certificate.pem");
+    fs::remove_file(&path).unwrap();
+    run_command(Command::new("mkfifo").arg(&path), 0).await;
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--name", "lane-east-1", "--cluster"]).arg(directory.get_config_path());
+    let mut child = command.kill_on_drop(true).spawn().unwrap();
+    let writer = OnceCell::new();
+    wait_until("the node opens the pipe", async || {
+        let sender = pipe::OpenOptions::new().open_sender(&path);
+        sender.is_ok_and(|sender| writer.set(sender).is_ok())
+    })
+    .await;
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    let status = tokio::time::timeout(WAIT_TIMEOUT, child.wait()).await.unwrap().unwrap();
+    assert_eq!(status.code(), Some(0));
 }

@@ -2,8 +2,10 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use lanecast_protocol::{Endpoint, Role};
+use lanecast_setup::{Authority, Holder};
 use lanecast_transport::{ConnectError, Connector};
 
 use crate::support::*;
@@ -115,4 +117,25 @@ async fn emptied_node_with_an_older_file_never_accepts_a_revoked_or_suspended_cl
     peers.iter().for_each(|peer| cluster.resume_node(peer).unwrap());
     replace_file(&path, &current_contents);
     cluster.run_operation("node wait").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_certificate_of_the_operator_does_not_skip_the_check_of_the_directory() {
+    let cluster = TestCluster::start().await;
+    let (directory, config) = (cluster.get_directory(), cluster.get_config());
+    let older_contents = fs::read(directory.get_config_path()).unwrap();
+    cluster.run_operation("certificate revoke --client bank-1").await;
+    cluster.run_operation("node wait").await;
+    replace_file(&directory.get_config_path(), &older_contents);
+    let identity = cluster.load_credentials(OPERATOR).get_identity().clone();
+    let holder = Holder::Client { name: "operator".to_owned(), identity, signing_request: None };
+    let expiry = SystemTime::now() - Duration::from_hours(48);
+    let authority = Authority::load(directory, config.cluster_id).unwrap();
+    authority.issue_credentials(&[holder], expiry).unwrap();
+
+    // It would give the revoked bank a new certificate.
+    let arguments = "certificate rotate --all-clients";
+    cluster.assert_refused_operation(arguments, "rotate --client operator").await;
+    cluster.run_operation("certificate rotate --client operator").await;
+    cluster.assert_refused_operation(arguments, "this directory is outdated").await;
 }

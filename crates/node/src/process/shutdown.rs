@@ -3,6 +3,7 @@
 //! This only saves time. Nothing is flushed, and a node may still be killed at any point.
 
 use std::io;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanecast_protocol::{NodeId, Role, RoleStatus};
@@ -16,10 +17,26 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// their first commits and clients move to other gateways.
 const EXIT_DELAY: Duration = Duration::from_millis(400);
 
-/// Returns once the process has received SIGTERM and may exit.
-pub async fn wait_for_termination(node: NodeId, probes: &[(Role, RoleProbe)]) -> io::Result<()> {
-    signal(SignalKind::terminate())?.recv().await;
-    tracing::info!("stopping after SIGTERM");
+/// A node's ID and the probes of its roles. It is set before any role starts.
+pub type StartedRoles = Arc<OnceLock<(NodeId, Vec<(Role, RoleProbe)>)>>;
+
+/// Installs the handler, and returns the body of a thread, which returns once the process has
+/// received SIGTERM and may exit.
+pub fn handle_termination(roles: StartedRoles) -> io::Result<impl FnOnce()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut signals = runtime.block_on(async { signal(SignalKind::terminate()) })?;
+    Ok(move || {
+        runtime.block_on(signals.recv());
+        tracing::info!("stopping after SIGTERM");
+        match roles.get() {
+            Some((node, probes)) => runtime.block_on(drain_roles(*node, probes)),
+            // The main thread is still in the recovery, which may take long.
+            None => std::process::exit(0),
+        }
+    })
+}
+
+async fn drain_roles(node: NodeId, probes: &[(Role, RoleProbe)]) {
     let leadership_transfer = async {
         for (_, probe) in probes {
             probe.begin_stop().await;
@@ -39,5 +56,4 @@ pub async fn wait_for_termination(node: NodeId, probes: &[(Role, RoleProbe)]) ->
             "stopping before all lanes are handed over"
         ),
     }
-    Ok(())
 }

@@ -5,7 +5,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use lanecast_protocol::*;
-use lanecast_setup::{InitOptions, initialize_cluster};
+use lanecast_setup::{Authority, Holder, InitOptions, initialize_cluster};
 use lanecast_transport::*;
 use tempfile::TempDir;
 
@@ -234,4 +234,26 @@ fn an_oversized_or_endless_file_is_refused_unparsed() {
         let error = load_cluster_config(path).unwrap_err().to_string();
         assert!(error.ends_with("the file is larger than the limit of 8 MiB"), "{error:.200}");
     }
+}
+
+#[test]
+fn expired_authority_issues_nothing_and_can_be_replaced() {
+    let cluster = TestCluster::create();
+    let path = cluster.directory.get_authority_path();
+    let key = fs::read_to_string(path.join("private-key.pem")).unwrap();
+    let mut params = rcgen::CertificateParams::default();
+    params.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    let root = params.self_signed(&rcgen::KeyPair::from_pem(&key).unwrap()).unwrap();
+    fs::write(path.join("ca.pem"), root.pem()).unwrap();
+    let load_authority = || Authority::load(&cluster.directory, cluster.config.cluster_id).unwrap();
+    let (holders, expiry) = ([Holder::Node(cluster.config.nodes[0].clone())], compute_expiry(100));
+    let registry = fs::read(cluster.directory.get_registry_path()).unwrap();
+    let error = load_authority().issue_credentials(&holders, expiry).unwrap_err();
+    assert!(error.to_string().contains("the authority has expired"), "{error}");
+    assert_eq!(fs::read(cluster.directory.get_registry_path()).unwrap(), registry);
+
+    load_authority().prepare_successor().unwrap();
+    load_authority().activate_successor().unwrap();
+    let certificates = load_authority().issue_credentials(&holders, expiry).unwrap();
+    assert!(certificates[0].expiry > compute_expiry(99));
 }

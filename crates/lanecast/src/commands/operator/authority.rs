@@ -29,7 +29,7 @@ pub struct CheckedArguments {
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Prepare(flags) => {
-            let editor = flags.open_current_editor()?;
+            let editor = flags.open_renewal_editor()?;
             load_authority(&editor)?.prepare_successor()?;
             println!("Every ca.pem now has the new authority. Copy it to every node and client.");
         }
@@ -40,7 +40,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 }
 
 fn activate_successor(CheckedArguments { force, flags }: CheckedArguments) -> Result<()> {
-    let editor = flags.open_current_editor()?;
+    let editor = flags.open_renewal_editor()?;
     let authority = load_authority(&editor)?;
     let successor = (authority.find_successor()?)
         .context("no new authority is prepared; `lanecast authority prepare` generates one")?;

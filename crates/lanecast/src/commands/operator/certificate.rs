@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use clap::ArgGroup;
 use lanecast_protocol::CertificateSerial;
 use lanecast_setup::{ClusterEditor, Holder, Registry};
+use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::{CERTIFICATE_FILE, load_certificates};
 use lanecast_transport::{
     Certificate, EXPIRY_WARNING_DAYS, Identity, Subject, compute_expiry, load_cluster_config,
@@ -131,7 +132,15 @@ fn collect_serials(certificates: &[&Certificate]) -> BTreeSet<CertificateSerial>
 
 fn rotate_selection(arguments: RotateArguments) -> Result<()> {
     let RotateArguments { selection, csr, validity, flags } = arguments;
-    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
+    let is_operator_only = selection.client == [OPERATOR_NAME]
+        && selection.node.is_empty()
+        && !(selection.all_clients || selection.all_nodes);
+    let mut editor = if is_operator_only {
+        flags.open_renewal_editor()?
+    } else {
+        flags.open_current_editor()?
+    };
+    let registry = flags.load_registry()?;
     let mut holders: Vec<_> =
         selection.list_holders(&mut editor, &registry)?.into_values().collect();
     if let Some(path) = csr {

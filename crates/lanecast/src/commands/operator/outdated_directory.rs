@@ -1,5 +1,6 @@
 //! Finds out from the running nodes whether the operator's directory lacks a change.
 
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -8,7 +9,9 @@ use lanecast_protocol::{ClusterConfig, NodeConfig};
 use lanecast_setup::ClusterEditor;
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::ADOPTED_CLUSTER_FILE;
-use lanecast_transport::{ClientCredentials, ClusterFileState, Connector, NodeReport};
+use lanecast_transport::{
+    ClientCredentials, ClusterFileState, ConnectError, Connector, NodeReport,
+};
 
 use super::OperatorFlags;
 use crate::commands::client_flags::build_runtime;
@@ -18,8 +21,18 @@ use crate::commands::client_flags::build_runtime;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl OperatorFlags {
-    /// Opens the editor, unless a node that answers has a change that the cluster file lacks.
+    /// Opens the editor, unless a node that answers has a change that the cluster file lacks, or the
+    /// nodes do not answer because they refuse the operator's certificate.
     pub fn open_current_editor(&self) -> Result<ClusterEditor> {
+        self.open_checked_editor(true)
+    }
+
+    /// Does what [`Self::open_current_editor`] does, for a step towards a new certificate of the operator.
+    pub fn open_renewal_editor(&self) -> Result<ClusterEditor> {
+        self.open_checked_editor(false)
+    }
+
+    fn open_checked_editor(&self, requires_accepted_certificate: bool) -> Result<ClusterEditor> {
         let editor = self.open_editor()?;
         // A command must also work in order to replace lost credentials of the operator.
         let path = self.get_directory().get_client_path(OPERATOR_NAME);
@@ -27,15 +40,22 @@ impl OperatorFlags {
         let config = &editor.config;
         let connector = Connector::new(config.clone().into(), &credentials)?;
         let has_answer = tokio::sync::watch::Sender::new(false);
+        let refusal = OnceCell::new();
         let probe_node = async |node: &NodeConfig| {
             let wait_for_timeout = async {
                 tokio::time::sleep(PROBE_TIMEOUT).await;
                 drop(has_answer.subscribe().wait_for(|&has_answer| has_answer).await);
             };
-            let report = tokio::select! {
-                result = connector.probe_node(node) => result.ok()?,
+            let result = tokio::select! {
+                result = connector.probe_node(node) => result,
                 () = wait_for_timeout => return None,
             };
+            if let Err(error @ (ConnectError::CertificateRejected(_) | ConnectError::Revoked(_))) =
+                &result
+            {
+                refusal.get_or_init(|| format!("{}: {error}", node.name));
+            }
+            let report = result.ok()?;
             has_answer.send_replace(true);
             let cause = describe_outdated_directory(&report, config)?;
             Some((report.cluster_file.revision, format!("{}: {cause}", node.name)))
@@ -43,6 +63,15 @@ impl OperatorFlags {
         let causes = build_runtime()?.block_on(join_all(config.nodes.iter().map(probe_node)));
         if let Some((_, cause)) = causes.into_iter().flatten().max() {
             bail!("nothing was changed:\n  {cause}");
+        }
+        if let Some(cause) = refusal.get()
+            && requires_accepted_certificate
+            && !*has_answer.borrow()
+        {
+            bail!(
+                "nothing was changed, because the nodes cannot be asked whether this directory is \
+                 outdated; run `lanecast certificate rotate --client {OPERATOR_NAME}` first:\n  {cause}"
+            );
         }
         Ok(editor)
     }

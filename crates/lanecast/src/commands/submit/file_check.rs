@@ -142,7 +142,7 @@ pub fn is_valid_in_parts(file: &StableFile, options: &ReadOptions, progress: &Pr
         let runs = runs.context("a part is invalid")?.into_iter().flatten().collect();
         anyhow::Ok(IdConflictFinder::find_conflicts(runs)?.is_empty())
     };
-    let is_valid = check_parts().unwrap_or(false);
+    let is_valid = crate::memory::run_without_retention(check_parts).unwrap_or(false);
     progress.reset();
     is_valid
 }
