@@ -12,5 +12,6 @@
 
 **Cost.** While a replica is down, a read of history that is really gone ends at its deadline as unavailable. Its message names the earliest position of the others.
 
-**Open.** A model testing the fix found that the same holds for good if the client's cluster file lists a removed replica. The client cannot tell it from one that
-is down, so the fix needs the replicas to send their list (`history_is_unavailable_for_a_client_whose_file_lists_a_removed_replica`).
+**Removed replicas.** A model testing the fix found that the same held for good if the client's cluster file listed a removed replica. After the first such answer the client now asks that
+replica for its list, on one more connection. Replicas that a newer file lacks join the set, unless that file also has one that the client does not know. The tests are
+`history_is_unavailable_for_a_client_whose_file_lists_a_removed_replica` and `history_is_not_reported_as_gone_while_an_unlisted_replica_may_have_it`.

@@ -5,5 +5,5 @@
 - **Cause:** pagers pass the head from before the first page as `min_position` of every page.
 - **Fix:** a page that continues a statement waits only for the end of its range.
 - **Test:** `statement_continues_after_a_restore_only_within_the_kept_positions`.
-- **Limit:** a listing of accounts still waits for its first head. It has no range that a restore could keep.
-- **Cost:** none.
+- **Listings of accounts** had the same wait. After a restore, a later page now waits for at most the present head. The same test covers it.
+- **Cost:** a later page of a listing is read twice if the replica is behind `min_position`.

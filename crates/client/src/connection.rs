@@ -174,6 +174,19 @@ pub async fn fetch_frontiers(
     }
 }
 
+/// Asks a replica for the revision of its cluster file, and the replicas in that.
+pub(crate) async fn fetch_replica_list(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Option<(u64, Vec<lanecast_protocol::NodeId>)> {
+    match timeout(STATUS_TIMEOUT, exchange_frames(connector, endpoint, [Request::ReplicaList]))
+        .await
+    {
+        Ok(Ok(Response::ReplicaList { revision, nodes })) => Some((revision, nodes)),
+        _ => None,
+    }
+}
+
 /// Requires a `request` that has no response unless it fails.
 async fn fetch_status_after(
     connector: &Connector,

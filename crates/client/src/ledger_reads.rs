@@ -1,9 +1,10 @@
 //! Lists of accounts and statements, from replicas that run the ledger.
 
 use lanecast_ledger::{
-    AccountBalance, AccountListQuery, StatementPage, StatementQuery, decode_balance_response,
+    AccountBalance, AccountId, AccountListQuery, StatementPage, StatementQuery,
+    decode_balance_response,
 };
-use lanecast_protocol::{ErrorKind, Position};
+use lanecast_protocol::{Epoch, ErrorKind, Position};
 
 use crate::reader::query_link;
 use crate::{ClientError, Reader};
@@ -22,13 +23,24 @@ fn describe_malformed_answer(expected: &str) -> ClientError {
 }
 
 impl Reader {
-    /// Returns one page of accounts. `min_position` is as in [`Reader::query`]. Cancel-safe.
+    /// Returns one page of accounts. `min_position` is as in [`Reader::query`], but after a restore a
+    /// later page waits for at most the head of the order. Cancel-safe.
     pub async fn fetch_account_page(
         &mut self,
         min_position: Position,
         query: &AccountListQuery,
     ) -> Result<AccountPage, ClientError> {
-        let answer = self.query(min_position, &query.encode()).await?;
+        // A pager passes the head from before its first page, which may be of a discarded order.
+        let is_later_page = query.from > AccountId(0);
+        let first_position = if is_later_page { Position(0) } else { min_position };
+        let mut answer = self.query(first_position, &query.encode()).await?;
+        if answer.position < min_position {
+            let min_position = match self.observed.epoch {
+                Epoch(0) => min_position,
+                _ => min_position.min(self.query_head_position().await?),
+            };
+            answer = self.query(min_position, &query.encode()).await?;
+        }
         let mut accounts = decode_balance_response(&answer.response)
             .map_err(|_| describe_malformed_answer("a list of accounts"))?;
         let next = accounts.get(query.limit as usize);

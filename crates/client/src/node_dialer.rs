@@ -66,6 +66,10 @@ impl NodeDialer {
         NodeDialer::new(self.config.clone(), self.connector.clone(), nodes.copied().collect())
     }
 
+    pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().map(|(endpoint, _)| endpoint.node)
+    }
+
     pub fn count_nodes(&self) -> usize {
         self.nodes.len()
     }

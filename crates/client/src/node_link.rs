@@ -11,7 +11,7 @@ use lanecast_protocol::{
 use lanecast_transport::Connector;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::connection::{Connection, fetch_status};
+use crate::connection::{Connection, fetch_replica_list, fetch_status};
 use crate::node_dialer::{NodeDialer, RETRY_DELAY};
 use crate::{ClientError, ClientOptions};
 use lanecast_client_core::rank_by_distance;
@@ -31,12 +31,16 @@ const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
 /// What the replicas have said about the history that the current request needs.
 #[derive(Default)]
 struct HistoryMisses {
-    /// The replicas that lack it, or that run another state machine.
+    /// The replicas that lack it, run another state machine or were removed.
     nodes: BTreeSet<NodeId>,
     /// The replicas that are known to run the selected state machine.
     eligible_nodes: BTreeSet<NodeId>,
     /// The lowest position that a replica has offered instead, with its message.
     earliest: Option<(Position, String)>,
+    /// Whether a replica has listed the present ones.
+    has_replica_list: bool,
+    /// Whether that list has a replica that the client's cluster file lacks.
+    has_unknown_replica: bool,
 }
 
 pub(crate) struct NodeLink {
@@ -167,6 +171,9 @@ impl NodeLink {
                     "; the replicas that answered have only the history from position {earliest_position}"
                 );
             }
+            if self.misses.has_unknown_replica {
+                cause += "; the cluster has a replica that this cluster file does not list";
+            }
             Err(ClientError::DeadlineExceeded { role: self.role, timeout: self.deadline, cause })
         });
         if result.is_err() {
@@ -222,8 +229,9 @@ impl NodeLink {
                 })) => {
                     let earliest = self.misses.earliest.take().into_iter();
                     self.misses.earliest = earliest.chain([(earliest_position, message)]).min();
-                    self.misses.nodes.insert(endpoint.node);
                     self.prefer_other_node();
+                    self.exclude_removed_replicas(endpoint).await;
+                    self.misses.nodes.insert(endpoint.node);
                     continue;
                 }
                 Some(Ok(Response::Error { kind, message })) => {
@@ -257,6 +265,24 @@ impl NodeLink {
                 self.misses.nodes.insert(endpoint.node);
             } else {
                 sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    /// Counts the replicas that the newer cluster file of the one at `endpoint` lacks as lacking the history,
+    /// unless that file has further ones, which may have it.
+    async fn exclude_removed_replicas(&mut self, endpoint: Endpoint) {
+        let NodeDialer { config, connector, .. } = &self.dialer;
+        if self.misses.has_replica_list || self.misses.nodes.len() + 1 >= self.count_nodes() {
+            return;
+        }
+        let Some((revision, nodes)) = fetch_replica_list(connector, endpoint).await else { return };
+        self.misses.has_replica_list = true;
+        if revision > config.revision {
+            self.misses.has_unknown_replica =
+                nodes.iter().any(|&id| config.find_node(id).is_none());
+            if !self.misses.has_unknown_replica {
+                self.misses.nodes.extend(self.dialer.iter_nodes().filter(|id| !nodes.contains(id)));
             }
         }
     }

@@ -192,9 +192,21 @@ async fn one_reused_address_beside_stopped_nodes_is_not_a_rejection() {
     );
 }
 
-/// An open bug: the replica knows that no other exists, but does not tell the client.
 #[tokio::test]
-#[should_panic(expected = "the replicas that answered have only the history from position 50")]
+async fn history_is_not_reported_as_gone_while_an_unlisted_replica_may_have_it() {
+    let (mut cluster, mut config) = create_cluster();
+    let reader = open_statement_reader(&cluster, 1);
+    find_node_mut(&mut config, Role::Replica, 1).id = NodeId(99);
+    config.revision += 1;
+    cluster.config = config.into();
+    let _replica = start_replica_with_history(&cluster, 0, 50);
+    for result in read_history(reader).await {
+        let message = result.unwrap_err().to_string();
+        assert!(message.contains("a replica that this cluster file does not list"), "{message}");
+    }
+}
+
+#[tokio::test]
 async fn history_is_unavailable_for_a_client_whose_file_lists_a_removed_replica() {
     let (mut cluster, mut config) = create_cluster();
     let reader = open_statement_reader(&cluster, 2);

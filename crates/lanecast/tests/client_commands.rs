@@ -89,6 +89,7 @@ impl SerialOrder {
             | Request::ExpireIds { .. }
             | Request::TailPong
             | Request::Frontiers
+            | Request::ReplicaList
             | Request::Query { .. }
             | Request::LookUp { .. } => {
                 panic!("unexpected request {request:?}")

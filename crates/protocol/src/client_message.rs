@@ -67,6 +67,8 @@ pub enum Request {
     /// To any role, without a response: from now on the transport sends a [`Response::Receipt`] while a
     /// frame of this session arrives slowly.
     EnableReceipts,
+    /// To a replica: asks which replicas its cluster file lists.
+    ReplicaList,
 }
 
 /// A frame from a node to a client.
@@ -128,6 +130,11 @@ pub enum Response {
     Receipt(u64),
     /// One entry per lane; the default ID if none is known.
     Frontiers(Vec<EntryId>),
+    /// The replicas in the node's cluster file, and the revision of that file.
+    ReplicaList {
+        revision: u64,
+        nodes: Vec<crate::NodeId>,
+    },
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -95,6 +95,9 @@ impl MockCluster {
             GenerationState::Known(Generation::UNRECORDED),
         )
         .unwrap();
+        let replicas = self.config.rank_endpoints(Role::Replica, "east", 0);
+        let nodes = replicas.iter().map(|endpoint| endpoint.node).collect();
+        let replica_list = Response::ReplicaList { revision: self.config.revision, nodes };
         let (stop_sender, stop) = oneshot::channel();
         let mut serve_sessions = async move |network: &mut NodeNetwork| {
             let mut bus = Bus::start(network.take_bus_handle(role));
@@ -110,6 +113,7 @@ impl MockCluster {
                             Request::Submit { tags, .. } if tags.is_empty() => {
                                 vec![Response::Credit(UNLIMITED_CREDIT)]
                             }
+                            Request::ReplicaList => vec![replica_list.clone()],
                             _ => answer_request(client_ids[&session], request),
                         };
                         outbox

@@ -161,6 +161,9 @@ async fn statement_continues_after_a_restore_only_within_the_kept_positions() {
         let page = reader.fetch_statement_page(min_position, &next_queries[1]).await.unwrap();
         assert_eq!((&page.entries, page.epoch), (&kept_page.entries, epoch));
     }
+    let list_query = lanecast_ledger::AccountListQuery { from: AccountId(1), ..Default::default() };
+    let account_page = reader.fetch_account_page(stale_position, &list_query).await.unwrap();
+    assert_eq!(account_page.position, resume_position);
     assert_eq!(submit_transfers(&cluster, "new").await, stale_position);
     let expected = Err(ClientError::Restored { resume_position, resume_epoch: epoch });
     for reader in [&mut reader, &mut cluster.open_reader(1)] {

@@ -4,7 +4,7 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, RoleStatus, SessionId,
+    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, Role, RoleStatus, SessionId,
     StateMachine, Timestamp,
 };
 
@@ -89,6 +89,13 @@ impl<S: StateMachine> Replica<S> {
             }
             Request::SelectStateMachine { name } => {
                 client.has_selected_state_machine = name == self.state.state_machine.get_name();
+            }
+            Request::ReplicaList => {
+                let replicas =
+                    self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
+                let (revision, nodes) =
+                    (self.config.revision, replicas.map(|node| node.id).collect());
+                outbox.send_response(session, Response::ReplicaList { revision, nodes });
             }
             Request::TailPong => {
                 self.tails.handle_pong(now, session, self.state.get_recent_start())
