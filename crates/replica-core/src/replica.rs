@@ -39,7 +39,7 @@ use crate::forwarder::Forwarder;
 use crate::query_limiter::QueryLimiter;
 use crate::query_queue::QueryQueue;
 use crate::snapshot::SnapshotStore;
-use crate::snapshot::catalog::Catalog;
+use crate::snapshot::catalog::{Catalog, Fallback};
 use crate::standing::Standing;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
@@ -93,6 +93,8 @@ pub struct Replica<S> {
     standing_service: StandingService,
     /// While it is present, the replica applies nothing.
     epoch_check: Option<EpochCheck>,
+    /// For a later check, while the state is that of the local snapshot at this round.
+    fallback: Option<(Round, Fallback)>,
     pub(crate) round_duration: Duration,
     next_verification: Timestamp,
     halt_reason: Option<String>,
@@ -169,6 +171,7 @@ impl<S: StateMachine> Replica<S> {
             is_primary,
             comparator,
             epoch_check: None,
+            fallback: None,
             standing_service: StandingService { stored, pending_install: None },
             round_duration: config.get_round_duration(),
             next_verification: now,
@@ -297,8 +300,10 @@ impl<S: StateMachine> Replica<S> {
         if self.epoch_check.is_some() {
             self.poll_epoch_check(now, host, outbox)?;
             self.aggregators.poll(now, Round(u64::MAX), outbox);
+            self.poll_queries(now, host, outbox);
             return Ok(self.epoch_check.is_none());
         }
+        self.drop_outdated_fallback();
         let outcome = match self.check_divergence(now, outbox) {
             Ok(()) => self.poll_snapshots(now, host, outbox)?,
             divergence => divergence,

@@ -39,6 +39,8 @@ struct CatalogState {
     file_count: u64,
     /// The first position of the indexer's open segment.
     open_position: Position,
+    /// From the position of the replica's start to the end of the segments that it has kept then.
+    loaded_range: Range<Position>,
     confirmation: Confirmation,
     stored_confirmation: Option<Confirmation>,
     /// The starts of the gaps for which the backfill has found no source. Absent without a backfill.
@@ -122,6 +124,7 @@ impl Catalog {
             segments: Arc::new(segments),
             file_count: names.len() as u64,
             open_position: position,
+            loaded_range: position..position,
             confirmation,
             stored_confirmation,
             failed_gap_starts: config.map(|_| BTreeSet::new()),
@@ -129,6 +132,7 @@ impl Catalog {
         };
         let outcome =
             self.discard_positions(&mut state, position, position.max(confirmation.confirmed_end));
+        state.loaded_range.end = state.get_stored_end();
         outcome.inspect_err(|_| *state = CatalogState::default())
     }
 
@@ -145,13 +149,23 @@ impl Catalog {
         self.store_confirmation(&mut state);
     }
 
-    /// Follows a forced recovery, after which the peers confirm the later positions again.
-    pub fn update_epoch(&self, config: &ClusterConfig) {
+    /// Follows a forced recovery, for a replica at `position`. The peers confirm the later positions again,
+    /// and those that only the files from before the start vouch for are removed.
+    pub fn update_epoch(&self, position: Position, config: &ClusterConfig) -> io::Result<()> {
         let mut state = self.lock_state();
-        let Confirmation { trimmed_end, .. } = state.confirmation;
+        let Confirmation { epoch, trimmed_end, .. } = state.confirmation;
+        let Some(lost_position) = config.find_first_reassigned_position(epoch) else {
+            return Ok(());
+        };
         state.confirmation =
             Confirmation { trimmed_end, ..state.confirmation.convert_to_epoch(config) };
+        let end = lost_position.max(position.min(state.loaded_range.start));
+        if end < state.loaded_range.end {
+            state.loaded_range = end.min(state.loaded_range.start)..end;
+            return self.discard_positions(&mut state, end, end);
+        }
         self.store_confirmation(&mut state);
+        Ok(())
     }
 
     pub fn get_confirmed_end(&self) -> Position {

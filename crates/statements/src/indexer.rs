@@ -72,9 +72,14 @@ impl Indexer {
 
     /// Records that the next batch is at `position`.
     pub fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
-        if self.is_loaded {
-            self.catalog.update_epoch(&config);
+        if self.is_loaded
+            && let Err(error) = self.catalog.update_epoch(position, &config)
+        {
+            self.record_failure(&error);
+            self.head = None;
         }
+        // The open segment's file may be gone.
+        self.head.iter().for_each(|head| self.stored_end = head.name.first_position);
         self.config = Some(config);
         self.head = self.take_head(position).ok();
     }

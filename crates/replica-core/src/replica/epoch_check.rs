@@ -81,7 +81,7 @@ impl<S: StateMachine> Replica<S> {
         if cursor.order_point.round == Round(0)
             || lost_position.is_none_or(|position| cursor.order_point.position < position)
         {
-            return self.accept_local_state();
+            return self.accept_local_state(fallback);
         }
         let routes = FanOutPlan::new(&self.config, &self.node.region).build_member_routes();
         let stream_id = self.stream.get_stream_id().wrapping_add(STREAM_ID_OFFSET);
@@ -95,6 +95,23 @@ impl<S: StateMachine> Replica<S> {
             is_beyond_logs: false,
             missing_since: None,
         });
+    }
+
+    /// Follows a forced recovery, before which the replica may have started.
+    pub(super) fn handle_new_epoch(&mut self, now: Timestamp) {
+        self.drop_outdated_fallback();
+        if let Some((_, fallback)) = self.fallback.take() {
+            self.start_epoch_check(now, fallback);
+        } else if self.epoch_check.is_none() {
+            self.open_history_index();
+        }
+    }
+
+    /// Once the state has left the local snapshot, the remaining logs have continued that.
+    pub(super) fn drop_outdated_fallback(&mut self) {
+        let (applied_round, is_replaying) =
+            (self.stream.get_order_point().round, self.get_replay().is_some());
+        self.fallback.take_if(|(round, _)| is_replaying || *round != applied_round);
     }
 
     pub(super) fn poll_epoch_check(
@@ -122,7 +139,7 @@ impl<S: StateMachine> Replica<S> {
             self.witness = Witness::new(&self.restored_frontiers);
             self.start_epoch_check(now, check.fallback);
         } else if check.probe.is_confirmed() {
-            self.accept_local_state();
+            self.accept_local_state(check.fallback);
         } else {
             check.probe.poll_requests(now, &mut check.requester, outbox);
             self.epoch_check = Some(check);
@@ -131,7 +148,8 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// The index is opened only now, as it keeps all positions below the state's.
-    fn accept_local_state(&mut self) {
+    fn accept_local_state(&mut self, fallback: Fallback) {
+        self.fallback = Some((self.stream.get_order_point().round, fallback));
         self.comparator.is_epoch_unchecked = false;
         self.comparator.standing.epoch = self.config.get_epoch();
         self.open_history_index();

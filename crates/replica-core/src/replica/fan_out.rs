@@ -51,7 +51,8 @@ impl<S: StateMachine> Replica<S> {
         if aggregators != rank_summary_sources(&self.config, &self.node) {
             self.aggregators = SummarySubscription::new(&config, aggregators, now);
         }
-        if config.get_epoch() != self.config.get_epoch() {
+        let is_new_epoch = config.get_epoch() != self.config.get_epoch();
+        if is_new_epoch {
             self.tails.end_all_tails("a new epoch has started", outbox);
         }
         self.stream.feeds.update_config(&config, node);
@@ -63,5 +64,8 @@ impl<S: StateMachine> Replica<S> {
         self.comparator.update_peers(&config, node.id);
         (self.node, self.config) = (node.clone(), config);
         self.update_snapshot_peers(outbox);
+        if is_new_epoch {
+            self.handle_new_epoch(now);
+        }
     }
 }

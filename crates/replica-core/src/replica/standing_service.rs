@@ -50,10 +50,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Records that a peer has this replica's hashes at `end`, in the present epoch.
     pub(super) fn record_confirmation(&mut self, end: Position) {
-        let epoch = self.config.get_epoch();
-        if std::mem::replace(&mut self.comparator.standing.epoch, epoch) != epoch {
-            self.open_history_index();
-        }
+        self.comparator.standing.epoch = self.config.get_epoch();
         self.confirm_indexed_positions(end);
     }
 

@@ -48,6 +48,7 @@ pub struct Faults {
     /// The confirmed end of the history index at its last discard.
     pub kept_index_end: Option<Position>,
     confirmed_index_end: Position,
+    pub index_epoch: u64,
 }
 
 /// Rejects every third position, and echoes queries. Clones share their faults.
@@ -69,7 +70,9 @@ pub fn compute_expected_result(position: Position) -> ResultCode {
 }
 
 impl HistoryIndex for Counter {
-    fn open_index(&mut self, _: Position, _: Arc<ClusterConfig>) {}
+    fn open_index(&mut self, _: Position, config: Arc<ClusterConfig>) {
+        self.faults.lock().unwrap().index_epoch = config.get_epoch();
+    }
 
     fn confirm_positions(&mut self, end: Position) {
         let mut faults = self.faults.lock().unwrap();

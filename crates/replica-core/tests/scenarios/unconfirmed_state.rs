@@ -1,5 +1,7 @@
 //! States that no independent replica has confirmed: their history, and their copies.
 
+use lanecast_protocol::{Position, Restore};
+
 use crate::cluster::Cluster;
 use crate::divergence::{Replicas, SECOND, is_serving};
 use crate::result_repair::check_results;
@@ -142,5 +144,33 @@ fn tie_ends_when_the_opponent_halts_or_has_no_state() {
             Vec::from_iter(replicas.clusters.iter_mut().map(is_serving)),
             [true, is_emptied]
         );
+    }
+}
+
+#[test]
+fn forced_recovery_reaches_the_index_and_suspends_a_snapshot_until_the_lanes_confirm_it() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_replicas(1).clusters.remove(0);
+        cluster.run_rounds(SECOND);
+        cluster.advance_time(100);
+        cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
+        if is_restarted {
+            cluster.restart_replica();
+            cluster.advance_time(100);
+        }
+        assert!(is_serving(&mut cluster));
+        let first_position = Position(10);
+        cluster.announce_restores(vec![Restore {
+            epoch: 5,
+            first_position,
+            generation_id: None,
+            archive_segment: None,
+        }]);
+        cluster.advance_time(100);
+        assert_eq!(is_serving(&mut cluster), !is_restarted);
+        cluster.sources.iter_mut().for_each(|source| source.is_paused = false);
+        cluster.run_rounds(SECOND);
+        assert!(is_serving(&mut cluster));
+        assert_eq!(cluster.counter.faults.lock().unwrap().index_epoch, 5);
     }
 }

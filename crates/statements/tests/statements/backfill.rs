@@ -189,6 +189,34 @@ fn unconfirmed_or_reassigned_statements_do_not_survive_a_peers_snapshot() {
 }
 
 #[test]
+fn forced_recovery_after_the_start_removes_the_statements_that_it_has_reassigned() {
+    let order = Order::generate(28, BATCH_COUNT);
+    let mut discarded_order = Order::generate(28, BATCH_COUNT);
+    discarded_order.batches[153..]
+        .iter_mut()
+        .for_each(|(_, batch)| *batch = order.batches[152].1.clone());
+    let first_position = Order::get_position(153);
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    // The new cluster file arrives before or after the new order's first batches.
+    for applied_count in [100, 153, 250] {
+        let disk = MemoryDisk::default();
+        let mut replica = start_replica(&disk, OPTIONS);
+        replica.apply_until(&discarded_order, 100);
+        let snapshot = replica.take_snapshot();
+        replica.apply_until(&discarded_order, 300);
+        replica.take_snapshot();
+        replica.ledger.confirm_positions(Order::get_position(300));
+        drop(replica);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &snapshot);
+        replica.apply_until(&order, applied_count);
+        replica.ledger.open_index(Order::get_position(applied_count), build_config(vec![restore]));
+        replica.apply_until(&order, BATCH_COUNT);
+        Sources { order: &order, has_log: true, peer: None }.wait_until_complete(&mut replica);
+    }
+}
+
+#[test]
 fn skipped_positions_come_back_from_the_log_or_a_peer_and_stay_after_a_restart() {
     let order = Order::generate(22, BATCH_COUNT);
     // The last accounts are opened in the batch 60.
