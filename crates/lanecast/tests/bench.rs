@@ -54,8 +54,9 @@ fn prepare_bench(phases_and_events: &str) -> (TempDir, Command) {
     let directory = tempfile::tempdir().unwrap();
     let text = format!("{phases_and_events}\n{SMALL_WORKLOAD}");
     fs::write(directory.path().join("workload.toml"), text).unwrap();
-    let mut command = Command::new(BINARY);
-    command.current_dir(&directory);
+    // Under `nohup`, the command would inherit an ignored SIGHUP.
+    let mut command = Command::new("env");
+    command.args(["--default-signal=HUP", BINARY]).current_dir(&directory);
     command.args(["bench", "workload.toml", "--report", "report.json", "--dir", "data"]);
     (directory, command)
 }
