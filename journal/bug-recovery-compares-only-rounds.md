@@ -11,4 +11,4 @@
 - **Rejected:** requiring a known commit for every complete round. After a power loss without a remaining replica, the log's own record is up to 200
   rounds old, and an intact member would be refused.
 - **Cost:** one request is added to the client protocol.
-- **Limit:** a deposed leader still passes if its successors ordered for less than 400 rounds, and no archive, replica or process that has kept running saw them.
+- **Within those 400 rounds** a deposed leader passes, and the positions are [reported as lost](bug-recovery-keeps-unconfirmed-positions.md).

@@ -5,5 +5,4 @@
 - **Cause:** the marker was empty, so the command could not recognize its own.
 - **Fix:** the marker in the archive holds a random nonce, which the command reads back after a conflict.
 - **Test:** `repeated_marker_write_succeeds_only_with_the_same_nonce`.
-- **Limit:** the nonce is not stored elsewhere, so after a command that ends between the marker and the directory's last write, the node starts empty.
 - **Cost:** one read after a conflict.

@@ -10,8 +10,7 @@
   It also refuses a directory as `init` wrote it, which is no backup and would vote with empty logs.
 - **Tests:** `archive_restore_spares_an_idle_cluster_starts_no_epoch_on_damage_and_gives_one_vote` and
   `cold_restore_fences_the_archive_of_a_stopped_cluster_and_gives_one_vote`.
-- **Cost:** every lane node of a restore from the archive needs write access to it. A command that dies between the marker and the directory's last
-  write cannot be repeated; that node starts empty.
+- **Cost:** every lane node of a restore from the archive needs write access to it.
 
 ## Why the nodes cannot decide it
 
@@ -21,3 +20,4 @@ rejected by reasoning: incarnations are per node, so nodes that start a moment l
 
 The same argument bounds the fix. A cold backup that is extracted again on a new machine without the archive meets no marker, and neither does one of
 an epoch that an earlier release has started. The directory is then a disk that was rolled back in place, which only the recovery peers can recognize.
+The command has the same files and gets the same answers as in that node's first restore, which must succeed. `second_cold_restore_without_any_marker_reassigns_no_position` is expected to fail.

@@ -43,8 +43,7 @@ The ID index's manifest has version 3, and a link's hello one more field. The fi
 
 ## What remains
 
-For an index of 0.2.0 or earlier whose wrong batches are all trimmed, the comparison is a sample: 64 chunks per lane, of up to 16,384 IDs each. It is exact for a smaller lane, and
-misses a share `f` of wrong IDs in a larger one with a probability of about `exp(-f × 10⁶)`. A whole comparison would stop a large cluster for days. It also misses IDs that the peer lacks as well.
-Emptying the node's directory repairs the first case, which `comparison_adds_an_id_beyond_its_sample` shows as an expected failure.
+The comparison takes each chunk from one peer, so it misses IDs that this peer lacks as well. `comparison_adds_an_id_that_only_the_second_peer_has` shows that as an expected failure.
+A comparison with every member would close it, but would stop a lane's admission while any member is away; it was not built.
 
 If no batch is retained and every member has the same wrong key, no lane node has an ID whose hash it could compare.

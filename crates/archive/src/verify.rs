@@ -69,6 +69,14 @@ pub async fn verify_archive(
         let position = Position(end.0 - 1);
         return Err(ArchiveError::PositionNotArchived { position, end: replay.position });
     }
+    if let Some(segment) = replay.segment.as_ref().filter(|_| !replay.has_own_segment) {
+        return Err(ArchiveError::Setup(format!(
+            "segment={} has the results of state_machine={:?}; expected {:?}",
+            segment.sequence,
+            segment.contents.state_machine,
+            replay.state_machine.get_name()
+        )));
+    }
     Ok(replay.build_verification())
 }
 
@@ -76,6 +84,7 @@ struct Replay<'a, S> {
     state_machine: &'a mut S,
     end_position: Option<Position>,
     segment: Option<Arc<Segment>>,
+    has_own_segment: bool,
     /// The lowest round that the next batch may have.
     next_round: Round,
     time: Option<CommitTime>,
@@ -93,6 +102,7 @@ impl<'a, S: StateMachine> Replay<'a, S> {
             state_machine,
             end_position,
             segment: None,
+            has_own_segment: false,
             next_round: Round(0),
             time: None,
             position: Position(0),
@@ -105,14 +115,7 @@ impl<'a, S: StateMachine> Replay<'a, S> {
 
     fn start_segment(&mut self, segment: Arc<Segment>) -> Result<(), ArchiveError> {
         let build_error = |cause| ArchiveError::new_invalid_segment(segment.sequence, cause);
-        let (name, expected_name) =
-            (&segment.contents.state_machine, self.state_machine.get_name());
-        if name != expected_name {
-            return Err(ArchiveError::Setup(format!(
-                "segment={} has the results of state_machine={name:?}; expected {expected_name:?}",
-                segment.sequence
-            )));
-        }
+        self.has_own_segment |= self.is_own_segment(&segment);
         if let Some(previous) = &self.segment {
             let [last, round] =
                 [previous, &segment].map(|segment| segment.contents.end.order_point.round);
@@ -123,6 +126,11 @@ impl<'a, S: StateMachine> Replay<'a, S> {
         }
         self.segment = Some(segment);
         Ok(())
+    }
+
+    /// The results and samples of another state machine, such as a former primary one, are not compared.
+    fn is_own_segment(&self, segment: &Segment) -> bool {
+        segment.contents.state_machine == self.state_machine.get_name()
     }
 
     fn apply_block(&mut self, batches: &[ArchivedBatch]) -> Result<(), ArchiveError> {
@@ -157,7 +165,9 @@ impl<'a, S: StateMachine> Replay<'a, S> {
         }
         self.results.clear();
         self.state_machine.apply_batch(first_position, &batch, &mut self.results);
-        archived.check_results(&self.results)?;
+        if self.is_own_segment(segment) {
+            archived.check_results(&self.results)?;
+        }
         let refusals = self.results.iter().filter(|&&result| result != ResultCode::SUCCESS);
         self.refusal_count += refusals.count() as u64;
         self.position.0 += u64::from(batch.get_count());
@@ -169,6 +179,7 @@ impl<'a, S: StateMachine> Replay<'a, S> {
 
     fn check_sample(&mut self, segment: &Segment) -> Result<(), String> {
         let sample = segment.contents.sample.filter(|sample| sample.position == self.position);
+        let sample = sample.filter(|_| self.is_own_segment(segment));
         let (Some(sample), Some(chain)) = (sample, &self.chain) else { return Ok(()) };
         let state_digest = self.state_machine.compute_digest();
         check_sample(sample, StateSample { chain_hash: chain.hash, state_digest, ..sample })?;

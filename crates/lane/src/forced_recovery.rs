@@ -6,7 +6,7 @@
 
 use lanecast_protocol::{
     Batch, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, LogPoint, MemberStatus, NodeId,
-    RoleStatus, Round, Term, VoterStatus, WalRecord,
+    OrderPoint, Position, RoleStatus, Round, Term, VoterStatus, WalRecord,
 };
 
 use crate::LaneRecovery;
@@ -42,26 +42,29 @@ pub struct ClusterLogState {
     /// The committed entries that relays, gateways and lane nodes know.
     commit_ids: Vec<(NodeId, LaneId, EntryId)>,
     complete_rounds: Vec<(NodeId, Round)>,
+    /// The ends of the order that the nodes know.
+    order_points: Vec<OrderPoint>,
 }
 
 impl ClusterLogState {
     pub fn add_status(&mut self, node: NodeId, status: RoleStatus) {
-        let (round, frontiers) = match status {
+        let (point, frontiers) = match status {
             RoleStatus::Lane(members) => {
-                let round = members.iter().map(|member| member.membership.order_point.round).max();
+                let point = members.iter().map(|member| member.membership.order_point).max();
                 self.members.extend(members.into_iter().map(|member| (node, member)));
-                (round.unwrap_or_default(), Vec::new())
+                (point.unwrap_or_default(), Vec::new())
             }
             RoleStatus::Relay(relay) => {
                 let commit_ids = relay.commit_ids.into_iter().map(|(lane, id)| (node, lane, id));
                 return self.commit_ids.extend(commit_ids);
             }
             RoleStatus::Http(_) => return,
-            RoleStatus::Gateway(gateway) => (gateway.head.round, Vec::new()),
-            RoleStatus::Aggregator(aggregator) => (aggregator.head.round, aggregator.frontiers),
-            RoleStatus::Replica(replica) => (replica.applied.round, replica.frontiers),
+            RoleStatus::Gateway(gateway) => (gateway.head, Vec::new()),
+            RoleStatus::Aggregator(aggregator) => (aggregator.head, aggregator.frontiers),
+            RoleStatus::Replica(replica) => (replica.applied, replica.frontiers),
         };
-        self.complete_rounds.push((node, round));
+        self.complete_rounds.push((node, point.round));
+        self.order_points.push(point);
         self.add_frontiers(node, frontiers);
     }
 
@@ -92,7 +95,8 @@ impl ClusterLogState {
             })
     }
 
-    fn check_log(&self, lane: LaneId, log: &Log) -> Result<LogPoint, (NodeId, Conflict)> {
+    /// Returns the last round that is known to be committed in `log`.
+    fn check_log(&self, lane: LaneId, log: &Log) -> Result<Round, (NodeId, Conflict)> {
         let (last, peers) = (log.get_last(), self.iter_peers(lane));
         if let Some((node, peer)) = peers.clone().max_by_key(|(_, peer)| peer.membership.last)
             && peer.membership.last > last.to_log_end()
@@ -129,7 +133,7 @@ impl ClusterLogState {
             Some(&(node, round)) if round.0 > committed_round.0 + UNCONFIRMED_ROUND_COUNT_MAX => {
                 Err((node, Conflict::UncommittedRound { round, committed_round }))
             }
-            _ => Ok(last),
+            _ => Ok(committed_round),
         }
     }
 }
@@ -154,6 +158,9 @@ pub struct RecoveryPlan {
     pub lanes: Vec<(LaneId, LogPoint)>,
     /// The lanes that have lost their majority, and cannot continue from this node.
     pub conflicts: Vec<(LaneId, NodeId, Conflict)>,
+    /// The order below this position has only entries of `lanes` that are known to be committed. A
+    /// later position may count those of a lost leader, which has deposed the remaining member.
+    pub confirmed_end: Position,
     /// Whether the data directory is a copy. The node then loses its votes in all other lanes.
     pub is_copy: bool,
     /// Append these to the write-ahead log in one sync.
@@ -173,6 +180,15 @@ impl RecoveryPlan {
 }
 
 impl LaneRecovery {
+    /// Returns the lanes whose log here lacks its committed entry of `entries`, which has one per lane.
+    pub fn list_lanes_without_entry(&self, entries: &[EntryId]) -> Vec<LaneId> {
+        let members = self.iter_members().filter(|member| {
+            let entry = entries.get(member.get_lane().to_index());
+            entry.is_some_and(|&id| id.index > LogIndex(0) && !has_entry(member.get_log(), id))
+        });
+        members.map(|member| member.get_lane()).collect()
+    }
+
     /// Requires `log_state` from every other node of the cluster, taken while this one was stopped.
     /// `new_incarnation` is random.
     pub fn plan_forced_recovery(
@@ -192,7 +208,9 @@ impl LaneRecovery {
         for member in self.iter_members() {
             let round = member.get_log().find_last_order_point().round;
             log_state.complete_rounds.push((member.get_id().node, round));
+            log_state.order_points.push(member.get_log().get_totals().order_point);
         }
+        let mut confirmed_round = Round(u64::MAX);
         for member in self
             .iter_members()
             .filter(|member| !member.is_retired() && !log_state.has_majority(member))
@@ -200,7 +218,9 @@ impl LaneRecovery {
             let (lane, id) = (member.get_lane(), member.get_id());
             match log_state.check_log(lane, member.get_log()) {
                 Err((node, conflict)) => plan.conflicts.push((lane, node, conflict)),
-                Ok(last) => {
+                Ok(committed_round) => {
+                    let last = member.get_log().get_last();
+                    confirmed_round = confirmed_round.min(committed_round);
                     let terms = log_state.iter_peers(lane).map(|(_, peer)| peer.term);
                     let term = skip_elections(terms.fold(member.get_term(), Ord::max), id.node);
                     let entry = Entry::new(lane, term, last.id, last.round, None, Batch::default());
@@ -211,6 +231,8 @@ impl LaneRecovery {
                 }
             }
         }
+        let points = log_state.order_points.iter().filter(|point| point.round <= confirmed_round);
+        plan.confirmed_end = points.map(|point| point.position).max().unwrap_or_default();
         plan
     }
 }

@@ -8,6 +8,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -42,7 +43,7 @@ pub struct LaneRestore<'a> {
     recovery: LaneRecovery,
     hasher: IdHasher,
     /// Its lock excludes another restore.
-    _marker: File,
+    marker: File,
 }
 
 impl<'a> RestoreTarget<'a> {
@@ -93,6 +94,11 @@ impl<'a> RestoreTarget<'a> {
         }
     }
 
+    /// Returns what [`LaneRestore::store_nonce`] has stored, unless that restore has finished.
+    pub fn load_nonce(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(fs::read(self.get_marker_path()).ok()?.try_into().ok()?))
+    }
+
     /// Replaces the directory's files, to continue after `segment`, which starts a generation. Returns
     /// what remains to be done for a lane node.
     pub fn begin_restore(
@@ -110,7 +116,7 @@ impl<'a> RestoreTarget<'a> {
         }
         let hasher = StorageOptions::for_system_disk(&self.path, self.id_hash_key)?.hasher;
         let (storage, recovery) = self.replay_directory()?;
-        Ok(Some(LaneRestore { target: self, segment, storage, recovery, hasher, _marker: marker }))
+        Ok(Some(LaneRestore { target: self, segment, storage, recovery, hasher, marker }))
     }
 
     /// The marker is durable first.
@@ -137,7 +143,12 @@ impl<'a> RestoreTarget<'a> {
     }
 
     fn lock_marker(&self) -> Result<File, StorageError> {
-        let marker = File::create(self.get_marker_path()).map_err(|error| self.add_path(error))?;
+        let mut options = File::options();
+        let marker = options
+            .create(true)
+            .write(true)
+            .open(self.get_marker_path())
+            .map_err(|error| self.add_path(error))?;
         match marker.try_lock() {
             Ok(()) => Ok(marker),
             Err(TryLockError::WouldBlock) => {
@@ -214,6 +225,13 @@ impl<'a> LaneRestore<'a> {
         }
         id_store.flush_batches()?;
         Ok(wal.sync()?)
+    }
+
+    /// [`LaneRestore::finish_restore`] removes `nonce`, so a directory that has it has not voted since.
+    pub fn store_nonce(&self, nonce: u64) -> Result<(), StorageError> {
+        (self.marker.write_all_at(&nonce.to_le_bytes(), 0))
+            .and_then(|()| self.marker.sync_all())
+            .map_err(|error| self.target.add_path(error))
     }
 
     /// Lets the node start, and vote. Requires [`LaneRestore::write_logs`].

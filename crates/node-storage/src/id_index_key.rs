@@ -115,3 +115,63 @@ pub fn set_aside_id_index(
     let directory = DataDirectory::open_on_disk(options.disk.clone(), options.path, identity)?;
     Ok(directory.set_aside_id_index(options.new_directory_id)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::Path;
+    use std::sync::Arc;
+
+    use lanecast_protocol::*;
+    use lanecast_storage::disk::MemoryDisk;
+
+    use super::*;
+
+    /// The second batch begins with an ID of the first, as a leader with a wrong key orders it.
+    fn verify_second_batch(key: [u8; 16]) -> Result<(), StorageError> {
+        let (node, lane, path) = (NodeId(0), LaneId(0), Path::new("/data"));
+        let config = ClusterConfig {
+            regions: vec![String::new()],
+            nodes: vec![NodeConfig { id: node, ..Default::default() }],
+            lanes: vec![LaneConfig {
+                home_region: String::new(),
+                members: vec![node],
+                moves: vec![],
+            }],
+            ..Default::default()
+        };
+        let mut options = StorageOptions::for_system_disk(path, Some([0; 16]))?;
+        options.disk = Arc::new(MemoryDisk::default());
+        let identity = NodeIdentity::new(&config, node);
+        DataDirectory::initialize_on_disk(options.disk.clone(), path, identity, 1)?;
+        let directory = DataDirectory::open_on_disk(options.disk.clone(), path, identity)?;
+        let mut store =
+            DiskIdStore::open(&options.disk, path, config.cluster_id, options.id_index)?;
+        let (mut wal, _) = Wal::open_with_options(&directory, options.wal, &mut drop)?;
+        let state = DirectoryState { fingerprint: 0, is_replacement: false };
+        let recovery = LaneRecovery::new(&config, node, state, |_| LogIndex(0));
+        let mut previous = recovery.iter_members().next().unwrap().get_log().get_last().id;
+        for (index, key, ids) in [(1, [0; 16], [b"a", b"b"]), (2, key, [b"b", b"c"])] {
+            let items =
+                ids.map(|id| Transaction { client_id: ClientId::OPERATOR, id, payload: b"" });
+            let hashes = items.map(|item| IdHasher::new(&key).hash_transaction(item));
+            let records = (2 * index..).map(Position).zip(hashes);
+            let records = records
+                .map(|(position, (key, payload_hash))| (key, IdRecord { position, payload_hash }));
+            store.insert_batch(lane, LogIndex(index), &Vec::from_iter(records))?;
+            let entry =
+                Entry::new(lane, Term(1), previous, Round(index), None, Batch::from_iter(items));
+            previous = LogPoint::from(&entry).id;
+            wal.append(WalRecord::Entry(entry));
+        }
+        wal.sync()?;
+        drop(wal);
+        verify_index_key(&config, node, &options, &directory, &mut store)
+    }
+
+    #[test]
+    fn batch_under_a_wrong_key_is_found_although_its_first_id_is_repeated() {
+        verify_second_batch([0; 16]).unwrap();
+        let result = verify_second_batch([1; 16]);
+        assert!(matches!(result, Err(StorageError::IndexKeyMismatch(_))), "{result:?}");
+    }
+}

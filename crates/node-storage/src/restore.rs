@@ -4,7 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lanecast_lane::LaneRecovery;
-use lanecast_protocol::{ClusterConfig, Generation, NodeConfig, Position, Restore, Role, Round};
+use lanecast_protocol::{
+    ClusterConfig, EntryId, Generation, LaneId, NodeConfig, OrderPoint, Position, Restore, Role,
+    Round, WalRecord,
+};
 use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_storage::{
     DataDirectory, GenerationFile, GenerationRecord, NodeIdentity, StoredGeneration,
@@ -33,6 +36,11 @@ impl StoredEpochs {
         Ok(StoredEpochs { restored_generation_id, restores: generation_file.load_epochs()? })
     }
 
+    /// Returns the epoch after those of `config` and of the directory, which an older `config` lacks.
+    pub fn find_unused_epoch(&self, config: &ClusterConfig) -> u64 {
+        self.restores.iter().map(|restore| restore.epoch).fold(config.get_epoch(), Ord::max) + 1
+    }
+
     /// Returns the position below which the directory's order, which ends at `end`, is that of the last
     /// epoch of `config`.
     pub fn find_first_lost_position(&self, config: &ClusterConfig, end: Position) -> Position {
@@ -49,6 +57,7 @@ impl StoredEpochs {
 pub struct BackupDirectory {
     generation_file: GenerationFile,
     epochs: StoredEpochs,
+    has_votes: bool,
     lanes: Option<(LaneStorage, LaneRecovery)>,
     _replica_directory: Option<DataDirectory>,
 }
@@ -85,7 +94,7 @@ impl BackupDirectory {
         lanes: Option<(LaneStorage, LaneRecovery)>,
     ) -> Result<Self, StorageError> {
         let epochs = StoredEpochs::load(&generation_file)?;
-        Ok(Self { generation_file, epochs, lanes, _replica_directory: None })
+        Ok(Self { generation_file, epochs, has_votes: true, lanes, _replica_directory: None })
     }
 
     pub fn is_in_generation(&self, generation_id: u64) -> bool {
@@ -95,9 +104,42 @@ impl BackupDirectory {
     /// Returns the position below which this backup has the order of the last epoch of `config`.
     /// Only the directory of a lane node states it.
     pub fn find_first_lost_position(&self, config: &ClusterConfig) -> Option<Position> {
-        let members = self.lanes.as_ref()?.1.iter_members();
-        let end = members.map(|member| member.get_log().find_last_order_point().position).max()?;
+        let end = self.find_order_point()?.position;
         Some(self.epochs.find_first_lost_position(config, end))
+    }
+
+    /// Returns the end of the order that the logs state. Only a lane node has logs.
+    pub fn find_order_point(&self) -> Option<OrderPoint> {
+        let members = self.lanes.as_ref()?.1.iter_members();
+        members.map(|member| member.get_log().find_last_order_point()).max()
+    }
+
+    /// Returns whether the log of `lane` lacks its committed entry of `entries`, which has one per lane.
+    pub fn lacks_entry(&self, lane: LaneId, entries: &[EntryId]) -> bool {
+        (self.lanes.as_ref())
+            .is_some_and(|(_, recovery)| recovery.list_lanes_without_entry(entries).contains(&lane))
+    }
+
+    /// Makes the directory count as a copy once it has joined a generation.
+    pub fn withhold_votes(&mut self) {
+        self.has_votes = false;
+    }
+
+    pub fn load_nonce(&self) -> Result<Option<u64>, StorageError> {
+        Ok(self.load_record()?.map(|record| record.nonce))
+    }
+
+    /// [`BackupDirectory::join_generation`] removes `nonce`, so a directory that has it has not voted since.
+    pub fn store_nonce(&self, nonce: u64) -> Result<(), StorageError> {
+        let generation = self.load_record()?.and_then(|record| record.generation);
+        Ok(self.generation_file.store_generation(&GenerationRecord { nonce, generation })?)
+    }
+
+    fn load_record(&self) -> Result<Option<GenerationRecord>, StorageError> {
+        Ok(match self.generation_file.load_generation()? {
+            StoredGeneration::Intact(record) => Some(record),
+            StoredGeneration::Damaged | StoredGeneration::Missing => None,
+        })
     }
 
     /// Returns the last round that a log of this backup has closed. Only a lane node has logs.
@@ -114,11 +156,31 @@ impl BackupDirectory {
             return Ok(false);
         }
         if let Some((storage, recovery)) = &mut self.lanes {
-            storage.wal.append(recovery.build_identity_record());
+            let mut record = recovery.build_identity_record();
+            if let WalRecord::Identity { directory_fingerprint, .. } = &mut record
+                && !self.has_votes
+            {
+                *directory_fingerprint = !*directory_fingerprint;
+            }
+            storage.wal.append(record);
             storage.wal.sync()?;
         }
         let generation = Some(Generation::Restored { id: generation_id });
         self.generation_file.store_generation(&GenerationRecord { nonce: 0, generation })?;
         Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn epoch_that_the_cluster_file_lacks_is_not_reused() {
+        let first_position = Position(0);
+        let restore =
+            Restore { epoch: 1, first_position, generation_id: None, archive_segment: None };
+        let epochs = StoredEpochs { restored_generation_id: None, restores: vec![restore] };
+        assert_eq!(epochs.find_unused_epoch(&ClusterConfig::default()), 2);
     }
 }

@@ -1,8 +1,16 @@
 //! The restores of the whole cluster and the forced recoveries. Each one starts an epoch of the order.
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{ClusterConfig, ConfigError, Position};
+use crate::{ClusterConfig, ConfigError, Position, Round};
+
+/// The fields of a `generation_id` that states the round of its backup, from the lowest bit. The
+/// remaining 14 bits are a check value. Clients of 0.2.0 would refuse a new key in the cluster file.
+const ROUND_BIT_COUNT: u32 = 32;
+const RANDOM_BIT_COUNT: u32 = 17;
+/// The round is stored in units of this many, modulo 2³².
+const ROUND_UNIT: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,7 +25,27 @@ pub struct Restore {
     pub archive_segment: Option<u64>,
 }
 
+/// Returns the nonzero 63-bit ID that has `fields` in its low bits.
+fn add_check_value(epoch: u64, fields: u64) -> u64 {
+    let mask = (1 << (ROUND_BIT_COUNT + RANDOM_BIT_COUNT)) - 1;
+    let hash = xxh3_64_with_seed(&(fields & mask).to_le_bytes(), epoch);
+    ((hash >> 1 & !mask) | (fields & mask)).max(1)
+}
+
 impl Restore {
+    /// Returns a `generation_id` for `epoch` that states the last complete `round` of its cold backup.
+    pub fn build_backup_generation_id(epoch: u64, round: Round, random_bits: u64) -> u64 {
+        let stamp = (round.0 / ROUND_UNIT) as u32;
+        add_check_value(epoch, random_bits << ROUND_BIT_COUNT | u64::from(stamp))
+    }
+
+    /// Returns by about how many rounds `round` follows that of the backup, if `generation_id` states it.
+    pub fn compute_backup_lead(&self, round: Round) -> Option<i64> {
+        let id = self.generation_id.filter(|&id| id == add_check_value(self.epoch, id))?;
+        let unit_count = ((round.0 / ROUND_UNIT) as u32).wrapping_sub(id as u32) as i32;
+        Some(i64::from(unit_count) * ROUND_UNIT as i64)
+    }
+
     /// Returns the ID with which the archive's segments name this epoch.
     pub fn get_fence_id(&self) -> u64 {
         self.generation_id.unwrap_or(self.epoch)
@@ -82,6 +110,21 @@ impl ClusterConfig {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn generation_id_states_the_round_of_its_backup() {
+        let (epoch, round, first_position) = (9, 16 << 32, Position(0));
+        let id = Restore::build_backup_generation_id(epoch, Round(round), u64::MAX);
+        assert!(id < 1 << 63);
+        let restore =
+            Restore { epoch, first_position, generation_id: Some(id), archive_segment: None };
+        for lead in [-1600, 0, 1600] {
+            let round = Round(round.wrapping_add_signed(lead));
+            assert_eq!(restore.compute_backup_lead(round), Some(lead));
+        }
+        let random_restore = Restore { generation_id: Some(7), ..restore };
+        assert_eq!(random_restore.compute_backup_lead(Round(round)), None);
+    }
 
     #[test]
     fn first_lost_position_is_below_each_restore_that_only_one_order_has() {

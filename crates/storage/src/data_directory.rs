@@ -21,7 +21,7 @@ const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 /// The subdirectory of the ID index.
 pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
-/// An empty file that exists while a restore from the archive fills the directory.
+/// Exists while a restore from the archive fills the directory. It is empty, or holds that restore's nonce.
 pub const RESTORE_MARKER_NAME: &str = "incomplete-restore";
 /// The prefix of the names that [`DataDirectory::replace_on_disk`] gives to the old contents.
 const DAMAGED_PREFIX: &str = "damaged-";

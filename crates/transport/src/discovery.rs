@@ -196,3 +196,22 @@ pub(crate) async fn fetch_state(
         reply => Err(ConnectError::Rejected(format!("expected a generation, found {reply:?}"))),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn node_of_another_version_blocks_a_new_generation() {
+        let endpoint = Endpoint { node: NodeId(0), role: Role::Replica };
+        let decode_error = lanecast_protocol::decode_message::<HelloReply>(&Default::default());
+        for (error, expected) in [
+            (ConnectError::Rejected(String::new()), true),
+            (ConnectError::Handshake(ReadError::Malformed(decode_error.unwrap_err())), true),
+            (ConnectError::Io(std::io::ErrorKind::ConnectionRefused.into()), false),
+        ] {
+            let answer = Some((endpoint, Err(error)));
+            assert_eq!(is_blocking(&answer), expected, "{answer:?}");
+        }
+    }
+}

@@ -8,9 +8,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::hello::Source;
-use crate::{NodeCredentials, NodeView, SetupError};
+use crate::{ConnectError, NodeCredentials, NodeView, ReadError, SetupError};
 
-/// Returns the lane nodes that accept a handshake with the `credentials` of `node`, which opens no link.
+/// Returns the lane nodes that accept or refuse a handshake with the `credentials` of `node`, which opens no link.
 pub async fn list_running_lane_nodes(
     config: Arc<ClusterConfig>,
     node: NodeId,
@@ -24,7 +24,19 @@ pub async fn list_running_lane_nodes(
         requests.spawn(async move {
             let source = Source::Discovery(view.node.roles[0]);
             let result = view.build_dialer().dial_endpoint(endpoint, source).await;
-            result.ok().map(|_| endpoint.node)
+            let has_answered = matches!(
+                result,
+                Ok(_)
+                    | Err(ConnectError::InvalidPeerCertificate(_)
+                        | ConnectError::PeerCertificateExpired(_)
+                        | ConnectError::CertificateRejected(_)
+                        | ConnectError::Handshake(ReadError::Malformed(_))
+                        | ConnectError::Rejected(_)
+                        | ConnectError::OtherGeneration { .. }
+                        | ConnectError::Revoked(_)
+                        | ConnectError::Busy(_))
+            );
+            has_answered.then_some(endpoint.node)
         });
     }
     Ok(requests.join_all().await.into_iter().flatten().collect())

@@ -103,3 +103,23 @@ async fn wrong_content_under_valid_hashes_is_named() {
         assert_defect(&test, 1, pattern).await;
     }
 }
+
+#[tokio::test]
+async fn only_the_results_of_the_replayed_state_machine_are_compared() {
+    let mut test = TestArchive::create(CLUSTER_ID, 0).await;
+    let clear_results = |batch: &mut ArchivedBatch| batch.results.fill(ResultCode::SUCCESS);
+    let set_other_writer = |contents: &mut SegmentContents| {
+        contents.state_machine = "key-value".to_owned();
+        contents.sample.as_mut().unwrap().state_digest = Default::default();
+    };
+    for _ in 0..2 {
+        test.append_segment(clear_results, set_other_writer).await;
+    }
+    let error = test.replay(VerifyOptions::default()).await.unwrap_err();
+    assert!(error.to_string().contains("state_machine=\"key-value\""), "{error}");
+    test.append_segment(|_| (), |_| ()).await;
+    let verification = test.replay(VerifyOptions::default()).await.unwrap();
+    assert_eq!((verification.sample_count, verification.chain_hash), (1, Some(test.chain.hash)));
+    test.append_segment(clear_results, |_| ()).await;
+    assert_defect(&test, 3, "result").await;
+}

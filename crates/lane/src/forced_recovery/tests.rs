@@ -117,3 +117,18 @@ fn entries_of_the_archive_and_of_summaries_are_compared_by_index_and_hash() {
         assert_eq!(plan_recovery(log_state).is_ok(), is_held);
     }
 }
+
+/// The position of round 450 is from the log of another lane, and may count a lost leader's entries.
+#[test]
+fn positions_of_uncommitted_rounds_are_not_confirmed() {
+    let order_points = [(90, 7), (100, 8), (450, 18)]
+        .map(|(round, position)| OrderPoint { round: Round(round), position: Position(position) });
+    for (commit_index, expected) in [(99, 7), (100, 8), (449, 8), (450, 18)] {
+        let (complete_rounds, order_points) = (vec![(REPORTER, Round(450))], order_points.to_vec());
+        let mut log_state = ClusterLogState { complete_rounds, order_points, ..Default::default() };
+        let frontier = LogEnd { term: Term(1), index: LogIndex(commit_index) };
+        log_state.add_frontiers(REPORTER, vec![frontier]);
+        let plan = replay_node(0, 500).plan_forced_recovery(log_state, Incarnation(7));
+        assert_eq!((plan.lanes.len(), plan.confirmed_end), (1, Position(expected)));
+    }
+}

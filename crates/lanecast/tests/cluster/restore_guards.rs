@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use lanecast_archive::Archive;
+use lanecast_archive::{Archive, Segment};
 use lanecast_client::fetch_frontiers;
 use lanecast_protocol::{Endpoint, HistoryPolicy, Position, Restore, Role};
+use lanecast_replica::load_stored_frontiers;
 use lanecast_setup::ClusterEditor;
 use lanecast_storage::{DataDirectory, NodeIdentity};
 use lanecast_testbed::cluster::RestoreMode;
@@ -55,6 +56,17 @@ fn remove_local_markers(cluster: &TestCluster) {
     fs::remove_dir_all(cluster.get_directory().get_path().join("restored-voters")).unwrap();
 }
 
+/// `command` fails after it has created the marker of `NODE` in the archive.
+async fn interrupt_and_repeat_restore(cluster: &TestCluster, command: &str) {
+    let obstacle_path = cluster.get_directory().get_path().join("restored-voters");
+    fs::write(&obstacle_path, []).unwrap();
+    let (_, message) = run_command(&mut cluster.build_command(command), 2).await;
+    assert!(message.contains("cannot create"), "{message}");
+    fs::remove_file(obstacle_path).unwrap();
+    let output = cluster.run_operation(&format!("restore {NODE}")).await;
+    assert!(output.contains("is restored"), "{output}");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn archive_restore_spares_an_idle_cluster_starts_no_epoch_on_damage_and_gives_one_vote() {
     let mut cluster = start_archiving_cluster().await;
@@ -71,7 +83,7 @@ async fn archive_restore_spares_an_idle_cluster_starts_no_epoch_on_damage_and_gi
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
     fs::rename(&spare_path, &block_path).unwrap();
 
-    cluster.run_operation(&new_epoch).await;
+    interrupt_and_repeat_restore(&cluster, &new_epoch).await;
     cluster.wipe_node(NODE).unwrap();
     remove_local_markers(&cluster);
     cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
@@ -89,7 +101,7 @@ async fn cold_restore_fences_the_archive_of_a_stopped_cluster_and_gives_one_vote
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
 
     kill_all_nodes(&mut cluster);
-    cluster.run_operation(&new_epoch).await;
+    interrupt_and_repeat_restore(&cluster, &new_epoch).await;
     let restore = load_last_restore(&cluster);
     assert_eq!(read_epoch_state(&cluster).await, (vec![restore], restore.generation_id));
     cluster.run_operation(&format!("verify --to {}", end.0 - 1)).await;
@@ -124,6 +136,24 @@ async fn cold_restore_refuses_an_archive_with_segments_from_after_the_backup() {
     cluster.restore_node(NODE, RestoreMode::Copy).unwrap();
     let command = format!("restore --new-epoch {NODE}");
     cluster.assert_refused_operation(&command, "after the backup's last_round").await;
+    assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_refuses_an_archived_entry_that_a_majority_lacks() {
+    let mut cluster = start_archiving_cluster().await;
+    archive_whole_order(&cluster).await;
+    kill_all_nodes(&mut cluster);
+    let config = load_cluster_config(cluster.get_directory().get_config_path()).unwrap();
+    let archive = Archive::open(config.retention.get_archive_url().unwrap(), []).unwrap();
+    let head = archive.read_head(config.cluster_id, None).await.unwrap().unwrap();
+    let mut contents = head.contents.clone();
+    (contents.blocks, contents.sample) = (Vec::new(), None);
+    contents.end.order_point.round.0 += 1;
+    contents.end.entries[0].index.0 += 1_000_000;
+    let segment = Segment::new(config.cluster_id, Some(&head), contents);
+    archive.append_segment(segment.into()).await.unwrap();
+    cluster.assert_refused_operation("restore --new-epoch", "most members of lane=0 lack").await;
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
 }
 
@@ -190,6 +220,95 @@ async fn gateways_and_lane_nodes_state_the_entries_of_their_summaries() {
         })
         .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_counts_nodes_that_refuse_its_certificate_as_running() {
+    let mut cluster = start_archiving_cluster().await;
+    cluster.kill_node(NODE).unwrap();
+    let revision = load_cluster_config(cluster.get_directory().get_config_path()).unwrap().revision;
+    cluster.run_operation(&format!("certificate revoke --node {NODE}")).await;
+    for name in ["lane-central-1", "lane-west-1"] {
+        let path = cluster.get_directory().get_node_data_path(name).join("adopted-cluster.toml");
+        let has_revocation =
+            || load_cluster_config(&path).is_ok_and(|config| config.revision > revision);
+        wait_until("the node adopts the revocation", async || has_revocation()).await;
+    }
+    let command = format!("restore --new-epoch {NODE}");
+    cluster.assert_refused_operation(&command, "the cluster still runs").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_gives_votes_only_to_directories_of_one_age() {
+    let mut cluster = TestCluster::start().await;
+    let earlier_names = ["lane-central-1", "lane-west-1"];
+    earlier_names.iter().for_each(|name| cluster.back_up_node(name).unwrap());
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    let calls = cluster.submit_postings(build_transfers(1, "later", 5)).await;
+    assert_all_acknowledged(&calls);
+    wait_until_all_ready(&cluster).await;
+    kill_all_nodes(&mut cluster);
+    let directory = cluster.get_directory().clone();
+    let (data_path, later_path) =
+        (directory.get_node_data_path(earlier_names[0]), directory.get_path().join("later"));
+    copy_directory(&data_path, &later_path).await;
+    earlier_names.iter().for_each(|name| cluster.restore_node(name, RestoreMode::Copy).unwrap());
+
+    // The operator has not replaced the directory of `NODE`.
+    cluster.assert_refused_operation("restore --new-epoch", "would have no majority").await;
+    cluster.run_operation("restore --new-epoch lane-central-1").await;
+    cluster.assert_refused_operation(&format!("restore {NODE}"), "extract the same backup").await;
+
+    // One node was stopped early for the backup.
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(later_path, data_path).unwrap();
+    let output = cluster.run_operation("restore --new-epoch").await;
+    assert_eq!(output.matches("votes only once it has caught up").count(), 1, "{output}");
+    start_stopped_nodes(&mut cluster).await;
+    cluster.wait_until_rejoined("lane-west-1").await;
+    assert!(cluster.read_log("lane-west-1").contains("origin=Copy"));
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+}
+
+/// An open bug: see `journal/bug-second-restore-of-a-voter.md`. The last nodes hold and observe what
+/// they would in a first restore without the central region.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a second restore has reassigned an acknowledged position")]
+async fn second_cold_restore_without_any_marker_reassigns_no_position() {
+    let mut cluster = TestCluster::start().await;
+    let directory = cluster.get_directory().clone();
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
+    wait_until_all_ready(&cluster).await;
+    for name in ["replica-central-1", "replica-west-1"] {
+        let path = directory.get_node_data_path(name);
+        wait_until("the replica is a witness of each lane", async || {
+            let frontiers = load_stored_frontiers(cluster.get_config(), &path);
+            frontiers.iter().map(|frontier| frontier.index.0).min() > Some(0)
+        })
+        .await;
+    }
+    kill_all_nodes(&mut cluster);
+    let (data_path, backup_path) =
+        (directory.get_node_data_path(NODE), directory.get_path().join("backup"));
+    copy_directory(&data_path, &backup_path).await;
+    cluster.run_operation("restore --new-epoch").await;
+    let mut positions = Vec::new();
+    for region in ["central", "west"] {
+        for name in [NODE.to_owned(), format!("lane-{region}-1"), format!("replica-{region}-1")] {
+            cluster.restart_node(&name).unwrap();
+        }
+        let calls = cluster.submit_postings(build_transfers(1, region, 1)).await;
+        positions.push(calls[0].status.get_position());
+        kill_all_nodes(&mut cluster);
+        fs::remove_dir_all(&data_path).unwrap();
+        copy_directory(&backup_path, &data_path).await;
+        remove_local_markers(&cluster);
+        cluster.run_operation(&format!("restore {NODE}")).await;
+    }
+    assert!(
+        positions[0].is_none() || positions[0] != positions[1],
+        "a second restore has reassigned an acknowledged position"
+    );
 }
 
 /// Restores a copy of the stopped `NODE` with a copy of the cluster file, as on another machine. Returns

@@ -2,6 +2,8 @@
 //!
 //! `cp -a` keeps the inodes and restores the modification times, so it leaves the same metadata as
 //! `chown`. But it truncates each file, which frees the space that is reserved beyond the marker's end.
+//! `rsync -a` skips the unchanged marker. But it replaces each changed file of the log with a new one,
+//! which was then modified before its birth.
 
 use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
@@ -13,6 +15,7 @@ use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::{Disk, SystemDisk};
+use crate::wal;
 
 /// More than a file system accounts for the extended attributes of an empty file.
 const RESERVED_BYTES: u64 = 128 << 10;
@@ -24,7 +27,9 @@ const FIRST_MARKER_TIME: Duration = Duration::from_secs(1_000_000_000);
 pub(super) fn renew_marker(path: &Path) -> io::Result<u64> {
     let first_time = SystemTime::UNIX_EPOCH + FIRST_MARKER_TIME;
     let time = match fs::metadata(path) {
-        Ok(metadata) if has_reservation(&metadata) => metadata.modified()?,
+        Ok(metadata) if has_reservation(&metadata) && !has_replaced_log_file(path, &metadata)? => {
+            metadata.modified()?
+        }
         Ok(_) => create_marker(path, SystemTime::now())?.unwrap_or(first_time),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             create_marker(path, first_time)?.unwrap_or(first_time)
@@ -33,6 +38,23 @@ pub(super) fn renew_marker(path: &Path) -> io::Result<u64> {
     };
     let difference = time.duration_since(first_time).unwrap_or_else(|error| error.duration());
     Ok(difference.as_nanos() as u64)
+}
+
+/// Returns whether a file of the log was copied there after the creation of the `marker` at `path`.
+fn has_replaced_log_file(path: &Path, marker: &Metadata) -> io::Result<bool> {
+    let Ok(marker_time) = marker.created() else { return Ok(false) };
+    let entries = match fs::read_dir(path.with_file_name(wal::DIRECTORY_NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
+        result => result?,
+    };
+    let now = SystemTime::now();
+    Ok(entries.filter_map(|entry| entry.ok()?.metadata().ok()).any(|file| {
+        let (Ok(birth_time), Ok(time)) = (file.created(), file.modified()) else { return false };
+        // A write after a backward step of the clock leaves an equal change time.
+        let is_time_restored =
+            (file.mtime(), file.mtime_nsec()) < (file.ctime(), file.ctime_nsec());
+        is_time_restored && time < birth_time && marker_time < birth_time && birth_time <= now
+    }))
 }
 
 fn has_reservation(metadata: &Metadata) -> bool {

@@ -34,6 +34,7 @@ mod purge;
 mod record;
 mod run;
 mod scan;
+mod scrubber;
 mod sort;
 mod staging;
 mod state;

@@ -21,7 +21,7 @@ pub(super) struct Staging {
     gap: IdGap,
     file: Arc<PageFile>,
     page_count: u64,
-    pub record_count: u64,
+    record_count: u64,
     /// The calls of `append_records` since the file was opened.
     pub chunk_count: usize,
     digest: u64,

@@ -16,9 +16,9 @@ use super::state::SharedIndex;
 
 /// One export reads at most this many times the records of a full chunk, however few are in the gap.
 const SCAN_FACTOR: usize = 4;
-/// A comparison ends after this many chunks without a difference. Keys are uniformly random, so
-/// they are a random sample.
-const COMPARED_CHUNK_COUNT_MAX: usize = 64;
+/// A comparison resumes after its last staged record. It therefore stages one record in this many
+/// chunks even if the index has it, where the duplicate changes no answer.
+const CURSOR_INTERVAL_CHUNK_COUNT: usize = 256;
 
 /// The calls of an [`IdIndex`](super::IdIndex) that wait for the disk, for use on another thread.
 pub struct IdTransfer {
@@ -96,14 +96,13 @@ impl IdTransfer {
             && (chunk.gap, Some(chunk.first_key)) == (gap, staging.next_key)
             && let Some(mut records) = chunk.decode_records()
         {
-            let mut next_key = chunk.next_key;
             if gap.is_comparison() {
+                let is_cursor_due = (staging.chunk_count + 1) % CURSOR_INTERVAL_CHUNK_COUNT == 0;
+                let cursor = records.last().copied().filter(|_| is_cursor_due);
                 records = select_missing_records(&self.shared, gap.lane, records)?;
-                let has_difference = staging.record_count > 0 || !records.is_empty();
-                let is_sampled = staging.chunk_count + 1 >= COMPARED_CHUNK_COUNT_MAX;
-                next_key = next_key.filter(|_| has_difference || !is_sampled);
+                records.extend(cursor.filter(|cursor| records.last() != Some(cursor)));
             }
-            staging.append_records(&records, next_key)?;
+            staging.append_records(&records, chunk.next_key)?;
         }
         if let Some(staging) = import.take_if(|staging| staging.next_key.is_none()) {
             self.shared.lock_state().received_gaps.push_back(staging);

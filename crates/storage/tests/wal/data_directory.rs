@@ -167,3 +167,23 @@ fn each_copy_over_a_directory_changes_its_fingerprint_for_good() {
         fingerprints.push(fingerprint);
     }
 }
+
+/// The second script does what `rsync -a` does with a file that has changed since the backup.
+#[test]
+fn replaced_log_file_changes_the_fingerprint_for_good() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_real_directory(&root.path().join("data"));
+    let fingerprint = directory.get_fingerprint().unwrap();
+    let run_script = |script: &str| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&root).status();
+        assert!(status.unwrap().success(), "script={script:?}");
+        directory.get_fingerprint().unwrap()
+    };
+    let script = "echo 1 >data/wal/log; cp -a data backup; sleep 0.05; echo 2 >>data/wal/log; \
+                  sleep 0.05; chmod -R g+r data";
+    assert_eq!(run_script(script), fingerprint);
+    let next_fingerprint =
+        run_script("cp -a backup/wal/log data/wal/.log; mv data/wal/.log data/wal/log");
+    assert_ne!(next_fingerprint, fingerprint);
+    assert_eq!(run_script("sleep 0.05; chmod -R g-r data"), next_fingerprint);
+}

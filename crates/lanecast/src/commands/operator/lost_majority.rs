@@ -11,7 +11,7 @@ use lanecast_archive::{Archive, Segment, list_variables};
 use lanecast_lane::{ClusterLogState, Conflict, RecoveryPlan};
 use lanecast_node::StoppedNode;
 use lanecast_node_storage::StoredEpochs;
-use lanecast_protocol::{ClusterConfig, NodeConfig, Position, Restore, Role, RoleStatus};
+use lanecast_protocol::{ClusterConfig, NodeConfig, Restore, Role};
 use lanecast_replica::load_stored_frontiers;
 use lanecast_storage::GenerationFile;
 use lanecast_storage::disk::SystemDisk;
@@ -71,9 +71,8 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
     stopped_node.log_state.add_frontiers(node.id, load_stored_frontiers(config, &path));
     let mut other_nodes = config.nodes.clone();
     other_nodes.retain(|other_node| other_node.id != node.id);
-    let known_end = collect_log_state(&prober, &other_nodes, &mut stopped_node.log_state)?;
+    collect_log_state(&prober, &other_nodes, &mut stopped_node.log_state)?;
     let epochs = StoredEpochs::load(&GenerationFile::new(Arc::new(SystemDisk), &path))?;
-    let first_position = epochs.find_first_lost_position(config, known_end);
     let archive = (archive.as_deref().or(config.retention.get_archive_url()))
         .map(|url| open_archive(config, url))
         .transpose()
@@ -94,7 +93,13 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
             accept_loss_after_round == Some(round),
             "nothing was changed: to accept this, add --accept-loss-after-round {round}"
         );
-        let config = start_epoch(&prober, &flags, &other_nodes, first_position, timeout)?;
+        let restore = Restore {
+            epoch: epochs.find_unused_epoch(config),
+            first_position: epochs.find_first_lost_position(config, plan.confirmed_end),
+            generation_id: None,
+            archive_segment: None,
+        };
+        let config = start_epoch(&prober, &flags, &other_nodes, restore, timeout)?;
         let Some((archive, _)) = &archive else { return Ok(()) };
         // A lost replica may have appended a segment since the first check.
         fence_archive(&config, archive, timeout)
@@ -109,23 +114,22 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
     Ok(if plan.conflicts.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-/// Positions from `first_position` on may be assigned again. A replica must know that before it
+/// Positions from `restore.first_position` on may be assigned again. A replica must know that before it
 /// applies one, so that it refuses the subscribers who have read them from a lost replica.
 fn start_epoch(
     prober: &Prober,
     flags: &OperatorFlags,
     other_nodes: &[NodeConfig],
-    first_position: Position,
+    restore: Restore,
     timeout: Duration,
 ) -> Result<ClusterConfig> {
     let mut editor = flags.open_editor()?;
-    let epoch = editor.config.get_epoch() + 1;
-    editor.config.restores.push(Restore {
-        epoch,
-        first_position,
-        generation_id: None,
-        archive_segment: None,
-    });
+    let Restore { epoch, first_position, .. } = restore;
+    ensure!(
+        editor.config.revision == prober.config.revision,
+        "nothing was changed: the cluster file has changed meanwhile; run this command again"
+    );
+    editor.config.restores.push(restore);
     editor.commit_change()?;
     let config = editor.config.clone();
     drop(editor);
@@ -141,19 +145,6 @@ fn start_epoch(
         "no lane was recovered: copy the cluster file to every node, and run this command again"
     );
     Ok(config)
-}
-
-/// Returns the end of the rounds that the recovery checks against this role, and therefore keeps.
-fn find_known_end(status: &RoleStatus) -> Option<Position> {
-    match status {
-        RoleStatus::Lane(members) => {
-            members.iter().map(|member| member.membership.order_point.position).max()
-        }
-        RoleStatus::Gateway(gateway) => Some(gateway.head.position),
-        RoleStatus::Aggregator(aggregator) => Some(aggregator.head.position),
-        RoleStatus::Replica(replica) => Some(replica.applied.position),
-        RoleStatus::Relay(_) | RoleStatus::Http(_) => None,
-    }
 }
 
 /// Returns the archive, which outlives the replicas that wrote it, and its head.
@@ -202,13 +193,13 @@ fn fence_archive(
 }
 
 /// A silent node may be a voter that returns, or know of later entries. One with another revision may
-/// still accept a lost voter. Returns the end of the order that `nodes` know.
+/// still accept a lost voter.
 fn collect_log_state(
     prober: &Prober,
     nodes: &[NodeConfig],
     log_state: &mut ClusterLogState,
-) -> Result<Position> {
-    let (expected, mut known_end) = (prober.config.revision, Position(0));
+) -> Result<()> {
+    let expected = prober.config.revision;
     let mut blockers = prober.list_blockers(nodes, |report| {
         (report.cluster_file.revision != expected)
             .then(|| format!("runs with revision {}, not {expected}", report.cluster_file.revision))
@@ -217,10 +208,7 @@ fn collect_log_state(
         let roles = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica, Role::Relay];
         for answer in prober.fetch_statuses(nodes, &roles) {
             match answer {
-                Ok((node, status)) => {
-                    known_end = known_end.max(find_known_end(&status).unwrap_or_default());
-                    log_state.add_status(node, status);
-                }
+                Ok((node, status)) => log_state.add_status(node, status),
                 Err(blocker) => blockers.push(blocker),
             }
         }
@@ -237,7 +225,7 @@ fn collect_log_state(
         "nothing was changed: start, update, replace or remove these nodes first:\n  {}",
         blockers.join("\n  ")
     );
-    Ok(known_end)
+    Ok(())
 }
 
 fn print_plan(config: &ClusterConfig, name: &str, plan: &RecoveryPlan) {

@@ -206,13 +206,11 @@ fn comparison_adds_the_ids_that_were_hashed_under_a_wrong_key() {
     assert_eq!(index.scan_lane(LANE).unwrap().1.count() as u64, 11 * BATCH_SIZE);
 }
 
-/// An open bug: see `journal/bug-wrong-id-hash-key.md`.
 #[test]
-#[should_panic(expected = "the comparison has missed an ID")]
 fn comparison_adds_an_id_beyond_its_sample() {
     let directories = [(); 2].map(|()| tempdir().unwrap());
     let options = IdIndexOptions { chunk_record_count_max: 1, ..build_options() };
-    let mut records = Vec::from_iter((0..100).map(generate_record));
+    let mut records = Vec::from_iter((0..300).map(generate_record));
     let last_record = *records.iter().max_by_key(|record| record.0).unwrap();
     let [donor, mut index] = [0, 1].map(|directory_index| {
         let mut index = open_index(directories[directory_index].path(), options).unwrap();
@@ -221,9 +219,59 @@ fn comparison_adds_an_id_beyond_its_sample() {
         records.retain(|record| *record != last_record);
         index
     });
-    index.record_comparison(LANE, LogIndex(1), Position(100));
+    index.record_comparison(LANE, LogIndex(1), Position(300));
+    let (gap, mut transfer) = (index.list_gaps(LANE)[0], index.open_transfer());
+    let states = Vec::from_iter((0..260).map(|_| copy_chunk(&donor, &mut transfer, gap)));
+    drop((transfer, index));
+
+    // After a restart, only the chunks after the cursor are repeated.
+    let mut index = open_index(directories[1].path(), options).unwrap();
+    assert_eq!(copy_chunk(&donor, &mut index.open_transfer(), gap), states[256]);
     fill_gaps(&donor, &index);
     let mut answers = Vec::new();
     index.look_up(&[build_lookup(LANE, last_record)], &mut answers).unwrap();
     assert_eq!(answers, [Some(last_record.1)], "the comparison has missed an ID");
+    for record in records {
+        index.look_up(&[build_lookup(LANE, record)], &mut answers).unwrap();
+        assert_eq!(answers.pop(), Some(Some(record.1)));
+    }
+}
+
+/// An open bug: see `journal/bug-wrong-id-hash-key.md`.
+#[test]
+#[should_panic(expected = "the comparison has missed an ID")]
+fn comparison_adds_an_id_that_only_the_second_peer_has() {
+    let directories = [(); 3].map(|()| tempdir().unwrap());
+    let [mut index, first_peer, second_peer] =
+        [(0, 9), (1, 9), (2, 10)].map(|(directory_index, record_count)| {
+            let mut index =
+                open_index(directories[directory_index].path(), build_options()).unwrap();
+            let records = Vec::from_iter((0..record_count).map(generate_record));
+            index.insert_batch(LANE, LogIndex(1), &records).unwrap();
+            index.flush_batches().unwrap();
+            index
+        });
+    index.record_comparison(LANE, LogIndex(1), Position(10));
+    fill_gaps(&first_peer, &index);
+    fill_gaps(&second_peer, &index);
+    let (record, mut answers) = (generate_record(9), Vec::new());
+    index.look_up(&[build_lookup(LANE, record)], &mut answers).unwrap();
+    assert_eq!(answers, [Some(record.1)], "the comparison has missed an ID");
+}
+
+/// Each member that a gap is copied from must have found its own damage before.
+#[test]
+fn damaged_record_page_is_found_without_a_lookup() {
+    let directory = tempdir().unwrap();
+    drop(open_donor(directory.path(), 100));
+    let mut paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension().is_some_and(|text| text == "runs")).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let last_page_offset = bytes.len() - 4096;
+    bytes[last_page_offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+    let index = open_index(directory.path(), build_options()).unwrap();
+    wait_until("the scrub finds the damage", || {
+        matches!(index.check_failure(), Err(IdIndexError::Corrupt { .. }))
+    });
 }

@@ -1,17 +1,19 @@
 //! The restore of data directories that were copied while all nodes were stopped.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use lanecast_archive::{Archive, ArchiveError, Segment, list_variables};
 use lanecast_node_storage::BackupDirectory;
-use lanecast_protocol::{ClusterConfig, Restore, Role, Round};
+use lanecast_protocol::{ClusterConfig, Restore, Role};
 use lanecast_setup::ClusterEditor;
 
+use super::backup_age::list_outdated_nodes;
 use super::voter_markers::VoterMarkers;
 use super::{
-    Arguments, NodePaths, QUIET_DURATION, append_first_segment, build_restore,
-    check_cluster_stopped, commit_epoch, draw_generation_id, print_line, print_outcome,
+    Arguments, NodePaths, QUIET_DURATION, append_first_segment, check_cluster_stopped,
+    commit_epoch, print_line, print_outcome, select_epoch,
 };
 
 /// How far the archive of a backup may be ahead of one lane node, which may have lagged or stopped first.
@@ -27,45 +29,63 @@ pub async fn restore_nodes(
     let lane_paths =
         backups.iter().map(|(paths, _)| paths).find(|paths| paths.node.roles.contains(&Role::Lane));
     let archive = lane_paths.map(|_| open_archive(config)).transpose()?.flatten();
-    let generation_id = match editor {
-        Some(editor) => {
-            let positions = backups.iter().map(|(_, backup)| backup.find_first_lost_position(config));
-            let (first_position, lane_paths) = (positions.max().flatten().zip(lane_paths))
-                .context("nothing was changed: --new-epoch needs the directory of a lane member")?;
-            let generation_id = draw_generation_id();
-            let restore = build_restore(config, first_position, generation_id, None)?;
-            if let Some(archive) = &archive {
-                let rounds = backups.iter().filter_map(|(_, backup)| backup.find_last_round());
-                let last_round = rounds.max().unwrap_or_default();
-                let fence = fence_archive(config, restore, last_round, archive, lane_paths);
-                fence.await.context("nothing was changed")?;
-            }
-            commit_epoch(editor, restore)?;
-            generation_id
-        }
-        None => config.get_restored_generation_id().context(
-            "nothing was changed: the cluster file lists no restore; add --new-epoch on the first node",
-        )?,
+    let restore = match editor {
+        Some(_) => plan_restore(config, &backups),
+        None => (config.restores.iter().copied().rfind(|restore| restore.generation_id.is_some()))
+            .context("the cluster file lists no restore; add --new-epoch on the first node"),
     };
-    let markers = VoterMarkers { generation_id, archive: archive.as_ref() };
-    for (paths, _) in backups.iter().filter(|(_, backup)| !backup.is_in_generation(generation_id)) {
-        markers.check_no_marker(paths).await.context("nothing was changed")?;
-    }
-    for (paths, backup) in backups {
-        let name = &paths.node.name;
-        if !backup.is_in_generation(generation_id) {
-            (markers.create_marker(&paths).await).with_context(|| {
-                format!("cannot restore {name}; repeat this without --new-epoch")
-            })?;
+    let restore = restore.context("nothing was changed")?;
+    let outdated_nodes =
+        list_outdated_nodes(config, &restore, &backups).context("nothing was changed")?;
+    if let Some(editor) = editor {
+        if let Some((archive, lane_paths)) = archive.as_ref().zip(lane_paths) {
+            let fence = fence_archive(config, restore, &backups, archive, lane_paths);
+            fence.await.context("nothing was changed")?;
         }
-        let has_joined = (backup.join_generation(generation_id)).with_context(|| {
-            format!(
-                "cannot restore {name}; start it empty, and restore the others without --new-epoch"
-            )
-        })?;
-        print_outcome(name, has_joined);
+        commit_epoch(editor, restore)?;
+    }
+    let generation_id = restore.generation_id.expect("the restore starts a generation");
+    let markers = VoterMarkers { generation_id, archive: archive.as_ref() };
+    let mut nonces = BTreeMap::new();
+    for (paths, backup) in &backups {
+        if paths.node.roles.contains(&Role::Lane) && !backup.is_in_generation(generation_id) {
+            let nonce = markers.select_nonce(paths, backup.load_nonce()?).await;
+            nonces.insert(paths.node.id, nonce.context("nothing was changed")?);
+        }
+    }
+    for (paths, mut backup) in backups {
+        let name = &paths.node.name;
+        let describe_failure = || format!("cannot restore {name}; repeat this without --new-epoch");
+        if let Some(&nonce) = nonces.get(&paths.node.id) {
+            backup.store_nonce(nonce).with_context(describe_failure)?;
+            markers.create_marker(&paths, nonce).await.with_context(describe_failure)?;
+        }
+        if outdated_nodes.contains(&paths.node.id) {
+            backup.withhold_votes();
+            print_line(&format!(
+                "{name} stopped before the node that started the epoch, and votes only once it has \
+                 caught up. If that holds for most members of a lane, the directory of that node is \
+                 from after the backup: extract the backup there, and begin again with --new-epoch."
+            ));
+        }
+        print_outcome(name, backup.join_generation(generation_id).with_context(describe_failure)?);
     }
     Ok(())
+}
+
+/// Returns the restore that continues the longest order among `backups`.
+fn plan_restore(
+    config: &ClusterConfig,
+    backups: &[(NodePaths, BackupDirectory)],
+) -> Result<Restore> {
+    let ends = backups.iter().filter_map(|(_, backup)| {
+        backup.find_order_point().zip(backup.find_first_lost_position(config))
+    });
+    let (point, first_position) =
+        ends.max().context("--new-epoch needs the directory of a lane member")?;
+    let epoch = select_epoch(config)?;
+    let generation_id = Restore::build_backup_generation_id(epoch, point.round, rand::random());
+    Ok(Restore { epoch, first_position, generation_id: Some(generation_id), archive_segment: None })
 }
 
 /// Returns the cluster's archive, unless this machine lacks its directory or the credentials for it.
@@ -86,14 +106,14 @@ fn open_archive(config: &ClusterConfig) -> Result<Option<Archive>> {
 async fn fence_archive(
     config: &ClusterConfig,
     restore: Restore,
-    last_round: Round,
+    backups: &[(NodePaths<'_>, BackupDirectory)],
     archive: &Archive,
     paths: &NodePaths<'_>,
 ) -> Result<()> {
     check_cluster_stopped(config, paths).await?;
     let head = archive.read_head(config.cluster_id, None).await?;
     head.iter().try_for_each(|head| head.check_lane_count(config))?;
-    head.iter().try_for_each(|head| check_archive_end(config, head, last_round))?;
+    head.iter().try_for_each(|head| check_archive_end(config, head, backups))?;
     // The append fails if a replica adds a segment meanwhile.
     tokio::time::sleep(QUIET_DURATION).await;
     let next_config = ClusterConfig { restores: vec![restore], ..config.clone() };
@@ -101,9 +121,28 @@ async fn fence_archive(
     append_first_segment(archive, &fence).await
 }
 
-/// Fails if `head` is from after the backup, whose logs end at `last_round`. The restored cluster could
-/// neither read nor continue such an archive.
-fn check_archive_end(config: &ClusterConfig, head: &Segment, last_round: Round) -> Result<()> {
+/// Fails if `head` is from after `backups`. The restored cluster could neither read nor continue such an
+/// archive.
+fn check_archive_end(
+    config: &ClusterConfig,
+    head: &Segment,
+    backups: &[(NodePaths, BackupDirectory)],
+) -> Result<()> {
+    // Each majority of a lane has a member that holds every committed entry.
+    for (lane, lane_config) in config.iter_lanes() {
+        let members = backups.iter().filter(|(paths, backup)| {
+            lane_config.members.contains(&paths.node.id)
+                && backup.lacks_entry(lane, &head.contents.end.entries)
+        });
+        ensure!(
+            members.count() <= lane_config.members.len() / 2,
+            "most members of lane={lane} lack the last entry of the archive's segment={}; stop every \
+             node, and only then restore the archive's backup",
+            head.sequence
+        );
+    }
+    let rounds = backups.iter().filter_map(|(_, backup)| backup.find_last_round());
+    let last_round = rounds.max().unwrap_or_default();
     let round = head.contents.end.order_point.round;
     let lead_round_count = ARCHIVE_LEAD_MAX.div_duration_f64(config.get_round_duration()) as u64;
     ensure!(

@@ -3,6 +3,7 @@
 //! The command that starts the epoch first reads the whole archive, so a defect changes neither the
 //! archive nor the cluster file.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -10,13 +11,13 @@ use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
 use lanecast_archive::{Archive, ScanItem, Segment, list_variables};
 use lanecast_node_storage::{LaneRestore, RestoreTarget, list_batch_lanes};
-use lanecast_protocol::{ClusterConfig, Role};
+use lanecast_protocol::{ClusterConfig, Restore, Role};
 use lanecast_setup::ClusterEditor;
 
 use super::voter_markers::VoterMarkers;
 use super::{
-    Arguments, NodePaths, QUIET_DURATION, append_first_segment, build_restore,
-    check_cluster_stopped, check_no_writer, commit_epoch, draw_generation_id, print_outcome,
+    Arguments, NodePaths, QUIET_DURATION, append_first_segment, check_cluster_stopped,
+    check_no_writer, commit_epoch, print_outcome, select_epoch,
 };
 use crate::commands::archive_progress::build_progress_bar;
 
@@ -48,8 +49,12 @@ pub async fn restore_nodes(
     let segment = segment.context("nothing was changed")?;
     let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
     let markers = VoterMarkers { generation_id, archive: Some(&archive) };
-    for paths in &nodes {
-        markers.check_no_marker(paths).await.context("nothing was changed")?;
+    let mut nonces = BTreeMap::new();
+    for target in &lane_nodes {
+        let id = target.get_node().id;
+        let paths = nodes.iter().find(|paths| paths.node.id == id).expect("the node is listed");
+        let nonce = markers.select_nonce(paths, target.load_nonce()).await;
+        nonces.insert(id, (paths, nonce.context("nothing was changed")?));
     }
 
     let is_scan_needed = editor.is_some() || !lane_nodes.is_empty();
@@ -78,9 +83,9 @@ pub async fn restore_nodes(
     };
     for restore in restores {
         let node = restore.get_node();
-        let paths =
-            nodes.iter().find(|paths| paths.node.id == node.id).expect("the node is listed");
-        markers.create_marker(paths).await.context(REPEAT_ADVICE)?;
+        let (paths, nonce) = nonces[&node.id];
+        restore.store_nonce(nonce).context(REPEAT_ADVICE)?;
+        markers.create_marker(paths, nonce).await.context(REPEAT_ADVICE)?;
         restore.finish_restore().context(REPEAT_ADVICE)?;
         print_outcome(&node.name, true);
     }
@@ -151,6 +156,11 @@ async fn plan_restore_segment(
     Ok(Arc::new(head.build_restore_segment(config, draw_generation_id())))
 }
 
+/// A TOML integer has 63 bits, and the archive stores no generation as 0.
+fn draw_generation_id() -> u64 {
+    rand::random_range(1..1 << 63)
+}
+
 async fn start_epoch(
     config: &ClusterConfig,
     editor: ClusterEditor,
@@ -161,7 +171,12 @@ async fn start_epoch(
     let head = archive.read_segment(Some(config.cluster_id), segment.sequence - 1).await?;
     let first_position = archive.find_first_lost_position(config, &head).await?;
     let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
-    let restore = build_restore(config, first_position, generation_id, Some(segment.sequence))?;
+    let restore = Restore {
+        epoch: select_epoch(config)?,
+        first_position,
+        generation_id: Some(generation_id),
+        archive_segment: Some(segment.sequence),
+    };
     // The scan may have taken hours.
     check_cluster_stopped(config, paths).await?;
     append_first_segment(archive, segment).await?;

@@ -1,5 +1,6 @@
 //! `lanecast restore`: starts a new epoch from the archive, or from the data directories of a backup.
 
+mod backup_age;
 mod cold_backup;
 mod from_archive;
 mod voter_markers;
@@ -12,7 +13,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail, ensure};
 use lanecast_archive::{Archive, Segment};
-use lanecast_protocol::{ClusterConfig, NodeConfig, Position, Restore, Role};
+use lanecast_protocol::{ClusterConfig, NodeConfig, Restore, Role};
 use lanecast_setup::ClusterEditor;
 use lanecast_transport::{
     NodeCredentials, list_running_lane_nodes, load_cluster_config, raise_open_file_limit,
@@ -126,20 +127,9 @@ impl NodePaths<'_> {
     }
 }
 
-/// A TOML integer has 63 bits, and the archive stores no generation as 0.
-fn draw_generation_id() -> u64 {
-    rand::random_range(1..1 << 63)
-}
-
-fn build_restore(
-    config: &ClusterConfig,
-    first_position: Position,
-    generation_id: u64,
-    archive_segment: Option<u64>,
-) -> Result<Restore> {
+fn select_epoch(config: &ClusterConfig) -> Result<u64> {
     // The cluster file may itself be from a backup, and lack the last epochs.
-    let epoch = SystemTime::UNIX_EPOCH.elapsed()?.as_secs().max(config.get_epoch() + 1);
-    Ok(Restore { epoch, first_position, generation_id: Some(generation_id), archive_segment })
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs().max(config.get_epoch() + 1))
 }
 
 /// Fails if a majority of every lane answers the node of `paths`. Such a cluster still orders, and a

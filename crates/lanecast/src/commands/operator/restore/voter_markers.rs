@@ -4,15 +4,18 @@
 //! forgotten the first one's votes and entries, and the peers that know of them may all be down. So each
 //! lane node is restored once per generation. Its marker must outlive its data directory: it is in
 //! the archive, if this machine can use one, and on this machine.
+//!
+//! A marker holds a nonce, which the directory holds too until it can vote. That lets an interrupted
+//! command be repeated on the same directory.
 
-use std::fs::File;
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use lanecast_archive::Archive;
 use lanecast_protocol::Role;
-use lanecast_storage::disk::{Disk, SystemDisk};
+use lanecast_storage::disk::{Disk, SystemDisk, write_file_atomically};
 
 use super::NodePaths;
 
@@ -24,25 +27,39 @@ pub struct VoterMarkers<'a> {
 }
 
 impl VoterMarkers<'_> {
-    /// Fails if the node has a marker.
-    pub async fn check_no_marker(&self, paths: &NodePaths<'_>) -> Result<()> {
-        let Some(name) = self.format_name(paths) else { return Ok(()) };
-        let mut has_marker = list_local_paths(paths, &name).any(|path| path.exists());
-        if let Some(archive) = self.archive {
-            has_marker |= archive.has_marker(&name).await?;
+    /// Returns the nonce for the node's marker: `stored_nonce` of its directory if a marker has that,
+    /// and otherwise a new one. Fails if the node has a marker with another nonce.
+    pub async fn select_nonce(
+        &self,
+        paths: &NodePaths<'_>,
+        stored_nonce: Option<u64>,
+    ) -> Result<u64> {
+        let new_nonce = rand::random_range(1..u64::MAX);
+        let Some(name) = self.format_name(paths) else { return Ok(new_nonce) };
+        let (mut nonce, stored_nonce) = (new_nonce, stored_nonce.unwrap_or(new_nonce));
+        for path in list_local_paths(paths, &name).filter(|path| path.exists()) {
+            let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+            ensure!(bytes == stored_nonce.to_le_bytes(), describe_refusal(paths));
+            nonce = stored_nonce;
         }
-        ensure!(!has_marker, describe_refusal(paths));
-        Ok(())
+        if let Some(archive) = self.archive
+            && archive.has_marker(&name).await?
+        {
+            let is_equal = archive.create_marker(&name, stored_nonce.into()).await?;
+            ensure!(is_equal, describe_refusal(paths));
+            nonce = stored_nonce;
+        }
+        Ok(nonce)
     }
 
-    /// Fails if the node has a marker. Call it before the node's directory can vote.
-    pub async fn create_marker(&self, paths: &NodePaths<'_>) -> Result<()> {
+    /// Fails if the archive has a marker with another `nonce`. Call it before the node's directory can vote.
+    pub async fn create_marker(&self, paths: &NodePaths<'_>, nonce: u64) -> Result<()> {
         let Some(name) = self.format_name(paths) else { return Ok(()) };
         if let Some(archive) = self.archive {
-            ensure!(archive.create_marker(&name, rand::random()).await?, describe_refusal(paths));
+            ensure!(archive.create_marker(&name, nonce.into()).await?, describe_refusal(paths));
         }
         for path in list_local_paths(paths, &name) {
-            match create_file(&path) {
+            match create_file(&path, nonce) {
                 Err(error) if is_write_refused(&error) => {}
                 result => return result.with_context(|| format!("cannot create {path:?}")),
             }
@@ -70,11 +87,10 @@ fn list_local_paths(paths: &NodePaths, name: &str) -> impl Iterator<Item = PathB
     siblings.filter_map(move |path| Some(path.parent()?.join(name)))
 }
 
-fn create_file(path: &Path) -> io::Result<()> {
+fn create_file(path: &Path, nonce: u64) -> io::Result<()> {
     let directory = path.parent().expect("the marker is in a directory");
     SystemDisk.create_directory(directory)?;
-    File::create_new(path)?.sync_all()?;
-    SystemDisk.sync_directory(directory)
+    write_file_atomically(&SystemDisk, path, &nonce.to_le_bytes())
 }
 
 fn is_write_refused(error: &io::Error) -> bool {

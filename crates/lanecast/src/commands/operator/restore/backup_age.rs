@@ -1,0 +1,62 @@
+//! Compares the age of a lane node's directory with that of the backup that starts the epoch.
+//!
+//! A later directory holds entries and positions that the other lanes have lost, and its terms would let
+//! it overwrite what the restored cluster commits. An earlier one has forgotten votes and entries.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use lanecast_node_storage::BackupDirectory;
+use lanecast_protocol::{ClusterConfig, NodeId, Restore};
+
+use super::NodePaths;
+
+/// The order stops with the first lane that loses its majority, so a majority of each lane has known its
+/// last round. A leader records that at least every 200 rounds.
+const DIFFERENCE_ROUND_COUNT_MAX: u64 = 300;
+const DIFFERENCE_MAX: Duration = Duration::from_secs(2);
+
+/// Returns the nodes of `backups` whose order ends too early to vote in the epoch of `restore`. Fails if
+/// one ends after that epoch's backup, or if no majority of a lane could vote.
+pub fn list_outdated_nodes(
+    config: &ClusterConfig,
+    restore: &Restore,
+    backups: &[(NodePaths, BackupDirectory)],
+) -> Result<Vec<NodeId>> {
+    let round_duration = config.get_round_duration();
+    let round_count_max =
+        DIFFERENCE_ROUND_COUNT_MAX.max(DIFFERENCE_MAX.div_duration_f64(round_duration) as u64);
+    let mut nodes = Vec::new();
+    for (NodePaths { node, .. }, backup) in backups {
+        let is_restored = restore.generation_id.is_some_and(|id| backup.is_in_generation(id));
+        let Some(point) = backup.find_order_point().filter(|_| !is_restored) else { continue };
+        let lead = restore.compute_backup_lead(point.round).unwrap_or(0);
+        if lead.unsigned_abs() <= round_count_max {
+            continue;
+        }
+        let (name, seconds) = (&node.name, round_duration.as_secs_f64() * lead.abs() as f64);
+        ensure!(
+            lead < 0,
+            "the order in the directory of {name} ends {seconds:.0} s after that of the node that \
+             started epoch {}; extract the same backup here. If this is that backup, and {name} was \
+             stopped later for it, begin again here with --new-epoch",
+            restore.epoch
+        );
+        ensure!(
+            backup.find_first_lost_position(config) == Some(point.position),
+            "the order in the directory of {name} ends {seconds:.0} s before that of the backup, and \
+             is of an earlier epoch; extract the same backup here, or start the node empty"
+        );
+        nodes.push(node.id);
+    }
+    for (lane, lane_config) in config.iter_lanes() {
+        let members = lane_config.members.iter().filter(|member| nodes.contains(member));
+        let names = Vec::from_iter(members.filter_map(|&id| Some(&config.find_node(id)?.name)));
+        ensure!(
+            2 * names.len() < lane_config.members.len(),
+            "the directories of {names:?} end before that of another node, so lane {lane} would have \
+             no majority; extract the same backup on every node, and begin again with --new-epoch"
+        );
+    }
+    Ok(nodes)
+}
