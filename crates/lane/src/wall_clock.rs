@@ -33,8 +33,11 @@ struct Reading {
 
 impl Reading {
     fn extrapolate_unix_ms(self, now: Timestamp) -> Option<u64> {
-        let age = now.duration_since(self.time);
-        (age <= READING_AGE_MAX).then(|| self.unix_ms.saturating_add(age.as_millis() as u64))
+        (now.duration_since(self.time) <= READING_AGE_MAX).then(|| self.add_age(now))
+    }
+
+    fn add_age(self, now: Timestamp) -> u64 {
+        self.unix_ms.saturating_add(now.duration_since(self.time).as_millis() as u64)
     }
 }
 
@@ -109,8 +112,7 @@ impl WallClock {
     /// clock, so the wall clock then limits the result.
     fn extrapolate_median(&self, now: Timestamp) -> Option<u64> {
         let (median, median_clock_us) = self.last_median?;
-        let age_ms = now.duration_since(median.time).as_millis() as u64;
-        let unix_ms = median.unix_ms.saturating_add(age_ms);
+        let unix_ms = median.add_age(now);
         Some(if self.local_unix_ms > unix_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
             unix_ms
         } else if self.gap_end_us > median_clock_us {
@@ -131,7 +133,12 @@ impl WallClock {
         }
         times.sort_unstable();
         let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
-        let previous = self.last_median.and_then(|(median, _)| median.extrapolate_unix_ms(now));
+        // A gap may have been a step of the monotonic clock, so the time is then only known to be later.
+        let previous = self.last_median.map(|(median, median_clock_us)| {
+            let has_gap = self.gap_end_us > median_clock_us;
+            let old_unix_ms = if has_gap { median.unix_ms } else { median.add_age(now) };
+            median.extrapolate_unix_ms(now).unwrap_or(old_unix_ms)
+        });
         let is_upper_nearer =
             previous.is_some_and(|time| time.abs_diff(upper) < time.abs_diff(lower));
         let median = if is_upper_nearer { upper } else { lower };

@@ -277,3 +277,22 @@ fn sole_member_that_starts_without_a_second_clock_admits_nothing() {
     cluster.remove_filter(filter);
     assert_times_follow_submissions(&mut cluster, call_count);
 }
+
+#[test]
+fn wrong_wall_clock_of_one_of_two_nodes_is_not_taken_after_a_pause() {
+    for (origin, paused_index) in
+        WRONG_ORIGINS.into_iter().flat_map(|origin| [(origin, 0), (origin, 1)])
+    {
+        let mut cluster = start_loaded_cluster(separate_roles(build_single_lane_topology()));
+        let members = get_members(&cluster);
+        cluster.set_wall_clock_origin(members[0], origin);
+        cluster.crash_node(members[2]);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.pause_node(members[paused_index]);
+        cluster.run_for(Duration::from_secs(3));
+        cluster.resume_node(members[paused_index]);
+        // The batches from before the pause keep their times.
+        measure_delivery(&mut cluster);
+        assert_correct_times(&mut cluster);
+    }
+}
