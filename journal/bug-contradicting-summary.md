@@ -8,6 +8,9 @@ committed entry. One wrong peer could thus abort all its subscribers. A receiver
 **Fix.** A summary that contradicts the receiver's order is logged and ignored, and its sender is not current. If a majority of the roots contradicts it for 300 ms,
 the receiver discards its order and rebuilds it from those roots (`merge/src/summary_check.rs`). One root is not enough, because the receiver would then adopt any wrong one.
 
+A gateway, lane node or leaf that starts without an order takes its first positions once two aggregators agree, or after 300 ms (`new_view_accepts_no_summary_that_most_roots_contradict`).
+That delays its start by up to that time. One that has fallen behind the low watermark still continues from a single summary.
+
 A replica computes its order from hash-chained entries, so it keeps it. It halts if the summaries disagree for 3 s and none agrees, or if a peer names another entry at
 its last committed index and the lane then commits nothing for 3 s (`replica-core/src/stream/agreement.rs`).
 
@@ -19,7 +22,7 @@ its last committed index and the lane then commits nothing for 3 s (`replica-cor
 |---|---|---|
 | A mark omits a header | An aggregator has no entries to compare it with. A count in the mark would come from the same list. | `mark_that_omits_a_header_changes_no_position` |
 | Results omit a rejection | A gateway runs no state machine | `results_that_omit_a_rejection_change_no_answer` |
-| The first summary that a receiver gets is wrong, until most roots have contradicted it | The receiver has no order yet | `new_view_accepts_no_summary_that_most_roots_contradict` |
+| The first summary that a receiver gets is wrong, and no two aggregators agree within 300 ms | The receiver has no order yet | `new_view_accepts_no_wrong_summary_while_the_other_roots_are_silent` |
 
 Waiting for a second copy would find all three. It would also stop the service whenever only one member, replica or root is reachable, which P4 and P9 do not allow.
 

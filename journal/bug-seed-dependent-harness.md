@@ -21,4 +21,5 @@ The fixes cost nothing.
 | `node_with_too_little_cpu_gives_up_its_lanes` | 1 | Open. The lane moved after 265 ms, and the p99 was 269 ms against 250. |
 | The other five | 0 | |
 
-The two open ones are misses of the system's speed, so their limits stay. A test for either would itself depend on its seed.
+The two open ones are misses of the system's speed, so their limits stay. `node_with_too_little_cpu_keeps_the_latency_bound_with_every_seed` and
+`replicas_use_their_saturated_links_with_every_seed` are expected to fail. Each starts with a failing seed, and continues with others.

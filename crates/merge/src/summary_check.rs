@@ -2,16 +2,21 @@
 //!
 //! A summary that contradicts that order is ignored. If a majority of the roots keeps contradicting
 //! it, the receiver's order is the wrong one, and the receiver rebuilds it from those roots.
+//! A receiver without an order waits a limited time for two aggregators that agree.
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, OrderPoint, SUBSCRIPTION_LEASE, Slot, Summary, Timestamp};
+use lanecast_protocol::{
+    Endpoint, OrderPoint, Position, Round, SUBSCRIPTION_LEASE, Slot, Summary, Timestamp,
+};
 
 /// A root counts against the receiver once its summaries have contradicted it for this long.
 const CONTRADICTION_DURATION_MIN: Duration = Duration::from_millis(300);
+/// A receiver without an order takes a summary that no other aggregator has confirmed after this long.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum SummaryEffect<'a> {
@@ -27,6 +32,8 @@ pub(crate) enum SummaryEffect<'a> {
 pub(crate) struct SummaryCheck {
     /// Per aggregator, the times of its first and last contradiction since it last agreed.
     contradictions: BTreeMap<Endpoint, RangeInclusive<Timestamp>>,
+    /// While the receiver has no order: per aggregator, the time of its first summary and the end of its last.
+    unconfirmed_ends: BTreeMap<Endpoint, (Timestamp, OrderPoint)>,
 }
 
 impl SummaryCheck {
@@ -40,9 +47,7 @@ impl SummaryCheck {
         roots: &[Endpoint],
     ) -> SummaryEffect<'a> {
         self.contradictions.retain(|_, times| now < *times.end() + SUBSCRIPTION_LEASE);
-        let known_count = summary.slots.partition_point(|slot| slot.header.round <= end.round);
-        let slots = &summary.slots[known_count..];
-        let position = slots.first().map_or(summary.end.position, |slot| slot.position);
+        let (position, slots) = split_summary(summary, end.round);
         let is_adjacent = (summary.after_round..=summary.end.round).contains(&end.round);
         let is_from_low_watermark =
             end.round < summary.after_round && summary.after_round <= summary.low_watermark.round;
@@ -58,10 +63,26 @@ impl SummaryCheck {
             self.contradictions.remove(&source);
         }
         let is_usable = (is_adjacent || is_from_low_watermark) && !self.is_contradicting(source);
-        match is_usable && summary.end.round > end.round {
-            true => SummaryEffect::Extend(slots),
-            false => SummaryEffect::Ignore,
+        if !is_usable || summary.end.round <= end.round {
+            return SummaryEffect::Ignore;
         }
+        let is_unchecked = end == OrderPoint::default() && position > end.position;
+        if is_unchecked && roots.len() > 1 && !self.confirm_summary(now, source, summary) {
+            return SummaryEffect::Ignore;
+        }
+        self.unconfirmed_ends.clear();
+        SummaryEffect::Extend(slots)
+    }
+
+    /// Returns whether `summary` passes through the end of another aggregator's, or the wait for that is over.
+    fn confirm_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) -> bool {
+        self.unconfirmed_ends.entry(source).or_insert((now, summary.end)).1 = summary.end;
+        self.unconfirmed_ends.iter().any(|(&aggregator, &(first_time, end))| {
+            now >= first_time + CONFIRMATION_TIMEOUT
+                || (aggregator != source
+                    && (summary.after_round..=summary.end.round).contains(&end.round)
+                    && split_summary(summary, end.round).0 == end.position)
+        })
     }
 
     pub fn is_contradicting(&self, source: Endpoint) -> bool {
@@ -92,6 +113,13 @@ impl SummaryCheck {
         self.contradictions = other_roots.into_iter().map(|root| (root, now..=now)).collect();
         SummaryEffect::Reset
     }
+}
+
+/// Returns the next position after `round`, and the slots from there on.
+fn split_summary(summary: &Summary, round: Round) -> (Position, &[Slot]) {
+    let known_count = summary.slots.partition_point(|slot| slot.header.round <= round);
+    let slots = &summary.slots[known_count..];
+    (slots.first().map_or(summary.end.position, |slot| slot.position), slots)
 }
 
 /// Returns whether one order can pass through both points.

@@ -99,6 +99,13 @@ impl Lane {
         let is_eligible = |node| match cause {
             // This leader serves no transaction, so a successor that is slow or draining is better.
             _ if !is_serving => replication.get_readiness(node) > Readiness::CopyingIds,
+            // A leader never removes itself, so the move ends only under a successor.
+            ElectionCause::Drain if is_replaced && readiness == Readiness::Unlisted => {
+                let is_listed = members.contains(&node)
+                    && replication.get_readiness(node) >= Readiness::Draining;
+                is_ready(node)
+                    || (is_listed && members.iter().all(|&node| member.is_draining(node)))
+            }
             ElectionCause::Drain => is_ready(node),
             // Any other successor would compete with a failover that may already be under way.
             ElectionCause::Degraded => {

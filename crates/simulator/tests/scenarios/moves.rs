@@ -411,3 +411,18 @@ fn former_member_keeps_its_identity_while_its_addition_may_commit() {
     assert_eq!(cluster.find_member(from, LANE).unwrap().get_id(), voter);
     assert_recovery(&mut cluster);
 }
+
+#[test]
+fn move_of_the_leader_ends_although_all_members_are_draining() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [from, ..] = get_members(&cluster);
+    let to = cluster.add_node("east", &[Role::Lane]);
+    cluster.move_member(LANE, from, to);
+    get_members(&cluster).into_iter().for_each(|node| cluster.set_draining(node, true));
+    cluster.start_node(to);
+    cluster.distribute_config();
+    wait_until_moved(&mut cluster, from);
+    let election_count = cluster.count_elections();
+    assert_continuous_delivery(&mut cluster, 3 * SECOND);
+    assert_eq!(cluster.count_elections(), election_count);
+}

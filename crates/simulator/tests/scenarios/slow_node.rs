@@ -41,7 +41,16 @@ fn list_degraded_nodes(cluster: &Cluster) -> Vec<NodeId> {
 /// Applies `limits` to the leader of `lane`. It alone must become degraded, for one of `causes`.
 /// The acknowledgements must settle within the bound of the `slow-node-` workloads.
 fn assert_isolation(lane: LaneId, limits: NodeLimits, causes: &[DegradationCause]) {
-    let mut run = MeasuredRun::start(build_fleet_topology(), 2000, 1);
+    assert_isolation_with_seed(lane, limits, causes, 1);
+}
+
+fn assert_isolation_with_seed(
+    lane: LaneId,
+    limits: NodeLimits,
+    causes: &[DegradationCause],
+    seed: u64,
+) {
+    let mut run = MeasuredRun::start(build_fleet_topology(), 2000, seed);
     let node = run.cluster.get_leader(lane);
     run.cluster.set_node_limits(node, limits);
     let window = run.run_for(3 * SECOND);
@@ -71,6 +80,15 @@ fn stuttering_node_gives_up_its_lanes() {
 fn node_with_too_little_cpu_gives_up_its_lanes() {
     let limits = NodeLimits { cpu_bytes_per_s: Some(400_000), ..NodeLimits::default() };
     assert_isolation(LaneId(1), limits, &[DegradationCause::Receiving, DegradationCause::Network]);
+}
+
+/// About one seed in ten fails. The further ones allow for a change of the random stream.
+#[test]
+#[should_panic(expected = "event_p99 <= EVENT_P99_MAX")]
+fn node_with_too_little_cpu_keeps_the_latency_bound_with_every_seed() {
+    let limits = NodeLimits { cpu_bytes_per_s: Some(400_000), ..NodeLimits::default() };
+    let causes = [DegradationCause::Receiving, DegradationCause::Network];
+    (701..780).for_each(|seed| assert_isolation_with_seed(LaneId(1), limits, &causes, seed));
 }
 
 /// A node writes about 0.7 MB/s.

@@ -15,9 +15,13 @@ const LOAD: Load =
 const STREAM_BYTES_PER_S: u64 = 4_100_000;
 
 fn start_cluster(topology: Topology) -> Cluster {
+    start_cluster_with_seed(topology, 1)
+}
+
+fn start_cluster_with_seed(topology: Topology, seed: u64) -> Cluster {
     let mut topology = separate_roles(topology);
     topology.snapshots.replay_bytes_min = u64::MAX;
-    let mut cluster = Cluster::start(topology, 1);
+    let mut cluster = Cluster::start(topology, seed);
     cluster.start_load(LOAD);
     cluster.run_for(SECOND);
     cluster
@@ -108,10 +112,21 @@ fn count_applied_bytes(cluster: &Cluster, replica: NodeId) -> u64 {
 
 #[test]
 fn replicas_apply_what_their_links_carry_if_that_is_half_of_the_stream() {
+    check_saturated_links(1);
+}
+
+/// About one seed in five fails. The further ones allow for a change of the random stream.
+#[test]
+#[should_panic(expected = " ratio=0.")]
+fn replicas_use_their_saturated_links_with_every_seed() {
+    (501..4500).step_by(100).for_each(check_saturated_links);
+}
+
+fn check_saturated_links(seed: u64) {
     const DURATION_S: u32 = 40;
     let topology =
         Topology { lane_count: 12, lane_node_count: 6, replica_count: 12, ..Topology::default() };
-    let mut cluster = start_cluster(topology);
+    let mut cluster = start_cluster_with_seed(topology, seed);
     let replicas = cluster.list_nodes_with_role(Role::Replica);
     let link_bytes_per_s = STREAM_BYTES_PER_S / 2;
     let (cpu_bytes_per_s, egress_bytes_per_s) = (Some(link_bytes_per_s), Some(link_bytes_per_s));
