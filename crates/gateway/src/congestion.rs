@@ -289,7 +289,9 @@ impl CongestionControl {
                 ..1.0 => -0.1,
                 _ => 0.3,
             };
-            self.usual_latency_s *= (change_per_s * elapsed_s).exp();
+            // A latency counts as at least a round, so no window could meet a lower target.
+            self.usual_latency_s =
+                (self.usual_latency_s * (change_per_s * elapsed_s).exp()).max(self.round_s);
         }
         tracing::debug!(
             latency_ms = (1e3 * latency_s) as u32,

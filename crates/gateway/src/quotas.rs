@@ -87,14 +87,15 @@ impl Quota {
     }
 
     /// Call it before `check_admission`. A client that has met a full window waits until half of a
-    /// burst fits, so that it gets few and large answers.
+    /// burst fits, so that it gets few and large answers. A burst can exceed the window, and only answers
+    /// change either, so the wait must end without any.
     pub fn advance_pacing(&mut self, now: Timestamp, windows: &Windows) {
         let elapsed = now.duration_since(std::mem::replace(&mut self.paced_at, now));
         let debt = self.pacing_debt.min(windows.burst + f64::from(u16::MAX));
         self.pacing_debt = (debt - windows.cost_per_s * elapsed.as_secs_f64()).max(0.0);
         let room = (windows.client - self.usage.unanswered_cost as f64)
             .min(windows.burst - self.pacing_debt);
-        self.is_waiting &= room < windows.burst / 2.0;
+        self.is_waiting &= room < windows.burst.min(windows.client) / 2.0;
     }
 
     fn is_backlogged(&self, now: Timestamp) -> bool {
@@ -279,7 +280,66 @@ fn divide_window(mut demands: Vec<f64>, window: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
+    use lanecast_protocol::{ClusterConfig, Position};
+
     use super::*;
+    use crate::congestion::CongestionControl;
+
+    const CLUSTER_FILE: &str = r#"
+format_version = 1
+cluster_id = "00000000000000000000000000000001"
+regions = ["east"]
+nodes = [{ id = 1, name = "a", region = "east", address = "a:1", roles = ["lane", "gateway", "aggregator"] }]
+lanes = [{ home_region = "east", members = [1] }]
+"#;
+
+    /// Returns the windows in each interval of a flood. All latencies are half a round, except the one
+    /// that starts the flood.
+    fn list_flood_windows() -> Vec<Windows> {
+        let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
+        let mut congestion = CongestionControl::new(&config, "east");
+        let mut end = Position(0);
+        let run_interval = |index: u64| {
+            let now = Timestamp(index * 32_000);
+            congestion.record_latency(Duration::from_millis(if index == 100 { 50 } else { 4 }), 1);
+            congestion.is_update_due(now);
+            let window = congestion.get_windows(|total| (total, false)).client as usize;
+            let completed_cost = if index < 100 { 250 } else { (4 * window).min(2_000_000) };
+            let usage = Usage {
+                unanswered_cost: window,
+                completed_cost,
+                ordered_count: completed_cost as u64 / 250,
+                ordered_bytes: completed_cost,
+                is_backlogged: index >= 100,
+                ..Usage::default()
+            };
+            end.0 += usage.ordered_count + 1;
+            congestion.update_windows(now, end, usage, usage);
+            congestion.get_windows(|total| (total, false))
+        };
+        Vec::from_iter((0..200).map(run_interval)).split_off(100)
+    }
+
+    #[test]
+    fn waiting_client_without_attempts_in_flight_is_admitted() {
+        for windows in list_flood_windows() {
+            let mut quotas = Quotas::default();
+            let index = quotas.find_or_insert(ClientId(1), &LimitsConfig::default());
+            let (quota, now) = (quotas.get_quota(index), Timestamp(1_000_000));
+            quota.refill_tokens(now);
+            for burst in [windows.burst, 3.0 * windows.client] {
+                quota.is_waiting = true;
+                quota.advance_pacing(now, &Windows { burst, ..windows });
+                assert_eq!(quota.check_admission(now, &windows), Ok(()), "{burst} {windows:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn window_of_a_flood_grows_at_a_latency_below_one_round() {
+        let sizes = Vec::from_iter(list_flood_windows().iter().map(|windows| windows.client));
+        assert!(sizes[0] < 1e6 && sizes[99] > 2.0 * sizes[0], "sizes={sizes:.0?}");
+    }
 
     #[test]
     fn fair_share_divides_what_the_small_clients_leave() {
