@@ -53,6 +53,7 @@ violations of P8.
    order stopped for good. The window lasts until the kernel's writeback, which was 600 s on this machine.
 2. **Refusals can start late.** If all members of a lane are killed and no majority returns, calls with a 1 s timeout can end as
    `unknown` for over 2.4 s. That is safe. In two longer outages, most were refused from the third or fourth second on.
+   Both causes are fixed: [late refusals](bug-late-refusals.md) and [refused calls that ended as `unknown`](bug-refused-calls-end-as-unknown.md).
 3. No lane node became ready, because followers did not report the head. That is fixed.
 4. During the stall of finding 1, two restarted replicas behind relays stayed 4,274 positions behind for 110 s, although one member
    had kept its log. No promise covers a lane without a majority.
@@ -79,7 +80,7 @@ Release builds ran at a load average of 100 to 200, with scheduling priority ove
 | Shortly before `dd0a5fb` | 4 | 115,000 | No violation |
 | `c7b7eba` | 3, 6 | 325,000 | No violation |
 | `c7b7eba` | 1 | 99,000 | Finding 2, with a paused majority. Twelve more such pauses did not repeat it, nor did twelve with `bdfa868`. |
-| `0c82dcd`, without priority | 3 | 212,000 | Finding 2 again, and nothing else. Only two command-line calls began after 0.9 s and ended within the fault. The cause is not isolated, and the limit is unchanged. |
+| `0c82dcd`, without priority | 3 | 212,000 | Finding 2 again, and nothing else. Only two command-line calls began after 0.9 s and ended within the fault. The limit is unchanged. |
 
 Without that priority, three other full runs did not complete, apparently because the proxy was starved of CPU. It needed 60% of a
 core while it had a task per stream, and now needs about 20%.
@@ -126,7 +127,7 @@ The serial ledger now keeps each account's entries, and every row has its time. 
     SIGHUP and SIGCONT to the orphaned process group. Both nodes logged the signal. Run the audit in the foreground.
 
 Not checked: a full disk, S3, a custom state machine that starts from the archive, the latency of statements in a
-large order, and the fairness of admission. A statement has no epoch, so one that is paged across a restore is not refused (by reading alone).
+large order, and the fairness of admission. A statement that was paged across a restore was not refused, which is [fixed](bug-statement-pages-cross-a-restore.md).
 
 ## Review of the restore rules
 
@@ -148,15 +149,15 @@ Two limits remain, by reasoning alone:
 ## Review of changed tests
 
 Every changed or removed test, oracle and model file from `bdfa868` on was compared with its predecessor. No oracle lost a check,
-and no seed changed.
+and no seed changed. [A later review](test-review.md) covers the changes since `f292438`.
 
 | Change | Verdict |
 |---|---|
 | `2392fee` allowed 4 elections instead of 0, and 600 ms instead of 350, in `slow_node.rs` | Rejected. Both limits are restored. |
-| `lag_that_all_sources_share_...` lets lanes move for a quarter of the time, and gives a silent source of a backlog 600 ms instead of 100 | **Weaker.** It follows the new design, and stays within P4. |
+| `lag_that_all_sources_share_...` lets lanes move for a quarter of the time, and gives a silent source of a backlog 600 ms instead of 100 | **Weaker.** It follows the new design, and stays within P4. The original limits are expected failures. |
 | `slow_source_of_a_replay_...` checks that the head is reached, and not which source is used | Accepted: that is the purpose |
 | The client's throttling tests are replaced by tests of credit | Accepted. The wait for a `RateLimited` hint is no longer promised. |
-| The model lost two configurations with an old disk, and `CommitAfterOldDisk` no longer needs a new term | **Weaker.** Only random search then had a copy together with a leader's restart, so `old_disk_and_leader_restart` is back. The other passes too, but is left out for its 14 million states. |
+| The model lost two configurations with an old disk, and `CommitAfterOldDisk` no longer needs a new term | **Weaker.** Only random search then had a copy together with a leader's restart, so `old_disk_and_leader_restart` is back. So is `old_disk_in_first_election`. |
 | Tests of copies expect new incarnations, or no election | As strict |
 | Slow leaders must lose their lanes within 1 s, and acknowledgements have a bound | Stricter |
 | Two tests of forwarder caches have a smaller cache and a longer pause; memos are random | As strict: they keep the state that the tests need |
@@ -165,8 +166,8 @@ and no seed changed.
 | The test of a source's idle writes always uses idle ticks | Accepted: its bound is their rate |
 | Leader crash tests turn compression off, to search the log for IDs | Accepted. The simulator covers takeovers of compressed batches. |
 | Leader crash tests wait for a healthy leader, and retry one posting last | Accepted: the assertions are the same. A resend during a long election had turned every `ordered` into `duplicate`. |
-| `transactions_on_a_majority_...` sets `failure_timeout_ms = 500`, after it failed | Accepted as set-up: it tests safety at a stage that the default timeout kept it from reaching. Whether `bdfa868` had more margin there is not measured. |
-| `leader_that_stays_slow_...` requires 125 ms instead of the healthy latency plus 60, after it failed with 120.5 without idle ticks | **Weaker** by about 5 ms without idle ticks, and stricter with them. 125 ms is the goal for a settled fault. |
+| `transactions_on_a_majority_...` sets `failure_timeout_ms = 500`, after it failed | Undone: it runs with the default settings again |
+| `leader_that_stays_slow_...` requires 125 ms instead of the healthy latency plus 60, after it failed with 120.5 without idle ticks | It now requires both limits |
 
 ## Wrong guesses
 

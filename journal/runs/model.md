@@ -42,6 +42,7 @@ won terms. With "latest marks", learners receive only each member's most recent 
 | `restart_in_election` | 3 | 2 suspicions, 1 restart | asynchronous syncs | 8,199 |
 | `old_disk` | 3 | 1 batch, 2 suspicions, 1 old copy |  | 45,959 |
 | `old_disk_and_leader_restart` (slow) | 3 | 1 batch, 1 campaign, 1 restart of the leader, 1 old copy | asynchronous | 14,443,644 |
+| `old_disk_in_first_election` (slow) | 3 | 2 campaigns, 1 restart, 1 old copy | asynchronous | 14,184,436 |
 | `restart_in_takeover` (slow) | 3 | 1 batch, 2 suspicions, 1 restart | asynchronous syncs | 2,624,137 |
 | `restart_then_campaign` (slow) | 3 | 1 batch, 1 campaign, 1 restart | asynchronous syncs | 455,940 |
 | `old_leader_disk` (slow) | 3 | 1 batch, 2 suspicions, 1 campaign, 1 old copy |  | 782,374 |

@@ -110,6 +110,14 @@ pub fn check_formats(input: &[u8]) -> bool {
         let accounts: Vec<_> = balances.iter().map(|balance| balance.account).collect();
         if input[0] == AccountListQuery::default().encode()[0] {
             assert!(accounts.is_sorted_by(|lower, higher| lower < higher), "accounts={accounts:?}");
+            let query: AccountListQuery = postcard::from_bytes(&input[1..]).unwrap();
+            let whole_list =
+                build_ledger().answer_query(ClientId(1), &AccountListQuery::default().encode());
+            let mut expected = decode_balance_response(&whole_list.unwrap()).unwrap();
+            assert!(!expected.is_empty());
+            expected.retain(|balance| balance.account >= query.from);
+            expected.truncate(query.limit as usize + 1);
+            assert_eq!(balances, expected);
         } else {
             assert_eq!(encode_balance_query(&accounts), input);
         }

@@ -171,6 +171,16 @@ const RESTART: &[Configuration] = &[
         expected_events: &[CommitAfterOldDisk, UnsyncedRecordLost],
         ..SLOW
     },
+    Configuration {
+        name: "old_disk_in_first_election",
+        start: Start::Empty,
+        budget: Budget { campaigns: 2, restarts: 1, old_copies: 1, ..ZERO },
+        options: ASYNCHRONOUS,
+        faulty_disk: Some(NodeId(2)),
+        restarting_node: Some(NodeId(1)),
+        expected_events: &[CommitAfterOldDisk],
+        ..SLOW
+    },
 ];
 
 const MEMBERSHIP: &[Configuration] = &[

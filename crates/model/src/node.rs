@@ -293,6 +293,9 @@ impl Node {
         let Some(full_report) = self.member.build_mark_report(Round(0)) else { return };
         let mark = full_report.mark;
         let last_report = self.member.build_mark_report(Round(mark.round.0 - 1));
+        let (commit, log) = (full_report.commit, self.member.get_log());
+        assert!(commit.id.index <= log.get_commit_index().min(mark.id.index), "commit={commit:?}");
+        assert_eq!(log.get_point(commit.id.index), Some(commit));
         // The members' commit indexes are checked directly. In the marks, they would multiply the states.
         let reports = [full_report, last_report.expect("the mark is unchanged")]
             .map(|report| MarkReport { commit: Default::default(), ..report });

@@ -27,20 +27,13 @@ struct Scenario {
 impl Scenario {
     /// Starts 2 lanes on disjoint nodes. Bank 1 uses only the one that [`LEADER`] leads.
     async fn start() -> Scenario {
-        Scenario::open_session(Scenario::start_cluster().await).await
-    }
-
-    async fn start_cluster() -> TestCluster {
         // `count_logged` searches the log files for IDs, which compression would hide.
         let small = Topology { compression: false, ..Topology::build_small() };
         let topology = Topology { lane_count: 2, lane_node_count: 6, replica_count: 2, ..small };
-        TestCluster::start_with_options(|options| {
+        let mut cluster = TestCluster::start_with_options(|options| {
             (options.topology, options.proxy_scope) = (Some(topology), ProxyScope::All);
         })
-        .await
-    }
-
-    async fn open_session(mut cluster: TestCluster) -> Scenario {
+        .await;
         let members = [LEADER, FAR_FOLLOWER, NEAR_FOLLOWER].map(|name| cluster.get_node_id(name));
         assert_eq!(cluster.get_config().lanes[0].members, members);
         let postings = build_transfers(1, ID_PREFIX, HELD_COUNT);
@@ -148,11 +141,7 @@ async fn transactions_in_the_log_of_the_leader_only_are_ordered_once() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
 async fn transactions_on_a_majority_keep_their_entries() {
-    let mut cluster = Scenario::start_cluster().await;
-    // Admitting the burst can silence an unoptimized leader for the default timeout. Its follower
-    // would then leave the term and refuse the remaining entries, so the stage would not be reached.
-    cluster.change_settings(|settings| settings.failure_timeout_ms = 500).await;
-    let mut scenario = Scenario::open_session(cluster).await;
+    let mut scenario = Scenario::start().await;
     let build_delay = |delay_ms| Command::Slow { node: NEAR_FOLLOWER.into(), delay_ms };
     scenario.cluster.pause_node(FAR_FOLLOWER).unwrap();
     scenario.cluster.control_links(&build_delay(5000)).unwrap();

@@ -64,9 +64,9 @@ fn source_that_answers_but_lags_is_left_until_it_is_current() {
     }
 }
 
-/// The lanes try the next source from time to time.
-#[test]
-fn lag_that_all_sources_share_rarely_moves_a_lane_and_costs_few_bytes() {
+/// All sources lag, and the lanes try the next one from time to time. Then one source is paused, and
+/// its lanes must leave it within `failover_round_count` rounds. Returns the number of samples with a moved lane.
+fn check_shared_lag(failover_round_count: u64) -> usize {
     let mut cluster = Cluster::new(3, 0);
     cluster.spread_lanes_over_sources();
     cluster.run_rounds(100);
@@ -81,8 +81,29 @@ fn lag_that_all_sources_share_rarely_moves_a_lane_and_costs_few_bytes() {
     assert!(moved_count < 1200 / 4, "moved_count={moved_count}");
 
     cluster.sources[NEAR].is_paused = true;
-    cluster.run_rounds(120);
-    assert_eq!(cluster.count_feeds()[MIDDLE..].iter().sum::<usize>(), 3);
+    cluster.run_rounds(failover_round_count);
+    let feed_count = cluster.count_feeds()[MIDDLE..].iter().sum::<usize>();
+    assert_eq!(feed_count, 3, "a lane has no feed from a running source");
+    moved_count
+}
+
+/// A known issue: a replica cannot tell a shared lag from one source's without trying another.
+#[test]
+#[should_panic(expected = "a lane has left its source")]
+fn lag_that_all_sources_share_causes_no_failover() {
+    assert_eq!(check_shared_lag(120), 0, "a lane has left its source");
+}
+
+#[test]
+fn lag_that_all_sources_share_rarely_moves_a_lane_and_costs_few_bytes() {
+    check_shared_lag(120);
+}
+
+/// A known issue: a backlog adds 500 ms to the silence timeout.
+#[test]
+#[should_panic(expected = "a lane has no feed from a running source")]
+fn paused_source_of_a_backlog_is_left_within_100_ms() {
+    check_shared_lag(20);
 }
 
 #[test]

@@ -137,3 +137,32 @@ fn minutes_without_a_majority_give_prompt_refusals_and_bounded_buffers() {
 fn minutes_without_a_majority_give_bounded_buffers_in_64_lanes() {
     lose_majority_twice(64);
 }
+
+/// Both followers of a lane die, after syncs of `sync_latency`. A call 2 s later must get `Unavailable`.
+fn check_refusal_after_majority_loss(sync_latency: Duration) {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    let [_, followers @ ..] = get_members(&cluster);
+    let options = ClientOptions { retry_refusals: false, ..ClientOptions::default() };
+    let client = cluster.add_client(ClientSetup { options, ..ClientSetup::default() });
+    followers.iter().for_each(|&node| cluster.set_disk_latency(node, sync_latency));
+    cluster.run_for(Duration::from_secs(5));
+    followers.iter().for_each(|&node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(2));
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.run_for(Duration::from_secs(2));
+    let expected = Some(SubmitStatus::Refused(Refusal::Unavailable));
+    let status = cluster.get_call(call).status;
+    assert_eq!(status, expected, "status={status:?}");
+}
+
+#[test]
+fn lane_is_unavailable_2_s_after_its_majority_dies() {
+    check_refusal_after_majority_loss(Duration::from_millis(1));
+}
+
+/// A known issue: the leader resigns later, and until then the call gets the status `busy`.
+#[test]
+#[should_panic(expected = "status=Some(Refused(Stalled))")]
+fn lane_is_unavailable_2_s_after_its_slow_majority_dies() {
+    check_refusal_after_majority_loss(Duration::from_millis(600));
+}

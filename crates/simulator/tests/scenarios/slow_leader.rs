@@ -164,6 +164,10 @@ fn leader_that_stays_slow_hands_over_once_and_returns_after_the_repair() {
         assert_ne!(successor, leader);
         assert_eq!(get_term(&cluster, successor), term);
         assert!(settled_time <= Duration::from_millis(125), "settled_time={settled_time:?}");
+        assert!(
+            settled_time < healthy_time + Duration::from_millis(60),
+            "settled_time={settled_time:?} healthy_time={healthy_time:?}"
+        );
         assert_recovery(&mut cluster);
         cluster.wait_until(TIMEOUT, "the lane returns", |cluster| {
             cluster.find_leader(LANE) == Some(leader)

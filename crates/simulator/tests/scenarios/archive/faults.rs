@@ -45,7 +45,7 @@ fn measure_lag_with_slow_replica(replica_count: usize, slow_index: usize) -> Dur
     let lag = measure_archive_lag(&mut cluster, 30);
     let applied_share = (cluster.get_applied_position(slow_replica).0 - start) * 100
         / (get_end(&cluster).0 - start);
-    assert!((10..75).contains(&applied_share), "the slow replica has applied {applied_share}%");
+    assert!((20..70).contains(&applied_share), "the slow replica has applied {applied_share}%");
     lag
 }
 
@@ -202,6 +202,11 @@ fn archive_of_another_order_is_reported_and_not_continued() {
         assert_failures(&cluster, &replicas, expected);
         assert_eq!(cluster.get_archived_position(), foreign_end);
         assert_eq!(list_writers(&cluster, &replicas), []);
+        // The oracle checks each frame, so the tail may fail, but not give the foreign order.
+        cluster.restart_node(replicas[0]);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.open_tail(replicas[0], ClientId::OPERATOR, Position(0));
+        cluster.run_for(Duration::from_secs(2));
     }
 }
 

@@ -1,0 +1,38 @@
+# Review of changed tests
+
+The reviewer was a model that wrote none of the changes. It read the removed lines of all tests, oracles, fuzz checks, planted bugs and CI
+steps from `f292438` to `da20e2a`, also in tests that are newer than `f292438`. No workload or audit rule changed.
+
+## Changes since `f292438`
+
+| Change | Verdict |
+|---|---|
+| `725aefc`: `lane_without_a_majority_...` accepts `busy` for up to 6 s instead of 2 s | **Weaker.** It stays, since a leader's delay depends on the machine's load. Two scenarios `lane_is_unavailable_2_s_after_...` have the 2 s; with a slow majority it is an expected failure. |
+| `f274e75`: no tail of a foreign archive; a wider range for the slow replica's progress | **Weaker**, and both restored. The replica stays slower, which is the harder fault. |
+| `a114912`: the model omits the marks' new commit point | The model now checks each point against its member's log. Only other tests cover the learner's use of it. |
+| `a114912`: the partial partition has 2 s again; fewer mutations are exempt | Stricter |
+| `b295d94`: a stall admits 90 to 120 transactions instead of 180 to 240 | As strict: the same range for 1 s instead of 2 s |
+| `c4aef2f`: a stalled aggregator is not ready; a cached result is gone after 500 ms instead of 1 s | As strict. Both times exceed the cache's timeout of 400 ms. |
+| `ea183c3`: archive objects of version 2 are compared as version 3 | As strict: every other byte must be equal |
+| The oracle takes no archive probe for a claim of commitment; injected I/O errors may hit the data directory | Accepted: each exempts only that case |
+| A false summary halts a replica instead of aborting it; damaged statements are a gap; skipped ones are copied; only dependent postings are withheld; a foreign certificate needs most nodes; the last replica with statements stays | As strict: each asserts the fixed behaviour |
+| Power losses continue until both rare states occur; damage hits the first entry instead of byte 600; a paused leader's term is read | As strict |
+| `f4a7672`: the superseded certificates of a bank | Stricter: the active certificate must still connect |
+| `f4a7672`, `e9c0fc2`, `9ff3938` and `472a1be` delete the scripts of seven fixed bugs | They were expected failures. CI no longer runs these cases with those scripts. |
+| Format versions, hashes, renamed requests, and the patch `restore-keeps-lost-position` | As strict |
+
+## Earlier changes
+
+| Change | Verdict |
+|---|---|
+| `transactions_on_a_majority_...` had `failure_timeout_ms = 500` | Default settings again. It passed 25 of 25 runs on three cores, 21 of them three at a time. |
+| `leader_that_stays_slow_...` had only the 125 ms | The healthy latency plus 60 ms is back, and holds with and without idle ticks |
+| The model lacked `old_disk_in_first_election` | Restored: 14 million states, and 159 s on three busy cores |
+| `lag_that_all_sources_share_...` lets lanes move, and waits 120 rounds (600 ms) instead of 20 | **Weaker.** The system fails both originals, which are now expected failures. |
+| `009559e`: the archive restore waits for lane transfers | Accepted: `unknown` and `duplicate` are correct for a resent call, and the wait permits exact statuses |
+| `5c79cfd`: the fuzz check required of account lists only their owner and order | Too weak. It now checks `from` and `limit` against the whole list. |
+| `3688e44`: long statements are read in about 40 pages | As strict: every row is compared, and short statements keep their page sizes |
+| `flood.toml` has a factor of 600 instead of 1,000 | **Open.** It is a lighter load, in a benchmark without assertions. The original was not run. |
+
+On three cores, `lane_without_a_majority_...` with the original 2 s met that limit in 2 of 2 runs. Both then failed an unchanged assertion,
+with 1,634 and 2,254 `busy` calls after the recovery. Too little CPU for 48 MB/s is the likely cause, but that is not confirmed.
