@@ -15,4 +15,13 @@ until it has got what was due.
 
 **Cost.** While a bank catches up, and if 1.5 times its usual rate overloads the cluster, the others have the latency of an overload.
 
-**Limit.** A gateway knows only the rate that it has carried. A bank that is new to it, or that exceeds 1.5 times its rate, gets about half of the spare capacity once it causes a queue.
+**Limit.** A gateway knows only the rate that it has carried. A bank that is new to it, or that exceeds 1.5 times its rate, gets 30 to 50% of the spare capacity once it causes a queue.
+If it needs more, its backlog grows: `admission::backlog_of_a_bank_without_a_usual_rate_drains` is an expected failure. The backlog is in the client, so the gateway sees a flood.
+No target that was tried passes both that scenario and the limit of 20% on the others' p99 beside a flood (simulated, one seed):
+
+| A flood's target above the usual latency | The p99 after 7 s, limit 250 ms | The others' p99 beside a flood |
+|--:|--:|--:|
+| 5% | 3.3 s | +11% |
+| 10% | 2.6 s | +19% |
+| 15% | 1.6 s | +21% |
+| 25% | 0.5 s | +28% |
