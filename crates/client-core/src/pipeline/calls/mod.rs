@@ -154,7 +154,7 @@ pub(super) struct CallTable {
     /// The calls from this sequence number on have never been sent or refused.
     unsent_sequence: u64,
     resend_queue: VecDeque<u64>,
-    /// The calls that have had a refusal, while the credit reports an outage.
+    /// The calls that have had a refusal, while the credit reports a stall.
     stalled_queue: VecDeque<u64>,
     backoff_queue: BinaryHeap<Reverse<(Timestamp, u64)>>,
     in_flight_counts: Vec<usize>,

@@ -31,10 +31,8 @@ impl CallTable {
         send: Sender<'_>,
     ) {
         // Such a gateway forwards nothing, and may hold an attempt for 500 ms before it refuses it.
-        let is_stalled = matches!(
-            credits[active.to_index()].get_refusal(),
-            Some(Refusal::Stalled | Refusal::Unavailable)
-        );
+        // One that reports `Unavailable` refuses at once, or lacks only a leader or the replicas.
+        let is_stalled = credits[active.to_index()].get_refusal() == Some(Refusal::Stalled);
         if !is_stalled {
             self.resend_queue.append(&mut self.stalled_queue);
         }

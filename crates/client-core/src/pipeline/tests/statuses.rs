@@ -391,19 +391,35 @@ fn a_refused_call_has_no_attempt_in_flight_at_its_deadline() {
     }
 }
 
+/// Submits a call while every gateway's credit has `refusal`.
+fn submit_during_outage(refusal: Refusal) -> Harness {
+    let mut harness = Harness::new(EAST_GATEWAYS, build_options());
+    harness.initial_credit.refusal = Some(refusal);
+    harness.execute_actions();
+    harness.submit_call(5);
+    harness
+}
+
 #[test]
-fn a_refused_call_is_resent_only_after_the_outage_of_all_gateways() {
-    for refusal in [Refusal::Stalled, Refusal::Unavailable] {
-        let mut harness = Harness::new(EAST_GATEWAYS, build_options());
-        let healthy = harness.initial_credit;
-        harness.initial_credit.refusal = Some(refusal);
-        harness.execute_actions();
-        harness.submit_call(5);
-        harness.deliver_status(0, SubmitStatus::Refused(Refusal::Unavailable));
-        harness.advance_time_with_frames(1000);
-        assert_eq!(harness.attempts.len(), 1);
-        harness.core.handle_response(harness.now, SECOND, Response::Credit(healthy));
-        harness.execute_actions();
-        assert_eq!((harness.attempts.len(), harness.get_latest_gateway()), (2, SECOND));
+fn a_refused_call_is_resent_only_after_the_stall_of_all_gateways() {
+    let mut harness = submit_during_outage(Refusal::Stalled);
+    harness.deliver_status(0, SubmitStatus::Refused(Refusal::Unavailable));
+    harness.advance_time_with_frames(1000);
+    assert_eq!(harness.attempts.len(), 1);
+    harness.initial_credit.refusal = None;
+    harness.core.handle_response(harness.now, SECOND, Response::Credit(harness.initial_credit));
+    harness.execute_actions();
+    assert_eq!((harness.attempts.len(), harness.get_latest_gateway()), (2, SECOND));
+}
+
+/// Gateways report `Unavailable` also if they lack only the replicas, or one leader each.
+#[test]
+fn a_refused_call_is_resent_to_both_gateways_that_report_unavailable() {
+    let mut harness = submit_during_outage(Refusal::Unavailable);
+    for (attempt_index, expected) in [FIRST, FIRST, SECOND].into_iter().enumerate() {
+        harness.deliver_status(attempt_index, SubmitStatus::Refused(Refusal::Unavailable));
+        harness.advance_time_with_frames(150);
+        assert_eq!(harness.attempts.len(), attempt_index + 2);
+        assert_eq!(harness.get_latest_gateway(), expected);
     }
 }
