@@ -73,8 +73,9 @@ impl AccessConfig {
     }
 
     /// Ends the suspension of `client_id`, and records that, so that no older table passes for this one.
+    /// A client's first record needs no suspension, because version 0.2.0 ended them without a record.
     pub fn resume_client(&mut self, client_id: ClientId) {
-        if self.suspended_clients.remove(&client_id) {
+        if self.suspended_clients.remove(&client_id) || self.count_resumptions(client_id) == 0 {
             let number = self.count_resumptions(client_id).saturating_add(1);
             self.revoked_certificates.insert(encode_resumption(client_id, number));
         }

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use lanecast_protocol::{Endpoint, Role};
+use lanecast_protocol::{ClusterConfig, Endpoint, Role};
 use lanecast_setup::{Authority, Holder};
 use lanecast_transport::{ConnectError, Connector};
 
@@ -138,4 +138,33 @@ async fn expired_certificate_of_the_operator_does_not_skip_the_check_of_the_dire
     cluster.assert_refused_operation(arguments, "rotate --client operator").await;
     cluster.run_operation("certificate rotate --client operator").await;
     cluster.assert_refused_operation(arguments, "this directory is outdated").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_resume_ends_a_suspension_that_was_removed_without_a_record() {
+    let cluster = TestCluster::start().await;
+    cluster.run_operation("client suspend bank-1").await;
+    cluster.run_operation("client suspend bank-2").await;
+    cluster.run_operation("node wait").await;
+    // What `client resume` of version 0.2.0 writes.
+    let path = cluster.get_directory().get_config_path();
+    let mut config = ClusterConfig::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
+    config.access.suspended_clients.clear();
+    config.revision += 1;
+    replace_file(&path, config.to_toml().as_bytes());
+
+    for arguments in ["certificate revoke --client bank-3", "client suspend bank-3"] {
+        cluster.assert_refused_operation(arguments, "repeat `lanecast client resume`").await;
+    }
+    let endpoint = Endpoint { node: cluster.get_node_id("lane-east-1"), role: Role::Gateway };
+    let [first, second] = [1, 2].map(|bank| {
+        Connector::new(cluster.get_config().clone(), &cluster.load_credentials(bank)).unwrap()
+    });
+    cluster.run_operation("client resume bank-1").await;
+    run_command(&mut cluster.build_command("node wait --timeout 1"), 1).await;
+    assert!(matches!(second.connect(endpoint).await, Err(ConnectError::Suspended(_))));
+    cluster.run_operation("client resume bank-2").await;
+    cluster.run_operation("certificate revoke --client bank-3").await;
+    cluster.run_operation("node wait").await;
+    assert!(first.connect(endpoint).await.is_ok() && second.connect(endpoint).await.is_ok());
 }

@@ -94,8 +94,9 @@ fn enrol_client(arguments: EnrolArguments) -> Result<()> {
 }
 
 fn set_suspension(NameArguments { name, flags }: NameArguments, is_suspended: bool) -> Result<()> {
-    let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
+    let registry = flags.load_registry()?;
     let client_id = find_client(&registry, &name)?.get_client().expect("a client").client_id;
+    let mut editor = flags.open_suspension_editor(client_id)?;
     let access = &mut editor.config.access;
     if is_suspended {
         ensure!(

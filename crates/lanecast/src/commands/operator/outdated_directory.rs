@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
-use lanecast_protocol::{ClusterConfig, NodeConfig};
+use lanecast_protocol::{ClientId, ClusterConfig, NodeConfig};
 use lanecast_setup::ClusterEditor;
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::ADOPTED_CLUSTER_FILE;
@@ -24,15 +24,25 @@ impl OperatorFlags {
     /// Opens the editor, unless a node that answers has a change that the cluster file lacks, or the
     /// nodes do not answer because they refuse the operator's certificate.
     pub fn open_current_editor(&self) -> Result<ClusterEditor> {
-        self.open_checked_editor(true)
+        self.open_checked_editor(true, None)
     }
 
     /// Does what [`Self::open_current_editor`] does, for a step towards a new certificate of the operator.
     pub fn open_renewal_editor(&self) -> Result<ClusterEditor> {
-        self.open_checked_editor(false)
+        self.open_checked_editor(false, None)
     }
 
-    fn open_checked_editor(&self, requires_accepted_certificate: bool) -> Result<ClusterEditor> {
+    /// Does what [`Self::open_current_editor`] does, to suspend or resume `client_id`. If that client has an
+    /// unresolved suspension, no such suspension causes a refusal, so that they can be resolved one by one.
+    pub fn open_suspension_editor(&self, client_id: ClientId) -> Result<ClusterEditor> {
+        self.open_checked_editor(true, Some(client_id))
+    }
+
+    fn open_checked_editor(
+        &self,
+        requires_accepted_certificate: bool,
+        resolved_client: Option<ClientId>,
+    ) -> Result<ClusterEditor> {
         let editor = self.open_editor()?;
         // A command must also work in order to replace lost credentials of the operator.
         let path = self.get_directory().get_client_path(OPERATOR_NAME);
@@ -58,10 +68,17 @@ impl OperatorFlags {
             let report = result.ok()?;
             has_answer.send_replace(true);
             let cause = describe_outdated_directory(&report, config)?;
-            Some((report.cluster_file.revision, format!("{}: {cause}", node.name)))
+            let client_ids = list_unresolved_suspensions(&report, config);
+            Some((report.cluster_file.revision, format!("{}: {cause}", node.name), client_ids))
         };
-        let causes = build_runtime()?.block_on(join_all(config.nodes.iter().map(probe_node)));
-        if let Some((_, cause)) = causes.into_iter().flatten().max() {
+        let mut causes = build_runtime()?.block_on(join_all(config.nodes.iter().map(probe_node)));
+        if let Some(client_id) = resolved_client
+            && causes.iter().flatten().any(|(_, _, client_ids)| client_ids.contains(&client_id))
+        {
+            causes
+                .retain(|cause| matches!(cause, Some((_, _, client_ids)) if client_ids.is_empty()));
+        }
+        if let Some((_, cause, _)) = causes.into_iter().flatten().max() {
             bail!("nothing was changed:\n  {cause}");
         }
         if let Some(cause) = refusal.get()
@@ -77,6 +94,19 @@ impl OperatorFlags {
     }
 }
 
+/// Returns the clients whose suspensions are all that `config` lacks of the node's lower revision. Such a
+/// `config` is either a resumption by version 0.2.0 or an old copy with a raised revision: the bytes are equal.
+fn list_unresolved_suspensions(report: &NodeReport, config: &ClusterConfig) -> Vec<ClientId> {
+    let ClusterFileState { revision, changes, .. } = &report.cluster_file;
+    let mut other_changes = changes.clone();
+    other_changes.access.suspended_clients.clear();
+    if *revision >= config.revision || other_changes.find_outdated_part(*revision, config).is_some()
+    {
+        return Vec::new();
+    }
+    changes.access.iter_missing_suspensions(&config.access).collect()
+}
+
 /// Returns the cause and the remedy if the node has a change that `config` lacks.
 pub fn describe_outdated_directory(report: &NodeReport, config: &ClusterConfig) -> Option<String> {
     let ClusterFileState { revision, changes, .. } = &report.cluster_file;
@@ -84,6 +114,13 @@ pub fn describe_outdated_directory(report: &NodeReport, config: &ClusterConfig) 
     let epoch = changes.restores.last().map_or(0, |restore| restore.epoch);
     let cause =
         changes.find_outdated_part(*revision, config).filter(|_| epoch >= config.get_epoch())?;
+    if let Some(client_id) = list_unresolved_suspensions(report, config).first() {
+        return Some(format!(
+            "runs with revision {revision}, which suspends client_id={client_id}; if version 0.2.0 \
+             resumed that client, repeat `lanecast client resume`; otherwise this directory is \
+             outdated ({cause}), so repeat `lanecast client suspend`"
+        ));
+    }
     Some(format!(
         "runs with revision {revision}, so this directory is outdated ({cause}); replace its \
          cluster file with {ADOPTED_CLUSTER_FILE} from that node's data directory, and repeat the \
