@@ -243,7 +243,7 @@ async fn cold_restore_gives_votes_only_to_directories_of_one_age() {
     let mut cluster = TestCluster::start().await;
     let earlier_names = ["lane-central-1", "lane-west-1"];
     earlier_names.iter().for_each(|name| cluster.back_up_node(name).unwrap());
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
     let calls = cluster.submit_postings(build_transfers(1, "later", 5)).await;
     assert_all_acknowledged(&calls);
     wait_until_all_ready(&cluster).await;

@@ -12,9 +12,15 @@ use lanecast_protocol::{ClusterConfig, NodeId, Restore};
 use super::NodePaths;
 
 /// The order stops with the first lane that loses its majority, so a majority of each lane has known its
-/// last round. A leader records that at least every 200 rounds.
-const DIFFERENCE_ROUND_COUNT_MAX: u64 = 300;
-const DIFFERENCE_MAX: Duration = Duration::from_secs(2);
+/// last round. A leader records that at least every 200 rounds, and the epoch states it in units of 16.
+const RECORDING_ROUND_COUNT: u64 = 216;
+/// After simultaneous signals, some nodes order for 3 s longer while they try to hand over their lanes.
+const STOP_DIFFERENCE_MAX: Duration = Duration::from_secs(5);
+
+/// Returns by how many rounds the directories of one backup may differ.
+fn compute_round_count_max(round_duration: Duration) -> u64 {
+    RECORDING_ROUND_COUNT + STOP_DIFFERENCE_MAX.div_duration_f64(round_duration) as u64
+}
 
 /// Returns the nodes of `backups` whose order ends too early to vote in the epoch of `restore`. Fails if
 /// one ends after that epoch's backup, or if no majority of a lane could vote.
@@ -24,8 +30,7 @@ pub fn list_outdated_nodes(
     backups: &[(NodePaths, BackupDirectory)],
 ) -> Result<Vec<NodeId>> {
     let round_duration = config.get_round_duration();
-    let round_count_max =
-        DIFFERENCE_ROUND_COUNT_MAX.max(DIFFERENCE_MAX.div_duration_f64(round_duration) as u64);
+    let round_count_max = compute_round_count_max(round_duration);
     let mut nodes = Vec::new();
     for (NodePaths { node, .. }, backup) in backups {
         let is_restored = restore.generation_id.is_some_and(|id| backup.is_in_generation(id));
@@ -59,4 +64,15 @@ pub fn list_outdated_nodes(
         );
     }
     Ok(nodes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 400 rounds were measured after a SIGTERM to all nodes at once.
+    #[test]
+    fn tolerance_covers_a_graceful_stop() {
+        assert!(compute_round_count_max(Duration::from_millis(8)) >= 400 + RECORDING_ROUND_COUNT);
+    }
 }
