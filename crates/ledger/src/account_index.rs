@@ -5,10 +5,10 @@
 //! sparse IDs cost constant time and space. An account's handle never changes. The hash map is
 //! never iterated, so its order cannot affect a result.
 
-use hashbrown::HashMap;
 use lanecast_protocol::ClientId;
 
 use crate::AccountId;
+use crate::sharded_map::ShardedMap;
 use crate::sorted_ids::SortedIds;
 
 /// Bounds the sorted array at `ACCOUNT_COUNT_MAX / 256` entries, and so the cost of an insertion.
@@ -60,7 +60,7 @@ pub(crate) struct AccountIndex {
     long_range_firsts: SortedIds,
     long_ranges: Vec<LongRange>,
     /// The owner and row index of every account outside `long_ranges`.
-    single_accounts: HashMap<AccountId, (ClientId, u32)>,
+    single_accounts: ShardedMap<(ClientId, u32)>,
 }
 
 impl AccountIndex {
@@ -77,7 +77,7 @@ impl AccountIndex {
             Some((first, range)) if id.0 - first.0 < range.count.into() => {
                 (range.owner, range.first_row_index + (id.0 - first.0) as u32)
             }
-            _ => *self.single_accounts.get(&id)?,
+            _ => *self.single_accounts.find_value(id)?,
         };
         Some(AccountHandle { id, owner, row_index })
     }
@@ -86,7 +86,7 @@ impl AccountIndex {
     pub fn overlaps_range(&self, range: AccountRange) -> bool {
         self.find_preceding_range(range.get_last())
             .is_some_and(|(first, other)| first.0 + u64::from(other.count - 1) >= range.first.0)
-            || range.iter_ids().any(|id| self.single_accounts.contains_key(&id))
+            || range.iter_ids().any(|id| self.single_accounts.find_value(id).is_some())
     }
 
     /// Maps `range`, which must not overlap the index, to the rows from `first_row_index`.
@@ -96,8 +96,9 @@ impl AccountIndex {
             let index = self.long_range_firsts.insert_id(first);
             self.long_ranges.insert(index, LongRange { count, owner, first_row_index });
         } else {
-            let entries = (first_row_index..).map(|row_index| (owner, row_index));
-            self.single_accounts.extend(range.iter_ids().zip(entries));
+            for (id, row_index) in range.iter_ids().zip(first_row_index..) {
+                self.single_accounts.insert_value(id, (owner, row_index));
+            }
         }
     }
 }

@@ -38,6 +38,7 @@ mod ledger;
 mod operation;
 mod query;
 mod rejection;
+mod sharded_map;
 mod snapshot;
 mod sorted_ids;
 mod statement;
