@@ -87,12 +87,15 @@ impl Comparator {
 
     /// The peers are the replicas that follow `node` in the cluster file, cyclically, so that each
     /// replica asks and is asked by the same bounded number. Those that remain keep their votes.
+    /// The origin of an unconfirmed copy is a peer too, since all others may run another state machine.
     pub fn update_peers(&mut self, config: &ClusterConfig, node: NodeId) {
         let mut previous_peers = std::mem::take(&mut self.peers);
         let replicas = config.nodes.iter().filter(|peer| peer.roles.contains(&Role::Replica));
         let successors = replicas.clone().skip_while(|peer| peer.id != node).skip(1);
         let peers = successors.chain(replicas.take_while(|peer| peer.id != node));
-        for peer in peers.take(PEER_COUNT_MAX) {
+        let origin = self.get_origin();
+        let origin = peers.clone().skip(PEER_COUNT_MAX).find(|peer| peer.id == origin);
+        for peer in peers.take(PEER_COUNT_MAX).chain(origin) {
             let previous =
                 previous_peers.extract_if(.., |previous| previous.node == peer.id).next();
             if previous.is_none()

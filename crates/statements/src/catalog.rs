@@ -93,8 +93,13 @@ impl Catalog {
             outcome => outcome.ok(),
         };
         // Without the file, as in the data of version 0.2.0, the replica's snapshot is all there is to go by.
-        let confirmation = stored_confirmation
-            .unwrap_or(Confirmation { confirmed_end: position, ..Confirmation::default() });
+        // The replica has accepted that snapshot for the present epoch.
+        let epoch = config.map_or(0, ClusterConfig::get_epoch);
+        let confirmation = stored_confirmation.unwrap_or(Confirmation {
+            epoch,
+            confirmed_end: position,
+            trimmed_end: Position(0),
+        });
         let confirmation =
             config.map_or(confirmation, |config| confirmation.convert_to_epoch(config));
         let mut names = Vec::from_iter(

@@ -33,6 +33,10 @@ pub(super) struct EpochCheck {
     contradiction: Option<String>,
     /// Whether a lane had not reached the cursor in the latest summary.
     is_beyond_logs: bool,
+    /// Whether `replica/standing` names an earlier epoch. The data of version 0.2.0 names none.
+    is_epoch_recorded: bool,
+    /// Whether no epoch is recorded and the logs start after the cursor, so nothing contradicts the snapshot.
+    is_unverifiable: bool,
     /// The time and the head since which the logs lack the cursor.
     missing_since: Option<(Timestamp, Round)>,
 }
@@ -66,7 +70,10 @@ impl EpochCheck {
             && now >= time + MISSING_ENTRY_TIMEOUT
             && head.0 - round.0 >= MISSING_ENTRY_TIMEOUT.div_duration_f64(round_duration) as u64
         {
-            return Some("the lanes' logs do not have its last entries".to_owned());
+            if self.is_beyond_logs || self.is_epoch_recorded {
+                return Some("the lanes' logs do not have its last entries".to_owned());
+            }
+            self.is_unverifiable = true;
         }
         self.contradiction.take()
     }
@@ -93,6 +100,8 @@ impl<S: StateMachine> Replica<S> {
             cursor,
             contradiction: None,
             is_beyond_logs: false,
+            is_epoch_recorded: self.standing_service.stored.is_some(),
+            is_unverifiable: false,
             missing_since: None,
         });
     }
@@ -138,7 +147,7 @@ impl<S: StateMachine> Replica<S> {
             self.restored_frontiers.fill(LogEnd::default());
             self.witness = Witness::new(&self.restored_frontiers);
             self.start_epoch_check(now, check.fallback);
-        } else if check.probe.is_confirmed() {
+        } else if check.probe.is_confirmed() || check.is_unverifiable {
             self.accept_local_state(check.fallback);
         } else {
             check.probe.poll_requests(now, &mut check.requester, outbox);
@@ -151,6 +160,9 @@ impl<S: StateMachine> Replica<S> {
     fn accept_local_state(&mut self, fallback: Fallback) {
         self.fallback = Some((self.stream.get_order_point().round, fallback));
         self.comparator.is_epoch_unchecked = false;
+        if self.standing_service.stored.is_none() {
+            self.comparator.standing.confirmed_position = self.state.get_position();
+        }
         self.comparator.standing.epoch = self.config.get_epoch();
         self.open_history_index();
     }

@@ -335,7 +335,8 @@ impl<S: StateMachine> Replica<S> {
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<Result<(), String>> {
-        let confirmed_history @ (_, block_count) = self.find_confirmed_history(origin)?;
+        let confirmed_history @ (_, block_count) =
+            self.find_confirmed_history(&manifest, origin)?;
         let (previous, mut snapshot) =
             (self.state.build_sample(), self.state.describe_snapshot(manifest));
         snapshot.complete_block_count = snapshot.complete_block_count.min(block_count);

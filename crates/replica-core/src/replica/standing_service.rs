@@ -85,13 +85,16 @@ impl<S: StateMachine> Replica<S> {
     /// result blocks below it.
     pub(super) fn find_confirmed_history(
         &mut self,
+        manifest: &SnapshotManifest,
         origin: Option<StateOrigin>,
     ) -> io::Result<(Position, u64)> {
+        let own_sample = self.state.build_sample();
         // The snapshot continues this replica's own state from there.
         let copied_position = origin.filter(|origin| origin.node == self.node.id);
         let position = (self.comparator.standing.confirmed_position)
             .max(copied_position.map_or(Position(0), |origin| origin.position))
-            .min(self.state.get_position());
+            .max(if manifest.to_sample() == own_sample { own_sample.position } else { Position(0) })
+            .min(own_sample.position);
         Ok((position, self.state.result_log.count_blocks_below(position)?))
     }
 
@@ -110,6 +113,7 @@ impl<S: StateMachine> Replica<S> {
             index.discard_unconfirmed_positions();
         }
         self.comparator.replace_state(position, origin);
+        self.comparator.update_peers(&self.config, self.node.id);
         // A tie stays in the file until the replaced state is gone from the disk.
         let Standing { origin, is_unvouched, .. } = self.comparator.standing;
         let stored = self.standing_service.stored.clone().unwrap_or_default();

@@ -323,6 +323,26 @@ fn statements_without_a_confirmation_file_survive_a_peers_snapshot() {
 }
 
 #[test]
+fn earlier_restore_removes_no_statements_that_lack_a_confirmation_file() {
+    let (order, disk) = (Order::generate(27, BATCH_COUNT), MemoryDisk::default());
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.apply_until(&order, 200);
+    let (snapshot, paths) = (replica.take_snapshot(), replica.list_files());
+    drop(replica);
+    disk.remove_file(&paths[0].with_file_name("confirmed")).unwrap();
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    replica.restore_snapshot(&snapshot);
+    let first_position = Order::get_position(50);
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    let config = build_config(vec![restore]);
+    replica.ledger.open_index(Order::get_position(200), config.clone());
+    replica.restore_snapshot(&snapshot);
+    replica.ledger.discard_unconfirmed_positions();
+    replica.ledger.open_index(Order::get_position(200), config);
+    replica.check_all_statements(&order);
+}
+
+#[test]
 fn damaged_files_and_failed_writes_are_repaired() {
     let order = Order::generate(24, BATCH_COUNT);
     for has_log in [false, true] {
