@@ -277,7 +277,7 @@ impl Gateway {
                 }
                 self.drop_unreachable_leader(now, source.node);
             }
-            GatewayMessage::Results { start, end, rejections } => {
+            GatewayMessage::Results { start, end, rejections, .. } => {
                 self.results.handle_results(
                     now,
                     source,

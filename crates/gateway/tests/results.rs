@@ -58,7 +58,9 @@ impl Harness {
         rejections: &[(Position, ResultCode)],
     ) {
         let (start, end) = (Position(range.start), Position(range.end));
-        let message = GatewayMessage::Results { start, end, rejections: rejections.to_vec() };
+        let checksum = lanecast_protocol::ResultChecksum::from_rejections(start..end, rejections);
+        let message =
+            GatewayMessage::Results { start, end, rejections: rejections.to_vec(), checksum };
         self.send_message(replica, Role::Replica, message);
     }
 

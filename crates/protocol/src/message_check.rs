@@ -64,14 +64,20 @@ impl NodeMessage {
             )
         } else if let NodeMessage::Gateway(GatewayMessage::Leaderships { leaderships, .. }) = self {
             (leaderships.iter().all(|&(lane, _)| is_lane(lane)), "each lane must be known")
-        } else if let NodeMessage::Gateway(GatewayMessage::Results { start, end, rejections }) =
-            self
+        } else if let NodeMessage::Gateway(GatewayMessage::Results {
+            start,
+            end,
+            rejections,
+            checksum,
+        }) = self
         {
             (
                 start <= end
                     && rejections.is_sorted_by(|first, second| first.0 < second.0)
-                    && rejections.iter().all(|(position, _)| (start..end).contains(&position)),
-                "rejections must ascend within the message's range",
+                    && rejections.iter().all(|(position, _)| (start..end).contains(&position))
+                    && *checksum
+                        == crate::ResultChecksum::from_rejections(*start..*end, rejections),
+                "rejections must ascend within the message's range, and match its checksum",
             )
         } else if let NodeMessage::Lane(LaneMessage::Forward { lanes, batch, .. }) = self {
             (lanes.len() == batch.get_count() as usize, "each transaction needs one lane")

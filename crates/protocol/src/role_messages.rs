@@ -10,7 +10,8 @@ use crate::{
     AdmissionResult, Batch, ClockReply, CommitTime, ConsensusMessage, FeedCursor, FeedEntries,
     HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime, Incarnation, LaneId,
     LogIndex, MarkReport, MemberId, NodeId, PeerStanding, Position, Readiness, RecoveryProbeReply,
-    ResultCode, Round, SnapshotMessage, StateSample, Summary, SyncedRecords, Term, Timestamp,
+    ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary, SyncedRecords, Term,
+    Timestamp,
 };
 
 /// A message to a lane node.
@@ -98,7 +99,12 @@ pub enum GatewayMessage {
     /// From an aggregator to its subscribers.
     Summary(Summary),
     /// From a replica: the positions in `start..end` succeeded, except `rejections` (ascending).
-    Results { start: Position, end: Position, rejections: Vec<(Position, ResultCode)> },
+    Results {
+        start: Position,
+        end: Position,
+        rejections: Vec<(Position, ResultCode)>,
+        checksum: ResultChecksum,
+    },
     /// The reply to [`ReplicaMessage::ResultLookup`], for the positions that the replica has applied.
     ResultLookupReply(Vec<(Position, ResultCode, Option<CommitTime>)>),
     /// The reply to [`LaneMessage::RateProbe`].
@@ -164,8 +170,8 @@ pub enum ArchiveMessage {
     Head { sequence: u64, hash: [u8; 32] },
     /// From a writer to all replicas, once a second unless the store fails its requests.
     Writing { applied_round: Round },
-    /// The sender has read the blocks of the segments through `sequence`.
-    Checked { sequence: u64 },
+    /// The sender has read the blocks of the segments through `sequence`, which has `hash`.
+    Checked { sequence: u64, hash: [u8; 32] },
     /// The sender has found this segment, or one of its blocks, missing or damaged.
     Damaged { sequence: u64 },
 }

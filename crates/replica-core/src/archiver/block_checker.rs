@@ -172,7 +172,7 @@ impl BlockChecker {
                 false => RETRY_INTERVAL * u32::from(check.error.is_some()),
             };
         if let Some(segment) = check.last_intact {
-            let sequence = segment.sequence;
+            let Segment { sequence, hash, .. } = *segment;
             self.suspects.retain(|suspect, _| !(sequences.start..=sequence).contains(suspect));
             if is_recheck {
                 self.recheck_passes[self.recheck_kind].start = sequence + 1;
@@ -180,7 +180,7 @@ impl BlockChecker {
                 (self.next_sequence, self.checked) =
                     (self.next_sequence.max(sequence + 1), Some(segment));
                 for &(peer, _) in self.peers.iter().filter(|(_, is_local)| *is_local) {
-                    send_to_replica(peer, ArchiveMessage::Checked { sequence }, outbox);
+                    send_to_replica(peer, ArchiveMessage::Checked { sequence, hash }, outbox);
                 }
             }
         }

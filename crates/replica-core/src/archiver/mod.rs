@@ -193,7 +193,9 @@ impl Archiver {
             ArchiveMessage::Head { sequence, hash } => {
                 self.peer_heads.record_peer_head(peer, sequence, hash);
             }
-            ArchiveMessage::Checked { sequence } => self.checker.handle_peer_check(peer, sequence),
+            ArchiveMessage::Checked { sequence, hash } => {
+                self.peer_heads.record_peer_check(peer, sequence, hash);
+            }
             ArchiveMessage::Damaged { sequence } => self.checker.handle_peer_damage(sequence),
             ArchiveMessage::Writing { applied_round } => {
                 let lag_round_count =
@@ -360,6 +362,9 @@ impl Archiver {
             || self.replay.is_some()
             || self.checker.is_reporter();
         self.verifier.poll_probe(now, is_needed, &mut self.link, outbox);
+        for (peer, sequence) in self.peer_heads.take_matching_checks() {
+            self.checker.handle_peer_check(peer, sequence);
+        }
         self.checker.poll_checks(now, &mut self.link, outbox);
         if let Some(cause) = self.writer.as_mut().and_then(|writer| writer.failure.take()) {
             self.stop_writer(outbox);

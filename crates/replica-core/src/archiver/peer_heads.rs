@@ -27,11 +27,27 @@ pub(super) struct PeerHeads {
     comparable_heads: BTreeMap<NodeId, (u64, ObjectHash)>,
     known_hashes: BTreeMap<u64, ObjectHash>,
     differences: BTreeMap<NodeId, Difference>,
+    /// The segments that peers have checked, and that are not yet known to be in this archive.
+    peer_checks: BTreeMap<(u64, NodeId), ObjectHash>,
 }
 
 impl PeerHeads {
     pub fn record_peer_head(&mut self, peer: NodeId, sequence: u64, hash: ObjectHash) {
         self.new_heads.insert(peer, (sequence, hash));
+    }
+
+    pub fn record_peer_check(&mut self, peer: NodeId, sequence: u64, hash: ObjectHash) {
+        self.peer_checks.insert((sequence, peer), hash);
+        if self.peer_checks.len() > KNOWN_HASH_COUNT_MAX {
+            self.peer_checks.pop_first();
+        }
+    }
+
+    /// Removes the checks of segments that this archive has, and returns the peer and sequence of each.
+    pub fn take_matching_checks(&mut self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.peer_checks
+            .extract_if(.., |(sequence, _), hash| self.known_hashes.get(sequence) == Some(hash))
+            .map(|((sequence, peer), _)| (peer, sequence))
     }
 
     /// Records that a request is sent whose reply is the head.

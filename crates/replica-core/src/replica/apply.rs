@@ -2,7 +2,7 @@
 
 use std::io;
 
-use lanecast_protocol::{GatewayMessage, Outbox, Round, StateMachine, Timestamp};
+use lanecast_protocol::{GatewayMessage, Outbox, ResultChecksum, Round, StateMachine, Timestamp};
 
 use super::{Replica, ReplicaHost};
 use crate::snapshot::DiskTask;
@@ -33,14 +33,18 @@ impl<S: StateMachine> Replica<S> {
         let round = self.stream.get_order_point().round;
         self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
         let mut start = self.state.get_position();
-        let mut rejections = Vec::new();
+        let (mut rejections, mut checksum) = (Vec::new(), ResultChecksum::default());
         while let Some(ordered) = self.batches.pop_front() {
             self.batches.front().into_iter().for_each(|next| next.batch.prefetch_start());
             self.advance_samples(ordered.round);
-            host.record_batch(self.state.apply_batch(ordered, &mut rejections)?);
+            let applied = self.state.apply_batch(ordered, &mut rejections)?;
+            // Computed from the results that the hash chain covers, independently of `rejections`.
+            checksum = checksum.add_results(applied.first_position, applied.results);
+            host.record_batch(applied);
             if self.batches.is_empty() || rejections.len() >= PUBLISHED_REJECTION_COUNT_MAX {
                 let end = self.state.get_position();
-                let results = GatewayMessage::Results { start, end, rejections };
+                let checksum = std::mem::take(&mut checksum).add_range(start..end);
+                let results = GatewayMessage::Results { start, end, rejections, checksum };
                 for gateway in self.gateways.iter_live(now) {
                     outbox.send_message(gateway, results.clone());
                 }
@@ -89,7 +93,8 @@ impl<S: StateMachine> Replica<S> {
         // A restart must not restore the diverged state.
         self.comparator.poll_comparison(now, name, outbox).inspect_err(|_| {
             self.snapshots.tasks.push(DiskTask::RejectAfter(Round(0)));
-            self.store_standing(Standing::default());
+            let epoch = self.comparator.standing.epoch;
+            self.store_standing(Standing { epoch, ..Standing::default() });
         })
     }
 

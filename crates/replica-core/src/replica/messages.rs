@@ -4,7 +4,8 @@ use std::io;
 
 use lanecast_protocol::{
     CommitTime, Endpoint, EntryId, GatewayMessage, LaneId, LaneMessage, Outbox, Position,
-    RecoveryProbeReply, RelayMessage, ReplicaMessage, ResultCode, StateMachine, Summary, Timestamp,
+    RecoveryProbeReply, RelayMessage, ReplicaMessage, ResultChecksum, ResultCode, StateMachine,
+    Summary, Timestamp,
 };
 
 use super::Replica;
@@ -39,9 +40,12 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::ResultsRequest if has_results => {
                 self.gateways.renew_lease(now, source);
                 let end = self.state.get_position();
-                let rejections = Vec::new();
-                outbox
-                    .send_message(source, GatewayMessage::Results { start: end, end, rejections });
+                let (rejections, checksum) =
+                    (Vec::new(), ResultChecksum::from_rejections(end..end, &[]));
+                outbox.send_message(
+                    source,
+                    GatewayMessage::Results { start: end, end, rejections, checksum },
+                );
             }
             ReplicaMessage::ResultLookup(positions) if has_results => {
                 let results = self.look_up_results(&positions)?;

@@ -374,7 +374,12 @@ impl Cluster {
 
     /// Tells a replica that has restored no peer's snapshot that every source has trimmed lane 0.
     pub fn report_trimmed_log(&mut self) {
-        let (stream_id, first_index) = (self.start_ms << 16, LogIndex(self.logs[0].len() as u64));
+        self.report_trim_to_stream(0);
+    }
+
+    pub fn report_trim_to_stream(&mut self, stream_id_offset: u64) {
+        let (stream_id, first_index) =
+            ((self.start_ms << 16) + stream_id_offset, LogIndex(self.logs[0].len() as u64));
         for node in (0..3).map(NodeId) {
             let message = ReplicaMessage::Relay(RelayMessage::FeedTrimmed {
                 stream_id,

@@ -71,7 +71,7 @@ fn gateway_gets_gap_free_results_while_its_lease_lasts() {
         .deliver_input(Input::Message { source: GATEWAY, message: ReplicaMessage::ResultsRequest });
     cluster.run_rounds(100);
     for message in cluster.gateway_messages.drain(..) {
-        let NodeMessage::Gateway(GatewayMessage::Results { start, end, rejections }) = message
+        let NodeMessage::Gateway(GatewayMessage::Results { start, end, rejections, .. }) = message
         else {
             panic!("{message:?}")
         };

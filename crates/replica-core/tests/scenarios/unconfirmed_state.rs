@@ -1,6 +1,7 @@
 //! States that no independent replica has confirmed: their history, and their copies.
 
 use lanecast_protocol::{Position, Restore};
+use lanecast_storage::disk::Disk;
 
 use crate::cluster::Cluster;
 use crate::divergence::{Replicas, SECOND, is_serving};
@@ -173,4 +174,101 @@ fn forced_recovery_reaches_the_index_and_suspends_a_snapshot_until_the_lanes_con
         assert!(is_serving(&mut cluster));
         assert_eq!(cluster.counter.faults.lock().unwrap().index_epoch, 5);
     }
+}
+
+#[test]
+fn copy_serves_although_the_next_six_replicas_run_another_state_machine() {
+    let mut replicas = Replicas::from_names(&[&["other"; 6][..], &["counter"; 2]].concat());
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
+    pause_all_except(&mut replicas, &[0, 1, 2, 3, 4, 5, 6]);
+    replicas.run_rounds(2 * SECOND + 10);
+    replicas.clusters[7].is_replica_paused = false;
+    replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = true);
+    replicas.clusters[7].restart_replica();
+    // Each search asks only some of the peers.
+    for _ in 0..40 {
+        replicas.clusters[7].report_trimmed_log();
+        replicas.run_rounds(SECOND / 4);
+    }
+    assert!(replicas.clusters[7].replica.build_status().snapshots.transfer_count > 0);
+    replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = false);
+    replicas.run_rounds(3 * SECOND);
+    assert!(is_serving(&mut replicas.clusters[7]));
+}
+
+#[test]
+fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
+    const EPOCH_CHECK_STREAM_ID_OFFSET: u64 = 1 << 60;
+    for has_standing in [false, true] {
+        let mut cluster = start_replicas(1).clusters.remove(0);
+        cluster.run_rounds(SECOND + 50);
+        cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
+        cluster.announce_restores(vec![Restore {
+            epoch: 5,
+            first_position: Position(10),
+            generation_id: None,
+            archive_segment: None,
+        }]);
+        if !has_standing {
+            cluster.disk.remove_file("/replica/standing".as_ref()).unwrap();
+        }
+        cluster.restart_replica();
+        let position = cluster.get_applied();
+        assert!(position > Position(10));
+        for _ in 0..7 {
+            cluster.report_trim_to_stream(EPOCH_CHECK_STREAM_ID_OFFSET);
+            cluster.run_rounds(SECOND);
+        }
+        assert_eq!(cluster.get_applied(), if has_standing { Position(0) } else { position });
+    }
+}
+
+/// A correct replica stores a snapshot while its peers are paused, and returns after a trim.
+fn assert_correct_history_is_kept(is_order_idle: bool) {
+    let mut replicas = start_replicas(3);
+    pause_all_except(&mut replicas, &[0]);
+    replicas.run_rounds(SECOND / 2);
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.is_idle = true);
+    replicas.run_rounds(SECOND);
+    let expected = replicas.clusters[0].get_applied();
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.is_idle = is_order_idle);
+    pause_all_except(&mut replicas, &[1, 2]);
+    replicas.run_rounds(5 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    restart_after_trim(&mut replicas, 0);
+    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
+    assert_eq!(kept_end, Some(expected), "correct history was dropped");
+}
+
+#[test]
+fn snapshot_with_a_replicas_own_hashes_drops_none_of_its_history() {
+    assert_correct_history_is_kept(true);
+}
+
+#[test]
+#[should_panic(expected = "correct history was dropped")]
+fn later_snapshot_drops_no_correct_history() {
+    assert_correct_history_is_kept(false);
+}
+
+#[test]
+fn outvoted_replica_of_a_restored_cluster_keeps_the_terms_of_its_frontiers() {
+    let mut replicas = start_replicas(3);
+    let restore = Restore {
+        epoch: 5,
+        first_position: Position(0),
+        generation_id: Some(7),
+        archive_segment: None,
+    };
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.announce_restores(vec![restore]));
+    replicas.run_rounds(SECOND);
+    inject_wrong_result(&replicas.clusters[0]);
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!(replicas.list_halted(), [0]);
+    let cluster = &mut replicas.clusters[0];
+    let expected = cluster.replica.build_status().frontiers;
+    assert!(expected.iter().all(|frontier| frontier.term.0 > 0));
+    cluster.restart_replica();
+    cluster.replica.restore_frontiers(expected.clone());
+    assert_eq!(cluster.replica.build_status().frontiers, expected);
 }

@@ -313,3 +313,27 @@ fn replica_behind_all_caches_waits_for_a_silent_member() {
     assert!((1..=MISS_COUNT_MAX).contains(&miss_count), "miss_count={miss_count}");
     assert_recovery(&mut cluster);
 }
+
+#[test]
+fn restarted_replicas_behind_relays_catch_up_from_the_only_running_member() {
+    for (member_index, restarts_relays) in [(0, false), (1, true), (2, false), (2, true)] {
+        let topology = Topology { relay_count: 3, replica_count: 6, ..Topology::default() };
+        let mut cluster = Cluster::start(topology, 1);
+        cluster.start_load(Load::default());
+        cluster.run_for(2 * SECOND);
+        cluster.stop_load();
+        cluster.wait_until_converged(TIMEOUT);
+        let [mut members, relays, replicas] =
+            [Role::Lane, Role::Relay, Role::Replica].map(|role| cluster.list_nodes_with_role(role));
+        let expected = cluster.get_applied_position(replicas[0]);
+        members.remove(member_index);
+        members.iter().for_each(|&node| cluster.crash_node(node));
+        for &node in relays.iter().filter(|_| restarts_relays).chain(&replicas[1..]) {
+            cluster.restart_node(node);
+        }
+        cluster.run_for(SECOND);
+        cluster.wait_until(TIMEOUT, "the replicas catch up", |cluster| {
+            replicas.iter().all(|&node| cluster.get_applied_position(node) == expected)
+        });
+    }
+}

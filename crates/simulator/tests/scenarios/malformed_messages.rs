@@ -4,7 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, GatewayMessage, HistoryPolicy, Message, NodeMessage, Role};
+use lanecast_protocol::{
+    ArchiveMessage, Endpoint, GatewayMessage, HistoryPolicy, Message, NodeMessage, ReplicaMessage,
+    Role,
+};
 use lanecast_simulator::{Cluster, Envelope, Load, Topology};
 use serde_json::{Value, json};
 
@@ -17,8 +20,6 @@ const SAMPLE_INTERVAL: usize = 40;
 /// Mutations that are well-formed, but false. Their receivers trust them.
 const OMITTED_HEADERS: [&str; 2] =
     ["/Aggregator/Marks/reports/0/headers empty", "/Aggregator/Marks/reports/0/headers shorter"];
-const OMITTED_REJECTIONS: [&str; 2] =
-    ["/Gateway/Results/rejections empty", "/Gateway/Results/rejections shorter"];
 
 /// Appends the name of each mutation of `value`, the pointer to what it replaces, and the new value.
 fn list_mutations(
@@ -139,9 +140,7 @@ fn inject_mutants(is_selected: impl Fn(&str) -> bool) -> BTreeSet<String> {
 
 #[test]
 fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
-    let names = inject_mutants(|name| {
-        !is_listed(name, OMITTED_HEADERS) && !is_listed(name, OMITTED_REJECTIONS)
-    });
+    let names = inject_mutants(|name| !is_listed(name, OMITTED_HEADERS));
     assert!(names.len() > 200, "{names:?}");
 }
 
@@ -152,12 +151,12 @@ fn mark_that_omits_a_header_changes_no_position() {
 }
 
 #[test]
-#[should_panic(expected = "violation of P2")]
 fn results_that_omit_a_rejection_change_no_answer() {
     let mut cluster = Cluster::start(Topology::default(), 1);
     let mutants = record_messages(&mut cluster, |envelope| match envelope.message {
-        NodeMessage::Gateway(GatewayMessage::Results { start, end, .. }) => {
-            let message = GatewayMessage::Results { start, end, rejections: Vec::new() }.into();
+        NodeMessage::Gateway(GatewayMessage::Results { start, end, checksum, .. }) => {
+            let message =
+                GatewayMessage::Results { start, end, rejections: Vec::new(), checksum }.into();
             Some(Envelope { message, ..envelope.clone() })
         }
         _ => None,
@@ -167,4 +166,34 @@ fn results_that_omit_a_rejection_change_no_answer() {
         cluster.run_until(TIMEOUT, |_| !mutants.borrow().is_empty());
         mutants.take().into_iter().for_each(|mutant| cluster.inject_message(mutant));
     }
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn peers_check_of_another_archive_does_not_replace_a_replicas_own() {
+    let mut topology =
+        Topology { replica_count: 6, ..build_trimming_topology(HistoryPolicy::Archive, 3) };
+    topology.retention.archive_url = Some("memory".to_owned());
+    let mut cluster = Cluster::start(topology, 1);
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    let endpoints = replicas.iter().map(|&node| Endpoint { node, role: Role::Replica });
+    let heads = record_messages(&mut cluster, |envelope| match envelope.message {
+        NodeMessage::Replica(ReplicaMessage::Archive(_)) => Some(envelope.clone()),
+        _ => None,
+    });
+    cluster.start_load(Load::default());
+    cluster.run_for(Duration::from_secs(3));
+    let template = heads.take().remove(0);
+    let check = ArchiveMessage::Checked { sequence: 1000, hash: [1; 32] };
+    for source in endpoints.clone() {
+        for destination in endpoints.clone().filter(|&destination| destination != source) {
+            let message = ReplicaMessage::Archive(check).into();
+            cluster.inject_message(Envelope { source, destination, message, ..template.clone() });
+        }
+    }
+    let (index, member) =
+        (cluster.get_committed_entries(LANE).len() as u64, get_members(&cluster)[0]);
+    cluster.wait_until(2 * TIMEOUT, "the lanes trim", |cluster| {
+        cluster.find_member_status(member, LANE).unwrap().first_index.0 > index
+    });
 }
