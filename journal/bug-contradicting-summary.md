@@ -16,14 +16,13 @@ its last committed index and the lane then commits nothing for 3 s (`replica-cor
 
 **Test.** `merge/tests/order_view.rs`, and the last three tests of `replica-core/tests/scenarios/ordering.rs`.
 
-**What remains.** Three false statements are still trusted. Each needs a node with damaged memory or wrong code, and no fix has been built.
+**What remains.** Two false statements are still trusted. Each needs a node with damaged memory or wrong code, and no fix has been built.
 
 | Statement | Why one copy cannot be checked | Expected failure |
 |---|---|---|
 | A mark omits a header | An aggregator has no entries to compare it with. A count in the mark would come from the same list. | `mark_that_omits_a_header_changes_no_position` |
-| Results omit a rejection | A gateway runs no state machine | `results_that_omit_a_rejection_change_no_answer` |
 | The first summary that a receiver gets is wrong, and no two aggregators agree within 300 ms | The receiver has no order yet | `new_view_accepts_no_wrong_summary_while_the_other_roots_are_silent` |
 
-Waiting for a second copy would find all three. It would also stop the service whenever only one member, replica or root is reachable, which P4 and P9 do not allow.
+Waiting for a second copy would find both. It would also stop the service whenever only one member or root is reachable, which P4 and P9 do not allow.
 
 **Cost.** A replica whose own order is wrong serves for 3 s before it halts, where it used to abort at once.

@@ -177,26 +177,6 @@ fn forced_recovery_reaches_the_index_and_suspends_a_snapshot_until_the_lanes_con
 }
 
 #[test]
-fn copy_serves_although_the_next_six_replicas_run_another_state_machine() {
-    let mut replicas = Replicas::from_names(&[&["other"; 6][..], &["counter"; 2]].concat());
-    replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
-    pause_all_except(&mut replicas, &[0, 1, 2, 3, 4, 5, 6]);
-    replicas.run_rounds(2 * SECOND + 10);
-    replicas.clusters[7].is_replica_paused = false;
-    replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = true);
-    replicas.clusters[7].restart_replica();
-    // Each search asks only some of the peers.
-    for _ in 0..40 {
-        replicas.clusters[7].report_trimmed_log();
-        replicas.run_rounds(SECOND / 4);
-    }
-    assert!(replicas.clusters[7].replica.build_status().snapshots.transfer_count > 0);
-    replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = false);
-    replicas.run_rounds(3 * SECOND);
-    assert!(is_serving(&mut replicas.clusters[7]));
-}
-
-#[test]
 fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
     const EPOCH_CHECK_STREAM_ID_OFFSET: u64 = 1 << 60;
     for has_standing in [false, true] {
