@@ -337,3 +337,30 @@ impl Comparator {
         Some(reached.get((reached.len() / 2).saturating_sub(1)).copied().unwrap_or(latest))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copy_compares_with_an_origin_beyond_the_next_six_replicas() {
+        let replicas = String::from_iter((1..=8).map(|id| {
+            format!("{{ id = {id}, name = 'r{id}', region = 'east', address = '127.0.0.1:1{id}', roles = ['replica'] }},")
+        }));
+        let text = format!(
+            "format_version = 1
+            cluster_id = '00000000000000000000000000000000'
+            regions = ['east']
+            lanes = [{{ home_region = 'east', members = [0] }}]
+            nodes = [{{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator'] }}, {replicas}]"
+        );
+        let config = ClusterConfig::from_toml(&text).unwrap();
+        let (node, donor) = (NodeId(8), NodeId(7));
+        let mut comparator = Comparator::new(Timestamp(0), &config, node, Standing::default());
+        assert!(comparator.iter_peers().all(|peer| peer != donor));
+        comparator
+            .replace_state(Position(0), Some(StateOrigin { node: donor, position: Position(5) }));
+        comparator.update_peers(&config, node);
+        assert!(comparator.iter_peers().any(|peer| peer == donor));
+    }
+}
