@@ -1,4 +1,4 @@
-//! One run from a seed: a random cluster under load and faults, then a liveness phase.
+//! One run from a seed: a random cluster under load and faults, then the liveness phases.
 
 mod faults;
 mod fleet;
@@ -6,6 +6,7 @@ mod history;
 mod injector;
 mod liveness;
 mod moves;
+mod persistent_fault;
 mod restores;
 mod setup;
 
@@ -49,6 +50,9 @@ pub fn run_seed(seed: u64) -> RunReport {
     cluster.start_load(load);
     FaultInjector::new(&mut cluster, &mut random).inject_faults();
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);
+    if seed % 7 < 2 {
+        persistent_fault::check_persistent_fault(&mut cluster, load, &mut random);
+    }
     history::check_history(&mut cluster, &mut random);
     match random.random_range(0..8) {
         0 | 1 => restores::check_restore(&mut cluster, load, &mut random),
