@@ -26,3 +26,5 @@ its last committed index and the lane then commits nothing for 3 s (`replica-cor
 Waiting for a second copy would find both. It would also stop the service whenever only one member or root is reachable, which P4 and P9 do not allow.
 
 **Cost.** A replica whose own order is wrong serves for 3 s before it halts, where it used to abort at once.
+
+**Left to try** for a mark that omits a header: the mark states its number of transactions, counted from the member's entries, and its receiver compares that with the headers.

@@ -109,8 +109,8 @@ fn is_listed(name: &str, mutations: [&str; 2]) -> bool {
 
 /// The selected mutants arrive before their originals, under load and while a member and a replica
 /// are replaced. Returns their names.
-fn inject_mutants(is_selected: impl Fn(&str) -> bool) -> BTreeSet<String> {
-    let mut cluster = Cluster::start(build_trimming_topology(HistoryPolicy::Discard, 3), 1);
+fn inject_mutants(seed: u64, is_selected: impl Fn(&str) -> bool) -> BTreeSet<String> {
+    let mut cluster = Cluster::start(build_trimming_topology(HistoryPolicy::Discard, 3), seed);
     let envelopes = record_messages(&mut cluster, |envelope| Some(envelope.clone()));
     cluster.start_load(Load { rate: 200.0, ..Load::default() });
     cluster.enable_lookup_load();
@@ -140,14 +140,17 @@ fn inject_mutants(is_selected: impl Fn(&str) -> bool) -> BTreeSet<String> {
 
 #[test]
 fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
-    let names = inject_mutants(|name| !is_listed(name, OMITTED_HEADERS));
+    let names = inject_mutants(1, |name| !is_listed(name, OMITTED_HEADERS));
     assert!(names.len() > 200, "{names:?}");
 }
 
 #[test]
 #[should_panic(expected = "violation of P1")]
 fn mark_that_omits_a_header_changes_no_position() {
-    inject_mutants(|name| is_listed(name, OMITTED_HEADERS));
+    // A mutant has no effect if another member's mark arrives first.
+    for seed in 1..=10 {
+        inject_mutants(seed, |name| is_listed(name, OMITTED_HEADERS));
+    }
 }
 
 #[test]

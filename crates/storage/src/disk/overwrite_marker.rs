@@ -32,7 +32,14 @@ pub(super) fn renew_marker(path: &Path) -> io::Result<u64> {
         }
         Ok(_) => create_marker(path, SystemTime::now())?.unwrap_or(first_time),
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            create_marker(path, first_time)?.unwrap_or(first_time)
+            // A backup of an earlier release has no marker. If that release has run on the copy, it has
+            // written the newest file.
+            let newest_file =
+                list_log_files(path)?.into_iter().max_by_key(|file| file.modified().ok());
+            let is_copy =
+                newest_file.is_some_and(|file| is_copied_after(&file, SystemTime::UNIX_EPOCH));
+            let time = if is_copy { SystemTime::now() } else { first_time };
+            create_marker(path, time)?.unwrap_or(first_time)
         }
         Err(error) => return Err(error),
     };
@@ -43,18 +50,22 @@ pub(super) fn renew_marker(path: &Path) -> io::Result<u64> {
 /// Returns whether a file of the log was copied there after the creation of the `marker` at `path`.
 fn has_replaced_log_file(path: &Path, marker: &Metadata) -> io::Result<bool> {
     let Ok(marker_time) = marker.created() else { return Ok(false) };
-    let entries = match fs::read_dir(path.with_file_name(wal::DIRECTORY_NAME)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
-        result => result?,
-    };
-    let now = SystemTime::now();
-    Ok(entries.filter_map(|entry| entry.ok()?.metadata().ok()).any(|file| {
-        let (Ok(birth_time), Ok(time)) = (file.created(), file.modified()) else { return false };
-        // A write after a backward step of the clock leaves an equal change time.
-        let is_time_restored =
-            (file.mtime(), file.mtime_nsec()) < (file.ctime(), file.ctime_nsec());
-        is_time_restored && time < birth_time && marker_time < birth_time && birth_time <= now
-    }))
+    Ok(list_log_files(path)?.iter().any(|file| is_copied_after(file, marker_time)))
+}
+
+fn list_log_files(marker_path: &Path) -> io::Result<Vec<Metadata>> {
+    match fs::read_dir(marker_path.with_file_name(wal::DIRECTORY_NAME)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        result => Ok(result?.filter_map(|entry| entry.ok()?.metadata().ok()).collect()),
+    }
+}
+
+/// Returns whether `file` was created after `time_min`, and then given an earlier modification time.
+fn is_copied_after(file: &Metadata, time_min: SystemTime) -> bool {
+    let (Ok(birth_time), Ok(time)) = (file.created(), file.modified()) else { return false };
+    // A write after a backward step of the clock leaves an equal change time.
+    let is_time_restored = (file.mtime(), file.mtime_nsec()) < (file.ctime(), file.ctime_nsec());
+    is_time_restored && time.max(time_min) < birth_time && birth_time <= SystemTime::now()
 }
 
 fn has_reservation(metadata: &Metadata) -> bool {

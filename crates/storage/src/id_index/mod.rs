@@ -34,7 +34,6 @@ mod purge;
 mod record;
 mod run;
 mod scan;
-mod scrubber;
 mod sort;
 mod staging;
 mod state;

@@ -187,3 +187,19 @@ fn replaced_log_file_changes_the_fingerprint_for_good() {
     assert_ne!(next_fingerprint, fingerprint);
     assert_eq!(run_script("sleep 0.05; chmod -R g-r data"), next_fingerprint);
 }
+
+/// The scripts do what `rsync -a --delete` does with a backup of a release that had no marker.
+#[test]
+fn replaced_log_file_without_a_marker_changes_the_fingerprint_unless_it_was_continued() {
+    for (continuation, is_changed) in [("", true), ("sleep 0.05; echo 2 >data/wal/next", false)] {
+        let root = tempfile::tempdir().unwrap();
+        let directory = create_real_directory(&root.path().join("data"));
+        let fingerprint = directory.get_fingerprint().unwrap();
+        let script = format!(
+            "echo 1 >log; sleep 0.05; cp -a log data/wal/log; rm data/overwrite-marker; {continuation}"
+        );
+        let status = Command::new("sh").args(["-ec", &script]).current_dir(&root).status();
+        assert!(status.unwrap().success(), "script={script:?}");
+        assert_eq!(directory.get_fingerprint().unwrap() != fingerprint, is_changed);
+    }
+}

@@ -1,0 +1,7 @@
+# Open: a cold restore refuses a directory of the same backup
+
+- **Found by** a model testing the restore procedures.
+- **How it shows:** one lane node stopped earlier than the others for a backup, by more than the age check tolerates. An older backup is restored, and then this one. `restore` calls that node's
+  directory "of an earlier epoch".
+- **Cause:** `list_outdated_nodes` requires that no epoch has changed the order below the directory's end, and the intermediate restore has.
+- **Fix:** none has been tried. It has no test.
