@@ -256,6 +256,11 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
+    /// Returns whether the replica refuses clients until its state is confirmed.
+    pub fn is_suspended(&self) -> bool {
+        self.comparator.is_suspended()
+    }
+
     pub fn handle_input(
         &mut self,
         now: Timestamp,

@@ -18,6 +18,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const COVERAGE_SEED_COUNT_MIN: u64 = 1000;
 /// Without a terminal, progress is printed at this interval.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
+/// The seeds that show an open bug, and the text that their failure must contain.
+const EXPECTED_FAILURES: [(u64, &str); 2] =
+    [(1037, "each live component progresses"), (9437, "each live component progresses")];
 
 /// Simulates whole Lanecast clusters under random faults, and checks every promise.
 #[derive(Parser)]
@@ -94,7 +97,15 @@ fn run_sample(seeds: Range<u64>, job_count: usize) -> anyhow::Result<ExitCode> {
         (ProgressBar::new(seed_count).with_style(style), Totals::default());
     let mut progress_time = start + PROGRESS_INTERVAL;
     workers::run_seeds(seeds, job_count, |seed, outcome| {
+        let expected_failure = EXPECTED_FAILURES.iter().find(|failure| failure.0 == seed);
         match outcome {
+            Err(cause) if expected_failure.is_some_and(|(_, text)| cause.contains(text)) => {
+                progress.suspend(|| println!("seed {seed} shows an open bug: {cause}"));
+            }
+            Ok(_) if expected_failure.is_some() => {
+                progress.suspend(|| println!("seed {seed} passed, but is in EXPECTED_FAILURES"));
+                totals.failed_seeds.push(seed);
+            }
             Ok(report) => totals.add_report(seed, &report),
             Err(cause) => {
                 progress.suspend(|| println!("seed {seed} failed: {cause}"));

@@ -144,7 +144,9 @@ async fn tail_of_discarded_history_fails_with_the_earliest_position() {
         TestCluster::start_with_options(|options| options.retention = retention).await;
     let mut calls = trim_first_positions(&cluster).await;
     restart_replicas(&mut cluster);
-    let end = cluster.wait_until_replicas_agree(Position(1)).await;
+    // Restarted replicas also agree at their last snapshot.
+    let last_position = calls.iter().filter_map(|call| call.status.get_position()).max().unwrap();
+    let end = cluster.wait_until_replicas_agree(Position(last_position.0 + 1)).await;
     let (output, message) = run_command(&mut cluster.build_command("tail --no-follow"), 2).await;
     assert!(
         output.is_empty() && message.contains("the earliest position available is"),

@@ -63,9 +63,10 @@ pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
     let replica_count = cluster.list_nodes_with_role(Role::Replica).len() as u32;
     let backfill_timeout = BACKFILL_TIMEOUT_PER_PEER * (replica_count + 2);
     let backfill_time =
-        cluster.wait_until(backfill_timeout, "the results are backfilled", |cluster| {
-            let status = cluster.find_replica(replica).expect("every node runs").build_status();
-            status.snapshots.missing_result_block_count == 0
+        cluster.wait_until(backfill_timeout, "the replica can serve all results", |cluster| {
+            let replica = cluster.find_replica(replica).expect("every node runs");
+            replica.build_status().snapshots.missing_result_block_count == 0
+                && !replica.is_suspended()
         });
     loop {
         let tail = cluster.open_tail(replica, ClientId::OPERATOR, from);
