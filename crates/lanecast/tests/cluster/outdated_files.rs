@@ -140,19 +140,31 @@ async fn expired_certificate_of_the_operator_does_not_skip_the_check_of_the_dire
     cluster.assert_refused_operation(arguments, "this directory is outdated").await;
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn repeated_resume_ends_a_suspension_that_was_removed_without_a_record() {
+/// Suspends banks 1 and 2, and resumes them as version 0.2.0 does.
+async fn start_cluster_with_unrecorded_resumptions() -> TestCluster {
     let cluster = TestCluster::start().await;
     cluster.run_operation("client suspend bank-1").await;
     cluster.run_operation("client suspend bank-2").await;
     cluster.run_operation("node wait").await;
-    // What `client resume` of version 0.2.0 writes.
     let path = cluster.get_directory().get_config_path();
     let mut config = ClusterConfig::from_toml(&fs::read_to_string(&path).unwrap()).unwrap();
     config.access.suspended_clients.clear();
     config.revision += 1;
     replace_file(&path, config.to_toml().as_bytes());
+    cluster
+}
 
+/// An open bug: see `journal/bug-upgrade-keeps-ended-suspension.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "repeat `lanecast client resume`")]
+async fn resumption_without_a_record_blocks_no_later_change() {
+    let cluster = start_cluster_with_unrecorded_resumptions().await;
+    cluster.run_operation("certificate revoke --client bank-3").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_resume_ends_a_suspension_that_was_removed_without_a_record() {
+    let cluster = start_cluster_with_unrecorded_resumptions().await;
     for arguments in ["certificate revoke --client bank-3", "client suspend bank-3"] {
         cluster.assert_refused_operation(arguments, "repeat `lanecast client resume`").await;
     }

@@ -58,11 +58,11 @@ fn remove_local_markers(cluster: &TestCluster) {
 
 /// `command` fails after it has created the marker of `NODE` in the archive.
 async fn interrupt_and_repeat_restore(cluster: &TestCluster, command: &str) {
-    let obstacle_path = cluster.get_directory().get_path().join("restored-voters");
-    fs::write(&obstacle_path, []).unwrap();
+    let conflicting_file_path = cluster.get_directory().get_path().join("restored-voters");
+    fs::write(&conflicting_file_path, []).unwrap();
     let (_, message) = run_command(&mut cluster.build_command(command), 2).await;
     assert!(message.contains("cannot create"), "{message}");
-    fs::remove_file(obstacle_path).unwrap();
+    fs::remove_file(conflicting_file_path).unwrap();
     let output = cluster.run_operation(&format!("restore {NODE}")).await;
     assert!(output.contains("is restored"), "{output}");
 }
@@ -268,6 +268,32 @@ async fn cold_restore_gives_votes_only_to_directories_of_one_age() {
     cluster.wait_until_rejoined("lane-west-1").await;
     assert!(cluster.read_log("lane-west-1").contains("origin=Copy"));
     cluster.assert_deduplication(&calls, &build_client_options()).await;
+}
+
+/// An open bug: see `journal/bug-same-backup-refused.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "is of an earlier epoch")]
+async fn cold_restore_admits_a_node_that_stopped_early_after_a_restore_of_an_older_backup() {
+    let mut cluster = TestCluster::start().await;
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    let early_node = "lane-west-1";
+    wait_until("the log states the end of the order", async || {
+        let members = cluster.fetch_members(early_node).await;
+        members.iter().any(|member| member.membership.order_point.position == end)
+    })
+    .await;
+    cluster.kill_node(early_node).unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    kill_all_nodes(&mut cluster);
+
+    // The entry that the restore of an older backup adds.
+    let (first_position, generation_id) = (Position(0), Some(7));
+    let restore = Restore { epoch: 1, first_position, generation_id, archive_segment: None };
+    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
+    editor.commit_restore(restore).unwrap();
+    drop(editor);
+    cluster.run_operation("restore --new-epoch").await;
 }
 
 /// An open bug: see `journal/bug-second-restore-of-a-voter.md`. The last nodes hold and observe what

@@ -296,3 +296,39 @@ fn wrong_wall_clock_of_one_of_two_nodes_is_not_taken_after_a_pause() {
         assert_correct_times(&mut cluster);
     }
 }
+
+/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
+#[test]
+#[should_panic(expected = "time_ms=")]
+fn long_pause_beside_a_slow_wall_clock_makes_no_commit_time_early() {
+    let mut cluster = start_loaded_cluster(separate_roles(build_single_lane_topology()));
+    let members = get_members(&cluster);
+    cluster.set_wall_clock_origin(members[0], WALL_CLOCK_ORIGIN - Duration::from_secs(10));
+    cluster.crash_node(members[2]);
+    cluster.run_for(Duration::from_secs(1));
+    members[..2].iter().for_each(|&node| cluster.pause_node(node));
+    cluster.run_for(Duration::from_secs(30));
+    members[..2].iter().for_each(|&node| cluster.resume_node(node));
+    let call_count = cluster.iter_calls().count();
+    cluster.run_for(Duration::from_secs(3));
+    assert_times_follow_submissions(&mut cluster, call_count);
+}
+
+/// An open bug: see `journal/bug-early-commit-time.md`.
+#[test]
+#[should_panic(expected = "time_ms=")]
+fn suspended_sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
+    let (mut cluster, leader, others) = start_sole_member();
+    let call_count = cluster.iter_calls().count();
+    others.into_iter().for_each(|node| cluster.pause_node(node));
+    cluster.pause_node(leader);
+    cluster.set_clock_rate(leader, 0.001);
+    cluster.run_for(Duration::from_secs(10));
+    cluster.set_clock_rate(leader, 1.0);
+    cluster.resume_node(leader);
+    for _ in 0..3 {
+        let call = cluster.submit_to_lane(LANE);
+        cluster.wait_until_delivered(call, TIMEOUT);
+    }
+    assert_times_follow_submissions(&mut cluster, call_count);
+}

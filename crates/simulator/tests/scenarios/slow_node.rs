@@ -215,6 +215,26 @@ fn node_that_stays_slow_for_ten_minutes_costs_few_interruptions_and_returns() {
     }
 }
 
+/// An open bug: a new process has the shortest hold-off. The limit is that of a node that stays slow.
+#[test]
+#[should_panic(expected = "the node has regained its lane after each crash")]
+fn node_that_crashes_whenever_it_leads_costs_few_interruptions() {
+    let topology = Topology { replica_count: 1, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(topology, 1);
+    let (node, end) = (cluster.get_leader(LANE), cluster.get_time() + 10 * MINUTE);
+    let mut crash_count = 0;
+    while cluster.get_time() < end {
+        if cluster.find_leader(LANE) == Some(node) {
+            crash_count += 1;
+            assert!(crash_count <= 8, "the node has regained its lane after each crash");
+            cluster.crash_node(node);
+            cluster.run_for(SECOND);
+            cluster.start_node(node);
+        }
+        cluster.run_for(SECOND);
+    }
+}
+
 #[test]
 fn suspicion_of_one_follower_changes_no_term() {
     for (member_index, state) in
