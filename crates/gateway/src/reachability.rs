@@ -21,7 +21,7 @@ pub struct Reachability {
     unanswered_probes: BTreeMap<NodeId, (Timestamp, bool)>,
     /// Since when each lane has had no usable leader.
     leaderless_times: BTreeMap<LaneId, Timestamp>,
-    /// Since when no replica has been current.
+    /// Since when no replica has been current, or all have stalled behind the order.
     replica_loss_time: Option<Timestamp>,
 }
 
@@ -58,7 +58,7 @@ impl Gateway {
     /// all sessions while no replica sends results.
     pub(super) fn update_outages(&mut self, now: Timestamp) {
         let loss_time = &mut self.reachability.replica_loss_time;
-        *loss_time = self.results.lacks_replica(now).then(|| loss_time.unwrap_or(now));
+        *loss_time = self.results.poll_replica_outage(now).then(|| loss_time.unwrap_or(now));
         let lacks_results = loss_time.is_some_and(|time| now >= time + REPLICA_TIMEOUT);
         let times = &mut self.reachability.leaderless_times;
         for (lane, _) in self.config.iter_lanes() {

@@ -36,6 +36,9 @@ pub struct ResultTracker {
     /// Each repeat of a lookup also goes to the next of these: after a restore from a snapshot, the
     /// nearest replicas may lack old results.
     fallback_replicas: VecDeque<Endpoint>,
+    order_end: Position,
+    /// The highest end that a replica had reported at the last `poll_replica_outage`.
+    polled_end: Position,
 }
 
 impl ResultTracker {
@@ -48,6 +51,8 @@ impl ResultTracker {
             lookups: BTreeMap::new(),
             lookup_count: 0,
             unsent_lookups: Vec::new(),
+            order_end: Position(0),
+            polled_end: Position(0),
         }
     }
 
@@ -63,13 +68,19 @@ impl ResultTracker {
         self.window.get_positions().end
     }
 
-    /// Returns whether the cluster has replicas, and none of them is current.
-    pub fn lacks_replica(&self, now: Timestamp) -> bool {
-        !self.fallback_replicas.is_empty() && self.subscription.iter_current(now).next().is_none()
+    /// Returns whether the cluster has replicas, and either none of them is current, or all are behind
+    /// the order and have not advanced since the previous call.
+    pub fn poll_replica_outage(&mut self, now: Timestamp) -> bool {
+        let end = Position(self.subscription.get_stream_end());
+        let is_stalled =
+            std::mem::replace(&mut self.polled_end, end) >= end && end < self.order_end;
+        !self.fallback_replicas.is_empty()
+            && (is_stalled || self.subscription.iter_current(now).next().is_none())
     }
 
     /// Records the end of the order, which some replica should soon reach.
     pub fn set_order_end(&mut self, end: Position) {
+        self.order_end = end;
         self.subscription.set_expected_end(end.0);
     }
 

@@ -138,6 +138,7 @@ impl Lane {
     }
 
     /// Compares `node` with this member, by the regions of the lane's clients in which they reach a gateway.
+    /// The clients of any other region use remote gateways, so then the number of all regions breaks a tie.
     fn compare_gateway_regions(&self, node: NodeId, context: &HostContext) -> Ordering {
         let own_mask = context.links.get_gateway_region_mask();
         // Two nodes notice the start or the failure of a gateway at different times.
@@ -148,7 +149,11 @@ impl Lane {
             _ => return Ordering::Equal,
         };
         let client_mask = compute_client_region_mask(&context.config, self.member.get_lane());
-        (mask & client_mask).count_ones().cmp(&(own_mask & client_mask).count_ones())
+        let count_regions = |mask: u64| {
+            let fallback_mask = if client_mask & !mask == 0 { 0 } else { mask };
+            ((mask & client_mask).count_ones(), fallback_mask.count_ones())
+        };
+        count_regions(mask).cmp(&count_regions(own_mask))
     }
 
     /// Plans a re-election, because `follower` has entered the leaderless `term`. A failover that

@@ -95,3 +95,30 @@ fn client_resends_what_a_gateway_that_receives_nothing_holds() {
     let bank = cluster.get_bank(LANE);
     assert_results_resume(&mut cluster, bank);
 }
+
+/// West has neither a gateway nor a lane, so its bank needs one gateway that reaches both leaders.
+#[test]
+fn lanes_move_to_the_member_that_reaches_all_gateways_if_a_banks_region_has_none() {
+    let mut cluster =
+        start_cluster(Topology { lane_count: 2, gateway_count: 2, ..Topology::default() });
+    let west_bank = cluster.list_clients()[3];
+    cut_regions(&mut cluster, ["east", "central"]);
+    for lane in cluster.list_lanes() {
+        let call = cluster.submit_transfer(west_bank, lane);
+        cluster.wait_for_result(call, RECOVERY_TIME_MAX);
+    }
+    assert_results_resume(&mut cluster, west_bank);
+    assert_recovery(&mut cluster);
+}
+
+/// The gateway's only replica answers it, but gets no entries.
+#[test]
+fn client_leaves_a_gateway_whose_replicas_have_stalled() {
+    let mut cluster = start_cluster(Topology { gateway_count: 3, ..Topology::default() });
+    let [lane_nodes, gateways, replicas] = [Role::Lane, Role::Gateway, Role::Replica]
+        .map(|role| Vec::from_iter(cluster.list_nodes_with_role(role).into_iter().map(Host::from)));
+    cut_links(&mut cluster, &lane_nodes, &replicas[..1]);
+    cut_links(&mut cluster, &replicas[1..], &gateways[..1]);
+    let bank = cluster.get_bank(LANE);
+    assert_results_resume(&mut cluster, bank);
+}
