@@ -10,4 +10,11 @@
 
 **Test.** `wrong_wall_clock_of_one_of_two_nodes_is_not_taken_after_a_pause`.
 
-**What remains.** A node that pauses for more than half of the other clock's error takes the earlier clock. It cannot tell that from a step of its own two clocks.
+## A pause of more than half the clock's error
+
+The earlier clock was then nearer to the last median. This was first listed as undecidable, because the pause looks like a step of the node's own two clocks. That was wrong:
+a step changes the difference between the two nodes' clocks, and a pause does not.
+
+**Fix.** A node keeps each clock's error at the last median. After a gap, it keeps its choice if the differences are unchanged. While only a late report could explain a change, it waits, for up to 1 s.
+
+**Test.** `long_pause_beside_a_slow_wall_clock_makes_no_commit_time_early`. Without the fix, its times are 10 s early.

@@ -53,6 +53,9 @@ pub struct WallClock {
     estimate: Option<Reading>,
     /// The last estimate from current readings, and the round clock at that time.
     last_median: Option<(Reading, u64)>,
+    /// How far each clock was ahead of the last median for which it had a reading.
+    local_error_ms: i128,
+    peer_errors_ms: BTreeMap<NodeId, i128>,
 }
 
 impl WallClock {
@@ -101,11 +104,42 @@ impl WallClock {
             unix_ms = has_single_holder(config).then_some(self.local_unix_ms);
         }
         match unix_ms {
-            Some(unix_ms) => self.last_median = Some((Reading { time: now, unix_ms }, clock_us)),
+            Some(unix_ms) => self.record_median(Reading { time: now, unix_ms }),
             None if self.is_settling() => {}
             None => unix_ms = self.extrapolate_median(now),
         }
         self.estimate = unix_ms.map(|unix_ms| Reading { time: now, unix_ms });
+    }
+
+    fn record_median(&mut self, median: Reading) {
+        self.last_median = Some((median, self.clock_us));
+        let compute_error_ms = |unix_ms| i128::from(unix_ms) - i128::from(median.unix_ms);
+        self.local_error_ms = compute_error_ms(self.local_unix_ms);
+        for (&peer, (reading, _)) in &self.peer_readings {
+            if let Some(unix_ms) = reading.extrapolate_unix_ms(median.time) {
+                self.peer_errors_ms.insert(peer, compute_error_ms(unix_ms));
+            }
+        }
+    }
+
+    /// Returns the local clock less its error at the last median, if one clock was wrong then and the
+    /// differences between the clocks are unchanged, given report delays of up to `delay_max`. A step of
+    /// the local clock would have changed them, and a pause would not.
+    fn find_corrected_unix_ms(&self, now: Timestamp, delay_max: Duration) -> Option<u64> {
+        let tolerance_ms = i128::from(LOCAL_LEAD_MAX_MS);
+        let corrected_ms = i128::from(self.local_unix_ms) - self.local_error_ms;
+        let mut has_wrong_clock = self.local_error_ms.abs() > tolerance_ms;
+        for (peer, &(reading, delay)) in &self.peer_readings {
+            let Some(unix_ms) = reading.extrapolate_unix_ms(now) else { continue };
+            let error_ms = *self.peer_errors_ms.get(peer)?;
+            let lead_ms = corrected_ms - (i128::from(unix_ms) - error_ms);
+            let lead_max_ms = tolerance_ms + delay.min(delay_max).as_millis() as i128;
+            if !(-tolerance_ms..=lead_max_ms).contains(&lead_ms) {
+                return None;
+            }
+            has_wrong_clock |= error_ms.abs() > tolerance_ms;
+        }
+        u64::try_from(corrected_ms).ok().filter(|_| has_wrong_clock)
     }
 
     /// Continues the last median on the monotonic clock. A gap since then may have been a step of that
@@ -134,11 +168,20 @@ impl WallClock {
         times.sort_unstable();
         let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
         // A gap may have been a step of the monotonic clock, so the time is then only known to be later.
-        let previous = self.last_median.map(|(median, median_clock_us)| {
-            let has_gap = self.gap_end_us > median_clock_us;
+        let has_gap = self.last_median.is_some_and(|(_, clock_us)| self.gap_end_us > clock_us);
+        let mut previous = self.last_median.map(|(median, _)| {
             let old_unix_ms = if has_gap { median.unix_ms } else { median.add_age(now) };
             median.extrapolate_unix_ms(now).unwrap_or(old_unix_ms)
         });
+        if has_gap && times.len().is_multiple_of(2) {
+            if let Some(unix_ms) = self.find_corrected_unix_ms(now, Duration::ZERO) {
+                previous = Some(unix_ms);
+            } else if self.is_settling()
+                && self.find_corrected_unix_ms(now, Duration::MAX).is_some()
+            {
+                return None;
+            }
+        }
         let is_upper_nearer =
             previous.is_some_and(|time| time.abs_diff(upper) < time.abs_diff(lower));
         let median = if is_upper_nearer { upper } else { lower };

@@ -297,21 +297,28 @@ fn wrong_wall_clock_of_one_of_two_nodes_is_not_taken_after_a_pause() {
     }
 }
 
-/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
+/// The pause is longer than the clock's error, so the earlier clock is nearer to the last median.
 #[test]
-#[should_panic(expected = "time_ms=")]
 fn long_pause_beside_a_slow_wall_clock_makes_no_commit_time_early() {
-    let mut cluster = start_loaded_cluster(separate_roles(build_single_lane_topology()));
-    let members = get_members(&cluster);
-    cluster.set_wall_clock_origin(members[0], WALL_CLOCK_ORIGIN - Duration::from_secs(10));
-    cluster.crash_node(members[2]);
-    cluster.run_for(Duration::from_secs(1));
-    members[..2].iter().for_each(|&node| cluster.pause_node(node));
-    cluster.run_for(Duration::from_secs(30));
-    members[..2].iter().for_each(|&node| cluster.resume_node(node));
-    let call_count = cluster.iter_calls().count();
-    cluster.run_for(Duration::from_secs(3));
-    assert_times_follow_submissions(&mut cluster, call_count);
+    for (slow_index, paused_range) in
+        [0, 1].into_iter().flat_map(|index| [0..1, 1..2, 0..2].map(|range| (index, range)))
+    {
+        println!("slow_index={slow_index} paused_range={paused_range:?}");
+        let mut cluster = start_loaded_cluster(separate_roles(build_single_lane_topology()));
+        let members = get_members(&cluster);
+        let slow_origin = WALL_CLOCK_ORIGIN - Duration::from_secs(10);
+        cluster.set_wall_clock_origin(members[slow_index], slow_origin);
+        cluster.crash_node(members[2]);
+        cluster.run_for(Duration::from_secs(1));
+        cluster.stop_load();
+        members[paused_range.clone()].iter().for_each(|&node| cluster.pause_node(node));
+        cluster.run_for(Duration::from_secs(30));
+        members[paused_range].iter().for_each(|&node| cluster.resume_node(node));
+        let call_count = cluster.iter_calls().count();
+        cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+        cluster.run_for(Duration::from_secs(3));
+        assert_times_follow_submissions(&mut cluster, call_count);
+    }
 }
 
 /// An open bug: see `journal/bug-early-commit-time.md`.
