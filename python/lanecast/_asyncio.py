@@ -75,7 +75,7 @@ class AsyncSubscription(BaseSubscription):
             await self._dispatcher.wait_for_result(request)
         if not self._transactions:
             raise StopAsyncIteration
-        return self._transactions.popleft()
+        return self._take_transaction()
 
 
 class AsyncClient(BaseClient):

@@ -124,6 +124,13 @@ class BaseSubscription:
         """Releases the connection. It is also released at `stop`, and with this object."""
         self._stream = None
 
+    def _take_transaction(self) -> Transaction:
+        # CPython runs signal handlers after each call, so an exception would lose the result of
+        # `popleft()`. It runs none, and switches no thread, between these statements.
+        transaction = self._transactions[0]
+        del self._transactions[0]
+        return transaction
+
     def _start_receive(self) -> Request[None] | None:
         """Returns `None` if a transaction is buffered, or the subscription has reached `stop`."""
         start = self._received_end

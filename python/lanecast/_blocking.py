@@ -24,7 +24,7 @@ class Subscription(BaseSubscription):
             wait_for_result(request)
         if not self._transactions:
             raise StopIteration
-        return self._transactions.popleft()
+        return self._take_transaction()
 
 
 class Client(BaseClient):

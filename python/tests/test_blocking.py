@@ -1,4 +1,5 @@
 import datetime
+import itertools
 import os
 import pickle
 import re
@@ -11,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from decimal import Decimal
 from pathlib import Path
+from types import FrameType
 from typing import Any
 
 import pytest
@@ -160,6 +162,32 @@ def test_sigint_interrupts_a_call_and_the_subscription_continues(
         next(subscription)
     outcome = bank.submit(*accounts.build_postings(1))
     assert next(subscription).position == outcome.position
+
+
+def test_an_interrupt_after_a_native_call_loses_no_transaction(
+    bank: Client, accounts: Accounts
+) -> None:
+    def raise_interrupt(frame: FrameType, event: str, argument: object) -> None:
+        """CPython runs signal handlers when a native call returns."""
+        if event == "c_return" and frame.f_globals["__name__"].startswith("lanecast"):
+            raise KeyboardInterrupt
+
+    expected = sorted(
+        outcome.position or 0 for outcome in bank.submit_many(accounts.build_postings(20))
+    )
+    subscription, positions = bank.subscribe(expected[0], expected[-1] + 1), []
+    # The exception removes the profile function, so that every other attempt completes.
+    for profile_function in itertools.cycle([raise_interrupt, None]):
+        sys.setprofile(profile_function)
+        try:
+            positions.append(next(subscription).position)
+        except KeyboardInterrupt:
+            pass
+        except StopIteration:
+            break
+        finally:
+            sys.setprofile(None)
+    assert positions == expected
 
 
 FORK_PROGRAM = """
