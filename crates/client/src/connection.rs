@@ -174,6 +174,19 @@ pub async fn fetch_frontiers(
     }
 }
 
+/// Asks a lane node for the recent batches of its logs. Only the operator may.
+pub async fn fetch_lane_batches(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Result<Vec<lanecast_protocol::LaneBatches>, ClientError> {
+    let exchange = exchange_frames(connector, endpoint, [Request::LaneBatches]);
+    match timeout(STATUS_TIMEOUT, exchange).await {
+        Ok(Ok(Response::LaneBatches(logs))) => Ok(logs),
+        Ok(Err(error)) => Err(error),
+        _ => Err(ClientError::Unreachable(format!("no batches within {STATUS_TIMEOUT:?}"))),
+    }
+}
+
 /// Asks a replica for the revision of its cluster file, and the replicas in that.
 pub(crate) async fn fetch_replica_list(
     connector: &Connector,

@@ -37,8 +37,8 @@ mod stall_detector;
 
 pub use client::{Client, Outcome, Submission};
 pub use connection::{
-    FullStatus, fetch_frontiers, fetch_full_status, fetch_status, request_id_expiry,
-    request_snapshot,
+    FullStatus, fetch_frontiers, fetch_full_status, fetch_lane_batches, fetch_status,
+    request_id_expiry, request_snapshot,
 };
 pub use error::{ClientError, TrySubmitError};
 pub use lanecast_client_core::{

@@ -58,11 +58,15 @@ pub fn find_expiry_refusal(id: &[u8], log: &Log, leader: Option<&LeaderExpiry>) 
     Some(if time < committed_horizon { Refusal::TooOld } else { Refusal::Unavailable })
 }
 
-/// The open sessions that may raise the horizon.
+/// The open sessions of the operator, which may raise the horizon.
 #[derive(Default)]
 pub struct OperatorSessions(BTreeSet<SessionId>);
 
 impl OperatorSessions {
+    pub fn contains_session(&self, session: SessionId) -> bool {
+        self.0.contains(&session)
+    }
+
     /// Returns the horizon that `input` requests, if the operator sent it. Another client's request
     /// is answered with an error.
     pub fn handle_input(

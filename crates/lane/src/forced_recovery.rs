@@ -4,11 +4,15 @@
 //! never return, and if the remaining member's log holds all that any other node knows to be committed. The
 //! caller ensures the first by asking every node of the cluster file; this module checks the second.
 
+mod position_check;
+
 use lanecast_protocol::{
-    Batch, Entry, EntryId, Incarnation, LaneId, LogEnd, LogIndex, LogPoint, MemberStatus, NodeId,
-    OrderPoint, Position, RoleStatus, Round, Term, VoterStatus, WalRecord,
+    Batch, Entry, EntryId, Incarnation, LaneBatches, LaneId, LogEnd, LogIndex, LogPoint,
+    MemberStatus, NodeId, OrderPoint, Position, RoleStatus, Round, Term, VoterStatus, WalRecord,
 };
 
+use self::position_check::RemainingLogs;
+pub(crate) use self::position_check::list_lane_batches;
 use crate::LaneRecovery;
 use crate::consensus::{Log, Member};
 use crate::disk_check::DiskOrigin;
@@ -43,7 +47,8 @@ pub struct ClusterLogState {
     commit_ids: Vec<(NodeId, LaneId, EntryId)>,
     complete_rounds: Vec<(NodeId, Round)>,
     /// The ends of the order that the nodes know.
-    order_points: Vec<OrderPoint>,
+    order_points: Vec<(NodeId, OrderPoint)>,
+    remaining_logs: RemainingLogs,
 }
 
 impl ClusterLogState {
@@ -64,7 +69,7 @@ impl ClusterLogState {
             RoleStatus::Replica(replica) => (replica.applied, replica.frontiers),
         };
         self.complete_rounds.push((node, point.round));
-        self.order_points.push(point);
+        self.order_points.push((node, point));
         self.add_frontiers(node, frontiers);
     }
 
@@ -75,6 +80,10 @@ impl ClusterLogState {
     /// `entries` has one committed entry per lane, or is empty.
     pub fn add_commit_ids(&mut self, node: NodeId, entries: Vec<EntryId>) {
         self.commit_ids.extend((0..).map(LaneId).zip(entries).map(|(lane, id)| (node, lane, id)));
+    }
+
+    pub fn add_lane_batches(&mut self, node: NodeId, logs: Vec<LaneBatches>) {
+        self.remaining_logs.add_logs(node, logs);
     }
 
     fn iter_peers(&self, lane: LaneId) -> impl Iterator<Item = &(NodeId, MemberStatus)> + Clone {
@@ -136,6 +145,27 @@ impl ClusterLogState {
             _ => Ok(committed_round),
         }
     }
+
+    /// Fails if a recorded position may count other batches than `log` has after `committed_round`.
+    fn check_positions(
+        &self,
+        lane_count: usize,
+        log: &Log,
+        committed_round: Round,
+    ) -> Result<Round, (NodeId, Conflict)> {
+        // The recomputation starts at the low watermark, so the log must confirm that.
+        if let Some((node, OrderPoint { round, .. })) = self.remaining_logs.find_low_watermark()
+            && round > committed_round.max(log.find_last_order_point().round)
+        {
+            return Err((node, Conflict::MissingOrderPoint { round }));
+        }
+        match self.remaining_logs.find_contradiction(lane_count, &self.order_points) {
+            Some((node, round)) if round > committed_round => {
+                Err((node, Conflict::ChangedPosition { round }))
+            }
+            _ => Ok(committed_round),
+        }
+    }
 }
 
 /// The reason why a lane cannot continue from the remaining member's log.
@@ -150,6 +180,10 @@ pub enum Conflict {
     /// Positions are fixed through `round`, and the remaining member's log is committed only through the
     /// much earlier `committed_round`. Another leader has closed the rounds in between.
     UncommittedRound { round: Round, committed_round: Round },
+    /// The lane has committed an order point at or after `round`, which the remaining member's log lacks.
+    MissingOrderPoint { round: Round },
+    /// A recorded position in `round` differs from the one that the remaining logs give.
+    ChangedPosition { round: Round },
 }
 
 #[derive(Debug, Default)]
@@ -194,6 +228,7 @@ impl LaneRecovery {
     pub fn plan_forced_recovery(
         mut self,
         mut log_state: ClusterLogState,
+        lane_count: usize,
         new_incarnation: Incarnation,
     ) -> RecoveryPlan {
         let is_copy = self.get_disk_origin() != DiskOrigin::Same;
@@ -206,9 +241,11 @@ impl LaneRecovery {
             plan.records.push(identity);
         }
         for member in self.iter_members() {
-            let round = member.get_log().find_last_order_point().round;
-            log_state.complete_rounds.push((member.get_id().node, round));
-            log_state.order_points.push(member.get_log().get_totals().order_point);
+            let (node, point) = (member.get_id().node, member.get_log().find_last_order_point());
+            log_state.complete_rounds.push((node, point.round));
+            let points = [member.get_log().get_totals().order_point, point];
+            log_state.order_points.extend(points.map(|point| (node, point)));
+            log_state.add_lane_batches(node, list_lane_batches([member].into_iter()));
         }
         let mut confirmed_round = Round(u64::MAX);
         for member in self
@@ -216,7 +253,9 @@ impl LaneRecovery {
             .filter(|member| !member.is_retired() && !log_state.has_majority(member))
         {
             let (lane, id) = (member.get_lane(), member.get_id());
-            match log_state.check_log(lane, member.get_log()) {
+            let check_positions =
+                |round| log_state.check_positions(lane_count, member.get_log(), round);
+            match log_state.check_log(lane, member.get_log()).and_then(check_positions) {
                 Err((node, conflict)) => plan.conflicts.push((lane, node, conflict)),
                 Ok(committed_round) => {
                     let last = member.get_log().get_last();
@@ -231,7 +270,8 @@ impl LaneRecovery {
                 }
             }
         }
-        let points = log_state.order_points.iter().filter(|point| point.round <= confirmed_round);
+        let points = log_state.order_points.iter().map(|(_, point)| point);
+        let points = points.filter(|point| point.round <= confirmed_round);
         plan.confirmed_end = points.map(|point| point.position).max().unwrap_or_default();
         plan
     }

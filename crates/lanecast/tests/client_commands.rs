@@ -89,6 +89,7 @@ impl SerialOrder {
             | Request::ExpireIds { .. }
             | Request::TailPong
             | Request::Frontiers
+            | Request::LaneBatches
             | Request::ReplicaList
             | Request::Query { .. }
             | Request::LookUp { .. } => {

@@ -15,6 +15,7 @@ pub struct StoppedNode {
     /// The caller adds the frontiers that a replica on this node has stored, and the status of
     /// every other node.
     pub log_state: ClusterLogState,
+    lane_count: usize,
     recovery: LaneRecovery,
     storage: LaneStorage,
 }
@@ -30,7 +31,8 @@ impl StoppedNode {
         let id_hash_key = credentials.verify_id_hash_key(config.cluster_id)?;
         let options = StorageOptions::for_system_disk(path, id_hash_key)?;
         let (storage, recovery) = replay_directory(config, node, &options, false)?;
-        Ok(StoppedNode { log_state: ClusterLogState::default(), recovery, storage })
+        let lane_count = config.lanes.len();
+        Ok(StoppedNode { log_state: ClusterLogState::default(), lane_count, recovery, storage })
     }
 
     /// Plans the recovery, and makes it durable if it has any lane and `confirm_plan` accepts it.
@@ -39,7 +41,7 @@ impl StoppedNode {
         confirm_plan: impl FnOnce(&RecoveryPlan) -> Result<(), E>,
     ) -> Result<RecoveryPlan, E> {
         let incarnation = Incarnation(rand::random::<NonZeroU64>().get());
-        let plan = self.recovery.plan_forced_recovery(self.log_state, incarnation);
+        let plan = self.recovery.plan_forced_recovery(self.log_state, self.lane_count, incarnation);
         confirm_plan(&plan)?;
         if !plan.lanes.is_empty() {
             plan.records.iter().for_each(|record| self.storage.wal.append(record.clone()));

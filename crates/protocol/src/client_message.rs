@@ -69,6 +69,8 @@ pub enum Request {
     EnableReceipts,
     /// To a replica: asks which replicas its cluster file lists.
     ReplicaList,
+    /// From the operator to a lane node: asks for the recent batches of its logs.
+    LaneBatches,
 }
 
 /// A frame from a node to a client.
@@ -135,6 +137,8 @@ pub enum Response {
         revision: u64,
         nodes: Vec<crate::NodeId>,
     },
+    /// One element per lane of the node.
+    LaneBatches(Vec<crate::LaneBatches>),
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -133,6 +133,9 @@ impl Outbox {
             Request::Frontiers => {
                 refuse("only a gateway or a lane node accepts a Frontiers request")
             }
+            Request::LaneBatches => {
+                refuse("only a lane node accepts a LaneBatches request, and only from the operator")
+            }
             Request::Head => refuse("only a gateway accepts a Head request"),
             Request::Query { .. } | Request::EpochQuery { .. } => {
                 refuse("only a replica accepts a Query request")

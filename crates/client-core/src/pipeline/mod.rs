@@ -260,6 +260,7 @@ impl PipelineCore {
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
             | Response::Frontiers(_)
+            | Response::LaneBatches(_)
             | Response::ReplicaList { .. }
             | Response::Revision(_)
             | Response::Query { .. }

@@ -203,7 +203,7 @@ impl Log {
         self.iter_headers(after_round, last_round).take(MARK_HEADER_COUNT_MAX).collect()
     }
 
-    fn iter_headers(
+    pub fn iter_headers(
         &self,
         after_round: Round,
         last_round: Round,

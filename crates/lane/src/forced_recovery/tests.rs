@@ -1,4 +1,7 @@
-use lanecast_protocol::{ClusterConfig, ForwarderStatus, LaneConfig, NodeConfig, Term, Timestamp};
+use lanecast_protocol::{
+    BatchBuilder, ClientId, ClusterConfig, ForwarderStatus, LaneConfig, NodeConfig, Progress, Term,
+    Timestamp, Transaction,
+};
 
 use super::*;
 use crate::DirectoryState;
@@ -45,7 +48,7 @@ fn build_peer_state(entry_counts: &[u64]) -> ClusterLogState {
 
 /// Returns whether a remaining member with 5 entries continues the lane, or the conflict.
 fn plan_recovery(log_state: ClusterLogState) -> Result<bool, Conflict> {
-    let plan = replay_node(0, 5).plan_forced_recovery(log_state, Incarnation(7));
+    let plan = replay_node(0, 5).plan_forced_recovery(log_state, 1, Incarnation(7));
     assert_eq!(plan.records.is_empty(), plan.lanes.is_empty());
     plan.conflicts.first().map_or(Ok(!plan.lanes.is_empty()), |conflict| Err(conflict.2))
 }
@@ -100,7 +103,7 @@ fn uncommitted_entries_close_no_round_far_beyond_the_commit() {
         let mut log_state = ClusterLogState { complete_rounds, ..Default::default() };
         let frontier = LogEnd { term: Term(1), index: LogIndex(commit_index) };
         log_state.add_frontiers(REPORTER, vec![frontier]);
-        let plan = replay_node(0, 500).plan_forced_recovery(log_state, Incarnation(7));
+        let plan = replay_node(0, 500).plan_forced_recovery(log_state, 1, Incarnation(7));
         assert_eq!(plan.conflicts.first().map(|conflict| conflict.2), expected);
     }
 }
@@ -109,7 +112,8 @@ fn uncommitted_entries_close_no_round_far_beyond_the_commit() {
 fn entries_of_the_archive_and_of_summaries_are_compared_by_index_and_hash() {
     let build_id = |count| replay_node(1, count).lanes[0].0.get_log().get_last().id;
     let other_id = EntryId { index: LogIndex(5), ..build_id(4) };
-    let plan = replay_node(0, 5).plan_forced_recovery(ClusterLogState::default(), Incarnation(7));
+    let plan =
+        replay_node(0, 5).plan_forced_recovery(ClusterLogState::default(), 1, Incarnation(7));
     for (id, is_held) in [(build_id(5), true), (build_id(6), false), (other_id, false)] {
         assert_eq!(plan.find_missing_entry(&[id]), (!is_held).then_some((LANE, id)));
         let mut log_state = ClusterLogState::default();
@@ -124,11 +128,71 @@ fn positions_of_uncommitted_rounds_are_not_confirmed() {
     let order_points = [(90, 7), (100, 8), (450, 18)]
         .map(|(round, position)| OrderPoint { round: Round(round), position: Position(position) });
     for (commit_index, expected) in [(99, 7), (100, 8), (449, 8), (450, 18)] {
-        let (complete_rounds, order_points) = (vec![(REPORTER, Round(450))], order_points.to_vec());
+        let complete_rounds = vec![(REPORTER, Round(450))];
+        let order_points = order_points.map(|point| (REPORTER, point)).to_vec();
         let mut log_state = ClusterLogState { complete_rounds, order_points, ..Default::default() };
         let frontier = LogEnd { term: Term(1), index: LogIndex(commit_index) };
         log_state.add_frontiers(REPORTER, vec![frontier]);
-        let plan = replay_node(0, 500).plan_forced_recovery(log_state, Incarnation(7));
+        let plan = replay_node(0, 500).plan_forced_recovery(log_state, 2, Incarnation(7));
         assert_eq!((plan.lanes.len(), plan.confirmed_end), (1, Position(expected)));
     }
+}
+
+/// Appends an entry of `round` with `count` transactions to the log of `recovery`.
+fn append_entry(recovery: &mut LaneRecovery, round: u64, count: u32, progress: Option<Progress>) {
+    let mut builder = BatchBuilder::default();
+    (0..count).for_each(|_| {
+        builder.push(Transaction { client_id: ClientId(1), id: b"id", payload: b"" })
+    });
+    let previous = recovery.lanes[0].0.get_log().get_last().id;
+    let entry = Entry::new(LANE, Term(1), previous, Round(round), progress, builder.take_batch());
+    recovery.restore_record(WalRecord::Entry(entry), &mut Vec::new());
+}
+
+fn build_point(round: u64, position: u64) -> OrderPoint {
+    OrderPoint { round: Round(round), position: Position(position) }
+}
+
+/// The remaining member has 3 uncommitted transactions in round 10. Lane 1 has 2 in round 20, at
+/// `position`, and states `order_point` and `low_watermark`.
+fn find_conflict_with_other_lane(
+    position: u64,
+    order_point: OrderPoint,
+    low_watermark: OrderPoint,
+) -> Option<Conflict> {
+    let (mut recovery, mut other) = (replay_node(0, 5), replay_node(1, 0));
+    append_entry(&mut recovery, 10, 3, None);
+    append_entry(&mut recovery, 50, 0, None);
+    append_entry(&mut other, 20, 2, None);
+    for (round, commit_index) in [(50, 1), (51, 2)] {
+        let (commit_index, expiry_horizon) = (LogIndex(commit_index), Default::default());
+        let positions = vec![(LogIndex(1), Position(position))];
+        let progress =
+            Progress { commit_index, order_point, low_watermark, positions, expiry_horizon };
+        append_entry(&mut other, round, 0, Some(progress));
+    }
+    let mut logs = list_lane_batches(other.iter_members());
+    logs[0].lane = LaneId(1);
+    let order_points = vec![(REPORTER, order_point)];
+    let mut log_state = ClusterLogState { order_points, ..Default::default() };
+    log_state.add_lane_batches(REPORTER, logs);
+    let plan = recovery.plan_forced_recovery(log_state, 2, Incarnation(7));
+    assert_eq!(plan.lanes.len() + plan.conflicts.len(), 1);
+    plan.conflicts.first().map(|conflict| conflict.2)
+}
+
+#[test]
+fn positions_that_another_lane_has_recorded_must_follow_from_the_remaining_log() {
+    let build_conflict = |round| Some(Conflict::ChangedPosition { round: Round(round) });
+    let start = OrderPoint::default();
+    assert_eq!(find_conflict_with_other_lane(3, build_point(40, 5), start), None);
+    // The lost leader has ordered further transactions, before or after those of lane 1.
+    assert_eq!(find_conflict_with_other_lane(7, build_point(40, 9), start), build_conflict(20));
+    assert_eq!(find_conflict_with_other_lane(3, build_point(40, 9), start), build_conflict(40));
+    // It has ordered the same transactions, after those of lane 1.
+    assert_eq!(find_conflict_with_other_lane(0, build_point(40, 5), start), build_conflict(20));
+    assert_eq!(
+        find_conflict_with_other_lane(0, build_point(40, 5), build_point(40, 5)),
+        Some(Conflict::MissingOrderPoint { round: Round(40) })
+    );
 }

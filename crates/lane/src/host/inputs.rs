@@ -7,6 +7,7 @@ use lanecast_protocol::{
 
 use super::LaneHost;
 use crate::effects::Effects;
+use crate::forced_recovery::list_lane_batches;
 use crate::id_query::ClientLookup;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 
@@ -31,6 +32,14 @@ impl LaneHost {
                 effects
                     .outbox
                     .send_response(session, lanecast_protocol::Response::Frontiers(frontiers));
+            }
+            Input::Request { session, request: Request::LaneBatches }
+                if self.operator_sessions.contains_session(session) =>
+            {
+                let logs = list_lane_batches(self.lanes.iter().map(|lane| lane.get_member()));
+                effects
+                    .outbox
+                    .send_response(session, lanecast_protocol::Response::LaneBatches(logs));
             }
             Input::Request { session, request } => {
                 let get_status = || RoleStatus::Lane(self.iter_statuses().collect());

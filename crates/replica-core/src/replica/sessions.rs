@@ -108,6 +108,7 @@ impl<S: StateMachine> Replica<S> {
             | Request::LookUp { .. }
             | Request::ProcessStatus
             | Request::Frontiers
+            | Request::LaneBatches
             | Request::EnableReceipts
             | Request::Head => {
                 let get_status = || RoleStatus::Replica(self.build_status());

@@ -219,6 +219,12 @@ fn collect_log_state(
                 Err(blocker) => blockers.push(blocker),
             }
         }
+        for answer in prober.fetch_lane_batches(nodes) {
+            match answer {
+                Ok((node, logs)) => log_state.add_lane_batches(node, logs),
+                Err(blocker) => blockers.push(blocker),
+            }
+        }
     }
     ensure!(
         blockers.is_empty(),
@@ -243,6 +249,13 @@ fn print_plan(config: &ClusterConfig, name: &str, plan: &RecoveryPlan) {
             Conflict::UncommittedRound { round, committed_round } => format!(
                 "knows the order through round {round}, and this log is committed only through \
                  round {committed_round}"
+            ),
+            Conflict::MissingOrderPoint { round } => format!(
+                "knows that the lane has recorded the order through round {round}, and this log has not"
+            ),
+            Conflict::ChangedPosition { round } => format!(
+                "has recorded a position in round {round} that counts other batches than the \
+                 remaining logs hold"
             ),
         };
         println!("Lane {lane} cannot continue from {name}: {reporter} {cause}.");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use lanecast_client::{ClientError, fetch_frontiers, fetch_status};
+use lanecast_client::{ClientError, fetch_frontiers, fetch_lane_batches, fetch_status};
 use lanecast_protocol::{
     ClusterConfig, Endpoint, EntryId, LaneId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
 };
@@ -86,6 +86,14 @@ impl Prober {
         roles: &[Role],
     ) -> Vec<Result<(NodeId, Vec<EntryId>), String>> {
         self.ask_roles(nodes, roles, fetch_frontiers)
+    }
+
+    /// Does what [`Prober::fetch_statuses`] does, for the recent batches of the lane nodes' logs.
+    pub fn fetch_lane_batches(
+        &self,
+        nodes: &[NodeConfig],
+    ) -> Vec<Result<(NodeId, Vec<lanecast_protocol::LaneBatches>), String>> {
+        self.ask_roles(nodes, &[Role::Lane], fetch_lane_batches)
     }
 
     fn ask_roles<T>(
