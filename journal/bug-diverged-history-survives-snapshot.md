@@ -11,4 +11,4 @@
 - **Tests.** `peers_snapshot_drops_the_history_that_no_peer_has_confirmed_and_only_that` and `snapshot_that_continues_a_replicas_own_state_drops_none_of_its_earlier_history` in `replica-core`;
   `statements_without_a_confirmation_file_survive_a_peers_snapshot`.
 - **Rejected.** Dropping all result blocks, which needs no file. Every catch-up would then copy the whole result log, and lose each block that the peers lack.
-- **Cost.** A new file, written about twice per snapshot. A restore waits for the indexer's queue. With `history = "discard"`, unconfirmed history that no peer has is lost.
+- **Cost.** A new file, written about twice per snapshot. A restore waits for the indexer's queue. Correct history that no peer had confirmed [was lost](bug-equal-snapshot-drops-statements.md).

@@ -42,11 +42,12 @@ impl SnapshotManifest {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotMessage {
     /// Asks for an `Offer`. The receiver keeps the snapshot at `selected` for a while, and takes one
-    /// at or after `requested_round` if it has none.
+    /// at or after `requested_round` if it has none. `applied_position` is the sender's.
     OfferRequest {
         state_machine: String,
         selected: Option<OrderPoint>,
         requested_round: Option<Round>,
+        applied_position: Position,
     },
     Offer(SnapshotOffer),
     /// Asks for chunks of an offered snapshot.
@@ -97,6 +98,8 @@ pub struct SnapshotOffer {
     pub sample: Option<StateSample>,
     /// Present if the sender's state is an unconfirmed copy.
     pub origin: Option<StateOrigin>,
+    /// The last samples at or before `applied_position` of the states that the sender's descends from.
+    pub ancestor_samples: Vec<StateSample>,
 }
 
 /// The replica from whose snapshot at `position` a state descends. The two count as one opinion.

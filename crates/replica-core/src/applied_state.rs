@@ -4,16 +4,17 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, CommitTime, OrderChain, Position, ResultCode, SnapshotManifest, StateMachine,
-    StateSample,
+    Batch, ClusterConfig, CommitTime, OrderChain, Position, ResultCode, Round, SnapshotManifest,
+    StateMachine, StateSample,
 };
 use lanecast_storage::disk::DiskFile;
 
 use crate::recent_batches::RecentBatches;
 use crate::result_log::ResultLog;
+use crate::sample_file::STORED_SAMPLE_COUNT_MAX;
+use crate::sample_log::SampleLog;
 use crate::snapshot::format::{StateReader, StoredSnapshot};
 use crate::stream::{OrderedBatch, StreamCursor};
 
@@ -33,6 +34,9 @@ pub(crate) struct AppliedState<S> {
     position: Position,
     chain: OrderChain,
     pub recent: RecentBatches,
+    /// The states that this one descends from: each snapshot's, and that after each round of a periodic
+    /// snapshot, even if none was taken. They are stored with each snapshot.
+    pub snapshot_samples: SampleLog,
     /// A buffer that is reused for each batch.
     results: Vec<ResultCode>,
 }
@@ -41,14 +45,19 @@ impl<S: StateMachine> AppliedState<S> {
     pub fn new(
         state_machine: S,
         result_file: Arc<dyn DiskFile>,
-        round_duration: Duration,
+        stored_samples: Vec<StateSample>,
+        config: &ClusterConfig,
     ) -> AppliedState<S> {
+        let mut snapshot_samples =
+            SampleLog::with_limits(config.get_snapshot_round_count(), STORED_SAMPLE_COUNT_MAX);
+        stored_samples.into_iter().for_each(|sample| snapshot_samples.push_sample(sample));
         AppliedState {
             state_machine,
             result_log: ResultLog::new(result_file),
             position: Position(0),
             chain: OrderChain::default(),
-            recent: RecentBatches::new(round_duration),
+            recent: RecentBatches::new(config.get_round_duration()),
+            snapshot_samples,
             results: Vec::new(),
         }
     }
@@ -61,6 +70,12 @@ impl<S: StateMachine> AppliedState<S> {
     pub fn build_sample(&self) -> StateSample {
         let state_digest = self.state_machine.compute_digest();
         StateSample { position: self.position, chain_hash: self.chain.hash, state_digest }
+    }
+
+    /// Makes this state, which is that after `round`, the latest of `snapshot_samples`.
+    pub fn record_snapshot_sample(&mut self, round: Round) {
+        self.snapshot_samples.push_sample(self.build_sample());
+        self.snapshot_samples.set_applied_round(round);
     }
 
     /// Returns the first position of `recent`.
@@ -129,6 +144,11 @@ impl<S: StateMachine> AppliedState<S> {
     ) -> io::Result<AppliedBatch<'_>> {
         let first_position = ordered.first_position;
         assert_eq!(first_position, self.position, "gap in the applied order");
+        // A periodic snapshot includes its round, which is the first one of an interval.
+        let applied_round = Round(ordered.round.0.saturating_sub(1));
+        if self.snapshot_samples.is_sample_due(applied_round) {
+            self.record_snapshot_sample(applied_round);
+        }
         let (state_machine, results) = (&mut self.state_machine, &mut self.results);
         let input = (first_position, ordered.time, &ordered.batch);
         let time =

@@ -20,6 +20,7 @@ mod replica;
 mod result_log;
 mod result_record;
 mod role_core;
+mod sample_file;
 mod sample_log;
 mod snapshot;
 mod standing;

@@ -131,10 +131,12 @@ impl<S: StateMachine> Replica<S> {
         let mut state = AppliedState::new(
             state_machine,
             store.result_file.clone(),
-            config.get_round_duration(),
+            store.sample_file.load_samples(),
+            &config,
         );
         let (catalog, fallback) = Catalog::load(store, &mut state)?;
         let start = catalog.get_latest().map_or(StreamCursor::new(config.lanes.len()), Into::into);
+        state.record_snapshot_sample(start.order_point.round);
         let ranked_aggregators = rank_summary_sources(&config, node);
         let (name, primary_name) = (state.state_machine.get_name(), &config.settings.state_machine);
         let is_primary = name == primary_name;

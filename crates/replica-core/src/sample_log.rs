@@ -14,6 +14,7 @@ const SAMPLE_COUNT_MAX: usize = 1024;
 
 pub(crate) struct SampleLog {
     interval_round_count: u64,
+    sample_count_max: usize,
     /// The interval of the next round to be applied.
     interval_index: u64,
     /// Ascending by position.
@@ -22,8 +23,13 @@ pub(crate) struct SampleLog {
 
 impl SampleLog {
     pub fn new(round_duration: Duration) -> SampleLog {
+        SampleLog::with_limits(count_interval_rounds(round_duration), SAMPLE_COUNT_MAX)
+    }
+
+    pub fn with_limits(interval_round_count: u64, sample_count_max: usize) -> SampleLog {
         SampleLog {
-            interval_round_count: count_interval_rounds(round_duration),
+            interval_round_count,
+            sample_count_max,
             interval_index: 0,
             samples: VecDeque::new(),
         }
@@ -37,17 +43,27 @@ impl SampleLog {
         head_round: Round,
         build_sample: impl FnOnce() -> StateSample,
     ) {
+        if !self.is_sample_due(next_round) {
+            return;
+        }
         let index = next_round.0 / self.interval_round_count;
-        if index <= self.interval_index {
-            return;
-        }
         self.interval_index = index;
-        if index + (SAMPLE_COUNT_MAX as u64) <= head_round.0 / self.interval_round_count {
+        if index + (self.sample_count_max as u64) <= head_round.0 / self.interval_round_count {
             return;
         }
-        let sample = build_sample();
+        self.push_sample(build_sample());
+    }
+
+    /// Returns whether `round` is in a later interval than the last recorded one.
+    pub fn is_sample_due(&self, round: Round) -> bool {
+        round.0 / self.interval_round_count > self.interval_index
+    }
+
+    /// Makes `sample` the latest one, in place of those at or after its position.
+    pub fn push_sample(&mut self, sample: StateSample) {
+        self.remove_samples_after(sample.position);
         self.samples.pop_back_if(|latest| latest.position == sample.position);
-        if self.samples.len() == SAMPLE_COUNT_MAX {
+        if self.samples.len() == self.sample_count_max {
             self.samples.pop_front();
         }
         self.samples.push_back(sample);
@@ -56,7 +72,19 @@ impl SampleLog {
     /// Forgets all samples, since the replica continues after `round` from a snapshot.
     pub fn restart_at(&mut self, round: Round) {
         self.samples.clear();
+        self.set_applied_round(round);
+    }
+
+    pub fn set_applied_round(&mut self, round: Round) {
         self.interval_index = round.0 / self.interval_round_count;
+    }
+
+    pub fn remove_samples_after(&mut self, position: Position) {
+        self.samples.truncate(self.count_samples_through(position));
+    }
+
+    pub fn list_samples(&self) -> Vec<StateSample> {
+        self.samples.iter().copied().collect()
     }
 
     pub fn get_latest_sample(&self) -> Option<StateSample> {
@@ -65,8 +93,16 @@ impl SampleLog {
 
     /// Returns the last sample at or before `position`.
     pub fn find_last_sample(&self, position: Position) -> Option<StateSample> {
-        let count = self.samples.partition_point(|sample| sample.position <= position);
-        count.checked_sub(1).map(|index| self.samples[index])
+        self.iter_last_samples(position).next()
+    }
+
+    /// Returns the samples at or before `position`, the latest first.
+    pub fn iter_last_samples(&self, position: Position) -> impl Iterator<Item = StateSample> {
+        self.samples.range(..self.count_samples_through(position)).rev().copied()
+    }
+
+    fn count_samples_through(&self, position: Position) -> usize {
+        self.samples.partition_point(|sample| sample.position <= position)
     }
 
     pub fn find_sample(&self, position: Position) -> Option<StateSample> {

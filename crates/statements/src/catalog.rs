@@ -1,7 +1,9 @@
 //! The segment files of one directory, which the indexer, the reader and the backfill share.
 //!
-//! Invariant: once the directory is loaded, no file holds a position of a discarded order or of a
-//! diverged state. Only the size limit and other segments that cover it remove any other file.
+//! Invariants:
+//! - Once the directory is loaded, only quarantined files hold a position of a discarded order or of a
+//!   diverged state.
+//! - An intact file is removed only by the size limit, or once other segments cover it.
 
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
@@ -15,6 +17,7 @@ use lanecast_storage::disk::{Disk, DiskFile, OpenMode, is_media_error};
 use crate::confirmation::Confirmation;
 use crate::coverage::{Coverage, FileState, SegmentName, StoredSegment};
 use crate::format::SegmentFile;
+use crate::quarantine::QuarantinedSegment;
 
 /// Each thread that writes segments has a temporary file.
 pub(crate) const INDEXER_TEMPORARY_NAME: &str = "segment.tmp";
@@ -36,6 +39,7 @@ struct CatalogState {
     /// Sorted by name.
     segments: Arc<Vec<StoredSegment>>,
     coverage: Coverage,
+    quarantined: Vec<QuarantinedSegment>,
     file_count: u64,
     /// The first position of the indexer's open segment.
     open_position: Position,
@@ -102,9 +106,9 @@ impl Catalog {
         });
         let confirmation =
             config.map_or(confirmation, |config| confirmation.convert_to_epoch(config));
-        let mut names = Vec::from_iter(
-            disk.list_directory(directory)?.iter().filter_map(|text| SegmentName::parse(text)),
-        );
+        let file_names = disk.list_directory(directory)?;
+        let mut names =
+            Vec::from_iter(file_names.iter().filter_map(|text| SegmentName::parse(text)));
         names.sort_by_key(|name| name.get_sort_key());
         let mut segments = Vec::new();
         for (index, &name) in names.iter().enumerate() {
@@ -134,6 +138,10 @@ impl Catalog {
             stored_confirmation,
             failed_gap_starts: config.map(|_| BTreeSet::new()),
             coverage: Coverage::default(),
+            quarantined: file_names
+                .iter()
+                .filter_map(|text| QuarantinedSegment::parse_name(text))
+                .collect(),
         };
         let outcome =
             self.discard_positions(&mut state, position, position.max(confirmation.confirmed_end));
@@ -141,7 +149,7 @@ impl Catalog {
         outcome.inspect_err(|_| *state = CatalogState::default())
     }
 
-    /// Removes all positions that are not confirmed.
+    /// Quarantines all positions that are not confirmed.
     pub fn discard_unconfirmed_positions(&self) -> io::Result<()> {
         let mut state = self.lock_state();
         let end = state.confirmation.confirmed_end;
@@ -388,7 +396,39 @@ impl Catalog {
         Ok(())
     }
 
-    /// Removes the positions from `end` on, and checks the segments that `position` and later ones need.
+    /// Checks `segment`, and adds a quarantined file for it if it is intact and ends after `end`. That is the file
+    /// itself if it starts at or after `end`, and otherwise a copy.
+    fn quarantine_segment(
+        &self,
+        segment: &mut StoredSegment,
+        end: Position,
+        quarantined: &mut Vec<QuarantinedSegment>,
+    ) -> io::Result<()> {
+        let file = self.check_segment(segment)?;
+        let Some(file) = file.filter(|_| segment.end_position > end) else { return Ok(()) };
+        let StoredSegment { name, end_position, .. } = *segment;
+        let mut path = self.build_path(name);
+        if name.first_position < end {
+            path = self.directory.join(INDEXER_TEMPORARY_NAME);
+            let copy = self.disk.open_file(&path, OpenMode::Create)?;
+            match file.write_truncated_copy(&*copy, end_position) {
+                Err(error) if is_damage(&error) => return Ok(()),
+                outcome => outcome?,
+            }
+        }
+        let segment = QuarantinedSegment { name, end_position };
+        tracing::info!(
+            file = segment.format_name(),
+            "quarantining statements that no peer has confirmed"
+        );
+        self.disk.rename_file(&path, &self.directory.join(segment.format_name()))?;
+        quarantined.retain(|other| *other != segment);
+        quarantined.push(segment);
+        // The copy must be durable before the original is truncated.
+        if name.first_position < end { self.disk.sync_directory(&self.directory) } else { Ok(()) }
+    }
+
+    /// Quarantines the positions from `end` on, and checks the segments that `position` and later ones need.
     fn discard_positions(
         &self,
         state: &mut CatalogState,
@@ -396,7 +436,9 @@ impl Catalog {
         end: Position,
     ) -> io::Result<()> {
         let segments = Arc::make_mut(&mut state.segments);
-        while let Some(last) = segments.pop_if(|last| last.name.first_position >= end) {
+        while let Some(mut last) = segments.pop_if(|last| last.name.first_position >= end) {
+            self.quarantine_segment(&mut last, end, &mut state.quarantined)?;
+            // A damaged file is still there.
             self.remove_segment(last.name)?;
         }
         let is_base = |segment: &StoredSegment| {
@@ -404,7 +446,10 @@ impl Catalog {
         };
         let base_index = segments.iter().rposition(is_base).unwrap_or(0);
         for (index, segment) in segments.iter_mut().enumerate().rev() {
-            self.truncate_segment(segment, end)?;
+            self.quarantine_segment(segment, end, &mut state.quarantined)?;
+            if segment.end_position > end {
+                self.truncate_segment(segment, end)?;
+            }
             if index < base_index && segment.end_position < end {
                 break;
             }
@@ -442,6 +487,25 @@ impl Catalog {
             Coverage::extract_redundant_segments(Arc::make_mut(&mut state.segments));
         state.coverage = coverage;
         self.remove_unused_segments(redundant);
+        self.remove_replaced_quarantined_files(state);
+    }
+
+    fn remove_replaced_quarantined_files(&self, state: &mut CatalogState) {
+        // The coverage of an unchecked segment is an upper bound.
+        if state.segments.iter().any(|segment| segment.state == FileState::Unchecked) {
+            return;
+        }
+        for segment in state.quarantined.extract_if(.., |segment| {
+            segment.end_position <= state.confirmation.trimmed_end
+                || state.coverage.covers_segment(segment.name, segment.end_position)
+        }) {
+            let file = segment.format_name();
+            if let Err(error) =
+                self.disk.remove_file(&self.directory.join(&file)).or_else(ignore_missing_file)
+            {
+                tracing::error!(file, %error, "cannot remove statements");
+            }
+        }
     }
 
     /// Removes the oldest full segment and its deltas, unless it is the last, while all segments take

@@ -18,6 +18,7 @@ mod format;
 mod indexer;
 mod open_segment;
 mod page_reader;
+mod quarantine;
 mod state_machine;
 mod transfer;
 mod workers;

@@ -6,9 +6,8 @@ use std::sync::Arc;
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, Outbox, Response, Role,
     Round, SessionId, SnapshotManifest, SnapshotMessage, SnapshotOffer, SnapshotStatus,
-    StateMachine, StateOrigin, Timestamp, TransferStatus,
+    StateMachine, Timestamp, TransferStatus,
 };
-use lanecast_storage::disk::DiskFile;
 
 use super::retention_reports::ReportSchedule;
 use super::{Replica, ReplicaHost, open_applied_stream};
@@ -16,7 +15,7 @@ use crate::sample_log::find_sample_round;
 use crate::snapshot::backfill::Backfill;
 use crate::snapshot::catalog::Catalog;
 use crate::snapshot::donor::Donor;
-use crate::snapshot::fetcher::Fetcher;
+use crate::snapshot::fetcher::{DownloadedSnapshot, Fetcher};
 use crate::snapshot::producer::Producer;
 use crate::snapshot::{DiskCompletion, DiskTask, Lag, SnapshotOptions, send_to_peer};
 use crate::stream::StreamCursor;
@@ -242,9 +241,12 @@ impl<S: StateMachine> Replica<S> {
         let lag = (has_offers && self.head.is_some()).then(|| self.measure_lag());
         let Snapshots { producer, fetcher, donor, backfill, tasks, .. } = &mut self.snapshots;
         match message {
-            SnapshotMessage::OfferRequest { state_machine, selected, requested_round }
-                if state_machine == name =>
-            {
+            SnapshotMessage::OfferRequest {
+                state_machine,
+                selected,
+                requested_round,
+                applied_position,
+            } if state_machine == name => {
                 let lag = lag.filter(|_| fetcher.build_status().is_none());
                 let is_current = lag.is_some_and(|lag| lag.is_current());
                 let is_near_head = lag.is_some_and(|lag| lag.is_near_head());
@@ -261,7 +263,19 @@ impl<S: StateMachine> Replica<S> {
                     Vec::new()
                 };
                 let origin = self.comparator.standing.origin;
-                let offer = SnapshotOffer { manifests, is_current, is_near_head, sample, origin };
+                let ancestor_samples = if is_donor {
+                    self.list_ancestor_samples(applied_position)
+                } else {
+                    Vec::new()
+                };
+                let offer = SnapshotOffer {
+                    manifests,
+                    is_current,
+                    is_near_head,
+                    sample,
+                    origin,
+                    ancestor_samples,
+                };
                 send_to_peer(peer, SnapshotMessage::Offer(offer), outbox);
             }
             SnapshotMessage::Offer(offer) => fetcher.handle_offer(now, peer, offer),
@@ -331,12 +345,12 @@ impl<S: StateMachine> Replica<S> {
     fn install_snapshot(
         &mut self,
         now: Timestamp,
-        (manifest, file, origin): (SnapshotManifest, Arc<dyn DiskFile>, Option<StateOrigin>),
+        downloaded: DownloadedSnapshot,
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<Result<(), String>> {
-        let confirmed_history @ (_, block_count) =
-            self.find_confirmed_history(&manifest, origin)?;
+        let confirmed_history @ (_, block_count) = self.find_confirmed_history(&downloaded)?;
+        let DownloadedSnapshot { manifest, file, origin, .. } = downloaded;
         let (previous, mut snapshot) =
             (self.state.build_sample(), self.state.describe_snapshot(manifest));
         snapshot.complete_block_count = snapshot.complete_block_count.min(block_count);
@@ -354,7 +368,7 @@ impl<S: StateMachine> Replica<S> {
         self.discard_unconfirmed_history(confirmed_history, &snapshot.manifest, origin)?;
         self.open_history_index();
         self.continue_from_cursor(now, StreamCursor::from(&snapshot.manifest), outbox);
-        self.snapshots.producer.commit_snapshot(snapshot, &mut self.snapshots.tasks);
+        self.snapshots.producer.commit_snapshot(snapshot, &self.state, &mut self.snapshots.tasks);
         self.snapshots.transfer_count += 1;
         Ok(Ok(()))
     }
@@ -374,6 +388,7 @@ impl<S: StateMachine> Replica<S> {
         stream.feeds.set_counters(self.stream.feeds.get_counters());
         std::mem::replace(&mut self.stream, stream).close(outbox);
         self.comparator.restart_at(cursor.order_point.round);
+        self.state.record_snapshot_sample(cursor.order_point.round);
         self.snapshots.fetcher.handle_applied_round(cursor.order_point.round);
         self.tails.cursor_table.push_cursor(cursor);
         let lag = self.measure_lag();

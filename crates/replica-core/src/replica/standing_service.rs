@@ -5,12 +5,16 @@ use std::io;
 
 use lanecast_protocol::{
     PeerStanding, Position, ReplicaMessage, Round, SnapshotManifest, StateMachine, StateOrigin,
-    Timestamp,
+    StateSample, Timestamp,
 };
 
 use super::Replica;
 use crate::snapshot::DiskTask;
+use crate::snapshot::fetcher::DownloadedSnapshot;
 use crate::standing::Standing;
+
+/// An offer has several stored samples, since some are of snapshots that the receiver has not taken.
+const OFFERED_SAMPLE_COUNT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct StandingService {
@@ -81,19 +85,32 @@ impl<S: StateMachine> Replica<S> {
         }
     }
 
-    /// Returns the position up to which the present history survives a snapshot from `origin`, and the
-    /// result blocks below it.
+    /// Returns the samples with which a peer at `position` can confirm its history.
+    pub(super) fn list_ancestor_samples(&self, position: Position) -> Vec<StateSample> {
+        let stored = self.state.snapshot_samples.iter_last_samples(position);
+        let recent = self.comparator.samples.find_last_sample(position);
+        stored.take(OFFERED_SAMPLE_COUNT).chain(recent).collect()
+    }
+
+    /// Returns the position up to which the present history survives `snapshot`, and the result blocks
+    /// below it.
     pub(super) fn find_confirmed_history(
         &mut self,
-        manifest: &SnapshotManifest,
-        origin: Option<StateOrigin>,
+        snapshot: &DownloadedSnapshot,
     ) -> io::Result<(Position, u64)> {
+        let DownloadedSnapshot { manifest, origin, ancestor_samples, .. } = snapshot;
         let own_sample = self.state.build_sample();
+        let own_logs = [&self.state.snapshot_samples, &self.comparator.samples];
+        let samples = ancestor_samples.values().copied().chain([manifest.to_sample()]);
+        let shared_samples = samples.filter(|&sample| {
+            sample == own_sample
+                || own_logs.iter().any(|log| log.find_sample(sample.position) == Some(sample))
+        });
         // The snapshot continues this replica's own state from there.
         let copied_position = origin.filter(|origin| origin.node == self.node.id);
         let position = (self.comparator.standing.confirmed_position)
             .max(copied_position.map_or(Position(0), |origin| origin.position))
-            .max(if manifest.to_sample() == own_sample { own_sample.position } else { Position(0) })
+            .max(shared_samples.map(|sample| sample.position).max().unwrap_or_default())
             .min(own_sample.position);
         Ok((position, self.state.result_log.count_blocks_below(position)?))
     }
@@ -108,6 +125,7 @@ impl<S: StateMachine> Replica<S> {
         origin: Option<StateOrigin>,
     ) -> io::Result<()> {
         self.state.result_log.truncate_file(block_count)?;
+        self.state.snapshot_samples.remove_samples_after(position);
         self.confirm_indexed_positions(position);
         if let Some(index) = self.state.state_machine.get_history_index() {
             index.discard_unconfirmed_positions();

@@ -5,14 +5,15 @@
 //! - if the log after a restored snapshot is gone nonetheless, the next one is a fresh one;
 //! - after a restore, only a lag that has doubled leads to another one by cost.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanecast_protocol::{
-    ClusterConfig, NodeConfig, NodeId, Outbox, Round, SnapshotManifest, SnapshotMessage,
-    SnapshotOffer, StateOrigin, Timestamp, TransferStatus,
+    ClusterConfig, NodeConfig, NodeId, Outbox, Position, Round, SnapshotManifest, SnapshotMessage,
+    SnapshotOffer, StateOrigin, StateSample, Timestamp, TransferStatus,
 };
 use lanecast_storage::disk::DiskFile;
 
@@ -40,6 +41,16 @@ const HOLD_TIMEOUT: Duration = Duration::from_secs(30);
 /// A snapshot must be this many times cheaper than replay, and a nearby one than a remote one.
 const COST_MARGIN: f64 = 2.0;
 const REJECTED_COUNT_MAX: usize = 16;
+const ANCESTOR_SAMPLE_COUNT_MAX: usize = 64;
+
+pub(crate) struct DownloadedSnapshot {
+    pub manifest: SnapshotManifest,
+    pub file: Arc<dyn DiskFile>,
+    /// Absent if two independent states have the hashes of `manifest`.
+    pub origin: Option<StateOrigin>,
+    /// Samples of the states that this one descends from, near the replica's own position.
+    pub ancestor_samples: BTreeMap<Position, StateSample>,
+}
 
 /// A request for a fresh snapshot at or after `round`.
 struct FreshRequest {
@@ -57,6 +68,8 @@ struct Search {
     download: Option<Download>,
     /// That of `download`.
     origin: Option<StateOrigin>,
+    /// Those of `download`. They remain when the offers expire.
+    ancestor_samples: BTreeMap<Position, StateSample>,
     /// Whether the peers' timeout has expired, and none of them has a snapshot or is taking one.
     has_no_donor: bool,
 }
@@ -72,6 +85,16 @@ impl Search {
         self.download
             .as_ref()
             .is_some_and(|download| now < download.fetcher.get_progress_time() + STALL_TIMEOUT)
+    }
+
+    fn collect_ancestor_samples(&mut self) {
+        let Some(download) = &self.download else { return };
+        for sample in self.offers.iter_ancestor_samples(&download.manifest) {
+            self.ancestor_samples.insert(sample.position, sample);
+            if self.ancestor_samples.len() > ANCESTOR_SAMPLE_COUNT_MAX {
+                self.ancestor_samples.pop_first();
+            }
+        }
     }
 
     /// Such a search does not end, since the next one would mistake this search's disk completions
@@ -252,17 +275,14 @@ impl Fetcher {
             None => self.poll_choice(now, lag, &mut search, tasks),
         };
         if is_continued {
-            self.request_offers(now, &mut search, outbox);
+            search.collect_ancestor_samples();
+            self.request_offers(now, lag, &mut search, outbox);
             self.search = Some(search);
         }
     }
 
-    /// Returns the downloaded snapshot and ends the search, once it is complete and not contradicted. Returns
-    /// its origin too, unless two independent states have its hashes.
-    pub fn take_snapshot(
-        &mut self,
-        now: Timestamp,
-    ) -> Option<(SnapshotManifest, Arc<dyn DiskFile>, Option<StateOrigin>)> {
+    /// Returns the downloaded snapshot and ends the search, once it is complete and not contradicted.
+    pub fn take_snapshot(&mut self, now: Timestamp) -> Option<DownloadedSnapshot> {
         let Search { offers, download, origin, .. } = self.search.as_ref()?;
         let download = download.as_ref()?;
         let file = download.get_complete_file().filter(|_| {
@@ -275,7 +295,8 @@ impl Fetcher {
             return None;
         }
         let origin = origin.filter(|_| agreeing_count < 2);
-        Some((self.search.take()?.download?.manifest, file, origin))
+        let Search { download, ancestor_samples, .. } = self.search.take()?;
+        Some(DownloadedSnapshot { manifest: download?.manifest, file, origin, ancestor_samples })
     }
 
     pub fn record_restore(&mut self, now: Timestamp, lag: &Lag) {
@@ -322,11 +343,12 @@ impl Fetcher {
             fresh: None,
             download: None,
             origin: None,
+            ancestor_samples: BTreeMap::new(),
             has_no_donor: false,
         }
     }
 
-    fn request_offers(&self, now: Timestamp, search: &mut Search, outbox: &mut Outbox) {
+    fn request_offers(&self, now: Timestamp, lag: &Lag, search: &mut Search, outbox: &mut Outbox) {
         if now < search.next_request {
             return;
         }
@@ -337,6 +359,7 @@ impl Fetcher {
                 state_machine: self.state_machine.clone(),
                 selected: search.download.as_ref().map(|download| download.manifest.order_point),
                 requested_round: fresh.map(|fresh| fresh.round),
+                applied_position: lag.applied.position,
             };
             send_to_peer(peer.node, request, outbox);
         }

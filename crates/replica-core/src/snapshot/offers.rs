@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     ClusterConfig, NodeConfig, NodeId, Position, Role, SnapshotManifest, SnapshotOffer,
-    StateOrigin, Timestamp,
+    StateOrigin, StateSample, Timestamp,
 };
 
 /// Some peers of every region are asked, since a whole region may be catching up.
@@ -99,9 +99,7 @@ impl Offers {
         let expected = manifest.to_sample();
         let (mut agreeing_origins, mut differing_count) = (BTreeSet::new(), 0);
         for (peer, offer) in self.iter_offers() {
-            let stored_samples = offer.manifests.iter().map(SnapshotManifest::to_sample);
-            let mut samples = offer.sample.into_iter().chain(stored_samples);
-            match samples.find(|sample| sample.position == expected.position) {
+            match find_sample(offer, expected.position) {
                 Some(sample) if sample == expected => {
                     agreeing_origins.insert(offer.origin.map_or(peer.node, |origin| origin.node));
                 }
@@ -110,6 +108,18 @@ impl Offers {
             }
         }
         (agreeing_origins.len(), differing_count)
+    }
+
+    /// Returns samples of the states that the one of `manifest` descends from.
+    pub fn iter_ancestor_samples(
+        &self,
+        manifest: &SnapshotManifest,
+    ) -> impl Iterator<Item = StateSample> {
+        let expected = manifest.to_sample();
+        self.iter_offers()
+            .filter(move |(_, offer)| find_sample(offer, expected.position) == Some(expected))
+            .flat_map(|(_, offer)| offer.ancestor_samples.iter().copied())
+            .filter(move |sample| sample.position <= expected.position)
     }
 
     /// Returns the origin of a copy of the snapshot that `donor` has at `position`.
@@ -121,4 +131,9 @@ impl Offers {
     fn iter_offers(&self) -> impl Iterator<Item = (&Peer, &SnapshotOffer)> {
         self.peers.iter().filter_map(|peer| Some((peer, peer.offer.as_ref()?)))
     }
+}
+
+fn find_sample(offer: &SnapshotOffer, position: Position) -> Option<StateSample> {
+    let stored_samples = offer.manifests.iter().map(SnapshotManifest::to_sample);
+    offer.sample.into_iter().chain(stored_samples).find(|sample| sample.position == position)
 }

@@ -113,6 +113,7 @@ impl Producer {
         outbox: &mut Outbox,
     ) {
         let round = cursor.order_point.round;
+        state.record_snapshot_sample(round);
         let manifest = state.build_manifest(cursor, self.chunk_bytes);
         match SnapshotWriter::new(manifest, &mut state.state_machine, tasks) {
             Ok(writer) => self.activity = ProducerState::Writing(Box::new(writer)),
@@ -143,15 +144,20 @@ impl Producer {
         let has_failed = writer.has_failed;
         match writer.poll_chunks(now, bytes_per_s, &mut state.state_machine, tasks).cloned() {
             Some(_) if has_failed => self.activity = ProducerState::Idle,
-            Some(manifest) => self.commit_snapshot(state.describe_snapshot(manifest), tasks),
+            Some(manifest) => self.commit_snapshot(state.describe_snapshot(manifest), state, tasks),
             None => {}
         }
     }
 
     /// Makes `snapshot` durable. Requires that all of its chunks are queued.
-    pub fn commit_snapshot(&mut self, snapshot: StoredSnapshot, tasks: &mut Vec<DiskTask>) {
+    pub fn commit_snapshot(
+        &mut self,
+        snapshot: StoredSnapshot,
+        state: &AppliedState<impl StateMachine>,
+        tasks: &mut Vec<DiskTask>,
+    ) {
         self.activity = ProducerState::Committing(snapshot.manifest.get_round());
-        tasks.push(DiskTask::Commit(Box::new(snapshot)));
+        tasks.push(DiskTask::Commit(Box::new(snapshot), state.snapshot_samples.list_samples()));
     }
 
     pub fn handle_written_chunk(&mut self, round: Round) {

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanecast_protocol::{
-    ClusterConfig, ClusterId, NodeId, Round, SnapshotManifest, SnapshotMessage,
+    ClusterConfig, ClusterId, NodeId, Round, SnapshotManifest, SnapshotMessage, StateSample,
 };
 use lanecast_storage::disk::{Disk, DiskFile, OpenMode, read_file, write_file_atomically};
 
@@ -22,6 +22,7 @@ use super::format::{
     encode_manifest_file, locate_chunk, read_chunk,
 };
 use crate::result_log::{BLOCK_BYTES, is_valid_block, read_valid_block};
+use crate::sample_file::SampleFile;
 use crate::standing::{Standing, StandingFile};
 
 const MANIFEST: &str = "manifest";
@@ -41,7 +42,8 @@ pub enum DiskTask {
         offset: u64,
         bytes: Bytes,
     },
-    Commit(Box<StoredSnapshot>),
+    /// Stores the samples of the snapshot's ancestors, and then its manifest.
+    Commit(Box<StoredSnapshot>, Vec<StateSample>),
     ReadChunk {
         peer: NodeId,
         round: Round,
@@ -102,6 +104,7 @@ pub struct SnapshotStore {
     pub(crate) options: SnapshotOptions,
     pub(crate) result_file: Arc<dyn DiskFile>,
     pub(crate) standing_file: StandingFile,
+    pub(crate) sample_file: SampleFile,
     /// The state files that are being written, and have had no error.
     open_files: BTreeMap<Round, Arc<dyn DiskFile>>,
 }
@@ -123,6 +126,7 @@ impl SnapshotStore {
         disk.sync_directory(&directory)?;
         Ok(SnapshotStore {
             standing_file: StandingFile::new(disk.clone(), replica_directory, config.cluster_id),
+            sample_file: SampleFile::new(disk.clone(), replica_directory, config.cluster_id),
             disk,
             directory,
             cluster_id: config.cluster_id,
@@ -147,8 +151,9 @@ impl SnapshotStore {
                 file.start_writeback(offset, bytes.len() as u64)?;
                 Ok(Some(DiskCompletion::ChunkWritten(round)))
             }),
-            DiskTask::Commit(snapshot) => match self.result_file.sync() {
+            DiskTask::Commit(snapshot, samples) => match self.result_file.sync() {
                 Ok(()) => self.run_write(snapshot.manifest.get_round(), |store| {
+                    store.sample_file.store_samples(&samples)?;
                     store.commit_snapshot(&snapshot)?;
                     Ok(Some(DiskCompletion::Committed(snapshot)))
                 }),

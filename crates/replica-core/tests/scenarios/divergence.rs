@@ -238,8 +238,12 @@ fn other_state_machine_is_not_compared_and_serves_only_clients_that_select_it() 
 
 fn request_offer(cluster: &mut Cluster) -> Option<SnapshotOffer> {
     let (state_machine, node) = ("counter".to_owned(), NodeId(FIRST_REPLICA_ID));
-    let request =
-        SnapshotMessage::OfferRequest { state_machine, selected: None, requested_round: None };
+    let request = SnapshotMessage::OfferRequest {
+        state_machine,
+        selected: None,
+        requested_round: None,
+        applied_position: Position(0),
+    };
     let (source, message) =
         (Endpoint { node, role: Role::Replica }, ReplicaMessage::Snapshot(request));
     cluster.deliver_input(Input::Message { source, message });

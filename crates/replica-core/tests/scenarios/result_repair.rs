@@ -60,6 +60,7 @@ fn lost_block_costs_no_later_one_and_an_empty_replica_gets_no_snapshot_without_i
             state_machine: "counter".to_owned(),
             selected: None,
             requested_round: None,
+            applied_position: Position(0),
         };
         cluster
             .deliver_input(Input::Message { source, message: ReplicaMessage::Snapshot(request) });

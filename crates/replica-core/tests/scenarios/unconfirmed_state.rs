@@ -64,18 +64,26 @@ fn peers_snapshot_drops_the_history_that_no_peer_has_confirmed_and_only_that() {
 /// The peer has had no time to confirm the history, or to copy it.
 #[test]
 fn snapshot_that_continues_a_replicas_own_state_drops_none_of_its_earlier_history() {
-    let mut replicas = start_replicas(3);
-    pause_all_except(&mut replicas, &[0]);
-    replicas.run_rounds(5 * SECOND + 10);
-    pause_all_except(&mut replicas, &[0, 1]);
-    restart_after_trim(&mut replicas, 1);
-    let copied_position = replicas.clusters[1].get_applied();
-    pause_all_except(&mut replicas, &[1]);
-    replicas.run_rounds(5 * SECOND);
-    pause_all_except(&mut replicas, &[0, 1]);
-    restart_after_trim(&mut replicas, 0);
-    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
-    assert_eq!(kept_end, Some(copied_position));
+    for has_samples in [false, true] {
+        let mut replicas = start_replicas(3);
+        pause_all_except(&mut replicas, &[0]);
+        replicas.run_rounds(5 * SECOND + 10);
+        pause_all_except(&mut replicas, &[0, 1]);
+        restart_after_trim(&mut replicas, 1);
+        let copied_position = replicas.clusters[1].get_applied();
+        pause_all_except(&mut replicas, &[1]);
+        replicas.run_rounds(5 * SECOND);
+        let snapshot = replicas.clusters[0].replica.build_status().snapshots.latest.unwrap();
+        assert!(snapshot.position > copied_position);
+        if !has_samples {
+            replicas.clusters[1].disk.remove_file("/replica/samples".as_ref()).unwrap();
+            replicas.clusters[1].restart_replica();
+        }
+        pause_all_except(&mut replicas, &[0, 1]);
+        restart_after_trim(&mut replicas, 0);
+        let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
+        assert_eq!(kept_end, Some(if has_samples { snapshot.position } else { copied_position }));
+    }
 }
 
 /// Returns replicas of which the second has just copied the first's state, while the third is paused.
@@ -204,7 +212,7 @@ fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
 }
 
 /// A correct replica stores a snapshot while its peers are paused, and returns after a trim.
-fn assert_correct_history_is_kept(is_order_idle: bool) {
+fn assert_correct_history_is_kept(is_order_idle: bool, are_peers_restarted: bool) {
     let mut replicas = start_replicas(3);
     pause_all_except(&mut replicas, &[0]);
     replicas.run_rounds(SECOND / 2);
@@ -214,6 +222,10 @@ fn assert_correct_history_is_kept(is_order_idle: bool) {
     replicas.clusters.iter_mut().for_each(|cluster| cluster.is_idle = is_order_idle);
     pause_all_except(&mut replicas, &[1, 2]);
     replicas.run_rounds(5 * SECOND);
+    if are_peers_restarted {
+        replicas.clusters[1..].iter_mut().for_each(Cluster::restart_replica);
+        replicas.run_rounds(SECOND);
+    }
     pause_all_except(&mut replicas, &[0, 1, 2]);
     restart_after_trim(&mut replicas, 0);
     let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
@@ -222,13 +234,59 @@ fn assert_correct_history_is_kept(is_order_idle: bool) {
 
 #[test]
 fn snapshot_with_a_replicas_own_hashes_drops_none_of_its_history() {
-    assert_correct_history_is_kept(true);
+    assert_correct_history_is_kept(true, false);
 }
 
 #[test]
-#[should_panic(expected = "correct history was dropped")]
 fn later_snapshot_drops_no_correct_history() {
-    assert_correct_history_is_kept(false);
+    assert_correct_history_is_kept(false, false);
+}
+
+#[test]
+fn peers_confirm_correct_history_after_their_own_restart() {
+    assert_correct_history_is_kept(false, true);
+}
+
+/// The order is never idle, so only the samples at the round of the snapshot have its position.
+#[test]
+fn history_is_kept_through_the_last_snapshot_before_a_divergence() {
+    let mut replicas = start_replicas(3);
+    pause_all_except(&mut replicas, &[0]);
+    replicas.run_rounds(2 * SECOND + 50);
+    let expected = replicas.clusters[0].replica.build_status().snapshots.latest.unwrap().position;
+    inject_wrong_result(&replicas.clusters[0]);
+    replicas.run_rounds(2 * SECOND);
+    pause_all_except(&mut replicas, &[1, 2]);
+    replicas.run_rounds(5 * SECOND);
+    replicas.clusters[1..].iter_mut().for_each(Cluster::restart_replica);
+    replicas.run_rounds(SECOND);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    restart_after_trim(&mut replicas, 0);
+    assert_eq!(replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end, Some(expected));
+    replicas.run_rounds(3 * SECOND);
+    assert_eq!(check_results(&mut replicas.clusters[0]), 0);
+}
+
+/// The second replica has copied the diverged state, and has its samples.
+#[test]
+fn samples_of_a_peer_that_differs_from_the_snapshot_confirm_no_history() {
+    let mut replicas = start_replicas(5);
+    pause_all_except(&mut replicas, &[0]);
+    inject_wrong_result(&replicas.clusters[0]);
+    replicas.run_rounds(2 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1]);
+    restart_after_trim(&mut replicas, 1);
+    pause_all_except(&mut replicas, &[0]);
+    replicas.run_rounds(2 * SECOND);
+    pause_all_except(&mut replicas, &[2, 3, 4]);
+    replicas.run_rounds(5 * SECOND);
+    // It answers with its samples, and applies nothing.
+    replicas.clusters[1].sources.iter_mut().for_each(|source| source.is_paused = true);
+    replicas.clusters[1].restart_replica();
+    pause_all_except(&mut replicas, &[0, 1, 2, 3, 4]);
+    restart_after_trim(&mut replicas, 0);
+    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
+    assert_eq!(kept_end, Some(Position(0)));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Which statements survive a restart, and how gaps are filled. The tests act as the replica.
 
 use std::io::ErrorKind;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -185,6 +186,45 @@ fn unconfirmed_or_reassigned_statements_do_not_survive_a_peers_snapshot() {
         );
         assert!(count_refused_statements(&replica, &order) > 0);
         Sources { order: &order, has_log: true, peer: None }.wait_until_complete(&mut replica);
+    }
+}
+
+#[test]
+fn unconfirmed_statements_are_kept_on_disk_until_they_are_rebuilt() {
+    let order = Order::generate(29, BATCH_COUNT);
+    let (_, peer_snapshot) = build_peer(&order, BATCH_COUNT, 60);
+    let list_quarantined_files = |replica: &TestReplica| {
+        let paths = replica.list_files().into_iter();
+        Vec::from_iter(paths.filter(|path| path.extension().unwrap() == "unconfirmed"))
+    };
+    for has_log in [false, true] {
+        let disk = MemoryDisk::default();
+        let mut replica = start_replica(&disk, OPTIONS);
+        replica.apply_until(&order, BATCH_COUNT);
+        replica.ledger.confirm_positions(Order::get_position(153));
+        replica.restore_snapshot(&peer_snapshot);
+        replica.ledger.discard_unconfirmed_positions();
+        drop(replica);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &peer_snapshot);
+        let (mut sources, query) =
+            (Sources { order: &order, has_log, peer: None }, build_query(Position(0)));
+        if has_log {
+            sources.wait_until_complete(&mut replica);
+            assert_eq!(list_quarantined_files(&replica), [] as [PathBuf; 0]);
+            continue;
+        }
+        let outcome = sources.wait_for_statement(&mut replica, query);
+        assert_eq!(get_earliest_position(outcome), Order::get_position(BATCH_COUNT));
+        // The operator restores the files' names.
+        let paths = list_quarantined_files(&replica);
+        drop(replica);
+        for path in paths {
+            disk.rename_file(&path, &path.with_extension("").with_extension("")).unwrap();
+        }
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &peer_snapshot);
+        replica.check_all_statements(&order);
     }
 }
 
