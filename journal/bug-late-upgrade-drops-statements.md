@@ -6,4 +6,4 @@
 - **Fix.** A trim alone rejects only a snapshot that is recorded to be of an earlier epoch. Without those files, an accepted snapshot is confirmed in the present epoch. An outvoted replica keeps its epoch.
 - **Tests.** `trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore`, `earlier_restore_removes_no_statements_that_lack_a_confirmation_file` and
   `outvoted_replica_of_a_restored_cluster_keeps_the_terms_of_its_frontiers`.
-- **Cost.** As in 0.2.0, a directory without `standing` from after a restored backup keeps its history if it first starts after a trim. It records no epoch, so such a replica must be emptied.
+- **Cost.** A directory without `standing` from after a restored backup then [kept its discarded history](bug-late-upgrade-keeps-discarded-history.md).

@@ -34,7 +34,8 @@ pub trait HistoryIndex {
     /// Gives the position of the next batch, at the replica's start, after each peer's snapshot and in a new epoch.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
 
-    /// Reports that another replica has this one's hashes at `end`.
+    /// Reports that another replica has this one's hashes at `end`. Before the first `open_index`, it reports
+    /// that the positions below `end` of a rejected snapshot are valid.
     fn confirm_positions(&mut self, end: Position);
 
     /// Reports that a peer's snapshot has just replaced a state, which may have diverged. Returns once a

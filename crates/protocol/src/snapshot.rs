@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryId, NodeId, OrderPoint, Position, Round, StateDigest, StateSample};
+use crate::{CommitTime, EntryId, NodeId, OrderPoint, Position, Round, StateDigest, StateSample};
 
 /// The metadata of a snapshot: everything but the state machine's bytes. Correct replicas of one
 /// state machine build equal manifests for one round.
@@ -82,6 +82,17 @@ pub enum SnapshotMessage {
     IndexReply {
         request_id: u64,
         bytes: Bytes,
+    },
+    /// Asks for the commit time of `position` in the order of `epoch`. A replica of any state machine answers if
+    /// it serves that position.
+    CommitTimeRequest {
+        epoch: u64,
+        position: Position,
+    },
+    CommitTimeReply {
+        epoch: u64,
+        position: Position,
+        time: Option<CommitTime>,
     },
 }
 

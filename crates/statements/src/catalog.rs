@@ -81,10 +81,12 @@ impl Catalog {
     }
 
     /// Lists the directory for a replica that starts at `position`. Later positions remain only if
-    /// they are confirmed, and no restore in `config` has assigned them again.
+    /// they are confirmed, and no restore in `config` has assigned them again. Without a stored
+    /// confirmation, those below `confirmed_end` are confirmed.
     pub fn load_segments(
         &self,
         position: Position,
+        confirmed_end: Position,
         config: Option<&ClusterConfig>,
     ) -> io::Result<()> {
         let Catalog { disk, directory, .. } = self;
@@ -96,12 +98,12 @@ impl Catalog {
             }
             outcome => outcome.ok(),
         };
-        // Without the file, as in the data of version 0.2.0, the replica's snapshot is all there is to go by.
-        // The replica has accepted that snapshot for the present epoch.
+        // Without the file, as in the data of version 0.2.0, the replica's snapshots are all there is to go by.
+        // The replica has accepted their history for the present epoch.
         let epoch = config.map_or(0, ClusterConfig::get_epoch);
         let confirmation = stored_confirmation.unwrap_or(Confirmation {
             epoch,
-            confirmed_end: position,
+            confirmed_end: position.max(confirmed_end),
             trimmed_end: Position(0),
         });
         let confirmation =

@@ -30,6 +30,8 @@ pub(crate) struct Indexer {
     /// Whether this indexer fills a gap, instead of following the replica.
     is_backfill: bool,
     is_loaded: bool,
+    /// What the replica has confirmed before the directory was loaded.
+    initial_confirmed_end: Position,
     /// The cluster file at the replica's start.
     config: Option<Arc<ClusterConfig>>,
     balances: Balances,
@@ -51,6 +53,7 @@ impl Indexer {
             options,
             is_backfill: false,
             is_loaded: false,
+            initial_confirmed_end: Position(0),
             config: None,
             balances: Balances::default(),
             head: None,
@@ -84,9 +87,11 @@ impl Indexer {
         self.head = self.take_head(position).ok();
     }
 
-    pub fn confirm_positions(&self, end: Position) {
+    pub fn confirm_positions(&mut self, end: Position) {
         if self.is_loaded {
             self.catalog.confirm_positions(end);
+        } else {
+            self.initial_confirmed_end = self.initial_confirmed_end.max(end);
         }
     }
 
@@ -161,7 +166,11 @@ impl Indexer {
     /// Opens a full segment at `position` if none is open, and loads the directory if necessary.
     fn take_head(&mut self, position: Position) -> Result<SegmentHead, QueryError> {
         if !self.is_loaded && self.failure.is_none() {
-            match self.catalog.load_segments(position, self.config.as_deref()) {
+            match self.catalog.load_segments(
+                position,
+                self.initial_confirmed_end,
+                self.config.as_deref(),
+            ) {
                 Ok(()) => self.is_loaded = true,
                 Err(error) => self.record_failure(&error),
             }

@@ -2,26 +2,34 @@
 //!
 //! One below the first lost position is in the order. For any other, the replica applies and serves nothing
 //! until every lane has confirmed its cursor. Otherwise it rejects the snapshot, and takes the previous one.
+//!
+//! A directory without `replica/standing` may be of any epoch. If the lanes have trimmed its cursor, a peer
+//! decides: the snapshot is in the order if its last position has the same commit time there. A restore
+//! assigns each position from its first one on to a later round, and so to a later time.
 
 use std::io;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    EntryId, FeedEntries, LaneId, LogEnd, LogIndex, Outbox, Round, StateMachine, Summary, Timestamp,
+    CommitTime, EntryId, FeedEntries, LaneId, LogEnd, LogIndex, NodeId, Outbox, Position, Round,
+    SnapshotMessage, StateMachine, Summary, Timestamp,
 };
 use lanecast_topology::FanOutPlan;
 
 use super::witness::Witness;
 use super::{Replica, ReplicaHost};
 use crate::archiver::{EntryRequester, HeadProbe};
-use crate::snapshot::DiskTask;
+use crate::result_log::BatchResults;
 use crate::snapshot::catalog::Fallback;
+use crate::snapshot::{DiskTask, send_to_peer};
 use crate::standing::Standing;
 use crate::stream::StreamCursor;
 
 /// A snapshot is rejected once the order has advanced for this long, and the lanes' logs still end before its
 /// cursor or start after it.
 const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// One peer is asked for a commit time in each such interval.
+const PEER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// Separates the probe's stream ID from the replica's others.
 const STREAM_ID_OFFSET: u64 = 1 << 60;
 
@@ -31,12 +39,13 @@ pub(super) struct EpochCheck {
     cursor: StreamCursor,
     probe: HeadProbe,
     contradiction: Option<String>,
-    /// Whether a lane had not reached the cursor in the latest summary.
+    /// Whether a lane had not reached the cursor in the latest summary, or the order its position.
     is_beyond_logs: bool,
     /// Whether `replica/standing` names an earlier epoch. The data of version 0.2.0 names none.
     is_epoch_recorded: bool,
-    /// Whether no epoch is recorded and the logs start after the cursor, so nothing contradicts the snapshot.
-    is_unverifiable: bool,
+    is_confirmed_by_peer: bool,
+    peer_request_count: usize,
+    next_peer_request: Timestamp,
     /// The time and the head since which the logs lack the cursor.
     missing_since: Option<(Timestamp, Round)>,
 }
@@ -53,27 +62,60 @@ impl EpochCheck {
     }
 
     pub fn handle_summary(&mut self, summary: &Summary) {
+        let point = self.cursor.order_point;
         let mut pairs = summary.frontiers.iter().zip(&self.cursor.entries);
         self.is_beyond_logs = !summary.frontiers.contains(&EntryId::default())
-            && pairs.any(|(frontier, entry)| frontier.index < entry.index);
+            && ((summary.end.round >= point.round && summary.end.position < point.position)
+                || pairs.any(|(frontier, entry)| frontier.index < entry.index));
     }
 
+    /// Returns the last position of the snapshot, if it has one.
+    fn get_last_position(&self) -> Option<Position> {
+        self.cursor.order_point.position.0.checked_sub(1).map(Position)
+    }
+
+    fn poll_peer_request(
+        &mut self,
+        now: Timestamp,
+        epoch: u64,
+        peers: &[NodeId],
+        outbox: &mut Outbox,
+    ) {
+        if let Some(position) = self.get_last_position()
+            && !self.is_epoch_recorded
+            && self.probe.is_trimmed()
+            && now >= self.next_peer_request
+            && let Some(index) = self.peer_request_count.checked_rem(peers.len())
+        {
+            self.peer_request_count += 1;
+            self.next_peer_request = now + PEER_REQUEST_INTERVAL;
+            send_to_peer(
+                peers[index],
+                SnapshotMessage::CommitTimeRequest { epoch, position },
+                outbox,
+            );
+        }
+    }
+
+    /// With `has_archive`, a rejection loses no history, so it does not wait for a peer.
     fn take_rejection(
         &mut self,
         now: Timestamp,
         head: Round,
         round_duration: Duration,
+        has_archive: bool,
     ) -> Option<String> {
         if !self.is_beyond_logs && !self.probe.is_trimmed() {
             self.missing_since = None;
         } else if let (time, round) = *self.missing_since.get_or_insert((now, head))
             && now >= time + MISSING_ENTRY_TIMEOUT
             && head.0 - round.0 >= MISSING_ENTRY_TIMEOUT.div_duration_f64(round_duration) as u64
+            && (self.is_beyond_logs
+                || self.is_epoch_recorded
+                || has_archive
+                || self.get_last_position().is_none())
         {
-            if self.is_beyond_logs || self.is_epoch_recorded {
-                return Some("the lanes' logs do not have its last entries".to_owned());
-            }
-            self.is_unverifiable = true;
+            return Some("the lanes' logs do not have its last entries".to_owned());
         }
         self.contradiction.take()
     }
@@ -101,7 +143,9 @@ impl<S: StateMachine> Replica<S> {
             contradiction: None,
             is_beyond_logs: false,
             is_epoch_recorded: self.standing_service.stored.is_some(),
-            is_unverifiable: false,
+            is_confirmed_by_peer: false,
+            peer_request_count: 0,
+            next_peer_request: now,
             missing_since: None,
         });
     }
@@ -131,9 +175,18 @@ impl<S: StateMachine> Replica<S> {
     ) -> io::Result<()> {
         let Some(mut check) = self.epoch_check.take() else { return Ok(()) };
         let head = self.head.unwrap_or_default().round;
-        if let Some(cause) = check.take_rejection(now, head, self.round_duration) {
+        if let Some(cause) =
+            check.take_rejection(now, head, self.round_duration, self.archiver.is_some())
+        {
             let point = check.cursor.order_point;
             tracing::error!(position = %point.position, cause, "rejected a snapshot that is not of this epoch's order");
+            if !check.is_epoch_recorded {
+                // Its history counts as confirmed as far as it is that of every epoch.
+                let lost_position = self.config.find_first_reassigned_position(0);
+                self.confirm_indexed_positions(
+                    point.position.min(lost_position.unwrap_or_default()),
+                );
+            }
             let catalog = &mut self.snapshots.producer.catalog;
             let cursor = catalog.restore_previous(&check.fallback, &mut self.state)?;
             let cursor = cursor.unwrap_or_else(|| StreamCursor::new(self.config.lanes.len()));
@@ -147,11 +200,57 @@ impl<S: StateMachine> Replica<S> {
             self.restored_frontiers.fill(LogEnd::default());
             self.witness = Witness::new(&self.restored_frontiers);
             self.start_epoch_check(now, check.fallback);
-        } else if check.probe.is_confirmed() || check.is_unverifiable {
+        } else if check.probe.is_confirmed() || check.is_confirmed_by_peer {
             self.accept_local_state(check.fallback);
         } else {
             check.probe.poll_requests(now, &mut check.requester, outbox);
+            check.poll_peer_request(
+                now,
+                self.config.get_epoch(),
+                &self.snapshots.backfill.peers,
+                outbox,
+            );
             self.epoch_check = Some(check);
+        }
+        Ok(())
+    }
+
+    pub(super) fn answer_commit_time_request(
+        &mut self,
+        peer: NodeId,
+        epoch: u64,
+        position: Position,
+        outbox: &mut Outbox,
+    ) -> io::Result<()> {
+        let mut results = BatchResults::default();
+        if self.comparator.standing.epoch == epoch
+            && !self.comparator.is_suspended()
+            && position < self.state.get_position()
+            && self.state.result_log.read_results(position, 1, &mut results)?
+        {
+            let reply = SnapshotMessage::CommitTimeReply { epoch, position, time: results.time };
+            send_to_peer(peer, reply, outbox);
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_commit_time_reply(
+        &mut self,
+        epoch: u64,
+        position: Position,
+        time: Option<CommitTime>,
+    ) -> io::Result<()> {
+        let Some(check) = self.epoch_check.as_mut().filter(|check| {
+            epoch == self.config.get_epoch() && check.get_last_position() == Some(position)
+        }) else {
+            return Ok(());
+        };
+        let mut results = BatchResults::default();
+        if self.state.result_log.read_results(position, 1, &mut results)? && results.time == time {
+            check.is_confirmed_by_peer = true;
+        } else {
+            check.contradiction =
+                Some(format!("it lacks a peer's commit time at position={position}"));
         }
         Ok(())
     }

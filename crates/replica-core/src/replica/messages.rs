@@ -60,7 +60,7 @@ impl<S: StateMachine> Replica<S> {
                 end.into_iter().for_each(|end| self.record_confirmation(end));
             }
             ReplicaMessage::Snapshot(message) if is_serving => {
-                self.handle_snapshot_message(now, source.node, message, outbox);
+                self.handle_snapshot_message(now, source.node, message, outbox)?;
             }
             ReplicaMessage::ExpiryHorizon(horizon) => {
                 self.archiver

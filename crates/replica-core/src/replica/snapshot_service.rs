@@ -226,7 +226,7 @@ impl<S: StateMachine> Replica<S> {
         peer: NodeId,
         message: SnapshotMessage,
         outbox: &mut Outbox,
-    ) {
+    ) -> io::Result<()> {
         let (name, is_donor) = (
             self.state.state_machine.get_name(),
             self.comparator.standing.dispute.is_none() && self.epoch_check.is_none(),
@@ -310,10 +310,17 @@ impl<S: StateMachine> Replica<S> {
             SnapshotMessage::IndexReply { request_id, bytes } => {
                 self.index_service.handle_reply(peer, request_id, bytes);
             }
+            SnapshotMessage::CommitTimeRequest { epoch, position } => {
+                self.answer_commit_time_request(peer, epoch, position, outbox)?;
+            }
+            SnapshotMessage::CommitTimeReply { epoch, position, time } => {
+                self.handle_commit_time_reply(epoch, position, time)?;
+            }
             SnapshotMessage::OfferRequest { .. }
             | SnapshotMessage::ChunkRequest { .. }
             | SnapshotMessage::ResultBlockRequest { .. } => {}
         }
+        Ok(())
     }
 
     /// Reports to the lanes that this replica's snapshots no longer permit trimming.

@@ -214,6 +214,8 @@ pub struct Cluster {
     pub payload_bytes: usize,
     /// Whether all new entries are skips.
     pub is_idle: bool,
+    /// If set, new entries have this time plus that of their round.
+    pub base_time_ms: Option<u64>,
     pub is_replica_paused: bool,
     pub responses: BTreeMap<SessionId, Vec<Response>>,
     /// The sessions that answer no ping.
@@ -307,6 +309,7 @@ impl Cluster {
             jitter_ms: 0,
             payload_bytes: 8,
             is_idle: false,
+            base_time_ms: None,
             is_replica_paused: false,
             responses: BTreeMap::new(),
             unread_sessions: Vec::new(),
@@ -435,7 +438,9 @@ impl Cluster {
             builder.push(Transaction { client_id, id: id.as_bytes(), payload: &payload });
         }
         let previous = previous.map_or(EntryId::default(), Entry::compute_id);
-        Entry::new(lane, Term(term), previous, round, None, builder.take_batch())
+        let time =
+            self.base_time_ms.and_then(|base| CommitTime::from_unix_ms(base + round.0 * ROUND_MS));
+        Entry::with_time(lane, Term(term), previous, round, None, builder.take_batch().into(), time)
     }
 
     /// Commits the next entry of `lane`, a skip or up to 3 transactions, and replicates it.

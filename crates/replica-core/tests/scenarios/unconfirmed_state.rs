@@ -7,6 +7,8 @@ use crate::cluster::Cluster;
 use crate::divergence::{Replicas, SECOND, is_serving};
 use crate::result_repair::check_results;
 
+const EPOCH_CHECK_STREAM_ID_OFFSET: u64 = 1 << 60;
+
 fn start_replicas(replica_count: usize) -> Replicas {
     let mut replicas = Replicas::new(replica_count);
     replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
@@ -186,7 +188,6 @@ fn forced_recovery_reaches_the_index_and_suspends_a_snapshot_until_the_lanes_con
 
 #[test]
 fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
-    const EPOCH_CHECK_STREAM_ID_OFFSET: u64 = 1 << 60;
     for has_standing in [false, true] {
         let mut cluster = start_replicas(1).clusters.remove(0);
         cluster.run_rounds(SECOND + 50);
@@ -208,6 +209,58 @@ fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
             cluster.run_rounds(SECOND);
         }
         assert_eq!(cluster.get_applied(), if has_standing { Position(0) } else { position });
+    }
+}
+
+/// The first replica has no `standing`, as in version 0.2.0, and starts after a restore and a trim.
+#[test]
+fn trimmed_snapshot_of_an_unknown_epoch_is_used_only_if_a_peer_has_its_commit_time() {
+    const BASE_TIME_MS: u64 = 1_800_000_000_000;
+    for is_discarded in [false, true] {
+        let mut replicas = start_replicas(2);
+        replicas.clusters.iter_mut().for_each(|cluster| cluster.base_time_ms = Some(BASE_TIME_MS));
+        pause_all_except(&mut replicas, &[0]);
+        replicas.run_rounds(SECOND / 2);
+        let first_position = replicas.clusters[0].get_head();
+        if is_discarded {
+            replicas.clusters[1].base_time_ms = Some(BASE_TIME_MS + 60_000);
+        }
+        replicas.run_rounds(2 * SECOND);
+        let restore =
+            Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+        for cluster in &mut replicas.clusters {
+            cluster.announce_restores(vec![restore]);
+            cluster.restart_replica();
+        }
+        let late = &mut replicas.clusters[0];
+        late.sources.iter_mut().for_each(|source| source.is_paused = true);
+        late.disk.remove_file("/replica/standing".as_ref()).unwrap();
+        *late.counter.faults.lock().unwrap() = Default::default();
+        late.restart_replica();
+        let position = late.get_applied();
+        let run_after_trim = |replicas: &mut Replicas, duration_s| {
+            for _ in 0..4 * duration_s {
+                // Each rejection of a snapshot lowers the stream IDs by 1.
+                for offset in EPOCH_CHECK_STREAM_ID_OFFSET - 1..=EPOCH_CHECK_STREAM_ID_OFFSET {
+                    replicas.clusters[0].report_trim_to_stream(offset);
+                }
+                replicas.run_rounds(SECOND / 4);
+            }
+        };
+        run_after_trim(&mut replicas, 7);
+        assert!(replicas.clusters[0].replica.is_suspended(), "an unverified snapshot is served");
+        assert_eq!(replicas.clusters[0].get_applied(), position);
+
+        pause_all_except(&mut replicas, &[0, 1]);
+        run_after_trim(&mut replicas, 3);
+        assert!(!replicas.clusters[0].replica.is_suspended());
+        assert_eq!(
+            replicas.clusters[0].get_applied(),
+            if is_discarded { Position(0) } else { position }
+        );
+        restart_after_trim(&mut replicas, 0);
+        let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
+        assert_eq!(kept_end, Some(if is_discarded { first_position } else { position }));
     }
 }
 

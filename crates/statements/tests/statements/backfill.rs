@@ -383,6 +383,24 @@ fn earlier_restore_removes_no_statements_that_lack_a_confirmation_file() {
 }
 
 #[test]
+fn statements_without_a_confirmation_file_outlive_their_snapshot_below_the_first_lost_position() {
+    let (order, disk) = (Order::generate(27, BATCH_COUNT), MemoryDisk::default());
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.apply_until(&order, 200);
+    replica.take_snapshot();
+    let path = replica.list_files()[0].with_file_name("confirmed");
+    drop(replica);
+    disk.remove_file(&path).unwrap();
+    let (mut replica, expected) = (TestReplica::open(&disk, OPTIONS), Order::get_position(153));
+    replica.ledger.confirm_positions(expected);
+    open_index(&mut replica);
+    replica.restore_snapshot(&build_peer(&order, 350, 60).1);
+    replica.ledger.discard_unconfirmed_positions();
+    open_index(&mut replica);
+    assert_eq!(replica.read_page(0, &build_query(Position(0))).unwrap().end, expected);
+}
+
+#[test]
 fn damaged_files_and_failed_writes_are_repaired() {
     let order = Order::generate(24, BATCH_COUNT);
     for has_log in [false, true] {

@@ -1,0 +1,13 @@
+# A replica that started late after an upgrade kept a discarded history
+
+- **Found by** the model that fixed [the opposite bug](bug-late-upgrade-drops-statements.md), by reading. It takes a replica directory of 0.2.0 that is newer than a restored backup, and first
+  starts after a trim.
+- **Cause.** The directory records no epoch, and the lanes can no longer check its cursor. After 5 s the replica accepted the snapshot, and kept its results and statements for good.
+- **Fix.** The replica asks its peers for the commit time of the snapshot's last position, which every result log keeps for good. A restore assigns each lost position to a later round, so the
+  times are equal only in the same order. The replica serves nothing until a peer of the present epoch has answered. After a rejection it keeps the statements below the first lost
+  position, and quarantines the others.
+- **Tests.** `trimmed_snapshot_of_an_unknown_epoch_is_used_only_if_a_peer_has_its_commit_time` and
+  `statements_without_a_confirmation_file_outlive_their_snapshot_below_the_first_lost_position`.
+- **Rejected.** Comparing samples. Version 0.2.0 stored none, so a valid directory that was stopped before its peers would lose its statements.
+- **Cost.** Such a replica waits for a peer, which it needs for a snapshot anyway. With an archive it waits for 5 s, and then rejects the snapshot.
+- **Limit.** The times can be equal in both orders if the commit time stood still across the restore, because most clocks had been ahead.
