@@ -286,7 +286,7 @@ impl Gateway {
                     &mut self.sessions,
                 );
             }
-            GatewayMessage::ResultLookupReply(results) => {
+            GatewayMessage::ResultLookupReply { results, .. } => {
                 self.results.handle_lookup_reply(&results, &mut self.sessions);
                 self.lookups.handle_results(&results);
             }

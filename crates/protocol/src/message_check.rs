@@ -79,6 +79,16 @@ impl NodeMessage {
                         == crate::ResultChecksum::from_rejections(*start..*end, rejections),
                 "rejections must ascend within the message's range, and match its checksum",
             )
+        } else if let NodeMessage::Gateway(GatewayMessage::ResultLookupReply {
+            results,
+            checksum,
+        }) = self
+        {
+            let expected = results
+                .iter()
+                .copied()
+                .fold(Default::default(), crate::ResultChecksum::add_lookup_result);
+            (*checksum == expected, "results must match the message's checksum")
         } else if let NodeMessage::Lane(LaneMessage::Forward { lanes, batch, .. }) = self {
             (lanes.len() == batch.get_count() as usize, "each transaction needs one lane")
         } else {
@@ -133,7 +143,7 @@ impl GatewayMessage {
             | RateReply { .. }
             | LinkProbe { .. } => &[Role::Lane],
             Summary(_) => &[Role::Aggregator],
-            Results { .. } | ResultLookupReply(_) => &[Role::Replica],
+            Results { .. } | ResultLookupReply { .. } => &[Role::Replica],
         }
     }
 }

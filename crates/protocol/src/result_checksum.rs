@@ -1,11 +1,12 @@
-//! The end-to-end checksum of [`crate::GatewayMessage::Results`], in which a missing rejection means success.
+//! The end-to-end checksum of [`crate::GatewayMessage::Results`], in which a missing rejection means success,
+//! and of [`crate::GatewayMessage::ResultLookupReply`].
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Position, ResultCode};
+use crate::{CommitTime, Position, ResultCode};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultChecksum(u64);
@@ -24,6 +25,14 @@ impl ResultChecksum {
     /// Completes the checksum, after all results of `range` are added.
     pub fn add_range(self, range: Range<Position>) -> Self {
         self.add_words([range.start.0, range.end.0])
+    }
+
+    pub fn add_lookup_result(
+        self,
+        (position, result, time): (Position, ResultCode, Option<CommitTime>),
+    ) -> Self {
+        self.add_words([position.0, result.0.into()])
+            .add_words([time.map_or(0, CommitTime::to_unix_ms), 0])
     }
 
     fn add_rejection(self, (position, result): (Position, ResultCode)) -> Self {

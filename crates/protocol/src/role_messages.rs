@@ -106,7 +106,10 @@ pub enum GatewayMessage {
         checksum: ResultChecksum,
     },
     /// The reply to [`ReplicaMessage::ResultLookup`], for the positions that the replica has applied.
-    ResultLookupReply(Vec<(Position, ResultCode, Option<CommitTime>)>),
+    ResultLookupReply {
+        results: Vec<(Position, ResultCode, Option<CommitTime>)>,
+        checksum: ResultChecksum,
+    },
     /// The reply to [`LaneMessage::RateProbe`].
     RateReply { sent_at: Timestamp, time: Timestamp },
     /// From each lane node, periodically: tests both directions of the link between them. `is_answered`

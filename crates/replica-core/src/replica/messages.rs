@@ -3,9 +3,8 @@
 use std::io;
 
 use lanecast_protocol::{
-    CommitTime, Endpoint, EntryId, GatewayMessage, LaneId, LaneMessage, Outbox, Position,
-    RecoveryProbeReply, RelayMessage, ReplicaMessage, ResultChecksum, ResultCode, StateMachine,
-    Summary, Timestamp,
+    Endpoint, EntryId, GatewayMessage, LaneId, LaneMessage, Outbox, Position, RecoveryProbeReply,
+    RelayMessage, ReplicaMessage, ResultChecksum, StateMachine, Summary, Timestamp,
 };
 
 use super::Replica;
@@ -48,8 +47,7 @@ impl<S: StateMachine> Replica<S> {
                 );
             }
             ReplicaMessage::ResultLookup(positions) if has_results => {
-                let results = self.look_up_results(&positions)?;
-                outbox.send_message(source, GatewayMessage::ResultLookupReply(results));
+                outbox.send_message(source, self.look_up_results(&positions)?);
             }
             ReplicaMessage::SampleRequest { state_machine, position } => {
                 outbox.send_message(source, self.build_sample_reply(now, &state_machine, position));
@@ -136,19 +134,19 @@ impl<S: StateMachine> Replica<S> {
         self.iter_history_readers().for_each(|reader| reader.stream.handle_summary(summary));
     }
 
-    fn look_up_results(
-        &mut self,
-        positions: &[Position],
-    ) -> io::Result<Vec<(Position, ResultCode, Option<CommitTime>)>> {
+    fn look_up_results(&mut self, positions: &[Position]) -> io::Result<GatewayMessage> {
         let end = self.state.get_position();
         let (mut answers, mut results) = (Vec::new(), BatchResults::default());
+        let mut checksum = ResultChecksum::default();
         for &position in
             positions.iter().filter(|&&position| position < end).take(LOOKUP_POSITION_COUNT_MAX)
         {
             if self.state.result_log.read_results(position, 1, &mut results)? {
-                answers.push((position, results.codes[0], results.time));
+                let answer = (position, results.codes[0], results.time);
+                checksum = checksum.add_lookup_result(answer);
+                answers.push(answer);
             }
         }
-        Ok(answers)
+        Ok(GatewayMessage::ResultLookupReply { results: answers, checksum })
     }
 }

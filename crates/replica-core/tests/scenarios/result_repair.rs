@@ -20,7 +20,7 @@ pub fn check_results(cluster: &mut Cluster) -> u64 {
     let message =
         ReplicaMessage::ResultLookup((0..cluster.get_applied().0).map(Position).collect());
     cluster.deliver_input(Input::Message { source: GATEWAY, message });
-    let Some(NodeMessage::Gateway(GatewayMessage::ResultLookupReply(results))) =
+    let Some(NodeMessage::Gateway(GatewayMessage::ResultLookupReply { results, .. })) =
         cluster.gateway_messages.pop()
     else {
         panic!("expected ResultLookupReply")

@@ -98,9 +98,14 @@ fn lookup_answers_only_applied_positions() {
     cluster.deliver_input(Input::Message { source: GATEWAY, message });
     let expected =
         (0..head).rev().map(Position).map(|item| (item, compute_expected_result(item), None));
+    let checksum =
+        expected.clone().fold(ResultChecksum::default(), ResultChecksum::add_lookup_result);
     assert_eq!(
         cluster.gateway_messages,
-        [NodeMessage::Gateway(GatewayMessage::ResultLookupReply(expected.collect()))]
+        [NodeMessage::Gateway(GatewayMessage::ResultLookupReply {
+            results: expected.collect(),
+            checksum
+        })]
     );
 }
 

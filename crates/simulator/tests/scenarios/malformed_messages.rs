@@ -173,6 +173,33 @@ fn results_that_omit_a_rejection_change_no_answer() {
 }
 
 #[test]
+fn lookup_reply_with_a_changed_result_changes_no_answer() {
+    let mut cluster = Cluster::start(Topology::default(), 1);
+    let mutants = record_messages(&mut cluster, |envelope| {
+        let mut mutant = envelope.clone();
+        let NodeMessage::Gateway(GatewayMessage::ResultLookupReply { results, .. }) =
+            &mut mutant.message
+        else {
+            return None;
+        };
+        results.first_mut()?.1.0 ^= 1;
+        Some(mutant)
+    });
+    cluster.start_load(Load { rate: 200.0, ..Load::default() });
+    cluster.enable_lookup_load();
+    let mut mutant_count = 0;
+    while cluster.get_time() < TIMEOUT {
+        cluster.run_until(TIMEOUT, |_| !mutants.borrow().is_empty());
+        for mutant in mutants.take() {
+            cluster.inject_message(mutant);
+            mutant_count += 1;
+        }
+    }
+    assert!(mutant_count > 0);
+    assert_recovery(&mut cluster);
+}
+
+#[test]
 fn peers_check_of_another_archive_does_not_replace_a_replicas_own() {
     let mut topology =
         Topology { replica_count: 6, ..build_trimming_topology(HistoryPolicy::Archive, 3) };
