@@ -4,7 +4,7 @@ use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::{
     AccountId, BusinessDate, Change, Operation, Rejection, StatementPage, StatementQuery,
 };
-use lanecast_protocol::{ClusterConfig, HistoryPolicy, ResultCode};
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, ResultCode, Role};
 use serde_json::Value;
 
 use crate::archive::{build_retention, trim_first_positions};
@@ -271,4 +271,42 @@ async fn replica_is_removed_only_once_another_has_its_statements() {
     })
     .await;
     assert_eq!(read_first_pages(&mut reader).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn statements_that_were_indexed_while_all_peers_were_down_survive_a_trim() {
+    let mut cluster = TestCluster::start_with_options(|options| {
+        options.retention = build_retention(HistoryPolicy::Discard, "");
+        options.retention.archive_url = None;
+    })
+    .await;
+    REPLICAS[1..].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    run_business_day(&cluster, 1).await;
+    let expected = read_first_pages(&mut open_reader_at(&cluster, REPLICAS[0])).await;
+    let end = expected[0].end;
+    wait_until("the replica has a snapshot of its statements", async || {
+        let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
+        let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
+        let mut points = status.iter_replicas().filter_map(|(_, replica)| replica.snapshots.latest);
+        points.any(|point| point.position >= end)
+    })
+    .await;
+    cluster.kill_node(REPLICAS[0]).unwrap();
+    REPLICAS[1..].iter().for_each(|name| cluster.restart_node(name).unwrap());
+    trim_first_positions(&cluster).await;
+    for name in &REPLICAS[1..] {
+        cluster.kill_node(name).unwrap();
+        let directory = cluster.get_directory().get_node_data_path(name).join("replica/statements");
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+    REPLICAS.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    cluster.wait_until_ready().await.unwrap();
+    let mut reader = open_reader_at(&cluster, REPLICAS[0]);
+    let head = reader.query_head_position().await.unwrap();
+    for (account, expected) in (0..).map(AccountId).zip(expected) {
+        let page = reader.fetch_statement_page(head, &StatementQuery::new(account)).await.unwrap();
+        assert_eq!((page.end, page.entries), (end, expected.entries));
+    }
+    assert!(cluster.read_log(REPLICAS[0]).contains("restored a peer's snapshot"));
 }
