@@ -39,6 +39,8 @@ pub(crate) struct Connection {
     /// The time of the latest request or known input, and the bytes received until then.
     activity: (Instant, u64),
     confirmation_time: Option<Instant>,
+    /// The segment counter at some time after the latest input, if it has been read since.
+    segment_count: Option<u32>,
 }
 
 impl Connection {
@@ -47,7 +49,8 @@ impl Connection {
         endpoint: Endpoint,
     ) -> Result<Connection, ConnectError> {
         let (reader, writer) = connector.connect(endpoint).await?;
-        Ok(Connection { reader, writer, activity: (Instant::now(), 0), confirmation_time: None })
+        let activity = (Instant::now(), 0);
+        Ok(Connection { reader, writer, activity, confirmation_time: None, segment_count: None })
     }
 
     /// Opens a connection on which a frame that takes long to upload is not met with silence.
@@ -68,17 +71,22 @@ impl Connection {
 
     fn record_activity(&mut self) {
         self.activity = (Instant::now(), self.reader.get_received_bytes());
-        self.confirmation_time = None;
+        (self.confirmation_time, self.segment_count) = (None, None);
     }
 
     /// Does what `flush_and_read` does, but returns `None` once no byte has arrived for
     /// `silence_timeout`. The silence continues across cancelled calls.
+    ///
+    /// The retransmission of a lost segment may wait in a router's queue for seconds. Later segments that
+    /// arrive in the second half of the timeout therefore end the silence too.
     pub async fn read_unless_silent(
         &mut self,
         silence_timeout: Duration,
     ) -> Option<Result<Response, String>> {
         loop {
-            let expiry = self.confirmation_time.unwrap_or(self.activity.0 + silence_timeout);
+            let is_first_half = self.segment_count.is_none();
+            let delay = if is_first_half { silence_timeout / 2 } else { silence_timeout };
+            let expiry = self.confirmation_time.unwrap_or(self.activity.0 + delay);
             if let Ok(response) = timeout_at(expiry, self.flush_and_read()).await {
                 self.record_activity();
                 if matches!(response, Ok(Response::Receipt(_))) {
@@ -86,8 +94,14 @@ impl Connection {
                 }
                 return Some(response);
             }
-            if self.reader.get_received_bytes() > self.activity.1 {
+            let segment_count = self.reader.count_received_segments().unwrap_or(0);
+            let previous_count = self.segment_count.replace(segment_count);
+            if self.reader.get_received_bytes() > self.activity.1
+                || previous_count.is_some_and(|count| count != segment_count)
+            {
                 self.record_activity();
+            } else if is_first_half {
+                continue;
             } else if self.confirmation_time.is_some() {
                 return None;
             } else {

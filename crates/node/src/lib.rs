@@ -13,7 +13,7 @@ mod timer;
 
 pub use driver::{Executor, drive_role};
 pub use error::NodeError;
-pub use process::{NodeOptions, run_roles};
+pub use process::{NodeOptions, is_terminating, run_roles};
 pub use replica_roles::{RoleRunner, open_replica_directory};
 pub use stderr_log::LogWriter;
 pub use stopped_node::StoppedNode;

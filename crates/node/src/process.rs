@@ -25,6 +25,7 @@ use lanecast_transport::{
     confirm_id_hash_key, discover_generation, read_clock,
 };
 
+pub use self::shutdown::is_terminating;
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
 use lanecast_node_storage::{NodeData, NodeGeneration, StorageError, StorageOptions};

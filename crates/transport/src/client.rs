@@ -167,6 +167,11 @@ impl<M: Message> MessageReader<M> {
     pub fn get_received_bytes(&self) -> u64 {
         lock_connection(&self.connection).get_received_bytes()
     }
+
+    /// Returns a counter of the TCP segments with data that have arrived, in order or not.
+    pub fn count_received_segments(&self) -> Option<u32> {
+        lock_connection(&self.connection).count_received_segments()
+    }
 }
 
 /// The sending half of a session. The caller bounds its queue with `get_queued_bytes`.

@@ -104,8 +104,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match outcome {
         Err(error) if error.is_recoverable() => {
             let error = format!("{:#}", anyhow::Error::new(error));
+            // The new process would know nothing of a SIGTERM. The handler exits for a later one.
+            let is_enabled = Arc::new(true.into());
+            signal_hook::flag::register_conditional_shutdown(
+                signal_hook::consts::SIGTERM,
+                0,
+                is_enabled,
+            )?;
             tracing::error!(%error, "restarting this process");
             std::thread::sleep(RESTART_DELAY);
+            if lanecast_node::is_terminating() {
+                return Ok(ExitCode::SUCCESS);
+            }
             let mut command = Command::new(binary?);
             Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot restart the node")
         }

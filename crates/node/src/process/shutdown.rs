@@ -3,6 +3,7 @@
 //! This only saves time. Nothing is flushed, and a node may still be killed at any point.
 
 use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,6 +18,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// their first commits and clients move to other gateways.
 const EXIT_DELAY: Duration = Duration::from_millis(400);
 
+static IS_TERMINATING: AtomicBool = AtomicBool::new(false);
+
+/// Returns whether this process has received SIGTERM since it began to run a node.
+pub fn is_terminating() -> bool {
+    IS_TERMINATING.load(Ordering::SeqCst)
+}
+
 /// A node's ID and the probes of its roles. It is set before any role starts.
 pub type StartedRoles = Arc<OnceLock<(NodeId, Vec<(Role, RoleProbe)>)>>;
 
@@ -27,6 +35,7 @@ pub fn handle_termination(roles: StartedRoles) -> io::Result<impl FnOnce()> {
     let mut signals = runtime.block_on(async { signal(SignalKind::terminate()) })?;
     Ok(move || {
         runtime.block_on(signals.recv());
+        IS_TERMINATING.store(true, Ordering::SeqCst);
         tracing::info!("stopping after SIGTERM");
         match roles.get() {
             Some((node, probes)) => runtime.block_on(drain_roles(*node, probes)),

@@ -69,6 +69,10 @@ impl Connection {
         self.received_bytes
     }
 
+    pub fn count_received_segments(&self) -> Option<u32> {
+        super::socket::count_received_segments(&self.stream)
+    }
+
     pub fn get_stream(&self) -> &TcpStream {
         &self.stream
     }

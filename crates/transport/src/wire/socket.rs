@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{SocketAddr, TcpListener, ToSocketAddrs};
+use std::os::fd::AsRawFd;
 use std::pin::pin;
 use std::sync::{LazyLock, Once};
 use std::time::Duration;
@@ -21,6 +22,22 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(10))
     .with_interval(Duration::from_secs(5))
     .with_retries(3);
+
+/// Returns how many segments with data have arrived, modulo 2^32, or `None` if the kernel does not tell.
+/// It counts those behind a lost one, which cannot be read yet.
+#[expect(unsafe_code, reason = "neither rustix nor socket2 has a wrapper for TCP_INFO")]
+pub(crate) fn count_received_segments(stream: &TcpStream) -> Option<u32> {
+    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+    // SAFETY: `tcp_info` has only integers, so zeros are valid, and the kernel writes at most `length`
+    // bytes of it. `stream` keeps the descriptor open.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (descriptor, value) = (stream.as_raw_fd(), (&raw mut info).cast());
+        let status =
+            libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length);
+        (status == 0).then_some(info.tcpi_data_segs_in)
+    }
+}
 
 /// Raises the soft limit on open files to the hard limit. [`crate::NodeNetwork::bind`] and
 /// [`crate::Connector::new`] call this.
