@@ -118,6 +118,8 @@ impl ClusterLogState {
         };
         let frontiers = (self.frontiers.iter())
             .filter_map(|(node, frontiers)| Some((*node, *frontiers.get(lane.to_index())?)))
+            // A replica states its frontiers from before a restore in term 0. The backup may lack them.
+            .filter(|(_, end)| end.term > Term(0))
             .chain(peers.map(|(node, peer)| (*node, peer.membership.commit)));
         let missing_ids = self
             .commit_ids

@@ -196,3 +196,14 @@ fn positions_that_another_lane_has_recorded_must_follow_from_the_remaining_log()
         Some(Conflict::MissingOrderPoint { round: Round(40) })
     );
 }
+
+#[test]
+fn frontiers_from_before_a_restore_neither_bar_nor_confirm_a_log() {
+    for index in [4, 6].map(LogIndex) {
+        let order_points = vec![(REPORTER, build_point(4, 9))];
+        let mut log_state = ClusterLogState { order_points, ..Default::default() };
+        log_state.add_frontiers(REPORTER, vec![LogEnd { term: Term(0), index }]);
+        let plan = replay_node(0, 5).plan_forced_recovery(log_state, 2, Incarnation(7));
+        assert_eq!((plan.lanes.len(), plan.confirmed_end), (1, Position(0)));
+    }
+}
