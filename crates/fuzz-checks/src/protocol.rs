@@ -57,7 +57,8 @@ pub fn check_id_chunk(input: &[u8]) -> bool {
         return false;
     };
     let Some(records) = chunk.decode_records() else { return false };
-    assert_eq!(IdChunk::new(chunk.gap, chunk.first_key, chunk.next_key, &records), *chunk);
+    let copy = IdChunk::new(chunk.gap, chunk.first_key, chunk.next_key, &records);
+    assert_eq!(copy.with_defects(chunk.missing_positions.clone(), chunk.needs_comparison), *chunk);
     true
 }
 

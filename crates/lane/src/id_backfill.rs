@@ -3,7 +3,11 @@
 //! The receiver pulls one chunk at a time, oldest gap first, and holds the only cursor. Any member
 //! that holds a gap gives the same chunks, whatever its role and however far it has trimmed its log.
 //! A lost message, a restart or a change of donor therefore only repeats a request.
+//!
+//! A donor with a damaged page gives an incomplete chunk, which the store joins with those of the next
+//! donors. A comparison joins the chunks of all members, because any of them may be the only one with an ID.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
@@ -19,10 +23,14 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(16);
 const REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 /// The time between two checks whether the received records are indexed.
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
+/// A comparison that delays admission leaves a member to the background comparison after this time.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+/// The delay after each chunk that leaves the records for its key incomplete.
+const INCOMPLETE_CHUNK_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy)]
 enum Step {
-    /// Asks the store for the state of the oldest gap, if there is one.
+    /// Asks the store for the state of the next gap, if there is one.
     Query {
         due: Timestamp,
     },
@@ -30,13 +38,20 @@ enum Step {
     Request {
         gap: IdGap,
         first_key: IdKey,
+        due: Timestamp,
     },
 }
 
 pub struct IdBackfill {
     lane: LaneId,
     donors: Vec<NodeId>,
+    /// Those of `donors` that are present members.
+    members: Vec<NodeId>,
     fetcher: ChunkFetcher<(IdGap, IdKey)>,
+    /// The last chunk of each donor for the gap and key that are being requested.
+    chunks: BTreeMap<NodeId, IdChunk>,
+    /// When a comparison first asked each member that has sent no chunk since.
+    request_times: BTreeMap<NodeId, Timestamp>,
     /// Oldest first; `None` until the store has been asked for them.
     gaps: Option<Vec<IdGap>>,
     unrecorded_gap_count: usize,
@@ -56,7 +71,10 @@ impl IdBackfill {
         IdBackfill {
             lane,
             donors: Vec::new(),
+            members: Vec::new(),
             fetcher: ChunkFetcher::new(Timestamp(0), None, REQUEST_TIMEOUT_MAX),
+            chunks: BTreeMap::new(),
+            request_times: BTreeMap::new(),
             gaps: None,
             unrecorded_gap_count: 0,
             step: Step::Query { due: Timestamp(0) },
@@ -66,19 +84,30 @@ impl IdBackfill {
     }
 
     /// `donors` are the lane's other present and former members, nearest first.
-    pub fn set_donors(&mut self, donors: Vec<NodeId>) {
+    pub fn set_donors(&mut self, donors: Vec<NodeId>, members: &[NodeId]) {
+        self.members = donors.iter().copied().filter(|donor| members.contains(donor)).collect();
         self.donors = donors;
     }
 
-    /// Returns whether the store is known to have no gap.
+    /// Returns whether the store is known to have no gap, except background comparisons.
     pub fn is_complete(&self) -> bool {
-        self.unrecorded_gap_count == 0 && self.gaps.as_ref().is_some_and(Vec::is_empty)
+        self.gaps.is_some() && self.count_blocking_gaps() == 0
+    }
+
+    fn count_blocking_gaps(&self) -> usize {
+        let gaps = self.gaps.iter().flatten().filter(|gap| !gap.is_background_comparison());
+        gaps.count() + self.unrecorded_gap_count
+    }
+
+    /// Returns the oldest gap that lacks batches, or else a comparison; a background one comes last.
+    fn find_next_gap(&self) -> Option<IdGap> {
+        let gaps = self.gaps.iter().flatten().copied();
+        gaps.min_by_key(|gap| (gap.is_comparison(), gap.is_background_comparison()))
     }
 
     /// Returns the received share of the gaps, each of which counts the same.
     pub fn get_percent(&self) -> u8 {
-        let gap_count = self.gaps.as_ref().map_or(0, Vec::len) + self.unrecorded_gap_count;
-        (usize::from(self.received_percent) / gap_count.max(1)) as u8
+        (usize::from(self.received_percent) / self.count_blocking_gaps().max(1)) as u8
     }
 
     /// Counts the gaps among this lane's new `commands`, which start at `first_index`. The first call
@@ -102,18 +131,39 @@ impl IdBackfill {
     }
 
     pub fn handle_imported(&mut self, now: Timestamp, gap: IdGap, state: ImportState) {
+        let compute_percent = |key: IdKey| (((key.0 >> 64) * 100) >> 64) as u8;
+        let chunks = std::mem::take(&mut self.chunks);
         (self.step, self.received_percent) = match state {
-            ImportState::Receiving { next_key } => (
-                Step::Request { gap, first_key: next_key },
-                (((next_key.0 >> 64) * 100) >> 64) as u8,
-            ),
+            ImportState::Receiving { next_key } => {
+                let mut due = now;
+                if chunks.values().any(|chunk| (chunk.gap, chunk.first_key) == (gap, next_key)) {
+                    due = now + INCOMPLETE_CHUNK_DELAY;
+                    self.select_next_donor(now);
+                    self.chunks = if gap.is_comparison() { BTreeMap::new() } else { chunks };
+                }
+                (Step::Request { gap, first_key: next_key, due }, compute_percent(next_key))
+            }
+            ImportState::Salvaging { next_key } => {
+                (Step::Query { due: now }, compute_percent(next_key))
+            }
             ImportState::Indexing => (Step::Query { due: now + QUERY_INTERVAL }, 99),
-            ImportState::Complete => {
+            ImportState::Complete | ImportState::ComparisonsRecorded => {
                 tracing::info!(?gap, "IDs copied");
-                self.gaps.iter_mut().for_each(|gaps| gaps.retain(|other| *other != gap));
+                let gaps = self.gaps.get_or_insert_default();
+                gaps.retain(|other| *other != gap);
+                if state == ImportState::ComparisonsRecorded {
+                    gaps.extend(gap.list_comparisons());
+                }
+                self.request_times.clear();
                 (Step::Query { due: now }, 0)
             }
         };
+    }
+
+    fn select_next_donor(&mut self, now: Timestamp) {
+        let mut donors = self.donors.iter().copied();
+        donors.find(|&donor| Some(donor) == self.fetcher.get_donor());
+        self.fetcher = ChunkFetcher::new(now, donors.next(), REQUEST_TIMEOUT_MAX);
     }
 
     /// Takes the step that is due. All lanes of the node share `next_request_time`.
@@ -125,13 +175,27 @@ impl IdBackfill {
     ) {
         match self.step {
             Step::Query { due } if now >= due => {
-                if let Some(&gap) = self.gaps.iter().flatten().next() {
-                    self.start_import(gap, None, effects);
+                if let Some(gap) = self.find_next_gap() {
+                    self.start_import(gap, effects);
                 }
             }
-            Step::Request { gap, first_key } if now >= *next_request_time => {
-                if let Some(donor) = self.fetcher.poll_request(now, &self.donors, (gap, first_key))
-                {
+            // A comparison may wait for a member indefinitely, so a new gap goes first.
+            Step::Request { gap, .. }
+                if gap.is_comparison() && self.find_next_gap() != Some(gap) =>
+            {
+                self.chunks.clear();
+                self.step = Step::Query { due: now };
+            }
+            Step::Request { gap, .. } if self.has_all_compared_chunks(now, gap) => {
+                self.start_import(gap, effects);
+            }
+            Step::Request { gap, first_key, due } if now >= due.max(*next_request_time) => {
+                let members = self.list_pending_members(now, gap);
+                let donors = members.as_ref().unwrap_or(&self.donors);
+                if let Some(donor) = self.fetcher.poll_request(now, donors, (gap, first_key)) {
+                    if members.is_some() {
+                        self.request_times.entry(donor).or_insert(now);
+                    }
                     let request = LaneMessage::IdChunkRequest { gap, first_key };
                     effects.outbox.send_message(to_endpoint(donor), request);
                     *next_request_time = now.max(*next_request_time + REQUEST_INTERVAL);
@@ -141,6 +205,21 @@ impl IdBackfill {
         }
     }
 
+    /// Returns the members whose chunks are awaited, if `gap` is a comparison that has a first chunk.
+    fn list_pending_members(&self, now: Timestamp, gap: IdGap) -> Option<Vec<NodeId>> {
+        let is_timed_out = |member| {
+            !gap.is_background_comparison()
+                && self.request_times.get(member).is_some_and(|&time| now >= time + MEMBER_TIMEOUT)
+        };
+        let members = (self.members.iter())
+            .filter(|&member| !self.chunks.contains_key(member) && !is_timed_out(member));
+        (gap.is_comparison() && !self.chunks.is_empty()).then(|| members.copied().collect())
+    }
+
+    fn has_all_compared_chunks(&self, now: Timestamp, gap: IdGap) -> bool {
+        self.list_pending_members(now, gap).is_some_and(|members| members.is_empty())
+    }
+
     pub fn handle_reply(
         &mut self,
         now: Timestamp,
@@ -148,12 +227,16 @@ impl IdBackfill {
         chunk: Option<Box<IdChunk>>,
         effects: &mut Effects,
     ) {
-        match chunk {
-            Some(chunk) if self.fetcher.accept_chunk(now, (chunk.gap, chunk.first_key)) => {
-                self.start_import(chunk.gap, Some(chunk), effects);
+        let Some(chunk) = chunk else { return self.fetcher.handle_refusal(now, source) };
+        if let Step::Request { gap, first_key, .. } = self.step
+            && (chunk.gap, chunk.first_key) == (gap, first_key)
+        {
+            self.fetcher.accept_chunk(now, (gap, first_key));
+            self.request_times.remove(&source);
+            self.chunks.insert(source, *chunk);
+            if !gap.is_comparison() || self.has_all_compared_chunks(now, gap) {
+                self.start_import(gap, effects);
             }
-            Some(_) => {}
-            None => self.fetcher.handle_refusal(now, source),
         }
     }
 
@@ -181,8 +264,12 @@ impl IdBackfill {
             .send_message(to_endpoint(peer), LaneMessage::IdChunkReply { lane: self.lane, chunk });
     }
 
-    fn start_import(&mut self, gap: IdGap, chunk: Option<Box<IdChunk>>, effects: &mut Effects) {
+    fn start_import(&mut self, gap: IdGap, effects: &mut Effects) {
         self.step = Step::WaitForStore;
-        effects.transfer_commands.push(TransferCommand::Import { gap, chunk });
+        let chunks = self.chunks.values().cloned().collect();
+        effects.transfer_commands.push(TransferCommand::Import { gap, chunks });
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -15,12 +15,9 @@ pub trait IdTransferStore {
         first_key: IdKey,
     ) -> Result<Option<IdChunk>, Self::Error>;
 
-    /// Stores `chunk` if it is valid and continues the received records of `gap`.
-    fn import_chunk(
-        &mut self,
-        gap: IdGap,
-        chunk: Option<&IdChunk>,
-    ) -> Result<ImportState, Self::Error>;
+    /// Stores the union of `chunks` if it is valid, complete and continues the received records of `gap`.
+    fn import_chunks(&mut self, gap: IdGap, chunks: &[IdChunk])
+    -> Result<ImportState, Self::Error>;
 }
 
 /// A host has at most one export per lane and peer outstanding, and one import per lane.
@@ -31,10 +28,10 @@ pub enum TransferCommand {
         gap: IdGap,
         first_key: IdKey,
     },
-    /// Without a chunk, it only asks for the state of `gap`.
+    /// `chunks` has at most one per donor. Without any, it only asks for the state of `gap`.
     Import {
         gap: IdGap,
-        chunk: Option<Box<IdChunk>>,
+        chunks: Vec<IdChunk>,
     },
 }
 
@@ -45,8 +42,8 @@ impl TransferCommand {
                 let chunk = store.export_chunk(gap, first_key)?.map(Box::new);
                 Completion::Exported { lane: gap.lane, peer, chunk }
             }
-            TransferCommand::Import { gap, chunk } => {
-                Completion::Imported { gap, state: store.import_chunk(gap, chunk.as_deref())? }
+            TransferCommand::Import { gap, chunks } => {
+                Completion::Imported { gap, state: store.import_chunks(gap, &chunks)? }
             }
         })
     }

@@ -11,7 +11,7 @@ use crate::{DiskIdStore, StorageError, StorageOptions};
 /// Fails unless `id_store` was built under `options.hasher`. Call it before any insert.
 ///
 /// An index whose manifest has no check value gets one after it is compared with the retained log.
-/// Its lanes then admit nothing until it has compared the IDs of trimmed entries with those of a peer.
+/// Its lanes then admit nothing until it has compared the IDs of trimmed entries with those of the members that answer.
 pub(crate) fn verify_index_key(
     config: &ClusterConfig,
     node: NodeId,

@@ -50,8 +50,8 @@ fn read_memory_bytes() -> Option<u64> {
 pub struct DiskIdStore(pub IdIndex);
 
 impl DiskIdStore {
-    /// Opens the index of the data directory at `path`. A corrupt one is discarded, and recovery
-    /// then rebuilds it from the write-ahead log.
+    /// Opens the index of the data directory at `path`. A corrupt one is set aside, and recovery
+    /// then rebuilds it from the write-ahead log, its intact pages and the peers.
     pub fn open(
         disk: &Arc<dyn Disk>,
         path: &Path,
@@ -64,7 +64,7 @@ impl DiskIdStore {
         match open_index() {
             Err(error @ IdIndexError::Corrupt { .. }) => {
                 tracing::warn!(%error, "rebuilding the ID index from the write-ahead log");
-                IdIndex::discard(&path, &**disk)?;
+                IdIndex::set_aside(&path, cluster_id, disk.clone())?;
                 open_index()
             }
             result => result,
@@ -154,12 +154,12 @@ impl IdTransferStore for DiskTransferStore {
         self.0.export_chunk(gap, first_key)
     }
 
-    fn import_chunk(
+    fn import_chunks(
         &mut self,
         gap: IdGap,
-        chunk: Option<&IdChunk>,
+        chunks: &[IdChunk],
     ) -> Result<ImportState, IdIndexError> {
-        self.0.import_chunk(gap, chunk)
+        self.0.import_chunks(gap, chunks)
     }
 }
 

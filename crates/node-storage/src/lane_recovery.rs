@@ -114,6 +114,7 @@ pub fn replay_directory(
         let has_peers = config.lanes[lane.to_index()].members.len() > 1;
         finish_lane(lane, has_peers, &mut storage, &options.hasher, &mut recovery)?;
     }
+    storage.id_store.0.finish_replay()?;
     Ok((storage, recovery))
 }
 

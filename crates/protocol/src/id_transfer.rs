@@ -1,5 +1,7 @@
 //! The ID records that a member lacks, and the chunks in which it copies them from a peer.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -7,6 +9,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{IdKey, IdRecord, LaneId, LogIndex, PayloadHash, Position};
 
 pub const ID_RECORD_BYTES: usize = 32;
+/// The `after_index` that marks an [`IdGap`] as a background comparison.
+const BACKGROUND_AFTER_INDEX: LogIndex = LogIndex(u64::MAX);
 
 /// Encodes `key: u128, position: u64, payload_hash: u64`, little-endian.
 #[inline]
@@ -39,13 +43,25 @@ pub struct IdGap {
 
 impl IdGap {
     /// Returns a gap that lacks no batch. The index only compares its IDs below `end`, which are of
-    /// the batches through `last_index`, with those of a peer, and adds any that it does not find.
+    /// the batches through `last_index`, with those of the members that answer, and adds any that it
+    /// does not find.
     pub fn for_comparison(lane: LaneId, last_index: LogIndex, end: Position) -> IdGap {
         IdGap { lane, after_index: last_index, last_index, start: Position(0), end }
     }
 
+    /// Returns the two comparisons of the IDs through this gap's end: [`IdGap::for_comparison`], and
+    /// the background comparison, which waits for every member and delays no admission.
+    pub fn list_comparisons(&self) -> [IdGap; 2] {
+        let comparison = IdGap::for_comparison(self.lane, self.last_index, self.end);
+        [comparison, IdGap { after_index: BACKGROUND_AFTER_INDEX, ..comparison }]
+    }
+
     pub fn is_comparison(&self) -> bool {
-        self.after_index == self.last_index
+        self.after_index == self.last_index || self.is_background_comparison()
+    }
+
+    pub fn is_background_comparison(&self) -> bool {
+        self.after_index == BACKGROUND_AFTER_INDEX
     }
 
     pub fn contains(&self, record: IdRecord) -> bool {
@@ -70,14 +86,18 @@ impl IdGap {
     }
 }
 
-/// All records of `gap` with `first_key <= key < next_key`, in key order. A chunk depends on nothing
-/// but the lane's log and may lack only expired IDs, so consecutive chunks may come from different members.
+/// All records of `gap` with `first_key <= key < next_key`, in key order, except expired IDs and those of
+/// `missing_positions`. Consecutive chunks may therefore come from different members.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdChunk {
     pub gap: IdGap,
     pub first_key: IdKey,
     /// `None` in the last chunk.
     pub next_key: Option<IdKey>,
+    /// The positions whose records may be in a damaged page of the donor. Empty in a complete chunk.
+    pub missing_positions: Range<Position>,
+    /// Whether the donor may have hashed some IDs under a wrong key, and has not compared them yet.
+    pub needs_comparison: bool,
     records: Bytes,
     checksum: u64,
 }
@@ -94,8 +114,30 @@ impl IdChunk {
     ) -> IdChunk {
         let records: Vec<_> = records.iter().copied().map(encode_id_record).collect();
         let records = records.into_flattened().into();
-        let chunk = IdChunk { gap, first_key, next_key, records, checksum: 0 };
-        IdChunk { checksum: chunk.compute_checksum(), ..chunk }
+        let (missing_positions, needs_comparison) = Default::default();
+        IdChunk {
+            gap,
+            first_key,
+            next_key,
+            missing_positions,
+            needs_comparison,
+            records,
+            checksum: 0,
+        }
+        .update_checksum()
+    }
+
+    /// Returns the chunk with these values of its fields.
+    pub fn with_defects(
+        self,
+        missing_positions: Range<Position>,
+        needs_comparison: bool,
+    ) -> IdChunk {
+        IdChunk { missing_positions, needs_comparison, ..self }.update_checksum()
+    }
+
+    fn update_checksum(self) -> IdChunk {
+        IdChunk { checksum: self.compute_checksum(), ..self }
     }
 
     /// Returns the records, unless the checksum, their number, their order or their bounds are wrong.
@@ -116,8 +158,10 @@ impl IdChunk {
     }
 
     fn compute_checksum(&self) -> u64 {
-        let keys = postcard::to_vec(&(self.first_key, self.next_key)).expect("serializable keys");
-        xxh3_64_with_seed(&self.records, xxh3_64_with_seed(&keys, self.gap.compute_digest()))
+        let fields =
+            (self.first_key, self.next_key, &self.missing_positions, self.needs_comparison);
+        let fields = postcard::to_vec(&fields).expect("the fields are serializable");
+        xxh3_64_with_seed(&self.records, xxh3_64_with_seed(&fields, self.gap.compute_digest()))
     }
 }
 
@@ -126,8 +170,12 @@ impl IdChunk {
 pub enum ImportState {
     /// The records below `next_key` have been received.
     Receiving { next_key: IdKey },
+    /// The same, but the node's own damaged index may have the next records: ask for the state again.
+    Salvaging { next_key: IdKey },
     /// All records have been received, but lookups do not see them yet.
     Indexing,
     /// The gap is durably closed.
     Complete,
+    /// The gap is durably closed, and the index has its [`IdGap::list_comparisons`] instead.
+    ComparisonsRecorded,
 }

@@ -45,7 +45,7 @@ impl Lane {
             .map(|endpoint| endpoint.node);
         let donors = peers
             .filter(|&peer| peer != node.id && lane.iter_holders().any(|holder| holder == peer));
-        self.backfill.set_donors(donors.collect());
+        self.backfill.set_donors(donors.collect(), &lane.members);
     }
 
     /// Makes the member a learner with an identity that no voter of the lane has had.

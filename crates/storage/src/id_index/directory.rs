@@ -3,6 +3,9 @@
 //! `manifest` exists before any run file does, is replaced atomically, and names only run files
 //! that are durable. A run file that it does not name is garbage, as is the staging file of a gap that
 //! it does not name.
+//!
+//! `N.damaged` is the manifest of a damaged predecessor. Its run files have numbers below `N`, and
+//! belong to [`super::salvage`].
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -20,6 +23,7 @@ const MANIFEST_NAME: &str = "manifest";
 /// A run takes about 50 bytes there.
 const MANIFEST_BYTES_MAX: usize = 256 << 20;
 const CORRUPTION_MARKER_NAME: &str = "corrupt";
+const DAMAGED_MANIFEST_SUFFIX: &str = ".damaged";
 const RUN_FILE_SUFFIX: &str = ".runs";
 const STAGING_FILE_SUFFIX: &str = ".import";
 
@@ -28,9 +32,17 @@ pub(super) struct Directory {
     path: PathBuf,
     cluster_id: ClusterId,
     disk: Arc<dyn Disk>,
+    /// The run files with lower numbers are of damaged indexes.
+    pub first_file_number: u64,
 }
 
 impl Directory {
+    fn new(path: &Path, cluster_id: ClusterId, disk: Arc<dyn Disk>) -> Result<Directory> {
+        let directory = Directory { path: path.to_owned(), cluster_id, disk, first_file_number: 0 };
+        let first_file_number = directory.list_damaged_manifests()?.pop_last().unwrap_or(0);
+        Ok(Directory { first_file_number, ..directory })
+    }
+
     /// Opens or creates the directory, reads its manifest and deletes the garbage of a crash.
     pub fn open(
         path: &Path,
@@ -38,14 +50,14 @@ impl Directory {
         disk: Arc<dyn Disk>,
     ) -> Result<(Directory, Manifest)> {
         disk.create_directory(path).with_path(path)?;
-        let directory = Directory { path: path.to_owned(), cluster_id, disk };
+        let directory = Directory::new(path, cluster_id, disk)?;
         if let Some(report) = directory.read_optional_file(&path.join(CORRUPTION_MARKER_NAME))? {
             let reason = format!("detected earlier: {}", String::from_utf8_lossy(&report));
             return Err(IdIndexError::from_corruption(path, reason));
         }
 
         let manifest_path = path.join(MANIFEST_NAME);
-        let file_numbers = directory.list_run_files()?;
+        let file_numbers = directory.list_run_files()?.split_off(&directory.first_file_number);
         let manifest = match directory.read_optional_file(&manifest_path)? {
             Some(bytes) => Manifest::decode(&bytes, cluster_id, &manifest_path)?,
             None if file_numbers.is_empty() => {
@@ -68,21 +80,45 @@ impl Directory {
         Ok((directory, manifest))
     }
 
-    /// Removes all files. The manifest goes first, so after a crash the index is corrupt or empty.
-    pub fn clear_files(path: &Path, disk: &dyn Disk) -> Result<()> {
-        let mut names = match disk.list_directory(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            result => result.with_path(path)?,
-        };
-        names.sort_by_key(|name| name != MANIFEST_NAME);
-        for name in names {
-            let file_path = path.join(&name);
-            disk.remove_file(&file_path).with_path(&file_path)?;
-            if name == MANIFEST_NAME {
-                disk.sync_directory(path).with_path(path)?;
+    /// Renames the manifest to that of a damaged index. After a crash the index is corrupt or empty.
+    pub fn set_aside_manifest(
+        path: &Path,
+        cluster_id: ClusterId,
+        disk: Arc<dyn Disk>,
+    ) -> Result<()> {
+        let directory = Directory::new(path, cluster_id, disk)?;
+        let last_number = directory.list_run_files()?.pop_last().unwrap_or(0);
+        let name = format_damaged_name(last_number.max(directory.first_file_number) + 1);
+        match directory.disk.rename_file(&path.join(MANIFEST_NAME), &path.join(&name)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                directory.write_file(&name, &[])?
             }
+            result => result.with_path(path)?,
         }
-        disk.sync_directory(path).with_path(path)
+        directory.sync_entries()?;
+        match directory.disk.remove_file(&path.join(CORRUPTION_MARKER_NAME)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_path(path).and_then(|()| directory.sync_entries()),
+        }
+    }
+
+    pub fn list_damaged_manifests(&self) -> Result<BTreeSet<u64>> {
+        self.list_numbered_files(DAMAGED_MANIFEST_SUFFIX)
+    }
+
+    /// Returns the manifest of the damaged index `number`, unless that file is damaged itself.
+    pub fn read_damaged_manifest(&self, number: u64) -> Result<Option<Manifest>> {
+        let path = self.path.join(format_damaged_name(number));
+        let bytes = self.read_optional_file(&path).map(Option::unwrap_or_default);
+        match bytes.and_then(|bytes| Manifest::decode(&bytes, self.cluster_id, &path)) {
+            Err(error @ IdIndexError::Io { .. }) => Err(error),
+            result => Ok(result.ok()),
+        }
+    }
+
+    pub fn remove_damaged_manifest(&self, number: u64) -> Result<()> {
+        let path = self.path.join(format_damaged_name(number));
+        self.disk.remove_file(&path).with_path(&path)
     }
 
     /// Durably replaces the manifest. Requires that the contents of its run files are synced.
@@ -146,12 +182,13 @@ impl Directory {
         self.path.join(format!("{number:012}{RUN_FILE_SUFFIX}"))
     }
 
-    fn list_run_files(&self) -> Result<BTreeSet<u64>> {
+    pub fn list_run_files(&self) -> Result<BTreeSet<u64>> {
+        self.list_numbered_files(RUN_FILE_SUFFIX)
+    }
+
+    fn list_numbered_files(&self, suffix: &str) -> Result<BTreeSet<u64>> {
         let names = self.disk.list_directory(&self.path).with_path(&self.path)?;
-        Ok(names
-            .iter()
-            .filter_map(|name| name.strip_suffix(RUN_FILE_SUFFIX)?.parse().ok())
-            .collect())
+        Ok(names.iter().filter_map(|name| name.strip_suffix(suffix)?.parse().ok()).collect())
     }
 
     fn sync_entries(&self) -> Result<()> {
@@ -173,4 +210,8 @@ impl Directory {
 
 fn format_staging_name(gap: &IdGap) -> String {
     format!("{}-{}{STAGING_FILE_SUFFIX}", gap.lane, gap.last_index)
+}
+
+fn format_damaged_name(number: u64) -> String {
+    format!("{number:012}{DAMAGED_MANIFEST_SUFFIX}")
 }

@@ -15,7 +15,7 @@ pub(super) type Result<T> = std::result::Result<T, IdIndexError>;
 pub enum IdIndexError {
     #[error("ID index I/O failed on {path}: {cause}")]
     Io { path: PathBuf, cause: Arc<io::Error> },
-    /// Recover by dropping the index, calling [`discard`](super::IdIndex::discard), opening it
+    /// Recover by dropping the index, calling [`set_aside`](super::IdIndex::set_aside), opening it
     /// again and inserting every lane's log. Until then, opening it returns this error.
     #[error("ID index file {path} is corrupt: {reason}")]
     Corrupt { path: PathBuf, reason: String },

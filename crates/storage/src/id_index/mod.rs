@@ -13,10 +13,12 @@
 //! - The exception is a gap: batches that the lane's log no longer holds. It is recorded in order with
 //!   the inserts, and closes in the same manifest write that adds the records copied from a peer.
 //! - A record is dropped only if `expire_records` has covered its hour.
+//! - The files of a damaged index are deleted only when their batches are durable in its successor.
 //! - No answer depends on bytes that failed a checksum.
 //! - `insert_batch` does no I/O, and waits only if the disk is two memtables behind.
 
 mod catalog;
+mod chunk;
 mod directory;
 mod disk_filter;
 mod error;
@@ -33,6 +35,7 @@ mod page;
 mod purge;
 mod record;
 mod run;
+mod salvage;
 mod scan;
 mod sort;
 mod staging;
@@ -92,11 +95,14 @@ impl IdIndex {
     ) -> Result<IdIndex> {
         options.assert_valid();
         let (directory, manifest) = Directory::open(path, cluster_id, disk)?;
-        let next_file_number = manifest.list_file_numbers().last().map_or(0, |number| number + 1);
+        let next_file_number = (manifest.list_file_numbers().last())
+            .map_or(directory.first_file_number, |number| number + 1);
+        let damaged_indexes = salvage::load_damaged_indexes(&directory)?;
         let has_outdated_manifest = manifest.is_outdated;
         let mut catalog = Catalog::open(&directory, manifest)?;
         catalog.update_filters(options.filter_bytes_max, |_| true)?;
         let shared = Arc::new(SharedIndex::new(directory, Arc::new(catalog), options));
+        shared.lock_state().damaged_indexes = damaged_indexes;
         let (worker, mut thread) = (Worker::new(shared.clone(), next_file_number), None);
         if options.use_background_thread {
             let builder = thread::Builder::new().name("id-index".to_owned());
@@ -112,9 +118,19 @@ impl IdIndex {
         self.has_outdated_manifest
     }
 
-    /// Deletes the index in `directory`, which must not be open. The next open finds it empty.
-    pub fn discard(directory: &Path, disk: &dyn Disk) -> Result<()> {
-        Directory::clear_files(directory, disk)
+    /// Turns the index in `directory`, which must not be open, into a damaged index. The next open finds
+    /// an empty one, which fills its gaps and those of peers from the intact pages of the former.
+    pub fn set_aside(directory: &Path, cluster_id: ClusterId, disk: Arc<dyn Disk>) -> Result<()> {
+        Directory::set_aside_manifest(directory, cluster_id, disk)
+    }
+
+    /// States that every lane's log and gaps are inserted, so that damaged indexes can be deleted.
+    pub fn finish_replay(&mut self) -> Result<()> {
+        let mut state = self.shared.lock_state();
+        state.is_replayed = true;
+        let has_damaged_index = !state.damaged_indexes.is_empty();
+        drop(state);
+        if has_damaged_index { self.flush_manifest() } else { Ok(()) }
     }
 
     /// Sets the clock of an index without a background thread, which starts at 0.
@@ -223,12 +239,12 @@ impl IdIndex {
         }
     }
 
-    /// Records [`IdGap::for_comparison`], unless `lane` has a gap or is not durable through `last_index`.
+    /// Records [`IdGap::list_comparisons`], unless `lane` has a gap or is not durable through `last_index`.
     pub fn record_comparison(&mut self, lane: LaneId, last_index: LogIndex, end: Position) {
         let mut state = self.shared.lock_state();
         if state.catalog.get_indexed_through(lane) >= last_index && state.list_gaps(lane).is_empty()
         {
-            state.get_active_mut().gaps.push(IdGap::for_comparison(lane, last_index, end));
+            state.record_comparisons(IdGap::for_comparison(lane, last_index, end));
         }
     }
 

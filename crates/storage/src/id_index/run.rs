@@ -19,7 +19,7 @@ use super::page::{PAGE_BYTES, PAYLOAD_BYTES_MAX, PageFile, PageReader, PageWrite
 use super::purge::HourSample;
 use super::record::{KeyedRecord, RECORD_BYTES, compute_bucket, decode_record, encode_record};
 
-const PAGE_RECORD_COUNT_MAX: usize = PAYLOAD_BYTES_MAX / RECORD_BYTES;
+pub(super) const PAGE_RECORD_COUNT_MAX: usize = PAYLOAD_BYTES_MAX / RECORD_BYTES;
 /// Leaves enough slack below `PAGE_RECORD_COUNT_MAX` that few records miss their home page.
 const PAGE_RECORD_COUNT_MEAN: u64 = 120;
 
@@ -57,12 +57,19 @@ impl RunDescriptor {
         self.first_page_index + FilterShape::new(self.record_count).get_page_count()
     }
 
-    fn get_home_page_count(&self) -> u64 {
+    pub fn get_home_page_count(&self) -> u64 {
         self.record_count.div_ceil(PAGE_RECORD_COUNT_MEAN)
     }
 
-    fn compute_home_page_index(&self, key: IdKey) -> u64 {
+    pub fn compute_home_page_index(&self, key: IdKey) -> u64 {
         self.get_first_record_page_index() + compute_bucket(key, self.get_home_page_count())
+    }
+
+    /// Returns the lowest key whose home page is not before the record page `page_index`, if there is one.
+    pub fn compute_first_home_key(&self, page_index: u64) -> Option<IdKey> {
+        let bucket = u128::from(page_index - self.get_first_record_page_index());
+        let high_bits = (bucket << 64).div_ceil(self.get_home_page_count().into());
+        high_bits.checked_mul(1 << 64).map(IdKey)
     }
 }
 

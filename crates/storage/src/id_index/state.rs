@@ -15,6 +15,7 @@ use super::directory::Directory;
 use super::error::{IdIndexError, Result};
 use super::memtable::Memtable;
 use super::options::IdIndexOptions;
+use super::salvage::DamagedIndex;
 use super::staging::Staging;
 use super::worker::Worker;
 
@@ -49,6 +50,10 @@ pub(super) struct State {
     pub catalog: Arc<Catalog>,
     /// What the next manifest states as the check value of the key.
     pub key_check: Option<u64>,
+    /// The predecessors of this index that it has not replaced yet, oldest first.
+    pub damaged_indexes: Vec<Arc<DamagedIndex>>,
+    /// Whether the owner has inserted every lane's log and gaps since the index was opened.
+    pub is_replayed: bool,
     /// The fully received gaps that wait for the worker.
     pub received_gaps: VecDeque<Staging>,
     /// The first unexpired hour of each lane, until the worker takes it.
@@ -86,6 +91,14 @@ impl State {
         let mut gaps: Vec<IdGap> = gaps.copied().filter(|gap| gap.lane == lane).collect();
         gaps.sort_by_key(|gap| gap.last_index);
         gaps
+    }
+
+    /// Records those of `gap.list_comparisons()` that are not recorded, and returns whether there were any.
+    pub fn record_comparisons(&mut self, gap: IdGap) -> bool {
+        let (gaps, mut comparisons) = (self.list_gaps(gap.lane), gap.list_comparisons().to_vec());
+        comparisons.retain(|comparison| !gaps.contains(comparison));
+        comparisons.iter().for_each(|&comparison| self.get_active_mut().gaps.push(comparison));
+        !comparisons.is_empty()
     }
 
     /// Returns the memtables whose records are not in `catalog`, newest first.
@@ -157,6 +170,8 @@ impl SharedIndex {
             flush_count: 0,
             key_check: catalog.key_check,
             catalog,
+            damaged_indexes: Vec::new(),
+            is_replayed: false,
             received_gaps: VecDeque::new(),
             new_first_hours: BTreeMap::new(),
             first_hours: BTreeMap::new(),

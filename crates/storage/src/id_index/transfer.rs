@@ -8,14 +8,14 @@ use std::sync::Arc;
 
 use lanecast_protocol::{IdChunk, IdGap, IdKey, ImportState, LaneId};
 
+use super::chunk::{ChunkRecords, has_pending_comparison};
 use super::error::Result;
 use super::record::KeyedRecord;
+use super::salvage::salvage_records;
 use super::scan::IdScan;
 use super::staging::Staging;
 use super::state::SharedIndex;
 
-/// One export reads at most this many times the records of a full chunk, however few are in the gap.
-const SCAN_FACTOR: usize = 4;
 /// A comparison resumes after its last staged record. It therefore stages one record in this many
 /// chunks even if the index has it, where the duplicate changes no answer.
 const CURSOR_INTERVAL_CHUNK_COUNT: usize = 256;
@@ -33,53 +33,44 @@ impl IdTransfer {
     }
 
     /// Returns the chunk of another index's `gap` that starts at `first_key`, or `None` unless this
-    /// index durably holds all of the gap.
+    /// index durably holds all of the gap, or a damaged predecessor held it.
     pub fn export_chunk(&self, gap: IdGap, first_key: IdKey) -> Result<Option<IdChunk>> {
         self.shared.lock_state().check_failure()?;
         self.scan_chunk(gap, first_key).inspect_err(|error| self.shared.record_failure(error))
     }
 
-    /// Stores `chunk`, which belongs to `gap`, and returns the state of `gap`. A chunk that is invalid
-    /// or does not continue the received records is ignored.
-    pub fn import_chunk(&mut self, gap: IdGap, chunk: Option<&IdChunk>) -> Result<ImportState> {
+    /// Stores the union of `chunks`, which different members have sent for one key of `gap`, and of the
+    /// node's damaged indexes, if that is complete. Returns the state of `gap`. A chunk that is invalid
+    /// or does not continue the received records is ignored; in a comparison, all others are too.
+    pub fn import_chunks(&mut self, gap: IdGap, chunks: &[IdChunk]) -> Result<ImportState> {
         self.shared.lock_state().check_failure()?;
-        self.stage_chunk(gap, chunk).inspect_err(|error| self.shared.record_failure(error))
+        self.stage_chunks(gap, chunks).inspect_err(|error| self.shared.record_failure(error))
     }
 
     fn scan_chunk(&self, gap: IdGap, first_key: IdKey) -> Result<Option<IdChunk>> {
         let catalog = self.shared.lock_state().catalog.clone();
-        if !gap.is_held_by(catalog.get_indexed_through(gap.lane), catalog.get_gaps(gap.lane)) {
-            return Ok(None);
+        let own_gaps = catalog.get_gaps(gap.lane);
+        if !gap.is_held_by(catalog.get_indexed_through(gap.lane), own_gaps) {
+            let chunk = salvage_records(&self.shared, gap, first_key)?;
+            return Ok(chunk.map(|chunk| chunk.encode_chunk(gap, first_key)));
         }
         let mut runs = catalog.get_runs(gap.lane).to_vec();
         runs.retain(|run| run.descriptor.end_position > gap.start);
-        let (mut records, mut scanned_count) = (Vec::<KeyedRecord>::new(), 0);
+        let scan = IdScan::start_near(&runs, first_key)?;
         let count_max = self.shared.options.chunk_record_count_max;
-        for result in IdScan::start_near(&runs, first_key)? {
-            let (key, record) = result?;
-            if key < first_key {
-                continue;
-            }
-            // A leader with a wrong key has ordered this ID twice. A chunk has only the first position.
-            if let Some((_, first)) = records.last_mut().filter(|last| last.0 == key) {
-                if gap.contains(record) && record.position < first.position {
-                    *first = record;
-                }
-                continue;
-            }
-            if records.len() == count_max || scanned_count == SCAN_FACTOR * count_max {
-                return Ok(Some(IdChunk::new(gap, first_key, Some(key), &records)));
-            }
-            scanned_count += 1;
-            records.extend(gap.contains(record).then_some((key, record)));
-        }
-        Ok(Some(IdChunk::new(gap, first_key, None, &records)))
+        let mut chunk = ChunkRecords::collect_records(gap, first_key, None, count_max, scan)?;
+        chunk.needs_comparison = has_pending_comparison(own_gaps, gap);
+        Ok(Some(chunk.encode_chunk(gap, first_key)))
     }
 
-    fn stage_chunk(&mut self, gap: IdGap, chunk: Option<&IdChunk>) -> Result<ImportState> {
-        if !self.shared.lock_state().list_gaps(gap.lane).contains(&gap) {
+    fn stage_chunks(&mut self, gap: IdGap, chunks: &[IdChunk]) -> Result<ImportState> {
+        let gaps = self.shared.lock_state().list_gaps(gap.lane);
+        if !gaps.contains(&gap) {
             self.imports.remove(&gap);
-            return Ok(ImportState::Complete);
+            return Ok(match !gap.is_comparison() && gaps.contains(&gap.list_comparisons()[0]) {
+                true => ImportState::ComparisonsRecorded,
+                false => ImportState::Complete,
+            });
         }
         let import = match self.imports.entry(gap) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -91,26 +82,55 @@ impl IdTransfer {
                 entry.insert(Some(Staging::open(&self.shared.directory, gap)?))
             }
         };
+        let mut may_salvage = false;
         if let Some(staging) = import
-            && let Some(chunk) = chunk
-            && (chunk.gap, Some(chunk.first_key)) == (gap, staging.next_key)
-            && let Some(mut records) = chunk.decode_records()
+            && let Some(first_key) = staging.next_key
         {
-            if gap.is_comparison() {
-                let is_cursor_due = (staging.chunk_count + 1) % CURSOR_INTERVAL_CHUNK_COUNT == 0;
-                let cursor = records.last().copied().filter(|_| is_cursor_due);
-                records = select_missing_records(&self.shared, gap.lane, records)?;
-                records.extend(cursor.filter(|cursor| records.last() != Some(cursor)));
+            let decode_chunk = |chunk| ChunkRecords::decode_chunk(chunk, gap, first_key);
+            let mut parts = Vec::from_iter(chunks.iter().filter_map(decode_chunk));
+            if !gap.is_comparison() {
+                let own_part = salvage_records(&self.shared, gap, first_key)?;
+                may_salvage = own_part.is_some();
+                parts.extend(own_part);
+            } else if parts.len() < chunks.len() {
+                parts.clear();
             }
-            staging.append_records(&records, chunk.next_key)?;
+            match parts.into_iter().reduce(ChunkRecords::merge_records) {
+                Some(union) if union.is_complete() => {
+                    stage_records(&self.shared, staging, gap, union)?;
+                }
+                _ => may_salvage = false,
+            }
         }
         if let Some(staging) = import.take_if(|staging| staging.next_key.is_none()) {
             self.shared.lock_state().received_gaps.push_back(staging);
             self.shared.notify_change();
         }
-        let next_key = import.as_ref().and_then(|staging| staging.next_key);
-        Ok(next_key.map_or(ImportState::Indexing, |next_key| ImportState::Receiving { next_key }))
+        Ok(match import.as_ref().and_then(|staging| staging.next_key) {
+            Some(next_key) if may_salvage => ImportState::Salvaging { next_key },
+            Some(next_key) => ImportState::Receiving { next_key },
+            None => ImportState::Indexing,
+        })
     }
+}
+
+/// Requires that `chunk` is complete, and continues `staging`.
+fn stage_records(
+    shared: &SharedIndex,
+    staging: &mut Staging,
+    gap: IdGap,
+    chunk: ChunkRecords,
+) -> Result<()> {
+    let mut records = chunk.records;
+    if gap.is_comparison() {
+        let is_cursor_due = (staging.chunk_count + 1).is_multiple_of(CURSOR_INTERVAL_CHUNK_COUNT);
+        let cursor = records.last().copied().filter(|_| is_cursor_due);
+        records = select_missing_records(shared, gap.lane, records)?;
+        records.extend(cursor.filter(|cursor| records.last() != Some(cursor)));
+    } else if chunk.needs_comparison && shared.lock_state().record_comparisons(gap) {
+        shared.flush_memtables()?;
+    }
+    staging.append_records(&records, chunk.next_key)
 }
 
 /// Returns the unexpired ones of `records`, which are in key order, whose keys no run of `lane` has.

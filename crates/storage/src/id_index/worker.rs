@@ -22,6 +22,7 @@ use super::options::IdIndexOptions;
 use super::page::PageFile;
 use super::purge::PurgeJob;
 use super::run::Run;
+use super::salvage::remove_replaced_files;
 use super::staging::{ImportJob, Staging};
 use super::state::{SharedIndex, State};
 
@@ -289,6 +290,6 @@ impl Worker {
         if kind == JobKind::Import {
             self.shared.directory.remove_staging_files(&manifest)?;
         }
-        Ok(())
+        remove_replaced_files(&self.shared, &self.catalog)
     }
 }

@@ -86,8 +86,8 @@ fn corruption_found_by_a_merge_fails_the_index_until_it_is_discarded() {
     let result = open_index(directory.path(), build_options()).map(drop);
     assert!(matches!(result, Err(IdIndexError::Corrupt { .. })), "{result:?}");
 
-    IdIndex::discard(directory.path(), &crate::disk::SystemDisk).unwrap();
-    IdIndex::discard(directory.path(), &crate::disk::SystemDisk).unwrap();
+    IdIndex::set_aside(directory.path(), CLUSTER_ID, Arc::new(crate::disk::SystemDisk)).unwrap();
+    IdIndex::set_aside(directory.path(), CLUSTER_ID, Arc::new(crate::disk::SystemDisk)).unwrap();
     let mut index = open_index(directory.path(), build_options()).unwrap();
     assert_eq!(model.check_prefix(&mut index).unwrap(), 0);
     model.replay_into(&mut index).unwrap();

@@ -8,6 +8,7 @@ mod format;
 mod model;
 mod operation;
 mod recording_disk;
+mod salvage;
 mod transfer;
 
 use std::collections::BTreeSet;

@@ -6,10 +6,14 @@ use super::recording_disk::CrashRecorder;
 use super::*;
 use crate::IdTransfer;
 
-const LANE: LaneId = LaneId(1);
+pub(super) const LANE: LaneId = LaneId(1);
 
 /// The batch at index `i` holds the positions from `(i - 1) * batch_size`.
-fn insert_batches(index: &mut IdIndex, indexes: std::ops::RangeInclusive<u64>, batch_size: u64) {
+pub(super) fn insert_batches(
+    index: &mut IdIndex,
+    indexes: std::ops::RangeInclusive<u64>,
+    batch_size: u64,
+) {
     for log_index in indexes {
         let positions = (log_index - 1) * batch_size..log_index * batch_size;
         let records: Vec<_> = positions.map(generate_record).collect();
@@ -32,10 +36,10 @@ fn insert_around_gap(index: &mut IdIndex, batch_size: u64) {
 }
 
 fn copy_chunk(donor: &IdIndex, transfer: &mut IdTransfer, gap: IdGap) -> ImportState {
-    let state = transfer.import_chunk(gap, None).unwrap();
+    let state = transfer.import_chunks(gap, &[]).unwrap();
     let ImportState::Receiving { next_key } = state else { return state };
     let chunk = donor.open_transfer().export_chunk(gap, next_key).unwrap().unwrap();
-    transfer.import_chunk(gap, Some(&chunk)).unwrap()
+    transfer.import_chunks(gap, &[chunk]).unwrap()
 }
 
 fn fill_gaps(donor: &IdIndex, index: &IdIndex) {
@@ -46,7 +50,7 @@ fn fill_gaps(donor: &IdIndex, index: &IdIndex) {
     }
 }
 
-fn assert_each_record_once(index: &mut IdIndex, batch_size: u64) {
+pub(super) fn assert_each_record_once(index: &mut IdIndex, batch_size: u64) {
     index.flush_batches().unwrap();
     let mut expected: Vec<_> = (0..10 * batch_size).map(generate_record).collect();
     expected.sort_by_key(|record| record.0);
@@ -76,7 +80,7 @@ fn import_resumes_after_a_restart_from_another_donor() {
     bytes[damaged_offset] ^= 1;
     fs::write(&staging_path, bytes).unwrap();
     let mut index = open_index(directories[0].path(), build_options()).unwrap();
-    let states = [first_state, index.open_transfer().import_chunk(gap, None).unwrap()];
+    let states = [first_state, index.open_transfer().import_chunks(gap, &[]).unwrap()];
     let [ImportState::Receiving { next_key: first }, ImportState::Receiving { next_key }] = states
     else {
         panic!("{states:?}");
@@ -156,7 +160,7 @@ fn invalid_or_disconnected_chunk_is_ignored() {
         IdChunk::new(gap, IdKey(0), None, &[generate_record(3); 2]),
         IdChunk::new(IdGap { end: Position(7), ..gap }, IdKey(0), None, &[]),
     ] {
-        let state = transfer.import_chunk(gap, Some(&chunk)).unwrap();
+        let state = transfer.import_chunks(gap, std::slice::from_ref(&chunk)).unwrap();
         assert_eq!(state, ImportState::Receiving { next_key: IdKey(0) }, "{chunk:?}");
     }
 }
@@ -237,9 +241,8 @@ fn comparison_adds_an_id_beyond_its_sample() {
     }
 }
 
-/// An open bug: see `journal/bug-wrong-id-hash-key.md`.
+/// The second peer is away until the first comparison has ended, and the index is then opened again.
 #[test]
-#[should_panic(expected = "the comparison has missed an ID")]
 fn comparison_adds_an_id_that_only_the_second_peer_has() {
     let directories = [(); 3].map(|()| tempdir().unwrap());
     let [mut index, first_peer, second_peer] =
@@ -252,8 +255,16 @@ fn comparison_adds_an_id_that_only_the_second_peer_has() {
             index
         });
     index.record_comparison(LANE, LogIndex(1), Position(10));
-    fill_gaps(&first_peer, &index);
-    fill_gaps(&second_peer, &index);
+    let [gap, background_gap] = index.list_gaps(LANE)[..] else { panic!("expected two gaps") };
+    copy_chunk(&first_peer, &mut index.open_transfer(), gap);
+    wait_until("the first comparison ends", || index.list_gaps(LANE) == [background_gap]);
+    drop(index);
+
+    let mut index = open_index(directories[0].path(), build_options()).unwrap();
+    let chunks = [first_peer, second_peer]
+        .map(|peer| peer.open_transfer().export_chunk(background_gap, IdKey(0)).unwrap().unwrap());
+    index.open_transfer().import_chunks(background_gap, &chunks).unwrap();
+    wait_until("the background comparison ends", || index.list_gaps(LANE).is_empty());
     let (record, mut answers) = (generate_record(9), Vec::new());
     index.look_up(&[build_lookup(LANE, record)], &mut answers).unwrap();
     assert_eq!(answers, [Some(record.1)], "the comparison has missed an ID");
