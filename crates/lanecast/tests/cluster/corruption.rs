@@ -5,6 +5,9 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use lanecast_protocol::HistoryPolicy;
+
+use crate::archive::{build_retention, trim_first_positions};
 use crate::support::*;
 
 const DAMAGED_NODE: &str = "lane-east-1";
@@ -189,6 +192,39 @@ async fn id_page_damaged_while_running_never_admits_an_id_again() {
     flip_bits(&scenario.list_files("id-index", ".runs"), 0, INDEX_PAGE_BYTES);
     scenario.cluster.assert_deduplication(&scenario.old_calls, &build_client_options()).await;
     scenario.verify_repair(load, REBUILD_LOG).await;
+}
+
+/// The scrub finds each page. The logs no longer have its IDs, and no member has an intact index.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn members_with_different_damaged_id_pages_repair_each_other() {
+    let retention = build_retention(HistoryPolicy::Archive, "archive");
+    let mut cluster =
+        TestCluster::start_with_options(|options| options.retention = retention).await;
+    let postings = BANKS.flat_map(|bank| build_transfers(bank, "old", 10_000));
+    let calls = [cluster.submit_postings(postings).await, trim_first_positions(&cluster).await];
+    let names = ["lane-east-1", "lane-central-1", "lane-west-1"];
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    for (name, page_index) in names.into_iter().zip([3, 7, 11]) {
+        let paths = cluster.list_data_files(name, "id-index", ".runs");
+        let path = paths.iter().max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+        flip_bit(path, page_index * INDEX_PAGE_BYTES);
+    }
+    names.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    for name in names {
+        wait_until(&format!("{name} has replaced its ID index"), async || {
+            cluster.assert_no_unexpected_exit();
+            cluster.read_log(name).contains(REBUILD_LOG)
+                && cluster.list_data_files(name, "id-index", ".damaged").is_empty()
+        })
+        .await;
+    }
+    for name in names {
+        cluster.wait_until_rejoined(name).await;
+    }
+    let calls = calls.concat();
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+    cluster.verify_order(&calls).await;
 }
 
 /// A replica's replay makes the running node read a damaged record.

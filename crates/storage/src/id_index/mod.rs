@@ -37,6 +37,7 @@ mod record;
 mod run;
 mod salvage;
 mod scan;
+mod scrubber;
 mod sort;
 mod staging;
 mod state;

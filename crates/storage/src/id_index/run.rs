@@ -5,6 +5,7 @@
 //! home page or, if that is full, in the next page with space. Keys that are not uniform only make
 //! lookups slower.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -130,6 +131,13 @@ impl Run {
         }
         self.miss_count.fetch_add(u64::from(self.is_retired && !self.is_covered), Relaxed);
         Ok(None)
+    }
+
+    /// Checks the checksums of the run's pages with these `indexes`.
+    pub fn verify_pages(&self, indexes: Range<u64>) -> Result<()> {
+        let mut pages = PageReader::new(self.file.clone(), self.descriptor.digest, indexes);
+        while pages.read_payload()?.is_some() {}
+        Ok(())
     }
 
     /// Returns a reader of the record pages, in key order, from the home page of `first_key` on.

@@ -23,6 +23,7 @@ use super::page::PageFile;
 use super::purge::PurgeJob;
 use super::run::Run;
 use super::salvage::remove_replaced_files;
+use super::scrubber::Scrubber;
 use super::staging::{ImportJob, Staging};
 use super::state::{SharedIndex, State};
 
@@ -81,21 +82,27 @@ impl Worker {
     /// Runs until the index is dropped or fails. The next open deletes unfinished files.
     pub fn run_until_stopped(mut self) {
         let shared = self.shared.clone();
+        let mut scrubber = Scrubber::new(shared.lock_state().clock.read_time());
         loop {
             let state = shared.lock_state();
             if state.is_stopping || state.failure.is_some() {
                 return;
             }
+            let now = state.clock.read_time();
             // The first batch of a memtable does not wake this thread.
-            let timeout = self.get_due_time(&state).map_or(self.options.memtable_age_max, |time| {
-                time.duration_since(state.clock.read_time())
-            });
+            let timeout = (self.get_due_time(&state))
+                .map_or(self.options.memtable_age_max, |time| time.duration_since(now))
+                .min(scrubber.due_time.duration_since(now));
             if !timeout.is_zero() {
                 shared.wait_for_change(state, timeout);
                 continue;
             }
             drop(state);
-            if let Err(error) = self.run_next_step() {
+            let result = match scrubber.due_time <= now {
+                true => scrubber.verify_next_pages(&self.catalog, now),
+                false => self.run_next_step(),
+            };
+            if let Err(error) = result {
                 shared.record_failure(&error);
             }
         }

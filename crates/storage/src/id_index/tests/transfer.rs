@@ -1,7 +1,8 @@
 //! Gaps, and their export and import.
 
-use lanecast_protocol::{IdChunk, IdGap, ImportState};
+use lanecast_protocol::{IdChunk, IdGap, ImportState, Timestamp};
 
+use super::super::scrubber::Scrubber;
 use super::recording_disk::CrashRecorder;
 use super::*;
 use crate::IdTransfer;
@@ -272,19 +273,33 @@ fn comparison_adds_an_id_that_only_the_second_peer_has() {
 
 /// Each member that a gap is copied from must have found its own damage before.
 #[test]
-#[should_panic(expected = "the damaged page was not found")]
 fn damaged_record_page_is_found_without_a_lookup() {
     let directory = tempdir().unwrap();
     // One run, which no merge reads.
-    drop(open_donor(directory.path(), 1));
+    let index = open_donor(directory.path(), 1);
+    let (catalog, mut scrubber) =
+        (index.shared.lock_state().catalog.clone(), Scrubber::new(Timestamp(0)));
+    while scrubber.due_time < Timestamp(0) + Duration::from_secs(3600) {
+        scrubber.verify_next_pages(&catalog, scrubber.due_time).expect("the index is intact");
+    }
+    drop((catalog, index));
     let mut paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
     let path = paths.find(|path| path.extension().is_some_and(|text| text == "runs")).unwrap();
     let mut bytes = fs::read(&path).unwrap();
     let last_page_offset = bytes.len() - 4096;
     bytes[last_page_offset] ^= 1;
     fs::write(path, bytes).unwrap();
+
+    // The control: without the thread that scrubs, no work of the index reads the page.
+    let options = IdIndexOptions { use_background_thread: false, ..build_options() };
+    let mut index = open_index(directory.path(), options).unwrap();
+    while index.get_background_due_time().is_some() {
+        index.run_background_step().unwrap();
+    }
+    drop(index);
+
     let index = open_index(directory.path(), build_options()).unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(3));
-    let is_found = matches!(index.check_failure(), Err(IdIndexError::Corrupt { .. }));
-    assert!(is_found, "the damaged page was not found");
+    wait_until("the scrub finds the damaged page", || {
+        matches!(index.check_failure(), Err(IdIndexError::Corrupt { .. }))
+    });
 }
