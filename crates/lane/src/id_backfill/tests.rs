@@ -89,3 +89,12 @@ fn absent_member_delays_no_admission_and_is_compared_when_it_returns() {
     receiver.run_for_seconds(5, &PEERS);
     assert_eq!(receiver.imports[2..], [(background_comparison, 2)]);
 }
+
+/// An open bug: see `journal/bug-wrong-id-hash-key.md`.
+#[test]
+#[should_panic(expected = "the lane admits IDs without the chunk of a member")]
+fn comparison_finds_an_id_that_only_an_absent_member_has() {
+    let mut receiver = Receiver::new(&build_gap().list_comparisons(), 1);
+    receiver.run_for_seconds(10, &PEERS[..1]);
+    assert!(!receiver.backfill.is_complete(), "the lane admits IDs without the chunk of a member");
+}
