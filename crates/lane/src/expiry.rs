@@ -14,6 +14,13 @@ use lanecast_protocol::{
 
 use crate::consensus::Log;
 
+/// Returns the highest horizon in `log`, committed or not.
+pub fn find_logged_horizon(log: &Log) -> IdTime {
+    let uncommitted = log.iter_after(log.get_commit_index());
+    let horizons = uncommitted.filter_map(|entry| Some(entry.progress.as_ref()?.expiry_horizon));
+    horizons.fold(log.get_totals().expiry_horizon, IdTime::max)
+}
+
 /// A leader's horizons, for one term.
 pub struct LeaderExpiry {
     /// The highest horizon in the log, committed or not.
@@ -23,11 +30,7 @@ pub struct LeaderExpiry {
 
 impl LeaderExpiry {
     pub fn new(log: &Log) -> LeaderExpiry {
-        let uncommitted = log.iter_after(log.get_commit_index());
-        let horizons =
-            uncommitted.filter_map(|entry| Some(entry.progress.as_ref()?.expiry_horizon));
-        let logged_horizon = horizons.fold(log.get_totals().expiry_horizon, IdTime::max);
-        LeaderExpiry { logged_horizon, requested_horizon: IdTime(0) }
+        LeaderExpiry { logged_horizon: find_logged_horizon(log), requested_horizon: IdTime(0) }
     }
 
     pub fn request_horizon(&mut self, horizon: IdTime) {

@@ -43,6 +43,7 @@ mod wall_clock;
 
 pub use disk_check::InitialMemberFlag;
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
+pub use expiry::find_logged_horizon;
 pub use forced_recovery::{ClusterLogState, Conflict, RecoveryPlan};
 pub use host::LaneHost;
 pub use id_command::{AdmissionLookup, IdCommand, IdStore, execute_id_commands};

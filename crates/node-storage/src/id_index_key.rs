@@ -1,7 +1,9 @@
 //! Ensures that the ID index was built under the node's `id-hash-key`. Under another key it would
 //! find no ID, and each retry would be ordered again.
 
-use lanecast_lane::{DirectoryState, IdStore, LaneRecovery, consensus::Member};
+use lanecast_lane::{
+    DirectoryState, IdStore, LaneRecovery, consensus::Member, find_logged_horizon,
+};
 use lanecast_protocol::{ClusterConfig, IdHasher, IdLookup, LaneCheckpoint, LogIndex, NodeId};
 use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalReader};
 
@@ -70,8 +72,8 @@ fn has_retained_batches(
     let (lane, log) = (member.get_lane(), member.get_log());
     let mut index = reader.get_base(lane).map_or(LogIndex(0), |base| base.point.id.index).next();
     let last_index = id_store.get_indexed_through(lane).min(log.get_last().id.index);
-    let (gaps, first_hour) =
-        (id_store.0.list_gaps(lane), log.get_totals().expiry_horizon.to_hour());
+    // The index purges as soon as a horizon commits, which the log records only in a later entry.
+    let (gaps, first_hour) = (id_store.0.list_gaps(lane), find_logged_horizon(log).to_hour());
     let mut last_position = None;
     while index <= last_index {
         for entry in reader.read_entries(lane, index, last_index, REBUILD_READ_BYTES)? {
@@ -128,6 +130,17 @@ mod tests {
 
     /// The second batch begins with an ID of the first, as a leader with a wrong key orders it.
     fn verify_second_batch(key: [u8; 16]) -> Result<(), StorageError> {
+        verify_batches(&[(Some([0; 16]), [b"a", b"b"]), (Some(key), [b"b", b"c"])], IdTime(0))
+    }
+
+    /// The key under which the index has a batch, or `None` if it has purged it, and the batch's IDs.
+    type IndexedBatch<'a> = (Option<[u8; 16]>, [&'a [u8]; 2]);
+
+    /// The log ends with an entry that states `expiry_horizon`, and does not record that entry's commit.
+    fn verify_batches(
+        batches: &[IndexedBatch<'_>],
+        expiry_horizon: IdTime,
+    ) -> Result<(), StorageError> {
         let (node, lane, path) = (NodeId(0), LaneId(0), Path::new("/data"));
         let config = ClusterConfig {
             regions: vec![String::new()],
@@ -150,11 +163,12 @@ mod tests {
         let state = DirectoryState { fingerprint: 0, is_replacement: false };
         let recovery = LaneRecovery::new(&config, node, state, |_| LogIndex(0));
         let mut previous = recovery.iter_members().next().unwrap().get_log().get_last().id;
-        for (index, key, ids) in [(1, [0; 16], [b"a", b"b"]), (2, key, [b"b", b"c"])] {
+        for (index, &(key, ids)) in (1..).zip(batches) {
             let items =
                 ids.map(|id| Transaction { client_id: ClientId::OPERATOR, id, payload: b"" });
-            let hashes = items.map(|item| IdHasher::new(&key).hash_transaction(item));
-            let records = (2 * index..).map(Position).zip(hashes);
+            let hashes =
+                key.map(|key| items.map(|item| IdHasher::new(&key).hash_transaction(item)));
+            let records = (2 * index..).map(Position).zip(hashes.into_iter().flatten());
             let records = records
                 .map(|(position, (key, payload_hash))| (key, IdRecord { position, payload_hash }));
             store.insert_batch(lane, LogIndex(index), &Vec::from_iter(records))?;
@@ -163,9 +177,24 @@ mod tests {
             previous = LogPoint::from(&entry).id;
             wal.append(WalRecord::Entry(entry));
         }
+        let (commit_index, order_point, low_watermark, positions) = Default::default();
+        let progress =
+            Progress { commit_index, order_point, low_watermark, positions, expiry_horizon };
+        let entry = Entry::new(lane, Term(1), previous, Round(9), Some(progress), Batch::default());
+        wal.append(WalRecord::Entry(entry));
         wal.sync()?;
         drop(wal);
         verify_index_key(&config, node, &options, &directory, &mut store)
+    }
+
+    #[test]
+    fn ids_that_were_purged_just_before_the_stop_are_no_key_mismatch() {
+        let horizon = IdTime(1_704_067_200_000);
+        let ids = [1, 2].map(|number| IdTime(horizon.0 - 1).build_uuid(number));
+        let batches = [(None, [&ids[0][..], &ids[1][..]])];
+        verify_batches(&batches, horizon).unwrap();
+        let result = verify_batches(&batches, IdTime(0));
+        assert!(matches!(result, Err(StorageError::IndexKeyMismatch(_))), "{result:?}");
     }
 
     #[test]
