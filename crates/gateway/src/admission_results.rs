@@ -129,7 +129,10 @@ impl Gateway {
     /// same or a lower index get `unknown`.
     pub(super) fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         self.summarized_at = now;
-        let Some(slots) = self.order.handle_summary(now, source, summary) else { return };
+        let lane_points = self.low_watermarks.values().copied();
+        let Some(slots) = self.order.handle_summary(now, source, summary, lane_points) else {
+            return;
+        };
         self.advanced_at = now;
         self.results.set_order_end(summary.end.position);
         self.results.expire_results(now);

@@ -147,7 +147,7 @@ impl Aggregator {
                 roots.iter().for_each(|&root| outbox.send_message(root, message.clone()));
             }
             (AggregatorMessage::Summary(summary), Level::Leaf { roots, subscription, check }) => {
-                let effect = check.check_summary(now, source, summary, self.log.end, roots);
+                let effect = check.check_summary(now, source, summary, self.log.end, roots, []);
                 if !check.is_contradicting(source) {
                     subscription.record_summary(now, source, summary);
                 }

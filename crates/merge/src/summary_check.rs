@@ -2,10 +2,13 @@
 //!
 //! A summary that contradicts that order is ignored. If a majority of the roots keeps contradicting
 //! it, the receiver's order is the wrong one, and the receiver rebuilds it from those roots.
-//! A receiver without an order waits a limited time for two aggregators that agree.
+//!
+//! A receiver that has no order, or has fallen behind the low watermark, cannot check a summary's first
+//! position. It waits for a second source: another aggregator, or a *lane point*, which is an order point
+//! that a lane node has committed or accepted. No timeout replaces that source.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -15,8 +18,10 @@ use lanecast_protocol::{
 
 /// A root counts against the receiver once its summaries have contradicted it for this long.
 const CONTRADICTION_DURATION_MIN: Duration = Duration::from_millis(300);
-/// A receiver without an order takes a summary that no other aggregator has confirmed after this long.
+/// A lane point confirms fewer rounds than another aggregator does, so it counts only after this long.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
+/// The most ends, and the most low watermarks, that are kept of one aggregator's unconfirmed summaries.
+const UNCONFIRMED_POINT_COUNT_MAX: usize = 256;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum SummaryEffect<'a> {
@@ -28,12 +33,19 @@ pub(crate) enum SummaryEffect<'a> {
     Reset,
 }
 
+/// The summaries of one aggregator that started after the receiver's order.
+struct UnconfirmedSummaries {
+    first_time: Timestamp,
+    ends: BTreeSet<OrderPoint>,
+    low_watermarks: BTreeSet<OrderPoint>,
+}
+
 #[derive(Default)]
 pub(crate) struct SummaryCheck {
     /// Per aggregator, the times of its first and last contradiction since it last agreed.
     contradictions: BTreeMap<Endpoint, RangeInclusive<Timestamp>>,
-    /// While the receiver has no order: per aggregator, the time of its first summary and the end of its last.
-    unconfirmed_ends: BTreeMap<Endpoint, (Timestamp, OrderPoint)>,
+    /// Per aggregator, since the receiver's order last grew.
+    unconfirmed: BTreeMap<Endpoint, UnconfirmedSummaries>,
 }
 
 impl SummaryCheck {
@@ -45,6 +57,7 @@ impl SummaryCheck {
         summary: &'a Summary,
         end: OrderPoint,
         roots: &[Endpoint],
+        lane_points: impl IntoIterator<Item = OrderPoint>,
     ) -> SummaryEffect<'a> {
         self.contradictions.retain(|_, times| now < *times.end() + SUBSCRIPTION_LEASE);
         let (position, slots) = split_summary(summary, end.round);
@@ -61,27 +74,58 @@ impl SummaryCheck {
         }
         if is_adjacent {
             self.contradictions.remove(&source);
+        } else if end.round < summary.after_round {
+            self.record_unconfirmed_summary(now, source, summary);
         }
         let is_usable = (is_adjacent || is_from_low_watermark) && !self.is_contradicting(source);
         if !is_usable || summary.end.round <= end.round {
             return SummaryEffect::Ignore;
         }
-        let is_unchecked = end == OrderPoint::default() && position > end.position;
-        if is_unchecked && roots.len() > 1 && !self.confirm_summary(now, source, summary) {
+        let is_unchecked = position > end.position && roots.len() > 1;
+        let lane_points = lane_points.into_iter().filter(|point| point.round > end.round);
+        if is_unchecked && !self.is_summary_confirmed(now, source, summary, lane_points) {
             return SummaryEffect::Ignore;
         }
-        self.unconfirmed_ends.clear();
+        self.unconfirmed.clear();
         SummaryEffect::Extend(slots)
     }
 
-    /// Returns whether `summary` passes through the end of another aggregator's, or the wait for that is over.
-    fn confirm_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) -> bool {
-        self.unconfirmed_ends.entry(source).or_insert((now, summary.end)).1 = summary.end;
-        self.unconfirmed_ends.iter().any(|(&aggregator, &(first_time, end))| {
-            now >= first_time + CONFIRMATION_TIMEOUT
-                || (aggregator != source
-                    && (summary.after_round..=summary.end.round).contains(&end.round)
-                    && split_summary(summary, end.round).0 == end.position)
+    fn record_unconfirmed_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
+        let UnconfirmedSummaries { ends, low_watermarks, .. } =
+            self.unconfirmed.entry(source).or_insert_with(|| UnconfirmedSummaries {
+                first_time: now,
+                ends: BTreeSet::new(),
+                low_watermarks: BTreeSet::new(),
+            });
+        for (points, point) in [(ends, summary.end), (low_watermarks, summary.low_watermark)] {
+            points.insert(point);
+            if points.len() > UNCONFIRMED_POINT_COUNT_MAX {
+                points.pop_first();
+            }
+        }
+    }
+
+    /// Returns whether `summary` passes through an end of another aggregator's, or agrees with one of
+    /// `lane_points`. A lane point may arrive after the low watermark of `source` has passed it.
+    fn is_summary_confirmed(
+        &self,
+        now: Timestamp,
+        source: Endpoint,
+        summary: &Summary,
+        mut lane_points: impl Iterator<Item = OrderPoint>,
+    ) -> bool {
+        let is_in_summary = |point: &OrderPoint| {
+            (summary.after_round..=summary.end.round).contains(&point.round)
+                && split_summary(summary, point.round).0 == point.position
+        };
+        self.unconfirmed.iter().any(|(&aggregator, summaries)| match aggregator == source {
+            false => summaries.ends.iter().any(is_in_summary),
+            true => {
+                now >= summaries.first_time + CONFIRMATION_TIMEOUT
+                    && lane_points.any(|point| {
+                        is_in_summary(&point) || summaries.low_watermarks.contains(&point)
+                    })
+            }
         })
     }
 

@@ -1,5 +1,7 @@
 //! Summaries that contradict what their receiver knows.
 
+use std::ops::Range;
+
 use lanecast_merge::OrderView;
 use lanecast_protocol::*;
 
@@ -15,18 +17,21 @@ nodes = [
 lanes = [{ home_region = "east", members = [1] }]
 "#;
 
-/// For 2 s, each root sends one summary per 100 ms, in the order of `roots`. A root is a node ID and
-/// the error of its positions. Each round has one transaction. Returns the error of each end that the view accepts.
-/// All roots but the first are silent before `start_round`.
-fn list_position_errors(roots: &[(u16, u64)], start_round: u64) -> Vec<u64> {
-    let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
-    let mut view = OrderView::new(&config, &config.nodes[0], Timestamp(0));
+/// In each of `rounds`, of 100 ms, each root sends one summary, in the order of `roots`. A root is a node ID and
+/// the error of its positions. Each round has one transaction. Returns the error of each end that `view` accepts.
+/// With a `lane_error`, a lane node states the previous round's low watermark with that error.
+fn send_summaries(
+    view: &mut OrderView,
+    roots: &[(u16, u64)],
+    rounds: Range<u64>,
+    lane_error: Option<u64>,
+) -> Vec<u64> {
+    let build_point =
+        |round, error| OrderPoint { round: Round(round), position: Position(round + error) };
     let mut errors = Vec::new();
-    for round in 2..22 {
-        for &(node, error) in if round < start_round { &roots[..1] } else { roots } {
-            let build_point =
-                |round| OrderPoint { round: Round(round), position: Position(round + error) };
-            let (low_watermark, end) = (build_point(round - 1), build_point(round));
+    for round in rounds {
+        for &(node, error) in roots {
+            let (low_watermark, end) = (build_point(round - 1, error), build_point(round, error));
             let header =
                 BatchHeader { term: Term(1), index: LogIndex(round), round: end.round, count: 1 };
             let summary = Summary {
@@ -38,28 +43,58 @@ fn list_position_errors(roots: &[(u16, u64)], start_round: u64) -> Vec<u64> {
                 frontiers: vec![EntryId::default()],
             };
             let source = Endpoint { node: NodeId(node), role: Role::Aggregator };
-            if view.handle_summary(Timestamp(round * 100_000), source, &summary).is_some() {
+            let lane_point = lane_error.map(|error| build_point(round - 2, error));
+            let now = Timestamp(round * 100_000);
+            if view.handle_summary(now, source, &summary, lane_point).is_some() {
                 errors.push(view.get_end().position.0 - round);
             }
         }
     }
+    errors
+}
+
+fn create_view() -> OrderView {
+    let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
+    OrderView::new(&config, &config.nodes[0], Timestamp(0))
+}
+
+/// Runs `send_summaries` for 2 s on a new view. All roots but the first are silent before `start_round`.
+fn list_position_errors(
+    roots: &[(u16, u64)],
+    start_round: u64,
+    lane_error: Option<u64>,
+) -> Vec<u64> {
+    let mut view = create_view();
+    let mut errors = send_summaries(&mut view, &roots[..1], 2..start_round, lane_error);
+    errors.extend(send_summaries(&mut view, roots, start_round.max(2)..22, lane_error));
     assert_eq!(view.get_end().round, Round(21));
     errors
 }
 
-fn measure_position_error(roots: &[(u16, u64)], start_round: u64) -> u64 {
-    *list_position_errors(roots, start_round).last().unwrap()
-}
-
 #[test]
 fn new_view_accepts_no_summary_that_most_roots_contradict() {
-    assert_correct_positions(&list_position_errors(&[(1, 7), (2, 0), (3, 0)], 0));
+    assert_correct_positions(&list_position_errors(&[(1, 7), (2, 0), (3, 0)], 0, None));
 }
 
 #[test]
-#[should_panic(expected = "the view has accepted wrong positions")]
 fn new_view_accepts_no_wrong_summary_while_the_other_roots_are_silent() {
-    assert_correct_positions(&list_position_errors(&[(1, 7), (2, 0), (3, 0)], 10));
+    for (start_round, lane_error) in [(10, None), (10, Some(0)), (20, None), (20, Some(0))] {
+        let errors = list_position_errors(&[(1, 7), (2, 0), (3, 0)], start_round, lane_error);
+        assert_correct_positions(&errors);
+    }
+}
+
+#[test]
+fn view_behind_the_low_watermark_accepts_no_wrong_summary() {
+    let mut view = create_view();
+    send_summaries(&mut view, &[(2, 0), (3, 0)], 2..5, None);
+    assert_eq!(send_summaries(&mut view, &[(1, 7)], 10..20, Some(0)), []);
+    assert_eq!(send_summaries(&mut view, &[(1, 7), (2, 0), (3, 0)], 20..22, None), [0, 0]);
+}
+
+#[test]
+fn new_view_accepts_the_only_root_after_300_ms_if_a_lane_node_agrees() {
+    assert_eq!(send_summaries(&mut create_view(), &[(1, 0)], 2..6, Some(0)), [0]);
 }
 
 fn assert_correct_positions(errors: &[u64]) {
@@ -71,10 +106,31 @@ fn assert_correct_positions(errors: &[u64]) {
 
 #[test]
 fn root_with_wrong_positions_is_ignored() {
-    assert_eq!(measure_position_error(&[(1, 0), (2, 7)], 0), 0);
+    assert_correct_positions(&list_position_errors(&[(1, 0), (2, 7)], 0, Some(0)));
 }
 
 #[test]
 fn view_that_most_roots_contradict_is_rebuilt_from_them() {
-    assert_eq!(measure_position_error(&[(1, 7), (2, 0), (3, 0)], 10), 0);
+    let errors = list_position_errors(&[(1, 7), (2, 0), (3, 0)], 10, Some(7));
+    assert_eq!((errors.first(), errors.last()), (Some(&7), Some(&0)));
+}
+
+#[test]
+#[should_panic(expected = "the view has accepted wrong positions")]
+fn view_accepts_no_wrong_count_in_a_summary_that_starts_at_its_end() {
+    let mut view = create_view();
+    send_summaries(&mut view, &[(2, 0), (3, 0)], 2..5, None);
+    let (start, round) = (view.get_end(), Round(5));
+    let header = BatchHeader { term: Term(1), index: LogIndex(5), round, count: 8 };
+    let summary = Summary {
+        is_delayed: false,
+        after_round: start.round,
+        end: OrderPoint { round, position: Position(start.position.0 + 8) },
+        low_watermark: start,
+        slots: vec![Slot { lane: LaneId(0), header, position: start.position }],
+        frontiers: vec![EntryId::default()],
+    };
+    let source = Endpoint { node: NodeId(1), role: Role::Aggregator };
+    view.handle_summary(Timestamp(500_000), source, &summary, None);
+    assert_correct_positions(&[view.get_end().position.0 - view.get_end().round.0]);
 }

@@ -9,9 +9,9 @@ use strum::IntoStaticStr;
 use crate::{
     AdmissionResult, Batch, ClockReply, CommitTime, ConsensusMessage, FeedCursor, FeedEntries,
     HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime, Incarnation, LaneId,
-    LogIndex, MarkReport, MemberId, NodeId, PeerStanding, Position, Readiness, RecoveryProbeReply,
-    ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary, SyncedRecords, Term,
-    Timestamp,
+    LogIndex, MarkReport, MemberId, NodeId, OrderPoint, PeerStanding, Position, Readiness,
+    RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
+    SyncedRecords, Term, Timestamp,
 };
 
 /// A message to a lane node.
@@ -113,8 +113,9 @@ pub enum GatewayMessage {
     /// The reply to [`LaneMessage::RateProbe`].
     RateReply { sent_at: Timestamp, time: Timestamp },
     /// From each lane node, periodically: tests both directions of the link between them. `is_answered`
-    /// states whether a reply has arrived since the previous probe.
-    LinkProbe { is_answered: bool },
+    /// states whether a reply has arrived since the previous probe. `low_watermark` is that of the sender's
+    /// summaries, and can confirm the receiver's first one.
+    LinkProbe { is_answered: bool, low_watermark: OrderPoint },
 }
 
 /// A message to an aggregator.

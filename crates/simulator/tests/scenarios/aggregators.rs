@@ -128,6 +128,26 @@ fn gateway_gets_results_while_all_replicas_of_its_region_stall() {
     }
 }
 
+/// No second aggregator confirms the first summary of a restarted node, so the lanes' logs must.
+#[test]
+fn restarted_nodes_serve_while_only_one_aggregator_runs() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    assert_continuous_delivery(&mut cluster, MEASURED_TIME);
+    let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+    aggregators[1..].iter().for_each(|&node| cluster.cut_power(node));
+    for role in [Role::Gateway, Role::Lane] {
+        for node in cluster.list_nodes_with_role(role) {
+            cluster.restart_node(node);
+            cluster.run_for(MEASURED_TIME);
+            assert_continuous_delivery(&mut cluster, MEASURED_TIME);
+        }
+    }
+    let nodes = [Role::Gateway, Role::Lane].map(|role| cluster.list_nodes_with_role(role));
+    nodes.concat().into_iter().chain([aggregators[0]]).for_each(|node| cluster.restart_node(node));
+    cluster.run_for(MEASURED_TIME);
+    assert_continuous_delivery(&mut cluster, MEASURED_TIME);
+}
+
 /// The only member of one lane gets no summaries, so the low watermark stays while the order grows.
 #[test]
 fn long_stall_of_the_low_watermark_bounds_messages_and_ends_with_a_restart() {
