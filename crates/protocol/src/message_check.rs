@@ -51,9 +51,10 @@ impl NodeMessage {
                 reports.iter().all(|report| {
                     is_lane(report.lane)
                         && has_ordered_headers(report)
+                        && has_all_headers(report)
                         && report.commit.round <= report.mark.round
                 }),
-                "a report needs a known lane, and a commit and ascending headers within its rounds",
+                "a report needs a known lane, a commit and ascending headers within its rounds, and their transaction count",
             )
         } else if let Some(summary) = self.as_summary() {
             (
@@ -203,6 +204,10 @@ fn is_within_lane(message: &ConsensusMessage, lane: LaneId) -> bool {
 fn has_ordered_headers(MarkReport { after_round, headers, mark, .. }: &MarkReport) -> bool {
     headers.is_sorted_by(|first, second| first.round < second.round && first.index < second.index)
         && headers.iter().all(|header| *after_round < header.round && header.round <= mark.round)
+}
+
+fn has_all_headers(MarkReport { headers, transaction_count, .. }: &MarkReport) -> bool {
+    headers.iter().map(|header| u64::from(header.count)).sum::<u64>() == *transaction_count
 }
 
 fn has_contiguous_slots(Summary { slots, end, .. }: &Summary) -> bool {

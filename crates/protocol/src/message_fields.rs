@@ -139,6 +139,8 @@ pub struct MarkReport {
     /// All batches of that log with `after_round < round <= mark.round`.
     pub after_round: Round,
     pub headers: MarkHeaders,
+    /// The transactions in the rounds that `headers` covers, counted from the log's entries.
+    pub transaction_count: u64,
     /// The latest order point in the member's committed log.
     pub order_point: OrderPoint,
     /// The member keeps no header of a round at or below `low_watermark.round`.

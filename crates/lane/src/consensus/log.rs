@@ -42,8 +42,12 @@ pub struct Log {
     /// The last entry that `take_next_committed` returned.
     applied_index: LogIndex,
     synced_index: LogIndex,
-    /// The headers of all batches after `totals.low_watermark.round`, whether cached or not.
-    headers: VecDeque<BatchHeader>,
+    /// The headers of all batches after `totals.low_watermark.round`, whether cached or not. Each has
+    /// the value of `transaction_count` at its entry, so a missing header leaves a gap in the counts.
+    headers: VecDeque<(BatchHeader, u64)>,
+    /// The transactions through `last`, and through the last discarded header. Only differences are meaningful.
+    transaction_count: u64,
+    discarded_transaction_count: u64,
     totals: CommittedTotals,
     /// The voters in force at `base`, then each later change with its index.
     memberships: VecDeque<(LogIndex, Box<[MemberId]>)>,
@@ -57,6 +61,11 @@ impl Log {
     /// Creates a log that is committed, taken and synced through `checkpoint`, and ends there.
     pub(super) fn from_checkpoint(checkpoint: LaneCheckpoint) -> Log {
         let LaneCheckpoint { point, voters, voters_index, totals, headers, .. } = checkpoint;
+        let mut transaction_count = 0;
+        let headers = VecDeque::from_iter(headers.into_iter().map(|header| {
+            transaction_count += u64::from(header.count);
+            (header, transaction_count)
+        }));
         Log {
             trimmed_index: point.id.index,
             base: point,
@@ -64,7 +73,8 @@ impl Log {
             commit_index: point.id.index,
             applied_index: point.id.index,
             synced_index: point.id.index,
-            headers: headers.into(),
+            headers,
+            transaction_count,
             totals,
             memberships: [(voters_index, voters)].into(),
             ..Log::default()
@@ -75,7 +85,14 @@ impl Log {
     pub fn build_checkpoint(&self, lane: LaneId) -> LaneCheckpoint {
         let point = self.get_point(self.commit_index).expect("commit_index is cached");
         let (voters_index, voters) = self.get_membership_at(self.commit_index);
-        let headers = self.iter_headers(self.totals.low_watermark.round, point.round).collect();
+        let after_round = self.totals.low_watermark.round;
+        let headers = Vec::from_iter(self.iter_headers(after_round, point.round));
+        // A restart replays the entries after the previous checkpoint, which restores a lost header.
+        assert_eq!(
+            headers.iter().map(|header| u64::from(header.count)).sum::<u64>(),
+            self.count_transactions(after_round, point),
+            "the headers of lane={lane} after round={after_round} do not match its entries"
+        );
         let (voters, totals) = (voters.into(), self.totals);
         LaneCheckpoint { lane, point, voters, voters_index, totals, headers }
     }
@@ -197,10 +214,30 @@ impl Log {
         Some(entries.cloned().collect())
     }
 
-    /// Returns the first [`MARK_HEADER_COUNT_MAX`] headers of the batches with
-    /// `after_round < round <= last_round`. Requires `after_round >= get_totals().low_watermark.round`.
-    pub fn collect_headers(&self, after_round: Round, last_round: Round) -> MarkHeaders {
-        self.iter_headers(after_round, last_round).take(MARK_HEADER_COUNT_MAX).collect()
+    /// Returns the first [`MARK_HEADER_COUNT_MAX`] headers of the batches after `after_round` and through the
+    /// cached `point`, and the number of transactions in the rounds that they cover.
+    /// Requires `after_round >= get_totals().low_watermark.round`.
+    pub fn collect_headers(&self, after_round: Round, point: LogPoint) -> (MarkHeaders, u64) {
+        let headers: MarkHeaders =
+            self.iter_headers(after_round, point.round).take(MARK_HEADER_COUNT_MAX).collect();
+        let transaction_count = match headers.get(MARK_HEADER_COUNT_MAX - 1) {
+            Some(last) => self.get_count_through(last.round) - self.get_count_through(after_round),
+            None => self.count_transactions(after_round, point),
+        };
+        (headers, transaction_count)
+    }
+
+    /// Counts the transactions after `after_round` and through the cached `point`, without their headers.
+    fn count_transactions(&self, after_round: Round, point: LogPoint) -> u64 {
+        let later_counts = self.iter_after(point.id.index).map(|entry| entry.batch.get_count());
+        let end_count = self.transaction_count - later_counts.map(u64::from).sum::<u64>();
+        end_count.saturating_sub(self.get_count_through(after_round))
+    }
+
+    /// Returns the value of `transaction_count` at the last batch through `round`.
+    fn get_count_through(&self, round: Round) -> u64 {
+        let end = self.headers.partition_point(|(header, _)| header.round <= round);
+        end.checked_sub(1).map_or(self.discarded_transaction_count, |index| self.headers[index].1)
     }
 
     pub fn iter_headers(
@@ -208,8 +245,9 @@ impl Log {
         after_round: Round,
         last_round: Round,
     ) -> impl Iterator<Item = BatchHeader> {
-        let start = self.headers.partition_point(|header| header.round <= after_round);
-        self.headers.range(start..).copied().take_while(move |header| header.round <= last_round)
+        let start = self.headers.partition_point(|(header, _)| header.round <= after_round);
+        let headers = self.headers.range(start..).map(|&(header, _)| header);
+        headers.take_while(move |header| header.round <= last_round)
     }
 
     /// Returns the number of batches after the low watermark.
@@ -231,7 +269,8 @@ impl Log {
         assert!(self.contains(previous_id), "lane={lane} index={index} does not chain to the log");
         while let Some(removed) = self.entries.pop_back_if(|last| last.index >= index) {
             self.cached_bytes -= removed.estimate_bytes();
-            self.headers.pop_back_if(|header| header.index == removed.index);
+            self.transaction_count -= u64::from(removed.batch.get_count());
+            self.headers.pop_back_if(|(header, _)| header.index == removed.index);
             self.memberships.pop_back_if(|membership| membership.0 == removed.index);
         }
         self.synced_index = self.synced_index.min(previous_id.index);
@@ -243,8 +282,10 @@ impl Log {
             round > previous_round || (round == previous_round && count == 0),
             "lane={lane} index={index} has round={round} after closed round={previous_round}"
         );
+        self.transaction_count += u64::from(count);
         if count > 0 {
-            self.headers.push_back(BatchHeader { term, index, round, count });
+            self.headers
+                .push_back((BatchHeader { term, index, round, count }, self.transaction_count));
         }
         self.memberships.extend(entry.voters.clone().map(|voters| (index, voters)));
         let commit_index = entry.progress.as_ref().map(|progress| progress.commit_index);
@@ -275,11 +316,11 @@ impl Log {
         }
         assert!(index <= self.last.id.index, "commit index={index} is past the end of the log");
         (self.commit_index, self.totals) = (index, totals);
-        while self
-            .headers
-            .pop_front_if(|header| header.round <= totals.low_watermark.round)
-            .is_some()
-        {}
+        while let Some((_, transaction_count)) =
+            self.headers.pop_front_if(|(header, _)| header.round <= totals.low_watermark.round)
+        {
+            self.discarded_transaction_count = transaction_count;
+        }
     }
 
     pub(super) fn set_synced_index(&mut self, index: LogIndex) {
@@ -313,9 +354,41 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{Batch, LaneId, Term};
+    use lanecast_protocol::{Batch, ClientId, LaneId, Term, Transaction};
 
     use super::*;
+
+    /// Returns a committed log with one transaction in each of the rounds 1 to 3, without the header at `offset`.
+    fn build_log_without_header(offset: usize) -> Log {
+        let mut log = Log::new(Box::default());
+        let batch =
+            Batch::from_iter([Transaction { client_id: ClientId(1), id: b"a", payload: b"b" }]);
+        for round in (1..=3).map(Round) {
+            let previous = log.get_last().id;
+            log.put_entry(Entry::new(LaneId(0), Term(1), previous, round, None, batch.clone()));
+        }
+        log.advance_commit(LogIndex(3));
+        log.headers.remove(offset);
+        log
+    }
+
+    #[test]
+    fn transaction_count_includes_a_batch_whose_header_is_lost() {
+        for offset in 0..3 {
+            let log = build_log_without_header(offset);
+            let (headers, transaction_count) = log.collect_headers(Round(0), log.get_last());
+            assert_eq!((headers.len(), transaction_count), (2, 3));
+        }
+    }
+
+    #[test]
+    fn log_that_has_lost_a_header_builds_no_checkpoint() {
+        let log = build_log_without_header(1);
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            log.build_checkpoint(LaneId(0))
+        }));
+        assert!(result.is_err(), "{result:?}");
+    }
 
     #[test]
     fn disk_read_extends_into_the_cache_but_not_past_committed_and_synced_entries() {

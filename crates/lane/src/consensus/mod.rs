@@ -283,6 +283,7 @@ impl Member {
         }
         let totals = self.log.get_totals();
         let after_round = after_round.max(totals.low_watermark.round);
+        let (headers, transaction_count) = self.log.collect_headers(after_round, mark);
         Some(MarkReport {
             lane: self.lane,
             incarnation: self.id.incarnation,
@@ -290,7 +291,8 @@ impl Member {
             commit: self.log.get_point(self.log.get_commit_index().min(mark.id.index))?,
             voters: self.log.get_membership_at(mark.id.index).1.into(),
             after_round,
-            headers: self.log.collect_headers(after_round, mark.round),
+            headers,
+            transaction_count,
             order_point: totals.order_point,
             low_watermark: totals.low_watermark,
         })

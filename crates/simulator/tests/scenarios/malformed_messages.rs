@@ -17,7 +17,7 @@ const UNKNOWN_ID: u16 = 9999;
 const ROLES: [Role; 4] = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica];
 /// Of the messages with one set of mutations, one in this many is mutated.
 const SAMPLE_INTERVAL: usize = 40;
-/// Mutations that are well-formed, but false. Their receivers trust them.
+/// Mutations that only a mark's transaction count reveals.
 const OMITTED_HEADERS: [&str; 2] =
     ["/Aggregator/Marks/reports/0/headers empty", "/Aggregator/Marks/reports/0/headers shorter"];
 
@@ -145,11 +145,11 @@ fn malformed_message_neither_stops_its_receiver_nor_changes_an_answer() {
 }
 
 #[test]
-#[should_panic(expected = "violation of P1")]
 fn mark_that_omits_a_header_changes_no_position() {
     // A mutant has no effect if another member's mark arrives first.
     for seed in 1..=10 {
-        inject_mutants(seed, |name| is_listed(name, OMITTED_HEADERS));
+        let names = inject_mutants(seed, |name| is_listed(name, OMITTED_HEADERS));
+        assert_eq!(names.len(), OMITTED_HEADERS.len(), "{names:?}");
     }
 }
 
