@@ -16,17 +16,18 @@ NODE = "replica-west-1"
 def run_test(cluster, is_control):
     cluster.initialize_cluster()
     cluster.install_node(NODE)
-    path = cluster.machine_directories[NODE] / "nodes" / NODE / "data"
-    path.mkdir(exist_ok=True)
+    path = cluster.machine_directories[NODE] / "volume"
+    path.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", path], check=True)
     try:
+        (path / "data").mkdir()
         (path / "filler").write_bytes(bytes(0 if is_control else 1 << 20))
-        process = cluster.start_node(NODE)
+        process = cluster.start_node(NODE, "--data-directory", path / "data")
         line = "node started" if is_control else "restarting this process"
         deadline = time.monotonic() + 30
         while line not in cluster.read_log(NODE):
             if time.monotonic() > deadline:
-                raise TimeoutError(f"the log lacks {line!r}")
+                raise TimeoutError(f"the log lacks {line!r}: {cluster.read_log(NODE)}")
             time.sleep(0.01)
         process.terminate()
         try:
