@@ -6,29 +6,28 @@ The control leaves the disk with free space.
 import os
 import subprocess
 import sys
-import time
 
-from harness import run_scenario
+from harness import run_scenario, wait_until
 
 NODE = "replica-west-1"
 
 
 def run_test(cluster, is_control):
     cluster.initialize_cluster()
-    cluster.install_node(NODE)
-    path = cluster.machine_directories[NODE] / "volume"
-    path.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", path], check=True)
+    cluster.start_cluster()
+    cluster.stop_node(NODE)
+    # The disk of the replica's own files, which it opens after the node's roles have started.
+    path = cluster.machine_directories[NODE] / "nodes" / NODE / "data" / "replica"
+    inode_count = 1000 if is_control else 1
+    subprocess.run(
+        ["mount", "-t", "tmpfs", "-o", f"nr_inodes={inode_count}", "tmpfs", path], check=True
+    )
     try:
-        (path / "data").mkdir()
-        (path / "filler").write_bytes(bytes(0 if is_control else 1 << 20))
-        process = cluster.start_node(NODE, "--data-directory", path / "data")
-        line = "node started" if is_control else "restarting this process"
-        deadline = time.monotonic() + 30
-        while line not in cluster.read_log(NODE):
-            if time.monotonic() > deadline:
-                raise TimeoutError(f"the log lacks {line!r}: {cluster.read_log(NODE)}")
-            time.sleep(0.01)
+        process = cluster.start_node(NODE)
+        if is_control:
+            cluster.wait_until_ready()
+        elif not wait_until(lambda: "restarting this process" in cluster.read_log(NODE), 20, 0.01):
+            raise TimeoutError(f"the node has not restarted: {cluster.read_log(NODE)[-1000:]}")
         process.terminate()
         try:
             return False, f"exit_code={process.wait(10)}"

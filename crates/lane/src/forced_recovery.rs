@@ -66,7 +66,14 @@ impl ClusterLogState {
             RoleStatus::Http(_) => return,
             RoleStatus::Gateway(gateway) => (gateway.head, Vec::new()),
             RoleStatus::Aggregator(aggregator) => (aggregator.head, aggregator.frontiers),
-            RoleStatus::Replica(replica) => (replica.applied, replica.frontiers),
+            RoleStatus::Replica(replica) => {
+                // The command may read another archive than the replicas, such as an empty mount point.
+                if let Some(end) = replica.archive.and_then(|archive| archive.end) {
+                    self.complete_rounds.push((node, end.round));
+                    self.order_points.push((node, end));
+                }
+                (replica.applied, replica.frontiers)
+            }
         };
         self.complete_rounds.push((node, point.round));
         self.order_points.push((node, point));
@@ -90,7 +97,8 @@ impl ClusterLogState {
         self.members.iter().filter(move |(_, member)| member.lane == lane)
     }
 
-    /// Returns whether the lane of `member` has a leader, or a majority of the voters in any log.
+    /// Returns whether the lane of `member` has a leader, or if any log could be elected: a majority of its
+    /// voters has no later one.
     fn has_majority(&self, member: &Member) -> bool {
         let own_status = member.build_membership_status(VoterStatus::CheckedVoter);
         let mut peers = self.iter_peers(member.get_lane());
@@ -99,8 +107,12 @@ impl ClusterLogState {
         let voters =
             statuses.clone().filter(|(_, status)| status.voter_status > VoterStatus::NonVoter);
         peers.any(|(node, peer)| peer.leader == Some(*node))
-            || statuses.map(|(_, status)| &status.voter_nodes).any(|nodes| {
-                voters.clone().filter(|(voter, _)| nodes.contains(voter)).count() > nodes.len() / 2
+            || statuses.clone().any(|(_, candidate)| {
+                let nodes = &candidate.voter_nodes;
+                let votes = (voters.clone()).filter(|(voter, status)| {
+                    nodes.contains(voter) && status.last <= candidate.last
+                });
+                votes.count() > nodes.len() / 2
             })
     }
 
@@ -201,14 +213,16 @@ pub struct RecoveryPlan {
     pub is_copy: bool,
     /// Append these to the write-ahead log in one sync.
     pub records: Vec<WalRecord>,
-    /// The remaining member's logs of `lanes`.
+    /// The remaining member's logs of `lanes` and of `conflicts`.
     logs: Vec<(LaneId, Log)>,
 }
 
 impl RecoveryPlan {
-    /// Returns one of `entries`, which has a committed entry per lane, that a continuing log lacks.
+    /// Returns one of `entries`, which has a committed entry per lane, that a continuing log lacks. If no
+    /// lane continues, it checks the logs of `conflicts`.
     pub fn find_missing_entry(&self, entries: &[EntryId]) -> Option<(LaneId, EntryId)> {
-        self.logs.iter().find_map(|(lane, log)| {
+        let is_checked = |lane| self.lanes.is_empty() || self.lanes.iter().any(|own| own.0 == lane);
+        self.logs.iter().filter(|(lane, _)| is_checked(*lane)).find_map(|(lane, log)| {
             let id = *entries.get(lane.to_index())?;
             (!has_entry(log, id)).then_some((*lane, id))
         })
@@ -216,6 +230,13 @@ impl RecoveryPlan {
 }
 
 impl LaneRecovery {
+    /// Returns whether a forced recovery has left this node as the only voter of a lane.
+    pub fn has_recovered_lane(&self) -> bool {
+        self.iter_members().any(|member| {
+            member.get_members().len() > 1 && member.get_log().get_voters() == [member.get_id()]
+        })
+    }
+
     /// Returns the lanes whose log here lacks its committed entry of `entries`, which has one per lane.
     pub fn list_lanes_without_entry(&self, entries: &[EntryId]) -> Vec<LaneId> {
         let members = self.iter_members().filter(|member| {
@@ -255,6 +276,7 @@ impl LaneRecovery {
             .filter(|member| !member.is_retired() && !log_state.has_majority(member))
         {
             let (lane, id) = (member.get_lane(), member.get_id());
+            plan.logs.push((lane, member.get_log().clone()));
             let check_positions =
                 |round| log_state.check_positions(lane_count, member.get_log(), round);
             match log_state.check_log(lane, member.get_log()).and_then(check_positions) {
@@ -268,7 +290,6 @@ impl LaneRecovery {
                     plan.records.push(WalRecord::Term { lane, term });
                     plan.records.push(WalRecord::Entry(entry.with_voters(vec![id])));
                     plan.lanes.push((lane, last));
-                    plan.logs.push((lane, member.get_log().clone()));
                 }
             }
         }

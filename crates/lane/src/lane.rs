@@ -41,6 +41,8 @@ pub struct Lane {
     next_voters_request: Timestamp,
     /// Whether a peer has shown that the lane runs without this member, which has had no leader since.
     is_replaced: bool,
+    /// From [`lanecast_protocol::LaneConfig::compute_member_ranks`].
+    member_ranks: std::collections::BTreeMap<lanecast_protocol::NodeId, usize>,
     /// When the member stops requiring the longest log that its disk check saw, and what it requires then.
     final_requirement: Option<(Timestamp, LogEnd)>,
 }
@@ -56,6 +58,7 @@ impl Lane {
             backfill: IdBackfill::new(member.get_lane()),
             next_voters_request: now + membership::get_first_request_delay(&member),
             is_replaced: false,
+            member_ranks: Default::default(),
             final_requirement: None,
             liveness: Liveness::new(&member, now),
             member,

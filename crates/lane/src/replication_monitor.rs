@@ -3,6 +3,7 @@
 //! Times are on the clock of the peer monitor, so a pause of the leader is not attributed to a
 //! member.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_merge::is_majority;
@@ -231,11 +232,24 @@ impl ReplicationMonitor {
 
     /// Returns the voter that a move replaces, once a majority of the others has caught up, and each
     /// of those has all IDs.
-    pub fn find_removable(&self, member: &Member) -> Option<NodeId> {
+    ///
+    /// Of two concurrent moves, only the one whose new voter has been added may end. The other's old
+    /// voter may be the last one of its region.
+    pub fn find_removable(
+        &self,
+        member: &Member,
+        ranks: &BTreeMap<NodeId, usize>,
+    ) -> Option<NodeId> {
         let voters = Some(member.get_log().get_voters()).filter(|_| member.has_surplus_voter())?;
         let followers = voters.iter().copied().filter(|&voter| voter != member.get_id());
         let unlisted = followers.filter(|voter| !member.get_members().contains(&voter.node));
-        let removable = unlisted.min_by_key(|&voter| member.get_synced_index_of(voter))?;
+        let is_replaced = |voter: &MemberId| {
+            ranks.get(&voter.node).is_none_or(|rank| {
+                voters.iter().any(|other| other != voter && ranks.get(&other.node) == Some(rank))
+            })
+        };
+        let removable =
+            unlisted.filter(is_replaced).min_by_key(|&voter| member.get_synced_index_of(voter))?;
         let others: Vec<_> = voters.iter().copied().filter(|&voter| voter != removable).collect();
         let last_index = member.get_log().get_last().id.index;
         let has_caught_up = |voter: MemberId| {

@@ -61,7 +61,10 @@ impl NodeGeneration {
             tracing::warn!("the generation file is damaged; asking the other nodes");
         } else if has_run {
             if stored == StoredGeneration::Missing {
-                node.state = GenerationState::Unrecorded;
+                node.state = match lane_recovery.is_some_and(LaneRecovery::has_recovered_lane) {
+                    true => GenerationState::UnrecordedSoleVoter,
+                    false => GenerationState::Unrecorded,
+                };
             }
         } else if let Some(directory) = directory {
             // The token must be durable first: another initial member may include it in a

@@ -53,6 +53,8 @@ pub enum GenerationState {
     /// A lane node that has run in its directory, which records no generation.
     Unrecorded,
     Unknown,
+    /// Like `Unrecorded`, after a forced recovery has made the node the only voter of a lane.
+    UnrecordedSoleVoter,
 }
 
 impl ClusterConfig {
@@ -89,7 +91,9 @@ impl ClusterConfig {
         }
         let is_unrecorded = |node: &&NodeId| states.get(node) == Some(&GenerationState::Unrecorded);
         let mut member_lists = self.lanes.iter().map(|lane| &lane.members);
-        if member_lists.any(|nodes| nodes.iter().filter(is_unrecorded).count() > nodes.len() / 2) {
+        if member_lists.any(|nodes| nodes.iter().filter(is_unrecorded).count() > nodes.len() / 2)
+            || states.values().any(|state| *state == GenerationState::UnrecordedSoleVoter)
+        {
             return Some(Generation::UNRECORDED);
         }
         let tokens =
@@ -136,6 +140,13 @@ mod tests {
             select_generation(&[Unrecorded, Unrecorded], true),
             Some(Generation::UNRECORDED)
         );
+    }
+
+    #[test]
+    fn sole_voter_without_a_generation_is_a_majority_of_its_lane() {
+        let states = [UnrecordedSoleVoter, Unknown, Unknown];
+        assert_eq!(select_generation(&states, false), None);
+        assert_eq!(select_generation(&states, true), Some(Generation::UNRECORDED));
     }
 
     #[test]

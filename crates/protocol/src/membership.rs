@@ -1,6 +1,6 @@
 //! The changes of a lane's members in the cluster file, and the voter status that members report.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,16 @@ impl LaneConfig {
     /// Iterates over the present and former members. A node may appear more than once.
     pub fn iter_holders(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().copied().chain(self.moves.iter().map(|lane_move| lane_move.from))
+    }
+
+    /// Returns the index in `members` that each present or former member has had last. Requires a valid
+    /// cluster file.
+    pub fn compute_member_ranks(&self) -> BTreeMap<NodeId, usize> {
+        let mut ranks = BTreeMap::from_iter(self.list_initial_members().into_iter().zip(0..));
+        for lane_move in &self.moves {
+            ranks.insert(lane_move.to, ranks[&lane_move.from]);
+        }
+        ranks
     }
 
     /// Returns the members before the first move, unless `moves` cannot have led to `members`.

@@ -1,6 +1,6 @@
 use lanecast_protocol::{
-    BatchBuilder, ClientId, ClusterConfig, ForwarderStatus, LaneConfig, NodeConfig, Progress, Term,
-    Timestamp, Transaction,
+    ArchiveStatus, BatchBuilder, ClientId, ClusterConfig, ForwarderStatus, LaneConfig, MemberId,
+    NodeConfig, Progress, ReplicaStatus, Term, Timestamp, Transaction,
 };
 
 use super::*;
@@ -206,4 +206,50 @@ fn frontiers_from_before_a_restore_neither_bar_nor_confirm_a_log() {
         let plan = replay_node(0, 5).plan_forced_recovery(log_state, 2, Incarnation(7));
         assert_eq!((plan.lanes.len(), plan.confirmed_end), (1, Position(0)));
     }
+}
+
+#[test]
+fn remaining_member_must_hold_the_order_that_an_empty_replica_finds_in_its_archive() {
+    let cases = [
+        (build_point(5, 0), Ok(true)),
+        (build_point(5, 10), Err(Conflict::ChangedPosition { round: Round(5) })),
+        (
+            build_point(6, 10),
+            Err(Conflict::CompleteRound { round: Round(6), closed_round: Round(5) }),
+        ),
+    ];
+    for (end, expected) in cases {
+        let (end, failure, differing_peers) = (Some(end), None, Vec::new());
+        let archive =
+            Some(Box::new(ArchiveStatus { end, is_writing: false, failure, differing_peers }));
+        let mut log_state = ClusterLogState::default();
+        let status = ReplicaStatus { archive, ..Default::default() };
+        log_state.add_status(REPORTER, RoleStatus::Replica(status));
+        assert_eq!(plan_recovery(log_state), expected);
+    }
+}
+
+#[test]
+fn replay_of_the_plan_leaves_a_recovered_lane() {
+    let plan =
+        replay_node(0, 5).plan_forced_recovery(ClusterLogState::default(), 1, Incarnation(7));
+    let mut recovery = replay_node(0, 5);
+    assert!(!recovery.has_recovered_lane());
+    plan.records.into_iter().for_each(|record| recovery.restore_record(record, &mut Vec::new()));
+    assert!(recovery.has_recovered_lane());
+}
+
+/// Nodes 0 to 2 have the addition of a sixth voter, and the empty log of node 3 has the initial five.
+#[test]
+fn half_of_the_voters_of_a_move_are_no_majority_by_the_log_of_an_emptied_member() {
+    let mut log_state = build_peer_state(&[5, 5, 0]);
+    let mut recovery = replay_node(0, 5);
+    let voters = (0..6).map(|node| MemberId { node: NodeId(node), incarnation: Incarnation(0) });
+    let previous = recovery.lanes[0].0.get_log().get_last().id;
+    let entry = Entry::new(LANE, Term(1), previous, Round(6), None, Batch::default());
+    recovery.restore_record(WalRecord::Entry(entry.with_voters(voters.collect())), &mut Vec::new());
+    let status = recovery.lanes[0].0.build_membership_status(VoterStatus::CheckedVoter);
+    log_state.members[..2].iter_mut().for_each(|(_, peer)| peer.membership = status.clone());
+    log_state.members[2].1.membership.voter_status = VoterStatus::NonVoter;
+    assert_eq!(recovery.plan_forced_recovery(log_state, 1, Incarnation(7)).lanes.len(), 1);
 }

@@ -207,8 +207,10 @@ impl Lane {
         self.measurements.skip_count += u64::from(batch.is_empty());
         self.measurements.batch_count += u64::from(!batch.is_empty());
         let promotable = leadership.replication.find_promotable(&self.member);
-        let removable =
-            leadership.replication.find_removable(&self.member).filter(|_| self.has_all_ids());
+        let removable = leadership
+            .replication
+            .find_removable(&self.member, &self.member_ranks)
+            .filter(|_| self.has_all_ids());
         let time = context.wall_clock.get_time();
         let entry = NewEntry { round, progress, batch, time, promotable, removable };
         self.member.append_entry(entry, &mut self.output);

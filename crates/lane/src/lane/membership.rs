@@ -39,6 +39,7 @@ impl Lane {
         configure_member(&mut self.member, config);
         let node = config.find_node(self.member.get_id().node).expect("the node is listed");
         let lane = &config.lanes[self.member.get_lane().to_index()];
+        self.member_ranks = lane.compute_member_ranks();
         let peers = config
             .rank_endpoints_for_node(Role::Lane, node)
             .into_iter()

@@ -66,6 +66,39 @@ fn move_of_any_member_stalls_the_order_less_than_a_failover() {
 }
 
 #[test]
+fn move_that_overtakes_another_removes_the_voter_of_its_own_region() {
+    for (slow_rank, fast_rank) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        println!("slow_rank={slow_rank} fast_rank={fast_rank}");
+        let mut cluster = start_cluster(HistoryPolicy::Keep);
+        let mut expected = get_members(&cluster);
+        let slow_node = start_move(&mut cluster, expected[slow_rank]);
+        cluster.pause_node(slow_node);
+        expected[fast_rank] = start_move(&mut cluster, expected[fast_rank]);
+        cluster.wait_until(TIMEOUT, "a move ends", |cluster| count_changes(cluster) == 2);
+        let mut entries = cluster.get_committed_entries(LANE).iter().rev();
+        let voters = entries.find_map(|entry| entry.voters.as_ref()).unwrap();
+        assert!(voters.iter().all(|voter| expected.contains(&voter.node)), "{voters:?}");
+        cluster.resume_node(slow_node);
+        wait_until_moved(&mut cluster, expected[slow_rank]);
+    }
+}
+
+/// An open bug: see `journal/bug-region-loss-during-move.md`.
+#[test]
+#[should_panic(expected = "the two other regions have no leader")]
+fn loss_of_a_region_during_a_move_within_it_leaves_a_majority() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [from, other, _] = get_members(&cluster);
+    let to = start_move(&mut cluster, from);
+    cluster.wait_until(TIMEOUT, "the new member votes", |cluster| {
+        cluster.find_member(other, LANE).is_some_and(|member| member.has_surplus_voter())
+    });
+    [from, to].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.find_leader(LANE).is_some(), "the two other regions have no leader");
+}
+
+#[test]
 fn voters_stay_until_the_new_member_has_all_ids() {
     let mut cluster = start_cluster(HistoryPolicy::Discard);
     let members @ [leader, ..] = get_members(&cluster);

@@ -1,5 +1,6 @@
 //! `lanecast lane`: moves lane members to other nodes.
 
+use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -126,23 +127,34 @@ fn list_blockers(
         };
         blockers.extend(blocker.map(|blocker| format!("{}: {blocker}", node.name)));
     }
-    let has_regional_majority = |LaneConfig { members, .. }: &LaneConfig| {
-        let nodes = members.iter().filter_map(|&member| config.find_node(member));
-        nodes.filter(|node| node.region == new_node.region).count() > members.len() / 2
-    };
+    let is_in_region = |id| config.find_node(id).is_some_and(|node| node.region == new_node.region);
     let statuses = MemberStatuses::fetch_statuses(prober, lanes);
     for &lane in lanes {
-        if statuses.find_leader(lane).is_none() {
+        let leader = statuses.find_leader(lane);
+        if leader.is_none() {
             blockers.push(format!("lane {lane}: has no leader"));
         }
-        if has_regional_majority(&next.lanes[lane.to_index()])
-            && !has_regional_majority(&config.lanes[lane.to_index()])
+        let voters = leader.iter().flat_map(|leader| &leader.membership.voter_nodes).copied();
+        if can_form_majority(&next.lanes[lane.to_index()], voters, is_in_region)
+            && !can_form_majority(&config.lanes[lane.to_index()], [], is_in_region)
         {
             let region = &new_node.region;
             blockers.push(format!("lane {lane}: would not survive the loss of region {region}"));
         }
     }
     blockers
+}
+
+/// Returns whether the nodes that `is_selected` accepts can be a majority of `lane` on the way from
+/// `voters` to its members. Moves end in any order.
+fn can_form_majority(
+    lane: &LaneConfig,
+    voters: impl IntoIterator<Item = NodeId>,
+    is_selected: impl Fn(NodeId) -> bool,
+) -> bool {
+    let ranks = lane.compute_member_ranks();
+    let nodes = lane.members.iter().copied().chain(voters).filter(|&node| is_selected(node));
+    BTreeSet::from_iter(nodes.filter_map(|node| ranks.get(&node))).len() > lane.members.len() / 2
 }
 
 fn wait_for_moves(
@@ -223,5 +235,21 @@ impl MemberStatuses {
         step.or_else(|| {
             (voters.len() > members.len()).then(|| "a former member still votes".to_owned())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Nodes 2 and 4 are of one region. Node 4 may vote before node 3 has replaced node 2.
+    #[test]
+    fn voter_of_an_unfinished_move_counts_for_its_region() {
+        let members = Vec::from([0, 1, 2].map(NodeId));
+        let mut lane = LaneConfig { home_region: String::new(), members, moves: Vec::new() };
+        assert!(lane.move_member(NodeId(2), NodeId(3)) && lane.move_member(NodeId(0), NodeId(4)));
+        let is_in_region = |node: NodeId| [2, 4].contains(&node.0);
+        assert!(can_form_majority(&lane, [0, 1, 2].map(NodeId), is_in_region));
+        assert!(!can_form_majority(&lane, [0, 1, 3].map(NodeId), is_in_region));
     }
 }

@@ -84,11 +84,11 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
             !plan.lanes.is_empty() || !plan.conflicts.is_empty(),
             "nothing was changed: every lane of {name} has a majority of its voters"
         );
-        let round = (plan.lanes.iter().map(|(_, last)| last.round.0).min())
-            .with_context(|| format!("nothing was changed: no lane can continue from {name}"))?;
         if let Some((_, head)) = &archive {
             check_archive_end(head.as_deref(), &name, plan).context("nothing was changed")?;
         }
+        let round = (plan.lanes.iter().map(|(_, last)| last.round.0).min())
+            .with_context(|| format!("nothing was changed: no lane can continue from {name}"))?;
         ensure!(
             accept_loss_after_round == Some(round),
             "nothing was changed: to accept this, add --accept-loss-after-round {round}"
