@@ -14,6 +14,9 @@
 //!
 //! In a sequential schedule, every posting is a barrier.
 //!
+//! A repetition of a failed posting waits like any other, but the postings between the two that have
+//! already failed do not withhold it. Failed postings can thus be repeated in their original order.
+//!
 //! Invariant: if no posting exceeds an overdraft limit in input order, none does in any order that
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
 //! order: all credits before it have been applied, and no debit after it.
@@ -50,13 +53,15 @@ enum Access {
 
 /// A posting that has not been acknowledged.
 struct Entry {
-    tag: u64,
+    /// The tag of the failed posting that this one repeats, otherwise its own.
+    original_tag: u64,
     label: u64,
     operation: Operation,
     is_barrier: bool,
-    is_failed: bool,
-    /// The ranks of the entries to evaluate again when this one has a status.
-    waiting_ranks: Vec<u64>,
+    /// The label of a posting that failed while this repetition waited for it.
+    failed_blocker_label: Option<u64>,
+    /// The tags of the entries to evaluate again when this one has a status.
+    waiting_tags: Vec<u64>,
 }
 
 impl Entry {
@@ -108,7 +113,47 @@ fn build_repetition_key(id: &[u8], operation: &Operation) -> Vec<u8> {
     key
 }
 
-/// A posting's rank is its tag, or that of the failed posting which it repeats.
+/// Entries by tag and by claim.
+#[derive(Default)]
+struct EntryIndex {
+    entries: BTreeMap<u64, Entry>,
+    /// For each `Access`, the `(account, tag)` of all entries.
+    claims: [BTreeSet<(u64, u64)>; 5],
+}
+
+impl EntryIndex {
+    fn insert_entry(&mut self, tag: u64, entry: Entry) {
+        entry.visit_claims(|access, account| {
+            self.claims[access as usize].insert((account, tag));
+        });
+        self.entries.insert(tag, entry);
+    }
+
+    fn remove_entry(&mut self, tag: u64) -> Option<Entry> {
+        let entry = self.entries.remove(&tag)?;
+        entry.visit_claims(|access, account| {
+            self.claims[access as usize].remove(&(account, tag));
+        });
+        Some(entry)
+    }
+
+    /// Returns the highest tag below `end_tag` that `entry` depends on.
+    fn find_latest_blocker(&self, end_tag: u64, entry: &Entry) -> Option<u64> {
+        if entry.is_barrier {
+            return self.entries.range(..end_tag).next_back().map(|(&blocker_tag, _)| blocker_tag);
+        }
+        let find_claim = |access: Access, account: u64| {
+            let claim = self.claims[access as usize].range(..(account, end_tag)).next_back();
+            claim.filter(|&&(claimed, _)| claimed == account).map(|&(_, claim_tag)| claim_tag)
+        };
+        let mut blocker_tag = None;
+        entry.visit_conflicts(|access, account| {
+            blocker_tag = blocker_tag.max(find_claim(access, account));
+        });
+        blocker_tag
+    }
+}
+
 #[derive(Default)]
 pub struct Schedule {
     ignores_dependencies: bool,
@@ -119,22 +164,23 @@ pub struct Schedule {
     first_unindexed_tag: u64,
     /// The number of `Access::Credit` claims on each account, indexed or not.
     credit_counts: HashMap<u64, u32>,
-    entries: BTreeMap<u64, Entry>,
-    /// For each `Access`, the `(account, rank)` of all entries.
-    claims: [BTreeSet<(u64, u64)>; 5],
-    /// The first and last account of each entry with `Access::Open`. The ranges are disjoint.
-    open_ranges: BTreeMap<u64, u64>,
-    /// The ranks to evaluate.
-    candidate_ranks: VecDeque<u64>,
+    /// The indexed postings without a status.
+    pending: EntryIndex,
+    /// The earliest copy of each failed posting, until a copy is acknowledged.
+    failed: EntryIndex,
+    /// By first account, the last account and the number of the entries with `Access::Open`, which are
+    /// copies of one posting. The ranges are disjoint.
+    open_ranges: BTreeMap<u64, (u64, usize)>,
+    /// The tags to evaluate.
+    candidate_tags: VecDeque<u64>,
     next_decision: Option<(u64, Decision)>,
-    /// The ranks of the failed entries, by `build_repetition_key`.
-    failed_ranks: HashMap<Vec<u8>, u64>,
-    retry_ranks_by_tag: BTreeMap<u64, u64>,
+    /// The tags of the failed entries, by `build_repetition_key`.
+    failed_tags: HashMap<Vec<u8>, u64>,
     failed_claim_count: usize,
-    /// The lowest `(rank, label)` of each claim among the failed postings beyond
+    /// The lowest `(tag, label)` of each claim among the failed postings beyond
     /// `FAILED_CLAIM_COUNT_MAX`. A repetition of those is not recognized, so these claims remain.
     discarded_claims: HashMap<(Access, u64), (u64, u64)>,
-    /// The lowest `(rank, label)` in `discarded_claims`.
+    /// The lowest `(tag, label)` in `discarded_claims`.
     first_discarded: Option<(u64, u64)>,
     permanent_blocker_label: Option<u64>,
 }
@@ -158,22 +204,30 @@ impl Schedule {
     /// Appends `posting`. Tags must ascend. `label` names it in the decisions of other postings.
     pub fn add_posting(&mut self, tag: u64, label: u64, posting: &Posting) {
         if self.ignores_dependencies {
-            return self.candidate_ranks.push_back(tag);
+            return self.candidate_tags.push_back(tag);
         }
         let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
-        if let Some(rank) = self.take_failed_rank(&posting.id, &operation) {
-            let entry = self.entries.get_mut(&rank).expect("a failed rank has an entry");
-            (entry.tag, entry.label, entry.is_failed) = (tag, label, false);
-            self.retry_ranks_by_tag.insert(tag, rank);
-            return self.candidate_ranks.push_back(rank);
-        }
+        let failed_tag = self.find_failed_tag(&posting.id, &operation);
         let is_barrier = match operation {
             _ if self.is_sequential => true,
-            Operation::OpenAccounts { first, count, .. } => !self.insert_open_range(first.0, count),
+            Operation::OpenAccounts { first, count, .. } => match failed_tag {
+                None => !self.insert_open_range(first.0, count),
+                Some(failed_tag) if self.failed.entries[&failed_tag].is_barrier => true,
+                Some(_) => {
+                    self.open_ranges.get_mut(&first.0).expect("the failed copy has a range").1 += 1;
+                    false
+                }
+            },
             _ => matches!(operation, Operation::InterestRun { .. }),
         };
-        let waiting_ranks = Vec::new();
-        let entry = Entry { tag, label, operation, is_barrier, is_failed: false, waiting_ranks };
+        let entry = Entry {
+            original_tag: failed_tag.unwrap_or(tag),
+            label,
+            operation,
+            is_barrier,
+            failed_blocker_label: None,
+            waiting_tags: Vec::new(),
+        };
         let is_independent = self.first_discarded.is_none() && self.is_independent(&entry);
         entry.visit_claims(|access, account| {
             if access == Access::Credit {
@@ -188,24 +242,25 @@ impl Schedule {
         if !is_independent {
             self.index_entries();
         }
-        self.candidate_ranks.push_back(tag);
+        self.candidate_tags.push_back(tag);
     }
 
-    /// Returns the rank of the failed entry with `id` and `operation`, which no longer counts as failed.
-    fn take_failed_rank(&mut self, id: &[u8], operation: &Operation) -> Option<u64> {
-        if self.failed_ranks.is_empty() {
+    /// Returns the tag of the failed entry with `id` and `operation`.
+    fn find_failed_tag(&self, id: &[u8], operation: &Operation) -> Option<u64> {
+        if self.failed_tags.is_empty() {
             return None;
         }
-        let rank = self.failed_ranks.remove(&build_repetition_key(id, operation))?;
-        self.failed_claim_count -= self.entries[&rank].count_claims();
-        Some(rank)
+        self.failed_tags.get(&build_repetition_key(id, operation)).copied()
     }
 
     /// Returns true only if `entry` transfers money and depends on no posting.
     fn is_independent(&self, entry: &Entry) -> bool {
-        let mut is_independent = [Access::SetLimit, Access::Open, Access::Barrier]
-            .iter()
-            .all(|&access| self.claims[access as usize].is_empty());
+        let mut is_independent =
+            [Access::SetLimit, Access::Open, Access::Barrier].iter().all(|&access| {
+                [&self.pending, &self.failed]
+                    .iter()
+                    .all(|index| index.claims[access as usize].is_empty())
+            });
         entry.visit_claims(|access, account| {
             is_independent &= access == Access::Credit
                 || (access == Access::Debit && !self.credit_counts.contains_key(&account));
@@ -213,34 +268,33 @@ impl Schedule {
         is_independent
     }
 
-    /// Moves `unindexed_entries` to `entries` and `claims`.
+    /// Moves `unindexed_entries` to `pending`.
     fn index_entries(&mut self) {
-        for entry in self.unindexed_entries.drain(..).flatten() {
-            entry.visit_claims(|access, account| {
-                self.claims[access as usize].insert((account, entry.tag));
-            });
-            self.entries.insert(entry.tag, entry);
+        for (tag, entry) in (self.first_unindexed_tag..).zip(self.unindexed_entries.drain(..)) {
+            if let Some(entry) = entry {
+                self.pending.insert_entry(tag, entry);
+            }
         }
     }
 
-    fn is_unindexed(&self, rank: u64) -> bool {
-        !self.unindexed_entries.is_empty() && rank >= self.first_unindexed_tag
+    fn is_unindexed(&self, tag: u64) -> bool {
+        !self.unindexed_entries.is_empty() && tag >= self.first_unindexed_tag
     }
 
     /// Returns false, and inserts nothing, if the range overlaps one of `open_ranges`.
     fn insert_open_range(&mut self, first: u64, count: u32) -> bool {
         let last = first.saturating_add(count.saturating_sub(1).into());
         let previous_range = self.open_ranges.range(..=last).next_back();
-        previous_range.is_none_or(|(_, &previous_last)| previous_last < first)
-            && self.open_ranges.insert(first, last).is_none()
+        previous_range.is_none_or(|(_, &(previous_last, _))| previous_last < first)
+            && self.open_ranges.insert(first, (last, 1)).is_none()
     }
 
     /// Returns the next tag whose posting no longer waits. Each posting has one decision, which is
     /// returned until `consume_decision` is called.
     pub fn peek_decision(&mut self) -> Option<(u64, Decision)> {
         while self.next_decision.is_none() {
-            let rank = self.candidate_ranks.pop_front()?;
-            self.next_decision = self.evaluate_entry(rank);
+            let tag = self.candidate_tags.pop_front()?;
+            self.next_decision = self.evaluate_entry(tag);
         }
         self.next_decision
     }
@@ -250,46 +304,32 @@ impl Schedule {
         self.next_decision = None;
     }
 
-    fn evaluate_entry(&mut self, rank: u64) -> Option<(u64, Decision)> {
-        if self.ignores_dependencies || self.is_unindexed(rank) {
-            return Some((rank, Decision::Submit));
+    fn evaluate_entry(&mut self, tag: u64) -> Option<(u64, Decision)> {
+        if self.ignores_dependencies || self.is_unindexed(tag) {
+            return Some((tag, Decision::Submit));
         }
-        let entry = &self.entries[&rank];
-        let tag = entry.tag;
-        if let Some(blocker_label) = self.find_discarded_blocker(rank, entry) {
+        let entry = &self.pending.entries[&tag];
+        if let Some(blocker_label) = self.find_discarded_blocker(entry.original_tag, entry) {
             self.permanent_blocker_label.get_or_insert(blocker_label);
             return Some((tag, Decision::Withhold { blocker_label }));
         }
-        let Some(blocker_rank) = self.find_latest_blocker(rank, entry) else {
-            return Some((tag, Decision::Submit));
-        };
-        let blocker = self.entries.get_mut(&blocker_rank).expect("each claim has an entry");
-        if blocker.is_failed {
-            return Some((tag, Decision::Withhold { blocker_label: blocker.label }));
+        let pending_tag = self.pending.find_latest_blocker(tag, entry);
+        let failed_tag = self.failed.find_latest_blocker(entry.original_tag, entry);
+        // A later pending blocker may be the repetition of the failed one.
+        let failed_tag = failed_tag.filter(|_| failed_tag > pending_tag);
+        let failed_label = failed_tag.map(|failed_tag| self.failed.entries[&failed_tag].label);
+        if let Some(blocker_label) = entry.failed_blocker_label.or(failed_label) {
+            return Some((tag, Decision::Withhold { blocker_label }));
         }
-        blocker.waiting_ranks.push(rank);
+        let Some(pending_tag) = pending_tag else { return Some((tag, Decision::Submit)) };
+        let blocker = self.pending.entries.get_mut(&pending_tag).expect("each claim has an entry");
+        blocker.waiting_tags.push(tag);
         None
     }
 
-    /// Returns the highest rank below `rank` that `entry` depends on.
-    fn find_latest_blocker(&self, rank: u64, entry: &Entry) -> Option<u64> {
-        if entry.is_barrier {
-            return self.entries.range(..rank).next_back().map(|(&blocker_rank, _)| blocker_rank);
-        }
-        let find_claim = |access: Access, account: u64| {
-            let claim = self.claims[access as usize].range(..(account, rank)).next_back();
-            claim.filter(|&&(claimed, _)| claimed == account).map(|&(_, claim_rank)| claim_rank)
-        };
-        let mut blocker_rank = None;
-        entry.visit_conflicts(|access, account| {
-            blocker_rank = blocker_rank.max(find_claim(access, account));
-        });
-        blocker_rank
-    }
-
-    /// Returns the label of a discarded posting below `rank` that `entry` depends on.
-    fn find_discarded_blocker(&self, rank: u64, entry: &Entry) -> Option<u64> {
-        let is_earlier = |&(blocker_rank, _): &(u64, u64)| blocker_rank < rank;
+    /// Returns the label of a discarded posting below `tag` that `entry` depends on.
+    fn find_discarded_blocker(&self, tag: u64, entry: &Entry) -> Option<u64> {
+        let is_earlier = |&(blocker_tag, _): &(u64, u64)| blocker_tag < tag;
         let first_discarded = self.first_discarded.filter(is_earlier)?;
         let mut blocker = entry.is_barrier.then_some(first_discarded);
         entry.visit_conflicts(|access, account| {
@@ -302,43 +342,56 @@ impl Schedule {
     /// Records the final status of the posting with `tag` and `id`. Unless `is_acknowledged`, its
     /// dependents are withheld until a later posting repeats its ID and operation.
     pub fn record_status(&mut self, tag: u64, id: &[u8], is_acknowledged: bool) {
-        let mut rank = self.retry_ranks_by_tag.remove(&tag).unwrap_or(tag);
-        if !is_acknowledged || !self.failed_ranks.is_empty() {
+        if !is_acknowledged || !self.failed_tags.is_empty() {
             self.index_entries();
         }
-        if self.is_unindexed(rank) {
-            let entry = self.unindexed_entries[(rank - self.first_unindexed_tag) as usize].take();
+        if self.is_unindexed(tag) {
+            let entry = self.unindexed_entries[(tag - self.first_unindexed_tag) as usize].take();
             while self.unindexed_entries.pop_front_if(|entry| entry.is_none()).is_some() {
                 self.first_unindexed_tag += 1;
             }
             return self.release_credits(&entry.expect("a posting has one status"));
         }
-        let Some(entry) = self.entries.get_mut(&rank) else { return };
-        self.candidate_ranks.extend(std::mem::take(&mut entry.waiting_ranks));
-        // Of two copies that were unfinished together, the earlier one represents both.
-        let operation = entry.operation.clone();
-        if let Some(copy_rank) = self.take_failed_rank(id, &operation) {
-            self.remove_entry(rank.max(copy_rank));
-            rank = rank.min(copy_rank);
+        let Some(mut entry) = self.pending.remove_entry(tag) else { return };
+        for waiting_tag in std::mem::take(&mut entry.waiting_tags) {
+            let waiter =
+                self.pending.entries.get_mut(&waiting_tag).expect("a waiter has no status");
+            if !is_acknowledged && waiter.original_tag < waiting_tag {
+                waiter.failed_blocker_label = Some(entry.label);
+            }
+            self.candidate_tags.push_back(waiting_tag);
+        }
+        // The earliest copy represents all.
+        let mut first_tag = tag;
+        if let Some(copy_tag) = self.find_failed_tag(id, &entry.operation) {
+            self.failed_tags.remove(&build_repetition_key(id, &entry.operation));
+            let mut copy = self.failed.remove_entry(copy_tag).expect("a failed tag has an entry");
+            self.failed_claim_count -= copy.count_claims();
+            if copy_tag < tag {
+                if entry.original_tag == copy_tag {
+                    copy.label = entry.label;
+                }
+                (first_tag, entry, copy) = (copy_tag, copy, entry);
+            }
+            self.release_claims(&copy);
         }
         if is_acknowledged {
-            self.remove_entry(rank);
-            return;
+            return self.release_claims(&entry);
         }
-        let entry = self.entries.get_mut(&rank).expect("the earlier copy remains");
         let failed_claim_count = self.failed_claim_count + entry.count_claims();
         if failed_claim_count > FAILED_CLAIM_COUNT_MAX {
-            return self.discard_entry(rank);
+            return self.discard_entry(first_tag, entry);
         }
-        (entry.is_failed, self.failed_claim_count) = (true, failed_claim_count);
-        self.failed_ranks.insert(build_repetition_key(id, &operation), rank);
+        self.failed_claim_count = failed_claim_count;
+        self.failed_tags.insert(build_repetition_key(id, &entry.operation), first_tag);
+        self.failed.insert_entry(first_tag, entry);
     }
 
     /// Replaces a failed entry by its claims, or by a barrier if there are too many of those.
-    fn discard_entry(&mut self, rank: u64) {
-        let mut entry = self.remove_entry(rank);
+    fn discard_entry(&mut self, tag: u64, mut entry: Entry) {
+        self.release_claims(&entry);
         entry.is_barrier |= self.discarded_claims.len() >= FAILED_CLAIM_COUNT_MAX;
-        let blocker = (rank, entry.label);
+        let blocker = (tag, entry.label);
         entry.visit_claims(|access, account| {
             let first_blocker = self.discarded_claims.entry((access, account)).or_insert(blocker);
             *first_blocker = blocker.min(*first_blocker);
@@ -346,18 +399,19 @@ impl Schedule {
         self.first_discarded = self.first_discarded.into_iter().chain([blocker]).min();
     }
 
-    fn remove_entry(&mut self, rank: u64) -> Entry {
-        let entry = self.entries.remove(&rank).expect("the rank has an entry");
-        entry.visit_claims(|access, account| {
-            self.claims[access as usize].remove(&(account, rank));
-        });
+    /// Removes `entry` from `open_ranges` and `credit_counts`.
+    fn release_claims(&mut self, entry: &Entry) {
         if let Operation::OpenAccounts { first, .. } = entry.operation
             && !entry.is_barrier
         {
-            self.open_ranges.remove(&first.0);
+            let (_, copy_count) =
+                self.open_ranges.get_mut(&first.0).expect("the entry has a range");
+            *copy_count -= 1;
+            if *copy_count == 0 {
+                self.open_ranges.remove(&first.0);
+            }
         }
-        self.release_credits(&entry);
-        entry
+        self.release_credits(entry);
     }
 
     fn release_credits(&mut self, entry: &Entry) {

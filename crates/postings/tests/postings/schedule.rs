@@ -200,3 +200,63 @@ fn a_sequential_schedule_withholds_every_posting_after_a_failed_one_until_it_is_
         assert_eq!(run_posting(&mut schedule, tag, posting, is_served), expected, "tag={tag}");
     }
 }
+
+#[test]
+fn a_repetition_waits_for_a_pending_posting_that_was_added_after_its_failed_copy() {
+    let opening = Operation::OpenAccounts {
+        first: AccountId(2),
+        count: 1,
+        owner: ClientId(1),
+        overdraft_limit: 1,
+    };
+    for blocker in [build_payment(1, 1, 2), build_posting(1, &opening)] {
+        for (is_acknowledged, expected) in
+            [(true, Decision::Submit), (false, Decision::Withhold { blocker_label: 1 })]
+        {
+            let (mut schedule, debit) = (Schedule::new(false), build_payment(0, 2, 3));
+            assert_eq!(run_posting(&mut schedule, 0, &debit, false), Decision::Submit);
+            schedule.add_posting(1, 1, &blocker);
+            schedule.add_posting(2, 2, &debit);
+            assert_eq!(take_decisions(&mut schedule), [(1, Decision::Submit)]);
+            schedule.record_status(1, &blocker.id, is_acknowledged);
+            assert_eq!(take_decisions(&mut schedule), [(2, expected)]);
+        }
+    }
+}
+
+/// Runs the input three times. In the first two runs, submissions fail at random.
+#[test]
+fn a_repeated_input_posts_completely_in_every_scheduled_order() {
+    for seed in 0..300 {
+        let (mut rng, mut expected, mut actual) =
+            (StdRng::seed_from_u64(seed), Ledger::default(), Ledger::default());
+        let postings: Vec<_> = (0..200)
+            .map(|index| build_posting(index.into(), &generate_operation(&mut rng, index)))
+            .filter(|posting| is_posted(&mut expected, posting))
+            .collect();
+        let (mut schedule, mut tag_count) = (Schedule::new(false), 0);
+        let mut unposted = Vec::from_iter(&postings);
+        for failure_probability in [0.02, 0.02, 0.0] {
+            let first_tag = tag_count;
+            let mut rows = Vec::from_iter(unposted.into_iter().map(Some));
+            for posting in rows.iter().flatten() {
+                schedule.add_posting(tag_count, tag_count, posting);
+                tag_count += 1;
+            }
+            let mut in_flight = Vec::new();
+            for _ in first_tag..tag_count {
+                in_flight.extend(take_decisions(&mut schedule));
+                let (tag, decision) = in_flight.swap_remove(rng.random_range(0..in_flight.len()));
+                let row = &mut rows[(tag - first_tag) as usize];
+                let is_acknowledged =
+                    decision == Decision::Submit && !rng.random_bool(failure_probability);
+                schedule.record_status(tag, &row.unwrap().id, is_acknowledged);
+                if is_acknowledged {
+                    assert!(is_posted(&mut actual, row.take().unwrap()), "seed={seed} tag={tag}");
+                }
+            }
+            unposted = rows.into_iter().flatten().collect();
+        }
+        assert!(unposted.is_empty(), "seed={seed}");
+    }
+}

@@ -1,0 +1,9 @@
+# A repeated debit did not wait for its funding
+
+- **Found by** a model testing the clients.
+- **How it showed:** on a pipe, 40 debits were `unavailable`. Each was repeated after a new credit that funds it, and all ended as `overdraft_limit_exceeded`.
+- **Cause:** a repetition took the rank of its failed copy, and waited only for lower ranks.
+- **Fix:** pending and failed rows have separate indexes. A repetition waits for every earlier pending row that it depends on, and is withheld if the one that it waits
+  for fails. Rows between the two copies that have already failed do not withhold it: a repetition of all failed rows in their order has exactly that shape.
+- **Test:** `a_repetition_waits_for_a_pending_posting_that_was_added_after_its_failed_copy`.
+- **Cost:** a waiting row between the two copies that depends on the failed one is withheld, instead of waiting for the repetition.
