@@ -201,15 +201,19 @@ pub async fn fetch_lane_batches(
     }
 }
 
-/// Asks a replica for the revision of its cluster file, and the replicas in that.
+/// Asks a replica for the revision of its cluster file, and the replicas in that. With
+/// `requires_statements`, those are only the ones that keep statements.
 pub(crate) async fn fetch_replica_list(
     connector: &Connector,
     endpoint: Endpoint,
+    requires_statements: bool,
 ) -> Option<(u64, Vec<lanecast_protocol::NodeId>)> {
     match timeout(STATUS_TIMEOUT, exchange_frames(connector, endpoint, [Request::ReplicaList]))
         .await
     {
-        Ok(Ok(Response::ReplicaList { revision, nodes })) => Some((revision, nodes)),
+        Ok(Ok(Response::ReplicaList { revision, nodes, statement_nodes })) => {
+            Some((revision, if requires_statements { statement_nodes } else { nodes }))
+        }
         _ => None,
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct NodeDialer {
     pub connector: Connector,
     /// The nodes and their round trips, in order of preference.
     nodes: Vec<(Endpoint, Duration)>,
+    /// The nodes that `select_nodes` has left out.
+    unselected_nodes: Vec<(Endpoint, Duration)>,
     round: DialRound,
     rejections: RejectionTracker,
     latest_demotion: Option<(NodeId, Instant)>,
@@ -54,6 +56,7 @@ impl NodeDialer {
             connector,
             rejections: RejectionTracker::new(nodes.len()),
             nodes,
+            unselected_nodes: Vec::new(),
             round: DialRound::default(),
             latest_demotion: None,
             latest_failure: "no attempt has completed".to_owned(),
@@ -62,8 +65,23 @@ impl NodeDialer {
 
     /// Returns a dialer of the nodes for which `is_selected` holds, in the same order.
     pub fn select_nodes(&self, is_selected: impl Fn(NodeId) -> bool) -> NodeDialer {
-        let nodes = self.nodes.iter().filter(|(endpoint, _)| is_selected(endpoint.node));
-        NodeDialer::new(self.config.clone(), self.connector.clone(), nodes.copied().collect())
+        let (nodes, unselected_nodes) =
+            self.nodes.iter().partition(|(endpoint, _)| is_selected(endpoint.node));
+        NodeDialer {
+            unselected_nodes,
+            ..NodeDialer::new(self.config.clone(), self.connector.clone(), nodes)
+        }
+    }
+
+    /// Also dials those of `ids` that `select_nodes` has left out.
+    pub fn add_nodes(&mut self, ids: &[NodeId]) {
+        let node_count = self.nodes.len();
+        self.nodes.extend(
+            self.unselected_nodes.extract_if(.., |(endpoint, _)| ids.contains(&endpoint.node)),
+        );
+        if self.nodes.len() > node_count {
+            self.rejections = RejectionTracker::new(self.nodes.len());
+        }
     }
 
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {

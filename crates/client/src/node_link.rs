@@ -47,6 +47,8 @@ pub(crate) struct NodeLink {
     dialer: NodeDialer,
     role: Role,
     deadline: Duration,
+    /// Whether only the replicas that keep statements can answer.
+    requires_statements: bool,
     /// The state machine that each connection selects, if not the default one.
     state_machine: Option<String>,
     connection: Option<(Endpoint, Connection)>,
@@ -71,6 +73,7 @@ impl NodeLink {
             dialer: NodeDialer::new(config, connector, nodes),
             role,
             deadline: options.get_deadline(),
+            requires_statements: false,
             state_machine: options.state_machine.clone().filter(|_| role == Role::Replica),
             connection: None,
             has_unanswered_request: false,
@@ -86,7 +89,9 @@ impl NodeLink {
 
     /// Returns a link to those of this link's nodes that keep statements.
     pub fn select_statement_nodes(&self) -> NodeLink {
-        self.select_nodes(|id| self.dialer.config.find_node(id).is_some_and(|node| node.statements))
+        let has_statements =
+            |id| self.dialer.config.find_node(id).is_some_and(|node| node.statements);
+        NodeLink { requires_statements: true, ..self.select_nodes(has_statements) }
     }
 
     fn select_nodes(&self, is_selected: impl Fn(NodeId) -> bool) -> NodeLink {
@@ -195,6 +200,7 @@ impl NodeLink {
         };
         loop {
             if self.misses.nodes.len() == self.count_nodes()
+                && !self.misses.has_unknown_replica
                 && let Some((earliest_position, message)) = self.misses.earliest.clone()
             {
                 let kind = ErrorKind::HistoryUnavailable { earliest_position };
@@ -230,7 +236,7 @@ impl NodeLink {
                     let earliest = self.misses.earliest.take().into_iter();
                     self.misses.earliest = earliest.chain([(earliest_position, message)]).min();
                     self.prefer_other_node();
-                    self.exclude_removed_replicas(endpoint).await;
+                    self.apply_replica_list(endpoint).await;
                     self.misses.nodes.insert(endpoint.node);
                     continue;
                 }
@@ -269,21 +275,20 @@ impl NodeLink {
         }
     }
 
-    /// Counts the replicas that the newer cluster file of the one at `endpoint` lacks as lacking the history,
-    /// unless that file has further ones, which may have it.
-    async fn exclude_removed_replicas(&mut self, endpoint: Endpoint) {
-        let NodeDialer { config, connector, .. } = &self.dialer;
-        if self.misses.has_replica_list || self.misses.nodes.len() + 1 >= self.count_nodes() {
+    /// If the replica at `endpoint` has a newer cluster file, dials the replicas that can answer according to
+    /// that file, and counts the others as lacking the history.
+    async fn apply_replica_list(&mut self, endpoint: Endpoint) {
+        if self.misses.has_replica_list {
             return;
         }
-        let Some((revision, nodes)) = fetch_replica_list(connector, endpoint).await else { return };
+        let list = fetch_replica_list(&self.dialer.connector, endpoint, self.requires_statements);
+        let Some((revision, nodes)) = list.await else { return };
         self.misses.has_replica_list = true;
-        if revision > config.revision {
+        if revision > self.dialer.config.revision {
+            self.dialer.add_nodes(&nodes);
             self.misses.has_unknown_replica =
-                nodes.iter().any(|&id| config.find_node(id).is_none());
-            if !self.misses.has_unknown_replica {
-                self.misses.nodes.extend(self.dialer.iter_nodes().filter(|id| !nodes.contains(id)));
-            }
+                nodes.iter().any(|&id| self.dialer.iter_nodes().all(|known_id| known_id != id));
+            self.misses.nodes.extend(self.dialer.iter_nodes().filter(|id| !nodes.contains(id)));
         }
     }
 

@@ -219,3 +219,35 @@ async fn history_is_unavailable_for_a_client_whose_file_lists_a_removed_replica(
         assert!(matches!(result, Err(ClientError::HistoryUnavailable { .. })), "{result:?}");
     }
 }
+
+#[tokio::test]
+async fn statement_is_read_from_a_replica_that_keeps_statements_only_in_the_newer_cluster_file() {
+    let (mut cluster, mut config) = create_cluster();
+    for (rank, has_statements) in [(0, true), (1, false)] {
+        find_node_mut(&mut config, Role::Replica, rank).statements = has_statements;
+    }
+    let reader = open_reader(&cluster, config.clone(), 10);
+    config.revision += 1;
+    cluster.config = config.into();
+    let _replicas =
+        [(0, 50), (1, 0)].map(|(rank, start)| start_replica_with_history(&cluster, rank, start));
+    for result in read_history(reader).await {
+        result.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn history_is_not_reported_as_gone_after_the_cluster_has_added_a_replica() {
+    let (mut cluster, mut config) = create_cluster();
+    let mut older_config = config.clone();
+    let added_node = find_node_mut(&mut config, Role::Replica, 1).id;
+    older_config.nodes.retain(|node| node.id != added_node);
+    older_config.nodes.iter_mut().for_each(|node| node.statements = true);
+    let reader = open_reader(&cluster, older_config, 1);
+    config.revision += 1;
+    cluster.config = config.into();
+    let _replica = start_replica_with_history(&cluster, 0, 50);
+    for result in read_history(reader).await {
+        assert!(matches!(result, Err(ClientError::DeadlineExceeded { .. })), "{result:?}");
+    }
+}

@@ -136,6 +136,8 @@ pub enum Response {
     ReplicaList {
         revision: u64,
         nodes: Vec<crate::NodeId>,
+        /// The replicas with `statements = true`.
+        statement_nodes: Vec<crate::NodeId>,
     },
     /// One element per lane of the node.
     LaneBatches(Vec<crate::LaneBatches>),

@@ -96,8 +96,10 @@ impl MockCluster {
         )
         .unwrap();
         let replicas = self.config.rank_endpoints(Role::Replica, "east", 0);
-        let nodes = replicas.iter().map(|endpoint| endpoint.node).collect();
-        let replica_list = Response::ReplicaList { revision: self.config.revision, nodes };
+        let nodes = Vec::from_iter(replicas.iter().map(|endpoint| endpoint.node));
+        let statement_nodes = nodes.clone();
+        let replica_list =
+            Response::ReplicaList { revision: self.config.revision, nodes, statement_nodes };
         let (stop_sender, stop) = oneshot::channel();
         let mut serve_sessions = async move |network: &mut NodeNetwork| {
             let mut bus = Bus::start(network.take_bus_handle(role));

@@ -93,9 +93,13 @@ impl<S: StateMachine> Replica<S> {
             Request::ReplicaList => {
                 let replicas =
                     self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
-                let (revision, nodes) =
-                    (self.config.revision, replicas.map(|node| node.id).collect());
-                outbox.send_response(session, Response::ReplicaList { revision, nodes });
+                let statement_replicas = replicas.clone().filter(|node| node.statements);
+                let response = Response::ReplicaList {
+                    revision: self.config.revision,
+                    nodes: replicas.map(|node| node.id).collect(),
+                    statement_nodes: statement_replicas.map(|node| node.id).collect(),
+                };
+                outbox.send_response(session, response);
             }
             Request::TailPong => {
                 self.tails.handle_pong(now, session, self.state.get_recent_start())
