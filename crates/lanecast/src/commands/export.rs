@@ -4,7 +4,8 @@ use std::fs::{self, File};
 use std::io::{self, IsTerminal, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
@@ -18,8 +19,28 @@ use super::tail::{StartFlags, write_transactions};
 
 /// Ends a stream after a failure. The unclosed quote makes it invalid as CSV and as JSON.
 const FAILURE_LINE: &[u8] = b"\"INCOMPLETE: the export failed\n";
-/// How long after a signal a stream may take to accept its last rows and `FAILURE_LINE`.
+/// After a signal, how long a stream may accept no byte of its last rows and `FAILURE_LINE`.
 const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(3);
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// The most bytes of one write to a stream. A pipe frees its space in pages of this size.
+const WRITE_BYTES_MAX: usize = 4096;
+
+/// Whether a `ProgressWriter` has written since the last check.
+static HAS_PROGRESS: AtomicBool = AtomicBool::new(false);
+
+/// Splits writes, so that `HAS_PROGRESS` distinguishes a slow reader from a blocked one.
+struct ProgressWriter<W>(W);
+
+impl<W: Write> Write for ProgressWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let result = self.0.write(&bytes[..bytes.len().min(WRITE_BYTES_MAX)]);
+        result.inspect(|_| HAS_PROGRESS.store(true, Relaxed))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -104,13 +125,20 @@ fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd
     Ok(end)
 }
 
-fn export_to_stream(arguments: &Arguments, mut output: impl Write) -> anyhow::Result<RangeEnd> {
+fn export_to_stream(arguments: &Arguments, output: impl Write) -> anyhow::Result<RangeEnd> {
+    let mut output = ProgressWriter(output);
     // A write to a full pipe blocks this thread, and with it the handling of signals.
     std::thread::spawn(|| {
         if let Ok(Completion::<()>::Interrupted { .. }) =
             run_until_interrupted(std::future::pending())
         {
-            std::thread::sleep(INTERRUPT_TIMEOUT);
+            let mut progress_time = Instant::now();
+            while progress_time.elapsed() < INTERRUPT_TIMEOUT {
+                std::thread::sleep(PROGRESS_CHECK_INTERVAL);
+                if HAS_PROGRESS.swap(false, Relaxed) {
+                    progress_time = Instant::now();
+                }
+            }
             // Standard error may be the same pipe, so there is no message.
             std::process::exit(2);
         }

@@ -89,6 +89,8 @@ pub async fn write_transactions(
                 Record::from_transaction(position, transaction, result, batch.find_time(position));
             let payload = transaction.payload;
             writer.write_row(record, |output, record| write_text_line(output, record, payload))?;
+            // A slow reader can take many seconds for one batch, and the caller must notice signals meanwhile.
+            tokio::task::coop::consume_budget().await;
         }
         writer.flush()?;
         progress.set_position(tail.get_next_position().min(end).0.saturating_sub(start.0));
