@@ -6,8 +6,6 @@
 
 **Cause.** Without `half_close`, hyper drops the handler at the end of the input.
 
-**Fix.** The server sets `half_close`.
+**Fix.** A submission runs in a task of its own. Setting `half_close` instead [kept closed subscriptions](bug-http-closed-subscriptions-count.md).
 
 **Test.** `reproductions/clients/http_close_cancels_submission.py`.
-
-**Cost.** A request whose client has left holds its connection until it is answered, and a stream until its next writes fail, about 2 s.

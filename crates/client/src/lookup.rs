@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanecast_protocol::{
     ClientId, ErrorKind, IdStatus, LOOKUP_ID_COUNT_MAX, Refusal, Request, Response, Transaction,
 };
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::ClientError;
 use crate::node_link::NodeLink;
@@ -17,6 +17,7 @@ pub(crate) async fn look_up_ids(
     link: &mut NodeLink,
     client_id: ClientId,
     ids: &[impl AsRef<[u8]>],
+    first_answer_timeout: Duration,
     retry_duration: Duration,
 ) -> Result<Vec<IdStatus>, ClientError> {
     for (index, id) in ids.iter().enumerate() {
@@ -26,7 +27,15 @@ pub(crate) async fn look_up_ids(
         })?;
     }
     let mut statuses = vec![IdStatus::Unavailable; ids.len()];
-    update_statuses(link, client_id, ids, &mut statuses, false).await?;
+    let first_count = ids.len().min(LOOKUP_ID_COUNT_MAX);
+    let (first_statuses, other_statuses) = statuses.split_at_mut(first_count);
+    let first_request =
+        update_statuses(link, client_id, &ids[..first_count], first_statuses, false);
+    let Ok(result) = timeout(first_answer_timeout, first_request).await else {
+        return Ok(statuses);
+    };
+    result?;
+    update_statuses(link, client_id, &ids[first_count..], other_statuses, true).await?;
     let deadline = Instant::now() + retry_duration;
     let retries = async {
         let mut is_first_retry = true;
@@ -53,14 +62,14 @@ fn is_conclusive(status: IdStatus) -> bool {
 
 /// Looks up each ID that has no conclusive status, once.
 ///
-/// After the call's first answer, which `has_answer` may report, a rate limit is waited out beyond the
+/// If the call `has_answer` already, a rate limit is waited out beyond the
 /// deadline: a repeated call would pay for the answered IDs again, and fail at the same point.
 async fn update_statuses(
     link: &mut NodeLink,
     client_id: ClientId,
     ids: &[impl AsRef<[u8]>],
     statuses: &mut [IdStatus],
-    mut has_answer: bool,
+    has_answer: bool,
 ) -> Result<(), ClientError> {
     let indexes: Vec<_> = (0..ids.len()).filter(|&index| !is_conclusive(statuses[index])).collect();
     for indexes in indexes.chunks(LOOKUP_ID_COUNT_MAX) {
@@ -81,7 +90,6 @@ async fn update_statuses(
                 result => break result?,
             }
         };
-        has_answer = true;
         for (&index, answer) in indexes.iter().zip(answers) {
             // A position is final, so a later reply never replaces it.
             let is_final = |status| matches!(status, IdStatus::Final { .. });

@@ -78,19 +78,27 @@ impl Reader {
         owner: Option<ClientId>,
         ids: &[impl AsRef<[u8]>],
     ) -> Result<Vec<IdStatus>, ClientError> {
-        self.look_up_ids_with_retries(owner, ids, Duration::MAX).await
+        self.look_up_ids_with_retries(owner, ids, Duration::MAX, Duration::MAX).await
     }
 
-    /// Does what [`Reader::look_up_ids`] does, and retries for at most `retry_duration`.
+    /// Does what [`Reader::look_up_ids`] does, and retries for at most `retry_duration`. If no
+    /// gateway answers within `first_answer_timeout`, all IDs are [`IdStatus::Unavailable`].
     pub async fn look_up_ids_with_retries(
         &mut self,
         owner: Option<ClientId>,
         ids: &[impl AsRef<[u8]>],
+        first_answer_timeout: Duration,
         retry_duration: Duration,
     ) -> Result<Vec<IdStatus>, ClientError> {
         let retry_duration = retry_duration.min(self.gateway_link.get_deadline());
-        look_up_ids(&mut self.gateway_link, owner.unwrap_or(self.client_id), ids, retry_duration)
-            .await
+        look_up_ids(
+            &mut self.gateway_link,
+            owner.unwrap_or(self.client_id),
+            ids,
+            first_answer_timeout,
+            retry_duration,
+        )
+        .await
     }
 
     /// Answers `request` from a state that has applied all positions below `min_position`, and that

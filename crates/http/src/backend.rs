@@ -56,6 +56,15 @@ impl Backend {
         Backend { submitter, lookup_readers, head_readers, query_readers, observed_position }
     }
 
+    /// Closes the less recently used half of each pool's idle readers.
+    pub fn release_idle_readers(&self) {
+        for pool in [&self.lookup_readers, &self.head_readers, &self.query_readers] {
+            let mut readers = pool.idle_readers.lock().expect("the pool does not panic");
+            let release_count = readers.len().div_ceil(2);
+            readers.drain(..release_count);
+        }
+    }
+
     pub fn open_reader(&self) -> Result<Reader, ClientError> {
         (self.query_readers.factory)()
     }

@@ -10,6 +10,7 @@ use axum::extract::Request;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
+use futures_util::future::Either;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use lanecast_transport::{AccessError, set_user_timeout};
@@ -22,6 +23,7 @@ use tower::ServiceExt;
 use crate::body::discard_request;
 use crate::error::ApiError;
 use crate::quota::{Permit, Resource};
+use crate::routes::is_submission;
 use crate::state::{Caller, Server};
 
 /// The limit on a handshake, and then on answering a connection that is not admitted.
@@ -83,23 +85,38 @@ async fn serve_caller(
 ) {
     let mut view = server.view.clone();
     let loss_of_access = view.wait_for(|view| view.check_client(&caller.certificate).is_err());
-    let route_request = |mut request: Request| async {
-        let _permit = match caller.quota.acquire_permit(Resource::Requests, 1) {
-            Ok(permit) => permit,
-            Err(error) => return refuse_request(request, error).await,
-        };
-        request.extensions_mut().insert(caller.clone());
-        // Afterwards too, for the requests that wait for a session meanwhile.
-        server.release_idle_sessions();
-        let Ok(response) = server.router.clone().oneshot(request).await;
-        server.release_idle_sessions();
-        response
+    let answer_request = |request: Request| {
+        let is_submission = is_submission(&request);
+        let response = route_request(server.clone(), caller.clone(), request);
+        if !is_submission {
+            return Either::Left(response);
+        }
+        // The end of the input drops this future, which must not cancel a complete submission.
+        Either::Right(tokio::spawn(response).then(async |result| match result {
+            Ok(response) => response,
+            // Only the runtime's shutdown cancels the task.
+            Err(error) if error.is_cancelled() => std::future::pending().await,
+            Err(error) => std::panic::resume_unwind(error.into_panic()),
+        }))
     };
     tokio::select! {
         biased;
         () = loss_of_access.map(drop) => {}
-        () = serve_requests(&server, stream, route_request) => {}
+        () = serve_requests(&server, stream, answer_request) => {}
     }
+}
+
+async fn route_request(server: Arc<Server>, caller: Caller, mut request: Request) -> Response {
+    let _permit = match caller.quota.acquire_permit(Resource::Requests, 1) {
+        Ok(permit) => permit,
+        Err(error) => return refuse_request(request, error).await,
+    };
+    request.extensions_mut().insert(caller);
+    // Afterwards too, for the requests that wait for a session meanwhile.
+    server.release_idle_sessions();
+    let Ok(response) = server.router.clone().oneshot(request).await;
+    server.release_idle_sessions();
+    response
 }
 
 async fn refuse_request(request: Request, error: ApiError) -> Response {
@@ -120,8 +137,6 @@ async fn serve_requests<F: Future<Output = Response>>(
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
-        // Otherwise the end of the input cancels a request that has arrived completely.
-        .half_close(true)
         .header_read_timeout(HEADER_TIMEOUT)
         .max_buf_size(BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(stream), service);

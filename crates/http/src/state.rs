@@ -78,7 +78,7 @@ impl Server {
     }
 
     /// If under a quarter of the permits is free, closes the sessions of the least recently used quarter
-    /// of the certificates that have no request in progress.
+    /// of the certificates that have no request in progress, and half of the idle readers of the others.
     pub fn release_idle_sessions(&self) {
         if self.session_permits.available_permits() >= self.session_count_max / 4 {
             return;
@@ -86,8 +86,12 @@ impl Server {
         let clients = self.clients.lock().expect("the table does not panic");
         let slots = clients.callers.values().map(|caller| caller.lock_backend());
         let is_idle = |backend: &Arc<Backend>| Arc::strong_count(backend) == 1;
-        let mut slots =
-            Vec::from_iter(slots.filter(|slot| slot.backend.as_ref().is_some_and(is_idle)));
+        let (mut slots, busy_slots): (Vec<_>, Vec<_>) =
+            slots.partition(|slot| slot.backend.as_ref().is_some_and(is_idle));
+        busy_slots
+            .iter()
+            .flat_map(|slot| &slot.backend)
+            .for_each(|backend| backend.release_idle_readers());
         slots.sort_unstable_by_key(|slot| slot.used_at);
         let release_count = slots.len().div_ceil(4);
         slots[..release_count].iter_mut().for_each(|slot| slot.backend = None);

@@ -1,18 +1,20 @@
 //! Lookups by transaction ID. An ID that is not in the order has a status, never the code 404.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use axum::Extension;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request};
 use axum::http::{StatusCode, Uri};
 use axum::response::Response;
+use lanecast_client::ClientError;
 use lanecast_postings::{IntegerStyle, Record, parse_id};
 use lanecast_protocol::{ClientId, IdStatus};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use crate::backend::{CALL_TIMEOUT, limit_duration};
+use crate::backend::CALL_TIMEOUT;
 use crate::body::{
     ELEMENT_MEMORY_BYTES, LazyArray, build_json_response, deserialize_elements, parse_json,
     parse_query, read_json_body,
@@ -22,8 +24,9 @@ use crate::quota::Resource;
 use crate::schemas::{Encoding, LookUpAnswer, LookUpAnswers};
 use crate::state::Caller;
 
-/// Another lookup keeps its reader while it retries inconclusive IDs, for one [`CALL_TIMEOUT`].
-const READER_TIMEOUT: std::time::Duration = CALL_TIMEOUT.saturating_mul(2);
+/// The limit on a lookup's first answer. It leaves one attempt to a lookup that has waited for a reader for
+/// [`CALL_TIMEOUT`], while other lookups retried inconclusive IDs.
+const FIRST_ANSWER_TIMEOUT: Duration = CALL_TIMEOUT.saturating_add(Duration::from_millis(1500));
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -103,9 +106,19 @@ async fn fetch_statuses(
     ids: &[Vec<u8>],
 ) -> Result<Vec<IdStatus>, ApiError> {
     let backend = caller.get_backend();
-    let start_time = std::time::Instant::now();
+    let start_time = Instant::now();
     let lease = backend.lookup_readers.lease_reader();
-    let mut reader = limit_duration(READER_TIMEOUT, "the wait for other lookups", lease).await?;
-    let retry_duration = CALL_TIMEOUT.saturating_sub(start_time.elapsed());
-    Ok(reader.look_up_ids_with_retries(client_id.map(ClientId), ids, retry_duration).await?)
+    if let Ok(reader) = tokio::time::timeout(FIRST_ANSWER_TIMEOUT, lease).await {
+        let [first_answer_timeout, retry_duration] = [FIRST_ANSWER_TIMEOUT, CALL_TIMEOUT]
+            .map(|timeout| timeout.saturating_sub(start_time.elapsed()));
+        let owner = client_id.map(ClientId);
+        match reader?
+            .look_up_ids_with_retries(owner, ids, first_answer_timeout, retry_duration)
+            .await
+        {
+            Err(ClientError::DeadlineExceeded { .. }) => {}
+            result => return Ok(result?),
+        }
+    }
+    Ok(vec![IdStatus::Unavailable; ids.len()])
 }

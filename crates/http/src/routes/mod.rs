@@ -10,7 +10,7 @@ mod submit;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::{StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use axum::routing::get;
 use bytes::Bytes;
 use utoipa::OpenApi;
@@ -41,6 +41,11 @@ pub(crate) fn build_router() -> Router {
         .method_not_allowed_fallback(|request| {
             refuse_endpoint(StatusCode::METHOD_NOT_ALLOWED, request)
         })
+}
+
+pub(crate) fn is_submission(request: &Request) -> bool {
+    request.method() == Method::POST
+        && matches!(request.uri().path(), "/v1/transactions" | "/v1/batches")
 }
 
 fn build_endpoints() -> (Router, String) {

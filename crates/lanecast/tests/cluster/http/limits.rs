@@ -38,6 +38,14 @@ pub async fn check_connection_limit(cluster: &TestCluster) {
     assert!(refusal.contains("at its limit of") && refusal.contains("connections"), "{refusal}");
 }
 
+/// A subscription writes no line for 1 s, so only the end of its input can release its permit in time.
+pub async fn check_closed_subscriptions(cluster: &TestCluster) {
+    let bank = Api::open(cluster, "bank-6");
+    for _ in 0..20 {
+        drop(bank.open_stream("from=0").await);
+    }
+}
+
 pub async fn check_concurrency_limits(cluster: &TestCluster) {
     wait_for_status(cluster, "no connection is open", |status| status.connection_count == 0).await;
     let (bank, other_bank) = (Api::open(cluster, "bank-6"), Api::open(cluster, "bank-2"));

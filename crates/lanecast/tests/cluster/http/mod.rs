@@ -30,6 +30,7 @@ async fn endpoints_answer_as_documented() {
     bad_input::check_invalid_requests(&cluster).await;
     limits::check_connection_limit(&cluster).await;
     limits::check_concurrency_limits(&cluster).await;
+    limits::check_closed_subscriptions(&cluster).await;
     cluster.verify_order(&[]).await;
 }
 
