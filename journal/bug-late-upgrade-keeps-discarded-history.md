@@ -2,6 +2,7 @@
 
 - **Found by** the model that fixed [the opposite bug](bug-late-upgrade-drops-statements.md), by reading. It takes a replica directory of 0.2.0 that is newer than a restored backup, and first
   starts after a trim.
+- **Symptom.** On real processes, with a restore by 0.2.0 and `history = "discard"`, 30 of a statement's 38 rows were of the discarded order. With the fix none is, and a valid directory keeps its statements.
 - **Cause.** The directory records no epoch, and the lanes can no longer check its cursor. After 5 s the replica accepted the snapshot, and kept its results and statements for good.
 - **Fix.** The replica asks its peers for the commit time of the snapshot's last position, which every result log keeps for good. A restore assigns each lost position to a later round, so the
   times are equal only in the same order. The replica serves nothing until a peer of the present epoch has answered. After a rejection it keeps the statements below the first lost

@@ -250,7 +250,7 @@ impl<S: StateMachine> Replica<S> {
             check.is_confirmed_by_peer = true;
         } else {
             check.contradiction =
-                Some(format!("it lacks a peer's commit time at position={position}"));
+                Some(format!("its commit time at position={position} is not a peer's"));
         }
         Ok(())
     }
