@@ -4,6 +4,7 @@ import collections
 import fcntl
 import os
 import select
+import signal
 import struct
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from harness import set_parent_death_signal
 
 CLUSTER_HOST, CLIENT_HOST = "10.13.0.1", "10.13.1.2"
 TUNSETIFF, IFF_TUN_WITHOUT_PACKET_INFO = 0x400454CA, 0x1001
+BYTES_PER_S_MIN = 62_500
 
 
 def enter_namespace():
@@ -64,6 +66,10 @@ class PacketLink:
         for descriptor in descriptors:
             os.close(descriptor)
 
+    def set_minimum_rate(self):
+        """Reduces the rate to `BYTES_PER_S_MIN`."""
+        self.forwarder.send_signal(signal.SIGUSR1)
+
     def close(self):
         for process in self.forwarder, self.holder:
             process.kill()
@@ -74,6 +80,12 @@ def forward_packets(first, second, bytes_per_s, delay_s, queue_s):
     peers = {int(first): int(second), int(second): int(first)}
     queues = {source: collections.deque() for source in peers}
     free_times = dict.fromkeys(peers, 0.0)
+
+    def reduce_rate(signal_number, frame):
+        nonlocal bytes_per_s
+        bytes_per_s = BYTES_PER_S_MIN
+
+    signal.signal(signal.SIGUSR1, reduce_rate)
     while True:
         due_time = min((queue[0][0] for queue in queues.values() if queue), default=None)
         timeout_s = None if due_time is None else max(0, due_time - time.monotonic())

@@ -40,12 +40,26 @@ impl SkipReason {
     }
 }
 
-/// A row that has not been printed. Its payload is dropped when it is submitted.
+/// A row that has not been printed. Its payload is dropped once it cannot be submitted again.
 struct WindowRow {
     input: InputRow<Posting>,
     outcome: Outcome,
     withholding: Option<SkipReason>,
     is_finished: bool,
+}
+
+impl WindowRow {
+    fn get_posting(&mut self) -> &mut Posting {
+        self.input.row.content.as_mut().expect("a scheduled row is valid")
+    }
+}
+
+/// Returns whether submitting the row again cannot change `status`.
+fn is_final(status: SubmitStatus) -> bool {
+    match status {
+        SubmitStatus::Refused(refusal) => !refusal.is_transient(),
+        _ => status != SubmitStatus::Unknown,
+    }
 }
 
 pub struct Submission {
@@ -65,7 +79,11 @@ pub struct Submission {
     /// They have consecutive tags from `first_tag`.
     window_rows: VecDeque<WindowRow>,
     first_tag: u64,
-    /// The size of the payloads in `window_rows`.
+    /// The rows of a file that have timed out while others got positions, as on a link that has slowed down.
+    timed_out_tags: VecDeque<u64>,
+    latest_position_time: Option<Instant>,
+    deadline: Duration,
+    /// The size of the payloads in `window_rows` that have never been submitted.
     waiting_bytes: usize,
     /// The submitted rows that are not finished.
     call_count: usize,
@@ -99,6 +117,9 @@ impl Submission {
             queued_rows: VecDeque::new(),
             window_rows: VecDeque::new(),
             first_tag: 0,
+            timed_out_tags: VecDeque::new(),
+            latest_position_time: None,
+            deadline,
             waiting_bytes: 0,
             call_count: 0,
             printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
@@ -144,18 +165,19 @@ impl Submission {
             }
             let needs_rows = is_input_open && self.queued_rows.is_empty();
             tokio::select! {
-                row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
-                    is_input_open = row_count > 0;
-                    for row in new_rows.drain(..) {
-                        input_outcome = row.map(|row| self.queued_rows.push_back(row)).map_err(Into::into);
-                    }
-                }
-                event_count = receiver.receive(&mut events), if self.call_count > 0 => {
-                    event_count?;
-                    events.drain(..).for_each(|event| self.handle_event(event));
-                }
-                else => return input_outcome.context("the rest of the input was not submitted"),
-            }
+                            row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
+                                is_input_open = row_count > 0;
+                                for row in new_rows.drain(..) {
+                                    input_outcome = row.map(|row| self.queued_rows.push_back(row)).map_err(Into::into);
+                                }
+                            }
+                            event_count = receiver.receive(&mut events), if self.call_count > 0 => {
+                                event_count?;
+                                let now = Instant::now();
+            events.drain(..).for_each(|event| self.handle_event(now, event));
+                            }
+                            else => return input_outcome.context("the rest of the input was not submitted"),
+                        }
         }
     }
 
@@ -200,57 +222,106 @@ impl Submission {
         self.is_regular_file && (self.has_skipped_row || self.stall_detector.is_stalled())
     }
 
-    /// Submits or withholds each row that `schedule` releases. Returns false if the pipeline is full
-    /// or has no credit.
+    /// Submits the rows that have timed out, and then submits or withholds each row that `schedule`
+    /// releases. Returns false if the pipeline is full or has no credit.
     fn apply_decisions(&mut self) -> Result<bool, TrySubmitError> {
+        while let Some(&tag) = self.timed_out_tags.front() {
+            if !self.has_recent_position(Instant::now(), self.deadline) {
+                self.finish_row(tag);
+            } else if !self.submit_row(tag)? {
+                return Ok(false);
+            }
+            self.timed_out_tags.pop_front();
+        }
         while let Some((tag, decision)) = self.schedule.peek_decision() {
-            let row = &mut self.window_rows[(tag - self.first_tag) as usize];
-            let posting = row.input.row.content.as_mut().expect("a scheduled row is valid");
+            let payload_bytes = self.get_row(tag).get_posting().payload.len();
             match decision {
-                Decision::Submit if self.call_count > 0 && !self.submitter.has_credit() => {
-                    return Ok(false);
-                }
-                Decision::Submit => {
-                    if let Err(error) =
-                        self.submitter.try_submit(tag, &posting.id, &posting.payload)
-                    {
-                        // An empty pipeline is never full. A failed one still ends its calls.
-                        return if self.call_count == 0 { Err(error) } else { Ok(false) };
-                    }
-                    self.call_count += 1;
-                }
+                Decision::Submit if !self.submit_row(tag)? => return Ok(false),
+                Decision::Submit => {}
                 Decision::Withhold { blocker_label: line_number } => {
-                    row.withholding = Some(SkipReason::Dependency { line_number });
-                    row.is_finished = true;
-                    self.schedule.record_status(tag, &posting.id, false);
+                    self.get_row(tag).withholding = Some(SkipReason::Dependency { line_number });
+                    self.finish_row(tag);
                 }
             }
-            self.waiting_bytes -= std::mem::take(&mut posting.payload).len();
+            self.waiting_bytes -= payload_bytes;
             self.schedule.consume_decision();
         }
         Ok(true)
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn get_row(&mut self, tag: u64) -> &mut WindowRow {
+        &mut self.window_rows[(tag - self.first_tag) as usize]
+    }
+
+    fn has_recent_position(&self, now: Instant, age_max: Duration) -> bool {
+        self.latest_position_time.is_some_and(|time| now - time < age_max)
+    }
+
+    /// Returns false if the pipeline is full or has no credit.
+    fn submit_row(&mut self, tag: u64) -> Result<bool, TrySubmitError> {
+        if self.call_count > 0 && !self.submitter.has_credit() {
+            return Ok(false);
+        }
+        let posting = self.window_rows[(tag - self.first_tag) as usize].get_posting();
+        if let Err(error) = self.submitter.try_submit(tag, &posting.id, &posting.payload) {
+            // An empty pipeline is never full. A failed one still ends its calls.
+            return if self.call_count == 0 { Err(error) } else { Ok(false) };
+        }
+        if !self.is_regular_file {
+            posting.payload = Vec::new();
+        }
+        self.call_count += 1;
+        Ok(true)
+    }
+
+    /// Makes the row's outcome final. `schedule` already knows of an acknowledgement.
+    fn finish_row(&mut self, tag: u64) {
+        let row = &mut self.window_rows[(tag - self.first_tag) as usize];
+        let status = row.outcome.status;
+        (row.is_finished, row.get_posting().payload) = (true, Vec::new());
+        if !status.is_acknowledged() {
+            // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
+            let is_json_stream = !self.is_regular_file && !row.input.is_csv;
+            let releases_dependents = is_final(status) && is_json_stream && !self.is_sequential;
+            self.schedule.record_status(tag, &row.get_posting().id, releases_dependents);
+        }
+    }
+
+    fn handle_event(&mut self, now: Instant, event: Event) {
         let (Event::Status { tag, .. } | Event::Result { tag, .. }) = event;
         let row = &mut self.window_rows[(tag - self.first_tag) as usize];
-        match event {
+        let is_timed_out = match event {
             Event::Status { status, .. } => {
-                (row.outcome.status, row.is_finished) = (status, !status.is_acknowledged());
-                let posting = row.input.row.content.as_ref().expect("a submitted row is valid");
-                // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
-                let is_final = match status {
-                    SubmitStatus::Refused(refusal) => !refusal.is_transient(),
-                    _ => status != SubmitStatus::Unknown,
-                };
-                let is_json_stream = !self.is_regular_file && !row.input.is_csv;
-                let releases_dependents =
-                    status.is_acknowledged() || (is_final && is_json_stream && !self.is_sequential);
-                self.schedule.record_status(tag, &posting.id, releases_dependents);
+                let previous = row.outcome.status;
+                // A refusal does not undo the `unknown` of an earlier call.
+                let remains_unknown =
+                    previous == SubmitStatus::Unknown && matches!(status, SubmitStatus::Refused(_));
+                if !previous.is_acknowledged() && !remains_unknown {
+                    row.outcome.status = status;
+                    if status.get_position().is_some() {
+                        self.latest_position_time = Some(now);
+                    }
+                    if status.is_acknowledged() {
+                        self.schedule.record_status(tag, &row.get_posting().id, true);
+                    }
+                }
+                if status.is_acknowledged() {
+                    return;
+                }
+                !is_final(status)
             }
-            Event::Result { result, .. } => (row.outcome.result, row.is_finished) = (result, true),
+            Event::Result { result, .. } => {
+                row.outcome.result = result;
+                result.is_none()
+            }
+        };
+        self.call_count -= 1;
+        if is_timed_out && self.is_regular_file && self.has_recent_position(now, self.deadline / 2)
+        {
+            self.timed_out_tags.push_back(tag);
+        } else {
+            self.finish_row(tag);
         }
-        self.call_count -= usize::from(row.is_finished);
     }
 
     /// Prints the finished rows before the first unfinished one, and returns their `read_bytes`.
