@@ -31,4 +31,5 @@ The scrub reads up to 4 MiB/s. It stops the only member of a trimmed one-member 
 ## Limits
 
 The lane admits nothing while some keys and positions are damaged on every running member. The positions are those of whole runs, so this can happen although each record is intact somewhere.
+`members_whose_damaged_key_ranges_overlap_repair_each_other` is the expected failure. No fix was tried: an import cannot tell which records a damaged page had, and a missing ID would be paid twice.
 A damaged manifest makes all pages of that member unusable, because it holds the seeds of their checksums.

@@ -136,6 +136,34 @@ fn page_that_is_damaged_on_every_member_keeps_the_gap_and_the_files() {
     }
 }
 
+/// An open bug: see `journal/bug-id-index-is-never-scrubbed.md`. The peer lacks only the record of
+/// position 0, which is on an intact page of `index`. But the only page of its run spans all keys.
+#[test]
+#[should_panic(expected = "the gap stays open although each record is intact on a member")]
+fn members_whose_damaged_key_ranges_overlap_repair_each_other() {
+    let (disk, peer_disk) = (write_index(&[10], BATCH_SIZE), MemoryDisk::default());
+    let records = Vec::from_iter((0..10 * BATCH_SIZE).map(generate_record));
+    let mut peer = open_inline_index(Arc::new(peer_disk.clone()), Path::new(PATH));
+    peer.insert_batch(LANE, LogIndex(1), &records[..1]).unwrap();
+    peer.flush_batches().unwrap();
+    for (log_index, batch) in (2..).zip(records[1..].chunks(111)) {
+        peer.insert_batch(LANE, LogIndex(log_index), batch).unwrap();
+    }
+    peer.flush_batches().unwrap();
+    assert_eq!(peer.get_indexed_through(LANE), LogIndex(10));
+    drop(peer);
+    let key_rank = records.iter().filter(|record| record.0 < records[0].0).count();
+    damage_page(&disk, 0, if key_rank < records.len() / 2 { PAGE_COUNT - 1 } else { 1 });
+    damage_page(&peer_disk, 0, 1);
+    let [mut index, peer] = [&disk, &peer_disk].map(|disk| replace_memory_index(disk, BATCH_SIZE));
+    assert_eq!(
+        import_gap(&mut index, &[&peer]),
+        ImportState::Complete,
+        "the gap stays open although each record is intact on a member"
+    );
+    assert_each_record_once(&mut index, BATCH_SIZE);
+}
+
 #[test]
 fn crash_at_any_operation_of_a_repair_loses_no_intact_record() {
     let directory = tempdir().unwrap();
