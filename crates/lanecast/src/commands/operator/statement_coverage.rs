@@ -31,6 +31,8 @@ pub fn check_remaining_statements(flags: &OperatorFlags, removed: &NodeConfig) -
         ClientCredentials::load(flags.get_directory().get_client_path(OPERATOR_NAME))?;
     let open_reader = |is_removed: bool| {
         let mut config = ClusterConfig::clone(&config);
+        // A replica's newer cluster file must not add nodes to this selection.
+        config.revision = u64::MAX;
         for node in &mut config.nodes {
             node.statements &= (node.id == removed.id) == is_removed;
         }
