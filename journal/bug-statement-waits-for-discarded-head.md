@@ -5,5 +5,5 @@
 - **Cause:** pagers pass the head from before the first page as `min_position` of every page.
 - **Fix:** a page that continues a statement waits only for the end of its range.
 - **Test:** `statement_continues_after_a_restore_only_within_the_kept_positions`.
-- **Listings of accounts** had the same wait. After a restore, a later page now waits for at most the present head. The same test covers it.
+- **Listings of accounts** had the same wait. With `fetch_account_page_after_head`, a later page waits for at most the present head. The same test covers it.
 - **Cost:** a later page of a listing is read twice if the replica is behind `min_position`.

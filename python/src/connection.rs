@@ -283,7 +283,7 @@ impl Connection {
         let future = async move {
             session
                 .run_read(async move |reader| {
-                    reader.fetch_account_page(Position(min_position), &query).await
+                    reader.fetch_account_page_after_head(Position(min_position), &query).await
                 })
                 .await
         };

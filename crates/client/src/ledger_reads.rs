@@ -23,30 +23,39 @@ fn describe_malformed_answer(expected: &str) -> ClientError {
 }
 
 impl Reader {
-    /// Returns one page of accounts. `min_position` is as in [`Reader::query`], but after a restore a
-    /// later page waits for at most the head of the order. Cancel-safe.
+    /// Returns one page of accounts. `min_position` is as in [`Reader::query`]. Cancel-safe.
     pub async fn fetch_account_page(
         &mut self,
         min_position: Position,
         query: &AccountListQuery,
     ) -> Result<AccountPage, ClientError> {
-        // A pager passes the head from before its first page, which may be of a discarded order.
-        let is_later_page = query.from > AccountId(0);
-        let first_position = if is_later_page { Position(0) } else { min_position };
-        let mut answer = self.query(first_position, &query.encode()).await?;
-        if answer.position < min_position {
-            let min_position = match self.observed.epoch {
-                Epoch(0) => min_position,
-                _ => min_position.min(self.query_head_position().await?),
-            };
-            answer = self.query(min_position, &query.encode()).await?;
-        }
+        let answer = self.query(min_position, &query.encode()).await?;
         let mut accounts = decode_balance_response(&answer.response)
             .map_err(|_| describe_malformed_answer("a list of accounts"))?;
         let next = accounts.get(query.limit as usize);
         let next_query = next.map(|next| AccountListQuery { from: next.account, ..*query });
         accounts.truncate(query.limit as usize);
         Ok(AccountPage { position: answer.position, accounts, next_query })
+    }
+
+    /// Does what [`Reader::fetch_account_page`] does, for a `head` that [`Reader::fetch_head_position`] has
+    /// returned. If a restore has discarded that `head`, it waits only for the present one. Cancel-safe.
+    pub async fn fetch_account_page_after_head(
+        &mut self,
+        mut head: Position,
+        query: &AccountListQuery,
+    ) -> Result<AccountPage, ClientError> {
+        if query.from > AccountId(0) {
+            // This read also updates `observed.epoch`.
+            let page = self.fetch_account_page(Position(0), query).await?;
+            if page.position >= head {
+                return Ok(page);
+            }
+            if self.observed.epoch > Epoch(0) {
+                head = head.min(self.query_head_position().await?);
+            }
+        }
+        self.fetch_account_page(head, query).await
     }
 
     /// Returns one page of a statement. [`StatementQuery::build_next_query`] gives the query for the

@@ -101,6 +101,12 @@ impl BackupDirectory {
         self.epochs.restored_generation_id == Some(generation_id)
     }
 
+    /// Returns the last restored generation in which the node has followed a leader, if `config` lists it.
+    pub fn find_source_generation_id(&self, config: &ClusterConfig) -> Option<u64> {
+        let id = self.epochs.restores.iter().rev().find_map(|restore| restore.generation_id);
+        id.filter(|_| config.find_restores_through(id).is_some())
+    }
+
     /// Returns the position below which this backup has the order of the last epoch of `config`.
     /// Only the directory of a lane node states it.
     pub fn find_first_lost_position(&self, config: &ClusterConfig) -> Option<Position> {

@@ -26,22 +26,30 @@ pub struct Restore {
 }
 
 /// Returns the nonzero 63-bit ID that has `fields` in its low bits.
-fn add_check_value(epoch: u64, fields: u64) -> u64 {
+fn add_check_value(epoch: u64, source_id: Option<u64>, fields: u64) -> u64 {
     let mask = (1 << (ROUND_BIT_COUNT + RANDOM_BIT_COUNT)) - 1;
-    let hash = xxh3_64_with_seed(&(fields & mask).to_le_bytes(), epoch);
+    let hash = xxh3_64_with_seed(&(fields & mask).to_le_bytes(), epoch ^ source_id.unwrap_or(0));
     ((hash >> 1 & !mask) | (fields & mask)).max(1)
 }
 
 impl Restore {
     /// Returns a `generation_id` for `epoch` that states the last complete `round` of its cold backup.
-    pub fn build_backup_generation_id(epoch: u64, round: Round, random_bits: u64) -> u64 {
+    /// Its check value covers `source_id`, the restored generation in which that backup was taken.
+    pub fn build_backup_generation_id(
+        epoch: u64,
+        source_id: Option<u64>,
+        round: Round,
+        random_bits: u64,
+    ) -> u64 {
         let stamp = (round.0 / ROUND_UNIT) as u32;
-        add_check_value(epoch, random_bits << ROUND_BIT_COUNT | u64::from(stamp))
+        add_check_value(epoch, source_id, random_bits << ROUND_BIT_COUNT | u64::from(stamp))
     }
 
-    /// Returns by about how many rounds `round` follows that of the backup, if `generation_id` states it.
-    pub fn compute_backup_lead(&self, round: Round) -> Option<i64> {
-        let id = self.generation_id.filter(|&id| id == add_check_value(self.epoch, id))?;
+    /// Returns by about how many rounds `round` follows that of the backup, if `generation_id` states it
+    /// and was built with `source_id`.
+    pub fn compute_backup_lead(&self, source_id: Option<u64>, round: Round) -> Option<i64> {
+        let id =
+            self.generation_id.filter(|&id| id == add_check_value(self.epoch, source_id, id))?;
         let unit_count = ((round.0 / ROUND_UNIT) as u32).wrapping_sub(id as u32) as i32;
         Some(i64::from(unit_count) * ROUND_UNIT as i64)
     }
@@ -88,10 +96,13 @@ impl ClusterConfig {
         restore.filter(|restore| restore.archive_segment.is_some())
     }
 
-    /// Returns the first position of `epoch` that later restores may have assigned again.
+    /// Returns the first position of `epoch` that later restores may have assigned again. That is 0 if
+    /// `restores` lacks `epoch`, since their `first_position` may then ignore its order.
     pub fn find_first_reassigned_position(&self, epoch: u64) -> Option<Position> {
         let later_restores = self.restores.iter().filter(|restore| restore.epoch > epoch);
-        later_restores.map(|restore| restore.first_position).min()
+        let position = later_restores.map(|restore| restore.first_position).min()?;
+        let is_listed = epoch == 0 || self.restores.iter().any(|restore| restore.epoch == epoch);
+        Some(if is_listed { position } else { Position(0) })
     }
 
     pub(crate) fn validate_restores(&self) -> Result<(), ConfigError> {
@@ -114,16 +125,17 @@ mod tests {
     #[test]
     fn generation_id_states_the_round_of_its_backup() {
         let (epoch, round, first_position) = (9, 16 << 32, Position(0));
-        let id = Restore::build_backup_generation_id(epoch, Round(round), u64::MAX);
+        let id = Restore::build_backup_generation_id(epoch, Some(3), Round(round), u64::MAX);
         assert!(id < 1 << 63);
         let restore =
             Restore { epoch, first_position, generation_id: Some(id), archive_segment: None };
         for lead in [-1600, 0, 1600] {
             let round = Round(round.wrapping_add_signed(lead));
-            assert_eq!(restore.compute_backup_lead(round), Some(lead));
+            assert_eq!(restore.compute_backup_lead(Some(3), round), Some(lead));
+            assert_eq!(restore.compute_backup_lead(None, round), None);
         }
         let random_restore = Restore { generation_id: Some(7), ..restore };
-        assert_eq!(random_restore.compute_backup_lead(Round(round)), None);
+        assert_eq!(random_restore.compute_backup_lead(None, Round(round)), None);
     }
 
     #[test]

@@ -25,9 +25,24 @@ const INTERVAL_FACTOR_MAX: usize = 8;
 
 /// Returns the committed entry of each lane that a stopped replica has left in `data_directory`.
 pub fn load_stored_frontiers(config: &ClusterConfig, data_directory: &Path) -> Vec<LogEnd> {
+    open_frontier_file(config, data_directory).load_frontiers()
+}
+
+/// Moves the stored frontiers of a stopped replica to term 0, in which they bar no log of a restored
+/// backup from an election. The replica cannot do so itself if its directory records no epoch.
+pub fn clear_frontier_terms(config: &ClusterConfig, data_directory: &Path) -> io::Result<()> {
+    let file = open_frontier_file(config, data_directory);
+    let mut frontiers = file.load_frontiers();
+    if frontiers.iter().all(|frontier| frontier.term == Term(0)) {
+        return Ok(());
+    }
+    frontiers.iter_mut().for_each(|frontier| frontier.term = Term(0));
+    file.write_frontiers(&frontiers)
+}
+
+fn open_frontier_file(config: &ClusterConfig, data_directory: &Path) -> FrontierFile {
     let (directory, lane_count) = (data_directory.join("replica"), config.lanes.len());
     FrontierFile::new(Arc::new(SystemDisk), directory, config.cluster_id, lane_count)
-        .load_frontiers()
 }
 
 pub(crate) struct FrontierFile {

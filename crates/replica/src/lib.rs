@@ -12,7 +12,7 @@ mod periodic_writer;
 mod snapshot_worker;
 
 pub use driver::{ReplicaOptions, run_node, run_replica, run_state_machine};
-pub use frontier_file::load_stored_frontiers;
+pub use frontier_file::{clear_frontier_terms, load_stored_frontiers};
 pub use lanecast_node::{LogWriter, NodeError, NodeOptions, open_replica_directory};
 pub use lanecast_node_storage::ReplicaError;
 pub use lanecast_protocol::{

@@ -36,7 +36,7 @@ async fn print_accounts(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut next_query =
         Some(AccountListQuery { owner: arguments.owner.map(ClientId), ..Default::default() });
     while let Some(query) = next_query {
-        let page = reader.fetch_account_page(head, &query).await?;
+        let page = reader.fetch_account_page_after_head(head, &query).await?;
         for account in page.accounts {
             let mut record = Record::from_balance(account);
             record.0.push(("position", page.position.into()));

@@ -84,7 +84,7 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
             outcome.with_context(|| format!("the statement of account {account} is incomplete"))?;
         }
         let Some(query) = next_list else { break };
-        let page = reader.fetch_account_page(head, &query).await?;
+        let page = reader.fetch_account_page_after_head(head, &query).await?;
         (accounts, next_list) =
             (page.accounts.iter().map(|row| row.account).collect(), page.next_query);
     }

@@ -1,16 +1,21 @@
 //! Subscribers and exports that resume after a restore of the whole cluster.
 
 use std::fs;
+use std::time::Duration;
 
 use lanecast_client::{ClientError, Tail};
 use lanecast_ledger::{AccountId, StatementQuery};
-use lanecast_protocol::{Epoch, Position};
+use lanecast_protocol::{Epoch, Position, Restore};
+use lanecast_setup::ClusterEditor;
 use lanecast_transport::load_cluster_config;
 use tokio::process::Command;
 
 use crate::http::api::{Api, select_field, validate_line};
 use crate::monitoring::wait_until_all_ready;
 use crate::support::*;
+
+/// The lane node whose directory is not replaced with its backup.
+const LATER_NODE: &str = "lane-west-1";
 
 fn list_node_names(cluster: &TestCluster) -> Vec<String> {
     cluster.get_config().nodes.iter().map(|node| node.name.clone()).collect()
@@ -33,14 +38,20 @@ async fn back_up_cluster(cluster: &mut TestCluster) {
     start_nodes(cluster).await;
 }
 
-async fn restore_cluster(cluster: &mut TestCluster, resume_position: Position) {
+/// Kills all nodes, and replaces the data of each one that `is_selected` by name with its backup.
+async fn extract_backups(cluster: &mut TestCluster, is_selected: impl Fn(&str) -> bool) {
     let names = list_node_names(cluster);
     cluster.kill_nodes(&names).unwrap();
-    for name in names {
-        let path = cluster.get_directory().get_node_data_path(&name);
+    for name in names.iter().filter(|name| is_selected(name)) {
+        let path = cluster.get_directory().get_node_data_path(name);
         fs::remove_dir_all(&path).unwrap();
-        fs::rename(path.with_extension("backup"), path).unwrap();
+        let backup_path = path.with_extension("backup");
+        run_command(Command::new("cp").arg("-r").arg(backup_path).arg(path), 0).await;
     }
+}
+
+async fn restore_cluster(cluster: &mut TestCluster, resume_position: Position) {
+    extract_backups(cluster, |_| true).await;
     let (output, _) = run_command(&mut cluster.build_command("restore --new-epoch"), 0).await;
     assert!(output.contains(&format!("below position {resume_position}.")), "{output}");
     start_nodes(cluster).await;
@@ -162,8 +173,12 @@ async fn statement_continues_after_a_restore_only_within_the_kept_positions() {
         assert_eq!((&page.entries, page.epoch), (&kept_page.entries, epoch));
     }
     let list_query = lanecast_ledger::AccountListQuery { from: AccountId(1), ..Default::default() };
-    let account_page = reader.fetch_account_page(stale_position, &list_query).await.unwrap();
+    let account_page =
+        reader.fetch_account_page_after_head(stale_position, &list_query).await.unwrap();
     assert_eq!(account_page.position, resume_position);
+    let read = reader.fetch_account_page(stale_position, &list_query);
+    let outcome = tokio::time::timeout(Duration::from_millis(500), read).await;
+    assert!(outcome.is_err(), "a page is below min_position={stale_position}: {outcome:?}");
     assert_eq!(submit_transfers(&cluster, "new").await, stale_position);
     let expected = Err(ClientError::Restored { resume_position, resume_epoch: epoch });
     for reader in [&mut reader, &mut cluster.open_reader(1)] {
@@ -173,4 +188,69 @@ async fn statement_continues_after_a_restore_only_within_the_kept_positions() {
     let path = format!("statement?{}", first_page["next"].as_str().unwrap());
     let error = Api::open(&cluster, "bank-1").get_json(&path, 412).await;
     assert_eq!(error["resume_position"], resume_position.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn later_replica_directories_without_an_epoch_bar_no_restored_log() {
+    let mut cluster = TestCluster::start().await;
+    back_up_cluster(&mut cluster).await;
+    submit_transfers(&cluster, "lost").await;
+    let members = cluster.fetch_members("lane-east-1").await;
+    let mut replica_names = list_node_names(&cluster);
+    replica_names.retain(|name| name.starts_with("replica"));
+    let paths = replica_names.iter().map(|name| cluster.get_directory().get_node_data_path(name));
+    let paths = Vec::from_iter(paths);
+    for path in &paths {
+        wait_until("the replica stores frontiers from after the backup", async || {
+            let frontiers = lanecast_replica::load_stored_frontiers(cluster.get_config(), path);
+            (members.iter())
+                .all(|member| frontiers[member.lane.to_index()].index >= member.commit_index)
+        })
+        .await;
+    }
+    extract_backups(&mut cluster, |name| name.starts_with("lane")).await;
+    // Version 0.2.0 writes no such file.
+    paths.iter().for_each(|path| fs::remove_file(path.join("replica/standing")).unwrap());
+    cluster.run_operation("restore --new-epoch").await;
+    start_nodes(&mut cluster).await;
+    submit_transfers(&cluster, "new").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_refuses_a_directory_of_another_generation() {
+    let mut cluster = TestCluster::start().await;
+    back_up_cluster(&mut cluster).await;
+    extract_backups(&mut cluster, |_| true).await;
+    cluster.run_operation("restore --new-epoch").await;
+    start_nodes(&mut cluster).await;
+    let epochs_path = cluster.get_directory().get_node_data_path(LATER_NODE).join("epochs");
+    wait_until("the node records the epoch", async || epochs_path.exists()).await;
+    extract_backups(&mut cluster, |name| name != LATER_NODE).await;
+    cluster.run_operation("restore --new-epoch lane-east-1").await;
+    // On a slow machine, the directory's age causes the refusal.
+    let command = format!("restore {LATER_NODE}");
+    cluster.assert_refused_operation(&command, "extract the same backup here").await;
+    cluster.run_operation("restore lane-central-1").await;
+}
+
+/// An open bug: see `journal/bug-slightly-later-directory-votes.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a directory with commits that the backup lacks has a vote")]
+async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup() {
+    let mut cluster = TestCluster::start().await;
+    back_up_cluster(&mut cluster).await;
+    submit_transfers(&cluster, "lost").await;
+    extract_backups(&mut cluster, |name| name != LATER_NODE).await;
+    // This ID states no round, so the directory passes the age check however slow the machine is.
+    let (first_position, generation_id) = (Position(0), Some(7));
+    let restore = Restore { epoch: 1, first_position, generation_id, archive_segment: None };
+    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
+    editor.commit_restore(restore).unwrap();
+    drop(editor);
+    let output = cluster.build_command("restore").output().await.unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        !text.contains(&format!("{LATER_NODE} is restored")) || text.contains("votes only once"),
+        "a directory with commits that the backup lacks has a vote"
+    );
 }

@@ -186,6 +186,24 @@ fn forced_recovery_reaches_the_index_and_suspends_a_snapshot_until_the_lanes_con
     }
 }
 
+/// The cluster file of the second restore is from before the first, so its `first_position` ignores that.
+#[test]
+fn snapshot_of_an_unlisted_epoch_is_suspended_until_the_lanes_confirm_it() {
+    let mut cluster = start_replicas(1).clusters.remove(0);
+    for (epoch, first_position) in [(5, Position(0)), (9, Position(u64::MAX))] {
+        cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
+        let generation_id = Some(epoch);
+        let restore = Restore { epoch, first_position, generation_id, archive_segment: None };
+        cluster.announce_restores(vec![restore]);
+        cluster.restart_replica();
+        cluster.advance_time(100);
+        assert_eq!(cluster.replica.is_suspended(), epoch == 9);
+        cluster.sources.iter_mut().for_each(|source| source.is_paused = false);
+        cluster.run_rounds(2 * SECOND);
+        assert!(is_serving(&mut cluster));
+    }
+}
+
 #[test]
 fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
     for has_standing in [false, true] {

@@ -23,7 +23,7 @@ fn compute_round_count_max(round_duration: Duration) -> u64 {
 }
 
 /// Returns the nodes of `backups` whose order ends too early to vote in the epoch of `restore`. Fails if
-/// one ends after that epoch's backup, or if no majority of a lane could vote.
+/// one ends after that epoch's backup or is of another generation, or if no majority of a lane could vote.
 pub fn list_outdated_nodes(
     config: &ClusterConfig,
     restore: &Restore,
@@ -35,8 +35,19 @@ pub fn list_outdated_nodes(
     for (NodePaths { node, .. }, backup) in backups {
         let is_restored = restore.generation_id.is_some_and(|id| backup.is_in_generation(id));
         let Some(point) = backup.find_order_point().filter(|_| !is_restored) else { continue };
-        let lead = restore.compute_backup_lead(point.round).unwrap_or(0);
+        let own_id = backup.find_source_generation_id(config);
+        let listed_ids = config.restores.iter().map(|restore| restore.generation_id);
+        let (source_id, lead) = ([own_id, None].into_iter().chain(listed_ids))
+            .find_map(|id| Some((id, restore.compute_backup_lead(id, point.round)?)))
+            .unwrap_or((own_id, 0));
         if lead.unsigned_abs() <= round_count_max {
+            ensure!(
+                source_id == own_id,
+                "the directory of {} is of another epoch than that of the node that started epoch \
+                 {}; extract the same backup here, or start the node empty",
+                node.name,
+                restore.epoch
+            );
             continue;
         }
         let (name, seconds) = (&node.name, round_duration.as_secs_f64() * lead.abs() as f64);

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use lanecast_archive::{Archive, ArchiveError, Segment, list_variables};
 use lanecast_node_storage::BackupDirectory;
 use lanecast_protocol::{ClusterConfig, Restore, Role};
+use lanecast_replica::clear_frontier_terms;
 use lanecast_setup::ClusterEditor;
 
 use super::backup_age::list_outdated_nodes;
@@ -60,6 +61,9 @@ pub async fn restore_nodes(
             backup.store_nonce(nonce).with_context(describe_failure)?;
             markers.create_marker(&paths, nonce).await.with_context(describe_failure)?;
         }
+        if paths.node.roles.contains(&Role::Replica) && !backup.is_in_generation(generation_id) {
+            clear_frontier_terms(config, &paths.data_directory).with_context(describe_failure)?;
+        }
         if outdated_nodes.contains(&paths.node.id) {
             backup.withhold_votes();
             print_line(&format!(
@@ -79,12 +83,14 @@ fn plan_restore(
     backups: &[(NodePaths, BackupDirectory)],
 ) -> Result<Restore> {
     let ends = backups.iter().filter_map(|(_, backup)| {
-        backup.find_order_point().zip(backup.find_first_lost_position(config))
+        let source_id = backup.find_source_generation_id(config);
+        Some((backup.find_order_point()?, backup.find_first_lost_position(config)?, source_id))
     });
-    let (point, first_position) =
+    let (point, first_position, source_id) =
         ends.max().context("--new-epoch needs the directory of a lane member")?;
     let epoch = select_epoch(config)?;
-    let generation_id = Restore::build_backup_generation_id(epoch, point.round, rand::random());
+    let generation_id =
+        Restore::build_backup_generation_id(epoch, source_id, point.round, rand::random());
     Ok(Restore { epoch, first_position, generation_id: Some(generation_id), archive_segment: None })
 }
 
