@@ -12,4 +12,5 @@
 - **Rejected.** Samples in the manifest. Manifests must be equal on all donors, and are sent ten times a second during a catch-up.
 - **Cost.** One more file of up to 1.2 MB is written with each snapshot. The protocol between nodes has changed.
 - **Limit.** Statements that no sample confirms stay on disk, but are served only after an operator renames them. That affects those after the last shared snapshot round, and all
-  unconfirmed ones if no peer has a sample of them.
+  unconfirmed ones if no peer has a sample of them. `correct_history_after_the_last_snapshot_round_is_kept` is the expected failure. No fix was tried: a restarted replica
+  has no sample beyond its snapshot, so nothing tells correct statements from diverged ones.

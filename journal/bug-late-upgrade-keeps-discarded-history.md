@@ -12,3 +12,4 @@
 - **Rejected.** Comparing samples. Version 0.2.0 stored none, so a valid directory that was stopped before its peers would lose its statements.
 - **Cost.** Such a replica waits for a peer, which it needs for a snapshot anyway. With an archive it waits for 5 s, and then rejects the snapshot.
 - **Limit.** The times can be equal in both orders if the commit time stood still across the restore, because most clocks had been ahead.
+  `discarded_snapshot_with_the_peers_commit_time_is_rejected` is its expected failure. No fix was tried: a peer's result log has no hash of old transactions to compare instead.

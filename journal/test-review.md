@@ -3,7 +3,29 @@
 The reviewer was a model that wrote none of the changes. It read the removed lines of all tests, oracles, fuzz checks, planted bugs and CI
 steps from `f292438` to `da20e2a`, also in tests that are newer than `f292438`. No workload or audit rule changed.
 
-## Changes since `f292438`
+## Changes since `da20e2a`
+
+Another model, which also wrote none of the changes, read the removed lines from `da20e2a` on. No workload, audit rule, planted bug or released fixture changed.
+
+| Change | Verdict |
+|---|---|
+| `00b8c32` and `ab3fb95` replace `copy_serves_although_the_next_six_...` with a test of the list of peers | **Weaker**, and restored. It failed before its subject: the replica caught up without a snapshot while the six others ran. They are now paused during the transfer. It fails without the fix. |
+| `7b0ed67`: the restored limits, checks and model configuration | Stricter |
+| `comparison_adds_an_id_that_only_the_second_peer_has` imports both peers' chunks together, after a restart | As strict, with `absent_member_delays_no_admission_...` for the choice of peers. The time until then is an expected failure. |
+| `snapshot_that_continues_...` runs with and without the peer's samples | Stricter: the case without samples has the earlier assertion |
+| `positions_of_uncommitted_rounds_are_not_confirmed` states two lanes | As strict: the same cases and results. The recomputation of positions has its own test. |
+| `malformed_messages.rs`: omitted rejections join the general test; omitted headers pass with ten seeds, and must have been injected | Stricter |
+| `EXPECTED_FAILURES` listed seeds 1037 and 9437 from `5f3074c` to `37fddc1` | It is empty again. A listed seed must fail with its text. |
+| The random runs open their last tail only once the replica is not suspended | Accepted: the refusal is documented, and the wait has the earlier timeout |
+| A refused call is resent while all gateways report `Unavailable` | The opposite of the earlier assertion, and the purpose of `30cd20b`. The case of `Stalled` is unchanged. |
+| `order_view.rs`: a lane node's order point decides between two roots | As strict: every accepted position is checked, instead of the last |
+| Two restore tests interrupt `restore --new-epoch` and repeat it | As strict: the later assertions are unchanged |
+| `damaged_record_page_is_found_without_a_lookup` waits for the scrub instead of 3 s | Accepted: 3 s was the duration of an expected failure. It has a control now. |
+| `tail_of_discarded_history_...` waits for the last acknowledged position | Stricter |
+| `statement_continues_after_a_restore_...` reads its account page with `fetch_account_page_after_head` | Stricter: the earlier call must now wait for its position. `extract_backups` copies what it renamed. |
+| `move_to_drained_members_never_ends` and the tests of other fixed bugs are no longer expected failures; the unreleased fixture 0.3.0 has two more kinds of file | Stricter |
+
+## Changes from `f292438` to `da20e2a`
 
 | Change | Verdict |
 |---|---|

@@ -20,7 +20,7 @@ impl Replicas {
         Replicas::from_names(&vec!["counter"; replica_count])
     }
 
-    fn from_names(names: &[&'static str]) -> Replicas {
+    pub fn from_names(names: &[&'static str]) -> Replicas {
         let create_cluster =
             |(index, &name)| Cluster::with_peers(2, index, names.len(), Counter::new(name));
         let clusters = names.iter().enumerate().map(create_cluster).collect();

@@ -8,6 +8,7 @@ use crate::divergence::{Replicas, SECOND, is_serving};
 use crate::result_repair::check_results;
 
 const EPOCH_CHECK_STREAM_ID_OFFSET: u64 = 1 << 60;
+const BASE_TIME_MS: u64 = 1_800_000_000_000;
 
 fn start_replicas(replica_count: usize) -> Replicas {
     let mut replicas = Replicas::new(replica_count);
@@ -114,6 +115,28 @@ fn unconfirmed_copy_is_ready_only_once_its_donor_agrees_even_after_a_restart() {
         assert_eq!(is_serving(copy), is_donor_running);
         assert_eq!(copy.replica.build_status().snapshots.transfer.is_none(), is_donor_running);
     }
+}
+
+#[test]
+fn copy_serves_although_the_next_six_replicas_run_another_state_machine() {
+    let mut replicas = Replicas::from_names(&[&["other"; 6][..], &["counter"; 2]].concat());
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
+    pause_all_except(&mut replicas, &[0, 1, 2, 3, 4, 5, 6]);
+    replicas.run_rounds(2 * SECOND + 10);
+    // A running relay would serve the entries that the sources have trimmed.
+    pause_all_except(&mut replicas, &[6, 7]);
+    replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = true);
+    replicas.clusters[7].restart_replica();
+    // Each search asks only some of the peers.
+    for _ in 0..40 {
+        replicas.clusters[7].report_trimmed_log();
+        replicas.run_rounds(SECOND / 4);
+    }
+    assert!(replicas.clusters[7].replica.build_status().snapshots.transfer_count > 0);
+    replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = false);
+    pause_all_except(&mut replicas, &[0, 1, 2, 3, 4, 5, 6, 7]);
+    replicas.run_rounds(3 * SECOND);
+    assert!(is_serving(&mut replicas.clusters[7]));
 }
 
 #[test]
@@ -231,55 +254,66 @@ fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
 }
 
 /// The first replica has no `standing`, as in version 0.2.0, and starts after a restore and a trim.
+/// `change_order` makes its peer's order differ from the restore's first position on.
+fn check_snapshot_of_unknown_epoch(change_order: Option<fn(&mut Cluster)>) {
+    let is_discarded = change_order.is_some();
+    let mut replicas = start_replicas(2);
+    replicas.clusters.iter_mut().for_each(|cluster| cluster.base_time_ms = Some(BASE_TIME_MS));
+    pause_all_except(&mut replicas, &[0]);
+    replicas.run_rounds(SECOND / 2);
+    let first_position = replicas.clusters[0].get_head();
+    if let Some(change_order) = change_order {
+        change_order(&mut replicas.clusters[1]);
+    }
+    replicas.run_rounds(2 * SECOND);
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    for cluster in &mut replicas.clusters {
+        cluster.announce_restores(vec![restore]);
+        cluster.restart_replica();
+    }
+    let late = &mut replicas.clusters[0];
+    late.sources.iter_mut().for_each(|source| source.is_paused = true);
+    late.disk.remove_file("/replica/standing".as_ref()).unwrap();
+    *late.counter.faults.lock().unwrap() = Default::default();
+    late.restart_replica();
+    let position = late.get_applied();
+    let run_after_trim = |replicas: &mut Replicas, duration_s| {
+        for _ in 0..4 * duration_s {
+            // Each rejection of a snapshot lowers the stream IDs by 1.
+            for offset in EPOCH_CHECK_STREAM_ID_OFFSET - 1..=EPOCH_CHECK_STREAM_ID_OFFSET {
+                replicas.clusters[0].report_trim_to_stream(offset);
+            }
+            replicas.run_rounds(SECOND / 4);
+        }
+    };
+    run_after_trim(&mut replicas, 7);
+    assert!(replicas.clusters[0].replica.is_suspended(), "an unverified snapshot is served");
+    assert_eq!(replicas.clusters[0].get_applied(), position);
+
+    pause_all_except(&mut replicas, &[0, 1]);
+    run_after_trim(&mut replicas, 3);
+    assert!(!replicas.clusters[0].replica.is_suspended());
+    assert_eq!(
+        replicas.clusters[0].get_applied(),
+        if is_discarded { Position(0) } else { position },
+        "wrong verdict on a snapshot with is_discarded={is_discarded}"
+    );
+    restart_after_trim(&mut replicas, 0);
+    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
+    assert_eq!(kept_end, Some(if is_discarded { first_position } else { position }));
+}
+
 #[test]
 fn trimmed_snapshot_of_an_unknown_epoch_is_used_only_if_a_peer_has_its_commit_time() {
-    const BASE_TIME_MS: u64 = 1_800_000_000_000;
-    for is_discarded in [false, true] {
-        let mut replicas = start_replicas(2);
-        replicas.clusters.iter_mut().for_each(|cluster| cluster.base_time_ms = Some(BASE_TIME_MS));
-        pause_all_except(&mut replicas, &[0]);
-        replicas.run_rounds(SECOND / 2);
-        let first_position = replicas.clusters[0].get_head();
-        if is_discarded {
-            replicas.clusters[1].base_time_ms = Some(BASE_TIME_MS + 60_000);
-        }
-        replicas.run_rounds(2 * SECOND);
-        let restore =
-            Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
-        for cluster in &mut replicas.clusters {
-            cluster.announce_restores(vec![restore]);
-            cluster.restart_replica();
-        }
-        let late = &mut replicas.clusters[0];
-        late.sources.iter_mut().for_each(|source| source.is_paused = true);
-        late.disk.remove_file("/replica/standing".as_ref()).unwrap();
-        *late.counter.faults.lock().unwrap() = Default::default();
-        late.restart_replica();
-        let position = late.get_applied();
-        let run_after_trim = |replicas: &mut Replicas, duration_s| {
-            for _ in 0..4 * duration_s {
-                // Each rejection of a snapshot lowers the stream IDs by 1.
-                for offset in EPOCH_CHECK_STREAM_ID_OFFSET - 1..=EPOCH_CHECK_STREAM_ID_OFFSET {
-                    replicas.clusters[0].report_trim_to_stream(offset);
-                }
-                replicas.run_rounds(SECOND / 4);
-            }
-        };
-        run_after_trim(&mut replicas, 7);
-        assert!(replicas.clusters[0].replica.is_suspended(), "an unverified snapshot is served");
-        assert_eq!(replicas.clusters[0].get_applied(), position);
+    check_snapshot_of_unknown_epoch(None);
+    check_snapshot_of_unknown_epoch(Some(|peer| peer.base_time_ms = Some(BASE_TIME_MS + 60_000)));
+}
 
-        pause_all_except(&mut replicas, &[0, 1]);
-        run_after_trim(&mut replicas, 3);
-        assert!(!replicas.clusters[0].replica.is_suspended());
-        assert_eq!(
-            replicas.clusters[0].get_applied(),
-            if is_discarded { Position(0) } else { position }
-        );
-        restart_after_trim(&mut replicas, 0);
-        let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end;
-        assert_eq!(kept_end, Some(if is_discarded { first_position } else { position }));
-    }
+/// An open bug: see `journal/bug-late-upgrade-keeps-discarded-history.md`.
+#[test]
+#[should_panic(expected = "wrong verdict on a snapshot with is_discarded=true")]
+fn discarded_snapshot_with_the_peers_commit_time_is_rejected() {
+    check_snapshot_of_unknown_epoch(Some(|peer| peer.payload_bytes += 1));
 }
 
 /// A correct replica stores a snapshot while its peers are paused, and returns after a trim.
@@ -316,6 +350,24 @@ fn later_snapshot_drops_no_correct_history() {
 #[test]
 fn peers_confirm_correct_history_after_their_own_restart() {
     assert_correct_history_is_kept(false, true);
+}
+
+/// An open bug: see `journal/bug-equal-snapshot-drops-statements.md`.
+#[test]
+#[should_panic(expected = "history after the last snapshot round was dropped")]
+fn correct_history_after_the_last_snapshot_round_is_kept() {
+    let mut replicas = start_replicas(3);
+    pause_all_except(&mut replicas, &[0]);
+    replicas.run_rounds(2 * SECOND + 50);
+    let snapshot = replicas.clusters[0].replica.build_status().snapshots.latest.unwrap();
+    let expected = replicas.clusters[0].get_applied();
+    pause_all_except(&mut replicas, &[1, 2]);
+    replicas.run_rounds(5 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    restart_after_trim(&mut replicas, 0);
+    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end.unwrap();
+    assert!(kept_end >= snapshot.position, "kept_end={kept_end}");
+    assert_eq!(kept_end, expected, "history after the last snapshot round was dropped");
 }
 
 /// The order is never idle, so only the samples at the round of the snapshot have its position.
