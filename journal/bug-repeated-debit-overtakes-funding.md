@@ -7,3 +7,6 @@
   for fails. Rows between the two copies that have already failed do not withhold it: a repetition of all failed rows in their order has exactly that shape.
 - **Test:** `a_repetition_waits_for_a_pending_posting_that_was_added_after_its_failed_copy`.
 - **Cost:** a waiting row between the two copies that depends on the failed one is withheld, instead of waiting for the repetition.
+- **Open:** a funding row between the two copies that has already failed does not withhold the debit, which can then end as an overdraft. The input is the same as the start of a
+  repetition of both rows in their order, in which withholding the debit would block both for good. Neither does one that fails while the debit waits for a later row; no fix of that has been tried.
+  `a_repetition_is_withheld_by_a_posting_that_failed_after_its_first_copy` is expected to fail.

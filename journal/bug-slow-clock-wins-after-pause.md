@@ -18,3 +18,9 @@ a step changes the difference between the two nodes' clocks, and a pause does no
 **Fix.** A node keeps each clock's error at the last median. After a gap, it keeps its choice if the differences are unchanged. While only a late report could explain a change, it waits, for up to 1 s.
 
 **Test.** `long_pause_beside_a_slow_wall_clock_makes_no_commit_time_early`. Without the fix, its times are 10 s early.
+
+## Open: the peer's clock steps back during the pause
+
+A model testing this fix found it on processes: 51 to 113 of 654 commit times were up to 11.5 s early. The difference between the clocks has then changed, so the earlier one wins. If the step
+is as long as the pause, the node observes exactly a forward step of its own two clocks. For other lengths a fix is possible, and has not been tried.
+`step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early` is expected to fail.

@@ -3,6 +3,7 @@
 //! Times are on the clock of the peer monitor, so a pause of the leader is not attributed to a
 //! member.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -210,7 +211,13 @@ impl ReplicationMonitor {
 
     /// Returns a member that is a learner and has caught up. One that is to replace the voter of
     /// another node also needs all IDs, and a cluster file that lists it.
-    pub fn find_promotable(&self, member: &Member) -> Option<NodeId> {
+    ///
+    /// A vacancy is only for a member whose rank has no voter. Any other would give its region two.
+    pub fn find_promotable(
+        &self,
+        member: &Member,
+        ranks: &BTreeMap<NodeId, usize>,
+    ) -> Option<NodeId> {
         let (voters, members) = (member.get_log().get_voters(), member.get_members());
         let is_promotable = |follower: &&FollowerProgress| {
             let node = follower.node;
@@ -222,10 +229,14 @@ impl ReplicationMonitor {
                     follower.synced_index,
                     member.get_log().get_last().id.index,
                 )
-                && (voters.len() < members.len()
-                    || voters.iter().any(|voter| voter.node == node)
-                    || (self.get_readiness(node) >= Readiness::Draining
-                        && !member.has_surplus_voter()))
+                && (voters.iter().any(|voter| voter.node == node)
+                    || match voters.len().cmp(&members.len()) {
+                        Ordering::Less => {
+                            voters.iter().all(|voter| ranks.get(&voter.node) != ranks.get(&node))
+                        }
+                        Ordering::Equal => self.get_readiness(node) >= Readiness::Draining,
+                        Ordering::Greater => false,
+                    })
         };
         member.get_followers().iter().find(is_promotable).map(|learner| learner.node)
     }

@@ -206,7 +206,7 @@ impl Lane {
         self.measurements.stored_bytes += batch.as_bytes().len() as u64;
         self.measurements.skip_count += u64::from(batch.is_empty());
         self.measurements.batch_count += u64::from(!batch.is_empty());
-        let promotable = leadership.replication.find_promotable(&self.member);
+        let promotable = leadership.replication.find_promotable(&self.member, &self.member_ranks);
         let removable = leadership
             .replication
             .find_removable(&self.member, &self.member_ranks)

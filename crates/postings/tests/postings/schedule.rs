@@ -224,6 +224,17 @@ fn a_repetition_waits_for_a_pending_posting_that_was_added_after_its_failed_copy
     }
 }
 
+/// An open bug: see `journal/bug-repeated-debit-overtakes-funding.md`.
+#[test]
+#[should_panic(expected = "the debit is sent without its funding")]
+fn a_repetition_is_withheld_by_a_posting_that_failed_after_its_first_copy() {
+    let (mut schedule, debit) = (Schedule::new(false), build_payment(0, 2, 3));
+    assert_eq!(run_posting(&mut schedule, 0, &debit, false), Decision::Submit);
+    assert_eq!(run_posting(&mut schedule, 1, &build_payment(1, 1, 2), false), Decision::Submit);
+    let decision = run_posting(&mut schedule, 2, &debit, true);
+    assert_ne!(decision, Decision::Submit, "the debit is sent without its funding");
+}
+
 /// Runs the input three times. In the first two runs, submissions fail at random.
 #[test]
 fn a_repeated_input_posts_completely_in_every_scheduled_order() {

@@ -83,6 +83,25 @@ fn move_that_overtakes_another_removes_the_voter_of_its_own_region() {
     }
 }
 
+#[test]
+fn learner_of_a_move_takes_no_vacancy_of_another_region() {
+    let mut cluster = start_cluster(HistoryPolicy::Discard);
+    let members @ [from, _, emptied] = get_members(&cluster);
+    wait_until_trimmed(&mut cluster, &members);
+    let filter = block_chunks(&mut cluster);
+    start_move(&mut cluster, from);
+    cluster.run_for(SECOND);
+    cluster.wipe_disk(emptied);
+    cluster.start_node(emptied);
+    cluster.wait_until(TIMEOUT, "the vacancy is filled", |cluster| count_changes(cluster) == 2);
+    let mut entries = cluster.get_committed_entries(LANE).iter().rev();
+    let voters = entries.find_map(|entry| entry.voters.as_ref()).unwrap();
+    assert!(voters.iter().all(|voter| members.contains(&voter.node)), "{voters:?}");
+    cluster.remove_filter(filter);
+    wait_until_moved(&mut cluster, from);
+    assert_ids_survive(&mut cluster);
+}
+
 /// An open bug: see `journal/bug-region-loss-during-move.md`.
 #[test]
 #[should_panic(expected = "the two other regions have no leader")]
