@@ -94,7 +94,7 @@ impl Connection {
                 }
                 return Some(response);
             }
-            let segment_count = self.reader.count_received_segments().unwrap_or(0);
+            let segment_count = self.reader.count_out_of_order_segments().unwrap_or(0);
             let previous_count = self.segment_count.replace(segment_count);
             if self.reader.get_received_bytes() > self.activity.1
                 || previous_count.is_some_and(|count| count != segment_count)

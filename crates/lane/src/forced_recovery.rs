@@ -173,11 +173,13 @@ impl ClusterLogState {
         {
             return Err((node, Conflict::MissingOrderPoint { round }));
         }
-        match self.remaining_logs.find_contradiction(lane_count, &self.order_points) {
-            Some((node, round)) if round > committed_round => {
-                Err((node, Conflict::ChangedPosition { round }))
-            }
-            _ => Ok(committed_round),
+        match self.remaining_logs.find_contradiction(
+            lane_count,
+            &self.order_points,
+            committed_round,
+        ) {
+            Some((node, round)) => Err((node, Conflict::ChangedPosition { round })),
+            None => Ok(committed_round),
         }
     }
 }

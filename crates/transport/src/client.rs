@@ -168,9 +168,9 @@ impl<M: Message> MessageReader<M> {
         lock_connection(&self.connection).get_received_bytes()
     }
 
-    /// Returns a counter of the TCP segments with data that have arrived, in order or not.
-    pub fn count_received_segments(&self) -> Option<u32> {
-        lock_connection(&self.connection).count_received_segments()
+    /// Returns a counter of the TCP segments that have arrived out of order.
+    pub fn count_out_of_order_segments(&self) -> Option<u32> {
+        lock_connection(&self.connection).count_out_of_order_segments()
     }
 }
 

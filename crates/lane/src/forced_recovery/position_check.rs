@@ -52,12 +52,13 @@ impl RemainingLogs {
         watermarks.max_by_key(|&(_, watermark)| watermark)
     }
 
-    /// Returns the first round after the low watermark for which a log or one of `order_points` has
+    /// Returns the first round after `after_round` and the low watermark for which a log or one of `order_points` has
     /// another position than the merge of these logs, and the node that states it.
     pub fn find_contradiction(
         &self,
         lane_count: usize,
         order_points: &[(NodeId, OrderPoint)],
+        after_round: Round,
     ) -> Option<(NodeId, Round)> {
         let (_, start) = self.find_low_watermark()?;
         let mut merger = Merger::new(lane_count, start);
@@ -82,6 +83,9 @@ impl RemainingLogs {
             (is_wrong && (start.round..=end.round).contains(&point.round))
                 .then_some((node, point.round))
         });
-        wrong_batches.chain(wrong_points).min_by_key(|&(_, round)| round)
+        wrong_batches
+            .chain(wrong_points)
+            .filter(|&(_, round)| round > after_round)
+            .min_by_key(|&(_, round)| round)
     }
 }

@@ -69,8 +69,8 @@ impl Connection {
         self.received_bytes
     }
 
-    pub fn count_received_segments(&self) -> Option<u32> {
-        super::socket::count_received_segments(&self.stream)
+    pub fn count_out_of_order_segments(&self) -> Option<u32> {
+        super::socket::count_out_of_order_segments(&self.stream)
     }
 
     pub fn get_stream(&self) -> &TcpStream {

@@ -23,10 +23,10 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_interval(Duration::from_secs(5))
     .with_retries(3);
 
-/// Returns how many segments with data have arrived, modulo 2^32, or `None` if the kernel does not tell.
-/// It counts those behind a lost one, which cannot be read yet.
+/// Returns how many segments have arrived behind a lost one, modulo 2^32, or `None` if the kernel does
+/// not tell. Duplicates of segments that were in order do not count.
 #[expect(unsafe_code, reason = "neither rustix nor socket2 has a wrapper for TCP_INFO")]
-pub(crate) fn count_received_segments(stream: &TcpStream) -> Option<u32> {
+pub(crate) fn count_out_of_order_segments(stream: &TcpStream) -> Option<u32> {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` has only integers, so zeros are valid, and the kernel writes at most `length`
     // bytes of it. `stream` keeps the descriptor open.
@@ -35,7 +35,7 @@ pub(crate) fn count_received_segments(stream: &TcpStream) -> Option<u32> {
         let (descriptor, value) = (stream.as_raw_fd(), (&raw mut info).cast());
         let status =
             libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, value, &mut length);
-        (status == 0).then_some(info.tcpi_data_segs_in)
+        (status == 0).then_some(info.tcpi_rcv_ooopack)
     }
 }
 

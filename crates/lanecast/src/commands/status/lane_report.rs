@@ -44,8 +44,15 @@ pub fn build_lane_reports<'a>(
     for (lane, lane_config) in config.iter_lanes() {
         let members = members_by_lane.remove(&lane).unwrap_or_default();
         let term = members.values().map(|member| member.term).max();
+        // A member that is cut off from the leader may have a higher term, which deposes nobody.
+        let is_current = |own: &MemberStatus| {
+            let count = members.values().filter(|member| member.term == own.term).count();
+            Some(own.term) == term || count > lane_config.members.len() / 2
+        };
         let leader = (members.iter())
-            .find(|(node, member)| Some(member.term) == term && member.leader == Some(**node));
+            .filter(|(node, member)| member.leader == Some(**node) && is_current(member))
+            .max_by_key(|(_, member)| member.term);
+        let term = leader.map(|(_, member)| member.term).or(term);
         reports.push(LaneReport {
             lane,
             home_region: &lane_config.home_region,

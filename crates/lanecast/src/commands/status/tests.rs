@@ -114,6 +114,16 @@ fn large_cluster_lists_only_the_exceptions() {
 }
 
 #[test]
+fn leader_is_reported_while_a_majority_has_its_term() {
+    let (config, mut answers) = build_cluster();
+    for (node, expected) in [(2, Some("node-0")), (1, None)] {
+        let member = find_member(&mut answers, node);
+        (member.term, member.leader) = (Term(7), None);
+        assert_eq!(super::lane_report::build_lane_reports(&config, &answers)[0].leader, expected);
+    }
+}
+
+#[test]
 fn degraded_node_is_listed_with_its_cause_and_duration() {
     let (config, mut answers) = build_cluster();
     let measurements = &mut find_member(&mut answers, 4).measurements;

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crate::disk::{DirectoryLock, Disk, DiskFile, OpenMode, SystemDisk};
 
@@ -96,7 +96,11 @@ impl CrashRecorder {
 }
 
 impl RecordingDisk {
-    fn begin_operation(&self, record_effect: impl FnOnce(&mut CrashRecorder)) -> io::Result<()> {
+    /// The caller holds the result during its modification, so that no other thread records half of it.
+    fn begin_operation(
+        &self,
+        record_effect: impl FnOnce(&mut CrashRecorder),
+    ) -> io::Result<MutexGuard<'_, SimulationState>> {
         let mut state = self.state.lock().unwrap();
         if let Some(success_count) = state.success_count {
             state.success_count = success_count.checked_sub(1);
@@ -106,7 +110,7 @@ impl RecordingDisk {
             recorder.record_crashes();
             record_effect(recorder);
         }
-        Ok(())
+        Ok(state)
     }
 }
 
@@ -120,7 +124,7 @@ impl Disk for RecordingDisk {
     }
 
     fn sync_directory(&self, _: &Path) -> io::Result<()> {
-        self.begin_operation(|recorder| recorder.durable_names = recorder.names.clone())
+        self.begin_operation(|recorder| recorder.durable_names = recorder.names.clone()).map(drop)
     }
 
     fn lock_directory(&self, path: &Path) -> io::Result<DirectoryLock> {
@@ -133,12 +137,12 @@ impl Disk for RecordingDisk {
     }
 
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
-        self.begin_operation(|_| ())?;
+        let _state = self.begin_operation(|_| ())?;
         SystemDisk.rename_file(source, destination)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.begin_operation(|_| ())?;
+        let _state = self.begin_operation(|_| ())?;
         SystemDisk.remove_file(path)
     }
 
@@ -163,7 +167,7 @@ impl DiskFile for RecordingFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.disk.begin_operation(|_| ())?;
+        let _state = self.disk.begin_operation(|_| ())?;
         self.file.set_length(length)
     }
 
@@ -172,11 +176,11 @@ impl DiskFile for RecordingFile {
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.disk.begin_operation(|_| ())?;
+        let _state = self.disk.begin_operation(|_| ())?;
         self.file.write_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.begin_operation(|recorder| recorder.sync_file(self.inode))
+        self.disk.begin_operation(|recorder| recorder.sync_file(self.inode)).map(drop)
     }
 }
