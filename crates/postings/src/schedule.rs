@@ -42,7 +42,7 @@ pub enum Decision {
     },
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Access {
     Credit,
     Debit,
@@ -50,6 +50,9 @@ enum Access {
     Open,
     Barrier,
 }
+
+/// The claim that a posting depends on, or `None` for all claims.
+type Conflict = Option<(Access, u64)>;
 
 /// A posting that has not been acknowledged.
 struct Entry {
@@ -97,6 +100,15 @@ impl Entry {
             visit(Access::Open, 0);
             conflicts.iter().for_each(|&conflict| visit(conflict, account));
         });
+    }
+
+    /// Calls `visit` with the keys of this entry in `Schedule::repetition_conflicts`, if it is a repetition.
+    fn visit_repetition_conflicts(&self, tag: u64, mut visit: impl FnMut((Conflict, u64))) {
+        match self.is_barrier {
+            _ if self.original_tag == tag => {}
+            true => visit((None, tag)),
+            false => self.visit_conflicts(|access, account| visit((Some((access, account)), tag))),
+        }
     }
 
     fn count_claims(&self) -> usize {
@@ -166,6 +178,8 @@ pub struct Schedule {
     credit_counts: HashMap<u64, u32>,
     /// The indexed postings without a status.
     pending: EntryIndex,
+    /// The conflicts and tags of the pending repetitions. A failure removes those that it withholds.
+    repetition_conflicts: BTreeSet<(Conflict, u64)>,
     /// The earliest copy of each failed posting, until a copy is acknowledged.
     failed: EntryIndex,
     /// By first account, the last account and the number of the entries with `Access::Open`, which are
@@ -272,6 +286,9 @@ impl Schedule {
     fn index_entries(&mut self) {
         for (tag, entry) in (self.first_unindexed_tag..).zip(self.unindexed_entries.drain(..)) {
             if let Some(entry) = entry {
+                entry.visit_repetition_conflicts(tag, |key| {
+                    self.repetition_conflicts.insert(key);
+                });
                 self.pending.insert_entry(tag, entry);
             }
         }
@@ -353,14 +370,13 @@ impl Schedule {
             return self.release_credits(&entry.expect("a posting has one status"));
         }
         let Some(mut entry) = self.pending.remove_entry(tag) else { return };
-        for waiting_tag in std::mem::take(&mut entry.waiting_tags) {
-            let waiter =
-                self.pending.entries.get_mut(&waiting_tag).expect("a waiter has no status");
-            if !is_acknowledged && waiter.original_tag < waiting_tag {
-                waiter.failed_blocker_label = Some(entry.label);
-            }
-            self.candidate_tags.push_back(waiting_tag);
+        entry.visit_repetition_conflicts(tag, |key| {
+            self.repetition_conflicts.remove(&key);
+        });
+        if !is_acknowledged {
+            self.withhold_repetitions(tag, &entry);
         }
+        self.candidate_tags.extend(std::mem::take(&mut entry.waiting_tags));
         // The earliest copy represents all.
         let mut first_tag = tag;
         if let Some(copy_tag) = self.find_failed_tag(id, &entry.operation) {
@@ -385,6 +401,19 @@ impl Schedule {
         self.failed_claim_count = failed_claim_count;
         self.failed_tags.insert(build_repetition_key(id, &entry.operation), first_tag);
         self.failed.insert_entry(first_tag, entry);
+    }
+
+    /// Marks each pending repetition after `failed_tag` that depends on `failed_entry`.
+    fn withhold_repetitions(&mut self, failed_tag: u64, failed_entry: &Entry) {
+        let mut mark_dependents = |conflict: Conflict| {
+            let range = (conflict, failed_tag)..=(conflict, u64::MAX);
+            for (_, tag) in self.repetition_conflicts.extract_if(range, |_| true) {
+                let entry = self.pending.entries.get_mut(&tag).expect("each conflict has an entry");
+                entry.failed_blocker_label = Some(failed_entry.label);
+            }
+        };
+        mark_dependents(None);
+        failed_entry.visit_claims(|access, account| mark_dependents(Some((access, account))));
     }
 
     /// Replaces a failed entry by its claims, or by a barrier if there are too many of those.

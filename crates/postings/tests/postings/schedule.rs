@@ -224,6 +224,29 @@ fn a_repetition_waits_for_a_pending_posting_that_was_added_after_its_failed_copy
     }
 }
 
+#[test]
+fn a_repetition_is_withheld_by_a_posting_that_fails_while_it_waits_for_another() {
+    let interest_run = Operation::InterestRun {
+        rate_ppb: 1,
+        business_date: BusinessDate(1),
+        funding_account: AccountId(2),
+    };
+    for repeated in [build_payment(0, 2, 3), build_posting(0, &interest_run)] {
+        let mut schedule = Schedule::new(false);
+        let fundings = [1, 2].map(|id| build_payment(id, 1, 2));
+        assert_eq!(run_posting(&mut schedule, 0, &repeated, false), Decision::Submit);
+        for (tag, posting) in (1..).zip(fundings.iter().chain([&repeated])) {
+            schedule.add_posting(tag, tag, posting);
+        }
+        assert_eq!(take_decisions(&mut schedule).len(), 2);
+        schedule.record_status(1, &fundings[0].id, false);
+        schedule.record_status(2, &fundings[1].id, true);
+        assert_eq!(take_decisions(&mut schedule), [(3, Decision::Withhold { blocker_label: 1 })]);
+        schedule.record_status(3, &repeated.id, false);
+        assert_eq!(run_posting(&mut schedule, 4, &repeated, true), Decision::Submit);
+    }
+}
+
 /// An open bug: see `journal/bug-repeated-debit-overtakes-funding.md`.
 #[test]
 #[should_panic(expected = "the debit is sent without its funding")]
