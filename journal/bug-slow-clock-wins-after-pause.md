@@ -19,8 +19,16 @@ a step changes the difference between the two nodes' clocks, and a pause does no
 
 **Test.** `long_pause_beside_a_slow_wall_clock_makes_no_commit_time_early`. Without the fix, its times are 10 s early.
 
-## Open: the peer's clock steps back during the pause
+## One of two clocks steps back during the pause
 
-A model testing this fix found it on processes: 51 to 113 of 654 commit times were up to 11.5 s early. The difference between the clocks has then changed, so the earlier one wins. If the step
-is as long as the pause, the node observes exactly a forward step of its own two clocks. For other lengths a fix is possible, and has not been tried.
-`step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early` is expected to fail.
+A model testing this fix found it on processes: 51 to 113 of 654 commit times were up to 11.5 s early. The difference between the clocks had changed, so the earlier one won.
+
+**Fix.** After a gap, a node takes the later clock if its monotonic clock confirms that one, unless the earlier clock has stood still. That alone failed a further case of the test:
+the node whose own clock had stepped took a report that had been queued before the pause. It now waits for a new one, for up to 1 s, as a node with a correct clock does.
+
+**Test.** `step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early`.
+
+**Cost.** With only two lane nodes running, a node whose wall and monotonic clocks both step forward during a pause, or while reports are over 2 s late, now takes its own time. The observations are the same.
+
+**Open.** If the step is within 2 s of the pause's length, the other node observes exactly a forward step of its own two clocks, which must not move the commit time.
+`step_of_the_only_peers_clock_by_the_length_of_a_pause_makes_no_commit_time_early` is expected to fail.

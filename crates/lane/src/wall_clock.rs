@@ -180,28 +180,54 @@ impl WallClock {
                 && self.find_corrected_unix_ms(now, Duration::MAX).is_some()
             {
                 return None;
+            } else if self.is_gap_a_pause(now, lower, upper) {
+                previous = Some(upper);
             }
         }
         let is_upper_nearer =
             previous.is_some_and(|time| time.abs_diff(upper) < time.abs_diff(lower));
         let median = if is_upper_nearer { upper } else { lower };
-        if self.local_unix_ms <= median.saturating_add(LOCAL_LEAD_MAX_MS) {
+        if has_gap && self.is_settling() && self.is_median_from_before_gap(now, median) {
+            None
+        } else if self.local_unix_ms <= median.saturating_add(LOCAL_LEAD_MAX_MS) {
             Some(median.max(self.local_unix_ms))
         } else if self.is_settling() {
-            (!self.is_lead_explained(now, Duration::MAX)).then_some(median)
-        } else if self.is_lead_explained(now, REPORT_DELAY_MAX) {
+            (!self.is_lead_explained(now, self.local_unix_ms, Duration::MAX)).then_some(median)
+        } else if self.is_lead_explained(now, self.local_unix_ms, REPORT_DELAY_MAX) {
             Some(self.local_unix_ms)
         } else {
             Some(median)
         }
     }
 
-    /// Returns whether the local clock agrees with every reading, given report delays of up to `delay_max`.
-    fn is_lead_explained(&self, now: Timestamp, delay_max: Duration) -> bool {
+    /// Returns whether the monotonic clock confirms `upper_unix_ms`, and `lower_unix_ms` has not stood still
+    /// across the gap, as it would have during a step of the local clocks.
+    fn is_gap_a_pause(&self, now: Timestamp, lower_unix_ms: u64, upper_unix_ms: u64) -> bool {
+        self.last_median.is_some_and(|(median, _)| {
+            let unix_ms_without_gap =
+                median.unix_ms.saturating_add((self.clock_us - self.gap_end_us) / 1000);
+            upper_unix_ms.abs_diff(median.add_age(now)) <= LOCAL_LEAD_MAX_MS
+                && lower_unix_ms.abs_diff(unix_ms_without_gap) > LOCAL_LEAD_MAX_MS
+        })
+    }
+
+    /// Returns whether the local clock is too far behind `median` to check it, and the monotonic clock
+    /// shows that it may come from late reports.
+    fn is_median_from_before_gap(&self, now: Timestamp, median: u64) -> bool {
+        self.last_median.is_some_and(|(last_median, _)| {
+            let expected_ms = last_median.add_age(now);
+            median > self.local_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS)
+                && expected_ms > median.saturating_add(LOCAL_LEAD_MAX_MS)
+                && self.is_lead_explained(now, expected_ms, Duration::MAX)
+        })
+    }
+
+    /// Returns whether `expected_ms` agrees with every reading, given report delays of up to `delay_max`.
+    fn is_lead_explained(&self, now: Timestamp, expected_ms: u64, delay_max: Duration) -> bool {
         self.peer_readings.values().all(|&(reading, delay)| {
             let lead_max_ms = LOCAL_LEAD_MAX_MS + delay.min(delay_max).as_millis() as u64;
             let unix_ms = reading.extrapolate_unix_ms(now);
-            unix_ms.is_none_or(|unix_ms| self.local_unix_ms <= unix_ms.saturating_add(lead_max_ms))
+            unix_ms.is_none_or(|unix_ms| expected_ms <= unix_ms.saturating_add(lead_max_ms))
         })
     }
 }
