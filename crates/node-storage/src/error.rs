@@ -49,6 +49,8 @@ pub enum StorageError {
         "the node has never run in data directory {0}, so that is no backup; extract one, or empty it"
     )]
     UnusedBackup(PathBuf),
+    #[error("{0} is damaged, so the restored logs cannot be checked; start the node empty")]
+    DamagedRestoreRecord(PathBuf),
     #[error(transparent)]
     DataDirectory(#[from] DataDirectoryError),
     #[error(transparent)]

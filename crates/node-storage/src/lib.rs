@@ -11,6 +11,7 @@ mod lane_disk_work;
 mod lane_recovery;
 mod replica_error;
 mod restore;
+mod restored_logs;
 
 pub use archive_restore::{LaneRestore, RestoreTarget};
 pub use batch_lanes::list_batch_lanes;
@@ -22,3 +23,4 @@ pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
 pub use replica_error::ReplicaError;
 pub use restore::{BackupDirectory, StoredEpochs};
+pub use restored_logs::{LogBound, RestoredLog, RestoredLogs};

@@ -14,7 +14,7 @@ use lanecast_storage::{
 };
 
 use crate::lane_recovery::replay_directory;
-use crate::{LaneStorage, StorageError, StorageOptions};
+use crate::{LaneStorage, LogBound, RestoredLog, RestoredLogs, StorageError, StorageOptions};
 
 /// What a data directory records about the epochs that its order has passed through.
 pub struct StoredEpochs {
@@ -56,6 +56,8 @@ impl StoredEpochs {
 /// Holds the directory's lock, so the node cannot start meanwhile.
 pub struct BackupDirectory {
     generation_file: GenerationFile,
+    generation_id: Option<u64>,
+    /// Those of the order in the logs, which is not that of `generation_id` until they pass their check.
     epochs: StoredEpochs,
     has_votes: bool,
     lanes: Option<(LaneStorage, LaneRecovery)>,
@@ -84,7 +86,13 @@ impl BackupDirectory {
         if lanes.1.get_recorded_fingerprint().is_none() && lanes.1.iter_members().next().is_some() {
             return Err(StorageError::UnusedBackup(path.to_owned()));
         }
-        BackupDirectory::new(generation_file, Some(lanes))
+        let mut backup = BackupDirectory::new(generation_file, Some(lanes))?;
+        if let Some(id) = backup.generation_id
+            && let Some(logs) = RestoredLogs::load(path, id)?.filter(|logs| logs.is_unchecked)
+        {
+            backup.epochs.restored_generation_id = logs.source_generation_id;
+        }
+        Ok(backup)
     }
 }
 
@@ -94,16 +102,24 @@ impl BackupDirectory {
         lanes: Option<(LaneStorage, LaneRecovery)>,
     ) -> Result<Self, StorageError> {
         let epochs = StoredEpochs::load(&generation_file)?;
-        Ok(Self { generation_file, epochs, has_votes: true, lanes, _replica_directory: None })
+        let generation_id = epochs.restored_generation_id;
+        Ok(Self {
+            generation_file,
+            generation_id,
+            epochs,
+            has_votes: true,
+            lanes,
+            _replica_directory: None,
+        })
     }
 
     pub fn is_in_generation(&self, generation_id: u64) -> bool {
-        self.epochs.restored_generation_id == Some(generation_id)
+        self.generation_id == Some(generation_id)
     }
 
-    /// Returns the last restored generation in which the node has followed a leader, if `config` lists it.
+    /// Returns the restored generation whose order the logs have, if `config` lists it.
     pub fn find_source_generation_id(&self, config: &ClusterConfig) -> Option<u64> {
-        let id = self.epochs.restores.iter().rev().find_map(|restore| restore.generation_id);
+        let id = self.epochs.restored_generation_id;
         id.filter(|_| config.find_restores_through(id).is_some())
     }
 
@@ -152,6 +168,24 @@ impl BackupDirectory {
     pub fn find_last_round(&self) -> Option<Round> {
         let members = self.lanes.as_ref()?.1.iter_members();
         members.map(|member| member.get_log().get_last().round).max()
+    }
+
+    /// Returns what the node compares with its peers before it takes part in the generation `generation_id`,
+    /// whose epoch keeps the order through `epoch_round`. Only a lane node has logs.
+    pub fn describe_logs(&self, generation_id: u64, epoch_round: Round) -> Option<RestoredLogs> {
+        let lanes = self.lanes.as_ref()?.1.iter_members().map(|member| {
+            let (term, last) = (member.get_term(), member.get_log().get_last());
+            let end = last.to_log_end();
+            let election_bound = LogBound { term, end, round: last.round };
+            (member.get_lane(), RestoredLog { end, election_bound })
+        });
+        Some(RestoredLogs {
+            generation_id,
+            source_generation_id: self.epochs.restored_generation_id,
+            is_unchecked: true,
+            complete_round: self.find_order_point()?.round.max(epoch_round),
+            lanes: lanes.collect(),
+        })
     }
 
     /// Moves the directory to the generation `generation_id`, in which its members vote as they did

@@ -19,6 +19,7 @@ use lanecast_protocol::{IdHasher, Input, RoleCore, Schedule, Timestamp};
 use lanecast_storage::DataDirectory;
 use lanecast_transport::Bus;
 
+use crate::backup_check::BackupCheck;
 use crate::completion_queue::CompletionQueue;
 use crate::process::Threads;
 use crate::{Executor, NodeError};
@@ -39,12 +40,14 @@ pub struct LaneWorkers {
     /// Empty between steps; kept for its capacity.
     completions: Vec<Completion>,
     effects: Effects,
+    backup_check: Option<BackupCheck>,
 }
 
 impl LaneWorkers {
     pub fn spawn(
         storage: LaneStorage,
         hasher: IdHasher,
+        backup_check: Option<BackupCheck>,
         threads: &Threads,
         monitor: Arc<Monitor>,
     ) -> Result<LaneWorkers, NodeError> {
@@ -116,6 +119,7 @@ impl LaneWorkers {
             completion_queue,
             completions: Vec::new(),
             effects: Effects::default(),
+            backup_check,
         })
     }
 
@@ -153,9 +157,16 @@ impl Executor<LaneHost> for LaneWorkers {
         inputs: &mut Vec<Input>,
         bus: &mut Bus,
     ) -> Result<Schedule, NodeError> {
+        if let Some(check) = &mut self.backup_check {
+            check.filter_inputs(now, host, inputs, &mut self.effects.outbox)?;
+        }
+        let check_message_count = self.effects.outbox.messages.len();
         self.completion_queue.move_completions(&mut self.completions);
         host.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let schedule = host.run_step(now, inputs, self.completions.drain(..), &mut self.effects)?;
+        if self.backup_check.as_ref().is_some_and(BackupCheck::is_pending) {
+            self.effects.outbox.messages.truncate(check_message_count);
+        }
         self.submit_work();
         bus.send(&mut self.effects.outbox);
         Ok(schedule)

@@ -26,6 +26,7 @@ use lanecast_transport::{
 };
 
 pub use self::shutdown::is_terminating;
+use crate::backup_check::BackupCheck;
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
 use lanecast_node_storage::{NodeData, NodeGeneration, StorageError, StorageOptions};
@@ -178,7 +179,8 @@ pub fn run_roles(
         threads.spawn_thread("epochs", move || Ok(run_future(recorder)?))?;
         let (config, node, bus) =
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
-        let workers = LaneWorkers::spawn(storage, hasher, &threads, monitor.clone())?;
+        let backup_check = BackupCheck::open(&config, node.id, &options.data_directory)?;
+        let workers = LaneWorkers::spawn(storage, hasher, backup_check, &threads, monitor.clone())?;
         threads.spawn_thread("lane", move || {
             let host = LaneHost::new(config, &node, recovery, hasher, rand::random(), read_clock());
             drive_role(bus, host, workers, Duration::ZERO)

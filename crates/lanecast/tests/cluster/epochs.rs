@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanecast_client::{ClientError, Tail};
 use lanecast_ledger::{AccountId, StatementQuery};
-use lanecast_protocol::{Epoch, Position, Restore};
+use lanecast_protocol::{Epoch, OrderPoint, Position, Restore};
 use lanecast_setup::ClusterEditor;
 use lanecast_transport::load_cluster_config;
 use tokio::process::Command;
@@ -16,6 +16,7 @@ use crate::support::*;
 
 /// The lane node whose directory is not replaced with its backup.
 const LATER_NODE: &str = "lane-west-1";
+const MIXED_BACKUP_LINE: &str = "so they are not of one backup";
 
 fn list_node_names(cluster: &TestCluster) -> Vec<String> {
     cluster.get_config().nodes.iter().map(|node| node.name.clone()).collect()
@@ -233,24 +234,97 @@ async fn cold_restore_refuses_a_directory_of_another_generation() {
     cluster.run_operation("restore lane-central-1").await;
 }
 
-/// An open bug: see `journal/bug-slightly-later-directory-votes.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a directory with commits that the backup lacks has a vote")]
-async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup() {
+async fn cold_restore_admits_a_node_that_was_stopped_before_it_recorded_its_epoch() {
     let mut cluster = TestCluster::start().await;
-    back_up_cluster(&mut cluster).await;
-    submit_transfers(&cluster, "lost").await;
-    extract_backups(&mut cluster, |name| name != LATER_NODE).await;
-    // This ID states no round, so the directory passes the age check however slow the machine is.
-    let (first_position, generation_id) = (Position(0), Some(7));
-    let restore = Restore { epoch: 1, first_position, generation_id, archive_segment: None };
+    let names = list_node_names(&cluster);
+    cluster.kill_nodes(&names).unwrap();
+    cluster.run_operation("restore --new-epoch").await;
+    start_nodes(&mut cluster).await;
+    let paths = ["lane-east-1", "lane-west-1"]
+        .map(|name| cluster.get_directory().get_node_data_path(name).join("epochs"));
+    wait_until("the nodes record the epoch", async || paths.iter().all(|path| path.exists())).await;
+    cluster.kill_nodes(&names).unwrap();
+    // A node writes this file up to 100 ms after it has begun to vote.
+    fs::remove_file(&paths[1]).unwrap();
+    cluster.run_operation("restore --new-epoch lane-east-1").await;
+    let output = cluster.run_operation("restore lane-west-1").await;
+    assert!(output.contains("is restored"), "{output}");
+}
+
+async fn wait_until_refused(cluster: &TestCluster, name: &str) {
+    wait_until("the node is refused", async || {
+        // On a slow machine, the age check has already made an earlier directory a copy.
+        let log = cluster.read_log(name);
+        let is_refused = log.contains(MIXED_BACKUP_LINE) || log.contains("directory is a copy");
+        let members = cluster.fetch_members(name).await;
+        assert!(
+            members.iter().all(|member| !member.is_voter && member.leader.is_none()),
+            "{name} votes beside a directory of another time"
+        );
+        is_refused && !members.is_empty()
+    })
+    .await;
+}
+
+/// Starts all nodes from a backup but [`LATER_NODE`], whose restored log has five later transfers.
+async fn restore_with_later_directory(cluster: &mut TestCluster, is_epoch_later: bool) {
+    let kept_end = submit_transfers(cluster, "kept").await;
+    back_up_cluster(cluster).await;
+    let end = submit_transfers(cluster, "lost").await;
+    let members = cluster.fetch_members(LATER_NODE).await;
+    // An epoch states its round in units of 16.
+    let round_min =
+        members.iter().map(|member| member.closed_round.0 + 32).max().unwrap_or_default();
+    let mut point = OrderPoint::default();
+    wait_until("the log states the end of the order", async || {
+        let members = cluster.fetch_members(LATER_NODE).await;
+        point = members.iter().map(|member| member.membership.order_point).fold(point, Ord::max);
+        point.position == end && point.round.0 >= round_min
+    })
+    .await;
+    extract_backups(cluster, |name| name != LATER_NODE).await;
+    // The first ID states no round, so the directory passes the age check however slow the machine is.
+    let (first_position, id) = match is_epoch_later {
+        false => (kept_end, 7),
+        true => (end, Restore::build_backup_generation_id(1, None, point.round, 0)),
+    };
+    let restore =
+        Restore { epoch: 1, first_position, generation_id: Some(id), archive_segment: None };
     let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
     editor.commit_restore(restore).unwrap();
     drop(editor);
-    let output = cluster.build_command("restore").output().await.unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(
-        !text.contains(&format!("{LATER_NODE} is restored")) || text.contains("votes only once"),
-        "a directory with commits that the backup lacks has a vote"
-    );
+    for name in list_node_names(cluster) {
+        cluster.run_operation(&format!("restore {name}")).await;
+    }
+    for name in list_node_names(cluster).iter().filter(|&name| name != LATER_NODE) {
+        cluster.restart_node(name).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup() {
+    let mut cluster = TestCluster::start().await;
+    restore_with_later_directory(&mut cluster, false).await;
+    let mut calls = cluster.submit_postings(build_transfers(1, "new", 5)).await;
+    assert_all_acknowledged(&calls);
+
+    cluster.restart_node(LATER_NODE).unwrap();
+    wait_until_refused(&cluster, LATER_NODE).await;
+    cluster.wipe_node(LATER_NODE).unwrap();
+    cluster.restart_node(LATER_NODE).unwrap();
+    cluster.wait_until_rejoined(LATER_NODE).await;
+    calls.extend(cluster.submit_postings(build_transfers(1, "lost", 5)).await);
+    assert_all_acknowledged(&calls);
+    cluster.verify_order(&calls).await;
+}
+
+/// The other nodes would assign positions below the epoch's `first_position` again.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_does_not_continue_an_epoch_that_a_later_directory_has_started() {
+    let mut cluster = TestCluster::start().await;
+    restore_with_later_directory(&mut cluster, true).await;
+    for name in ["lane-east-1", "lane-central-1"] {
+        wait_until_refused(&cluster, name).await;
+    }
 }

@@ -270,9 +270,7 @@ async fn cold_restore_gives_votes_only_to_directories_of_one_age() {
     cluster.assert_deduplication(&calls, &build_client_options()).await;
 }
 
-/// An open bug: see `journal/bug-same-backup-refused.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "is of an earlier epoch")]
 async fn cold_restore_admits_a_node_that_stopped_early_after_a_restore_of_an_older_backup() {
     let mut cluster = TestCluster::start().await;
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);

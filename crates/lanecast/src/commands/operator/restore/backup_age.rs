@@ -2,12 +2,13 @@
 //!
 //! A later directory holds entries and positions that the other lanes have lost, and its terms would let
 //! it overwrite what the restored cluster commits. An earlier one has forgotten votes and entries.
+//! The nodes find smaller differences themselves, when they compare their logs at their first start.
 
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lanecast_node_storage::BackupDirectory;
-use lanecast_protocol::{ClusterConfig, NodeId, Restore};
+use lanecast_protocol::{ClusterConfig, NodeId, Restore, Round};
 
 use super::NodePaths;
 
@@ -20,6 +21,27 @@ const STOP_DIFFERENCE_MAX: Duration = Duration::from_secs(5);
 /// Returns by how many rounds the directories of one backup may differ.
 fn compute_round_count_max(round_duration: Duration) -> u64 {
     RECORDING_ROUND_COUNT + STOP_DIFFERENCE_MAX.div_duration_f64(round_duration) as u64
+}
+
+/// Returns a round that was complete in the directory that started the epoch of `restore`, if that states one.
+pub fn find_epoch_round(
+    config: &ClusterConfig,
+    restore: &Restore,
+    backup: &BackupDirectory,
+) -> Option<Round> {
+    let lead = restore.compute_backup_lead(backup.find_source_generation_id(config), Round(0))?;
+    u64::try_from(-lead).ok().map(Round)
+}
+
+/// Returns `config` with only the epochs through the end of the generation `generation_id`. Later
+/// generations have not changed a backup that was taken in it.
+fn exclude_later_generations(config: &ClusterConfig, generation_id: Option<u64>) -> ClusterConfig {
+    let mut config = config.clone();
+    let start = config.find_restores_through(generation_id).map_or(0, <[_]>::len);
+    let recoveries =
+        config.restores[start..].iter().take_while(|next| next.generation_id.is_none());
+    config.restores.truncate(start + recoveries.count());
+    config
 }
 
 /// Returns the nodes of `backups` whose order ends too early to vote in the epoch of `restore`. Fails if
@@ -58,8 +80,9 @@ pub fn list_outdated_nodes(
              stopped later for it, begin again here with --new-epoch",
             restore.epoch
         );
+        let source_config = exclude_later_generations(config, source_id);
         ensure!(
-            backup.find_first_lost_position(config) == Some(point.position),
+            backup.find_first_lost_position(&source_config) == Some(point.position),
             "the order in the directory of {name} ends {seconds:.0} s before that of the backup, and \
              is of an earlier epoch; extract the same backup here, or start the node empty"
         );

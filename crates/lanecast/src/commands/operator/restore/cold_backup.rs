@@ -10,7 +10,7 @@ use lanecast_protocol::{ClusterConfig, Restore, Role};
 use lanecast_replica::clear_frontier_terms;
 use lanecast_setup::ClusterEditor;
 
-use super::backup_age::list_outdated_nodes;
+use super::backup_age::{find_epoch_round, list_outdated_nodes};
 use super::voter_markers::VoterMarkers;
 use super::{
     Arguments, NodePaths, QUIET_DURATION, append_first_segment, check_cluster_stopped,
@@ -60,6 +60,10 @@ pub async fn restore_nodes(
         if let Some(&nonce) = nonces.get(&paths.node.id) {
             backup.store_nonce(nonce).with_context(describe_failure)?;
             markers.create_marker(&paths, nonce).await.with_context(describe_failure)?;
+            let epoch_round = find_epoch_round(config, &restore, &backup).unwrap_or_default();
+            if let Some(logs) = backup.describe_logs(generation_id, epoch_round) {
+                logs.write_file(&paths.data_directory).with_context(describe_failure)?;
+            }
         }
         if paths.node.roles.contains(&Role::Replica) && !backup.is_in_generation(generation_id) {
             clear_frontier_terms(config, &paths.data_directory).with_context(describe_failure)?;
