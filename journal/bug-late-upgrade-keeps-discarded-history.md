@@ -11,5 +11,10 @@
   `statements_without_a_confirmation_file_outlive_their_snapshot_below_the_first_lost_position`.
 - **Rejected.** Comparing samples. Version 0.2.0 stored none, so a valid directory that was stopped before its peers would lose its statements.
 - **Cost.** Such a replica waits for a peer, which it needs for a snapshot anyway. With an archive it waits for 5 s, and then rejects the snapshot.
-- **Limit.** The times can be equal in both orders if the commit time stood still across the restore, because most clocks had been ahead.
-  `discarded_snapshot_with_the_peers_commit_time_is_rejected` is its expected failure. No fix was tried: a peer's result log has no hash of old transactions to compare instead.
+- **Second fix.** The times were equal in both orders if the commit time stood still across the restore, because most clocks had been ahead. The snapshot is now rejected if its time is that of a restore's
+  last kept position, or within 10 s of it while that is later than the restore itself (`discarded_snapshot_is_rejected_if_the_commit_time_stood_still_across_the_restore`; not run on processes).
+  A valid snapshot of such a time is rejected too, and its statements from the first lost position on are quarantined.
+- **Version 0.1.0** needs no rule. Its entries have no time, and it had no restores, so a peer without a time at that position has not assigned it again
+  (`snapshot_without_commit_times_is_used_only_if_a_peer_has_none_at_its_position`).
+- **Limit.** Equal times still pass if the commit time began to stand still in the last seconds of the surviving order and those rules miss it, or if both orders reach one position in the same millisecond.
+  `discarded_snapshot_with_the_peers_commit_time_is_rejected` is its expected failure. A peer's result log has no hash of old transactions to compare instead.

@@ -10,4 +10,4 @@
   stops (`tolerance_covers_a_graceful_stop`).
 - **Rejected:** a new key in the cluster file, which clients of 0.2.0 refuse.
 - **Cost:** the epoch must be started on a node that ran until the order stopped. The ID has 17 random bits beside its round and a check value of its epoch.
-- **Limit:** logs record the complete round only every 200 rounds, so directories within the tolerance pass as one backup.
+- **Limit:** logs record the complete round only every 200 rounds, so directories within the tolerance pass as one backup. [The nodes compare those](bug-slightly-later-directory-votes.md).

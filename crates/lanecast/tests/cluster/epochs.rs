@@ -254,9 +254,7 @@ async fn cold_restore_admits_a_node_that_was_stopped_before_it_recorded_its_epoc
 
 async fn wait_until_refused(cluster: &TestCluster, name: &str) {
     wait_until("the node is refused", async || {
-        // On a slow machine, the age check has already made an earlier directory a copy.
-        let log = cluster.read_log(name);
-        let is_refused = log.contains(MIXED_BACKUP_LINE) || log.contains("directory is a copy");
+        let is_refused = cluster.read_log(name).contains(MIXED_BACKUP_LINE);
         let members = cluster.fetch_members(name).await;
         assert!(
             members.iter().all(|member| !member.is_voter && member.leader.is_none()),

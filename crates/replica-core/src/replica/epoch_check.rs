@@ -5,7 +5,8 @@
 //!
 //! A directory without `replica/standing` may be of any epoch. If the lanes have trimmed its cursor, a peer
 //! decides: the snapshot is in the order if its last position has the same commit time there. A restore
-//! assigns each position from its first one on to a later round, and so to a later time.
+//! assigns each position from its first one on to a later round, and so to a later time. That fails
+//! while the commit time stands still because clocks have been ahead, so such a snapshot is rejected.
 
 use std::io;
 use std::time::Duration;
@@ -30,6 +31,8 @@ use crate::stream::StreamCursor;
 const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// One peer is asked for a commit time in each such interval.
 const PEER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// How far the order of a backup may extend beyond the first position of its restore.
+const BACKUP_SUFFIX_MS_MAX: u64 = 10_000;
 /// Separates the probe's stream ID from the replica's others.
 const STREAM_ID_OFFSET: u64 = 1 << 60;
 
@@ -240,19 +243,44 @@ impl<S: StateMachine> Replica<S> {
         position: Position,
         time: Option<CommitTime>,
     ) -> io::Result<()> {
-        let Some(check) = self.epoch_check.as_mut().filter(|check| {
+        let Some(mut check) = self.epoch_check.take_if(|check| {
             epoch == self.config.get_epoch() && check.get_last_position() == Some(position)
         }) else {
             return Ok(());
         };
         let mut results = BatchResults::default();
-        if self.state.result_log.read_results(position, 1, &mut results)? && results.time == time {
-            check.is_confirmed_by_peer = true;
-        } else {
+        if !self.state.result_log.read_results(position, 1, &mut results)? || results.time != time {
             check.contradiction =
                 Some(format!("its commit time at position={position} is not a peer's"));
+        } else if let Some(time) = time
+            && self.is_time_ambiguous(position, time)?
+        {
+            check.contradiction =
+                Some(format!("its commit time at position={position} may precede a restore"));
+        } else {
+            check.is_confirmed_by_peer = true;
         }
+        self.epoch_check = Some(check);
         Ok(())
+    }
+
+    /// Returns whether the commit time may have stood at `time` during a restore at or below `position`.
+    fn is_time_ambiguous(&mut self, position: Position, time: CommitTime) -> io::Result<bool> {
+        for restore in self.config.restores.iter().filter(|item| item.first_position <= position) {
+            let kept_position = Position(restore.first_position.0.saturating_sub(1));
+            let mut kept = BatchResults::default();
+            let is_known = self.state.result_log.read_results(kept_position, 1, &mut kept)?;
+            // The epoch of a new generation is the Unix time of its restore, in seconds.
+            let was_clock_ahead = kept.time.map(CommitTime::to_unix_ms).is_some_and(|kept_ms| {
+                restore.generation_id.is_some()
+                    && kept_ms / 1000 > restore.epoch
+                    && time.to_unix_ms() <= kept_ms + BACKUP_SUFFIX_MS_MAX
+            });
+            if !is_known || kept.time == Some(time) || was_clock_ahead {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The index is opened only now, as it keeps all positions below the state's.

@@ -256,17 +256,35 @@ fn trimmed_snapshot_is_rejected_only_if_it_is_recorded_to_precede_a_restore() {
 /// The first replica has no `standing`, as in version 0.2.0, and starts after a restore and a trim.
 /// `change_order` makes its peer's order differ from the restore's first position on.
 fn check_snapshot_of_unknown_epoch(change_order: Option<fn(&mut Cluster)>) {
+    check_snapshot_with_times([Some(BASE_TIME_MS); 3], None, change_order);
+}
+
+/// `base_times_ms` hold before the restore's first position, for 200 ms after it, and from then on. The restore
+/// has `generation_id`, and the wall-clock time 5 s.
+fn check_snapshot_with_times(
+    base_times_ms: [Option<u64>; 3],
+    generation_id: Option<u64>,
+    change_order: Option<fn(&mut Cluster)>,
+) {
     let is_discarded = change_order.is_some();
     let mut replicas = start_replicas(2);
-    replicas.clusters.iter_mut().for_each(|cluster| cluster.base_time_ms = Some(BASE_TIME_MS));
+    let set_base_time = |replicas: &mut Replicas, time_ms| {
+        replicas.clusters.iter_mut().for_each(|cluster| cluster.base_time_ms = time_ms)
+    };
+    set_base_time(&mut replicas, base_times_ms[0]);
     pause_all_except(&mut replicas, &[0]);
     replicas.run_rounds(SECOND / 2);
     let first_position = replicas.clusters[0].get_head();
+    set_base_time(&mut replicas, base_times_ms[1]);
     if let Some(change_order) = change_order {
         change_order(&mut replicas.clusters[1]);
     }
-    replicas.run_rounds(2 * SECOND);
-    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    replicas.run_rounds(SECOND / 5);
+    if base_times_ms[2] != base_times_ms[1] {
+        set_base_time(&mut replicas, base_times_ms[2]);
+    }
+    replicas.run_rounds(2 * SECOND - SECOND / 5);
+    let restore = Restore { epoch: 5, first_position, generation_id, archive_segment: None };
     for cluster in &mut replicas.clusters {
         cluster.announce_restores(vec![restore]);
         cluster.restart_replica();
@@ -307,6 +325,26 @@ fn check_snapshot_of_unknown_epoch(change_order: Option<fn(&mut Cluster)>) {
 fn trimmed_snapshot_of_an_unknown_epoch_is_used_only_if_a_peer_has_its_commit_time() {
     check_snapshot_of_unknown_epoch(None);
     check_snapshot_of_unknown_epoch(Some(|peer| peer.base_time_ms = Some(BASE_TIME_MS + 60_000)));
+}
+
+#[test]
+fn discarded_snapshot_is_rejected_if_the_commit_time_stood_still_across_the_restore() {
+    let (time, early_time) = (Some(BASE_TIME_MS + 60_000), Some(BASE_TIME_MS));
+    let change_order: Option<fn(&mut Cluster)> = Some(|peer| peer.payload_bytes += 1);
+    check_snapshot_with_times([time, early_time, early_time], None, change_order);
+    // The backup extends beyond the restore's first position.
+    check_snapshot_with_times([time, time, early_time], Some(7), change_order);
+}
+
+/// The entries of version 0.1.0 have no time, and those after a restore have one.
+#[test]
+fn snapshot_without_commit_times_is_used_only_if_a_peer_has_none_at_its_position() {
+    check_snapshot_with_times([None; 3], Some(7), None);
+    check_snapshot_with_times(
+        [None; 3],
+        Some(7),
+        Some(|peer| peer.base_time_ms = Some(BASE_TIME_MS)),
+    );
 }
 
 /// An open bug: see `journal/bug-late-upgrade-keeps-discarded-history.md`.
