@@ -1,6 +1,6 @@
 //! The timeouts and retries of transfers. Without a Tokio runtime, as in a simulation, there are none.
 
-use crate::ArchiveError;
+use crate::{Archive, ArchiveError};
 
 #[cfg(feature = "io")]
 pub(crate) use timed::*;
@@ -85,6 +85,20 @@ mod timed {
                 timeout.run_upload::<()>("block", std::future::pending()).await.unwrap_err();
             assert!(error.to_string().contains(expected), "{error}");
         }
+    }
+}
+
+impl Archive {
+    /// Runs the idempotent `request`, and repeats it for some minutes while the network or the server fails.
+    pub async fn retry_request<T, F: Future<Output = Result<T, ArchiveError>>>(
+        &self,
+        request: impl Fn() -> F,
+    ) -> Result<T, ArchiveError> {
+        #[cfg(feature = "io")]
+        if !self.is_directory() && tokio::runtime::Handle::try_current().is_ok() {
+            return retry_read(request).await;
+        }
+        request().await
     }
 }
 

@@ -45,13 +45,15 @@ pub async fn verify_archive(
     state_machine: &mut impl StateMachine,
     mut report_progress: impl FnMut(Position, Option<Position>),
 ) -> Result<Verification, ArchiveError> {
-    let segment_count = archive.count_segments().await?;
+    let segment_count = archive.retry_request(|| archive.count_segments()).await?;
     let Some(last_sequence) = segment_count.checked_sub(1) else {
         return Err(ArchiveError::Setup("it has no segment".to_owned()));
     };
-    let cluster_id = archive.read_segment(options.cluster_id, 0).await?.cluster_id;
+    let cluster_id =
+        archive.retry_request(|| archive.read_segment(options.cluster_id, 0)).await?.cluster_id;
     // An invalid last segment is reported when the replay reaches it.
-    let head = archive.read_segment(Some(cluster_id), last_sequence).await.ok();
+    let head =
+        archive.retry_request(|| archive.read_segment(Some(cluster_id), last_sequence)).await.ok();
     let expected_end = options.end_position.or(head.map(|head| head.get_end_position()));
     let mut replay = Replay::new(state_machine, options.end_position);
     let mut items = pin!(archive.scan_segments(cluster_id, segment_count));

@@ -195,3 +195,18 @@ fn directory_below_an_unreadable_parent_is_written() {
     set_mode(parent.path(), 0o700);
     result.expect("without a runtime, a directory is written at once").unwrap();
 }
+
+#[tokio::test]
+async fn verification_repeats_its_first_request_after_all_retries_have_failed() {
+    let request_count = AtomicU32::new(0);
+    let archive = open_mock_bucket(move |method, _| match method {
+        _ if request_count.fetch_add(1, Ordering::Relaxed) < 5 => (503, Vec::new()),
+        "HEAD" => (404, Vec::new()),
+        _ => (200, b"<ListBucketResult></ListBucketResult>".to_vec()),
+    })
+    .await;
+    let mut ledger = lanecast_ledger::Ledger::default();
+    let result = verify_archive(&archive, VerifyOptions::default(), &mut ledger, |_, _| {}).await;
+    let error = result.unwrap_err();
+    assert!(error.to_string().contains("it has no segment"), "{error}");
+}

@@ -121,7 +121,7 @@ async fn fence_archive(
     paths: &NodePaths<'_>,
 ) -> Result<()> {
     check_cluster_stopped(config, paths).await?;
-    let head = archive.read_head(config.cluster_id, None).await?;
+    let head = archive.retry_request(|| archive.read_head(config.cluster_id, None)).await?;
     head.iter().try_for_each(|head| head.check_lane_count(config))?;
     head.iter().try_for_each(|head| check_archive_end(config, head, backups))?;
     // The append fails if a replica adds a segment meanwhile.

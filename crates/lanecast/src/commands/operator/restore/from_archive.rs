@@ -137,7 +137,7 @@ fn open_targets<'a>(
 }
 
 async fn read_head(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segment>> {
-    let head = archive.read_head(config.cluster_id, None).await?;
+    let head = archive.retry_request(|| archive.read_head(config.cluster_id, None)).await?;
     let head = head.context("the archive has no segment")?;
     head.check_lane_count(config)?;
     Ok(head)
@@ -151,7 +151,10 @@ async fn plan_restore_segment(
 ) -> Result<Arc<Segment>> {
     let head = read_head(config, archive).await?;
     tokio::time::sleep(QUIET_DURATION).await;
-    check_no_writer(archive.read_head(config.cluster_id, Some(&head)).await?, &head)?;
+    check_no_writer(
+        archive.retry_request(|| archive.read_head(config.cluster_id, Some(&head))).await?,
+        &head,
+    )?;
     check_cluster_stopped(config, paths).await?;
     Ok(Arc::new(head.build_restore_segment(config, draw_generation_id())))
 }
@@ -168,8 +171,11 @@ async fn start_epoch(
     segment: &Segment,
     paths: &NodePaths<'_>,
 ) -> Result<()> {
-    let head = archive.read_segment(Some(config.cluster_id), segment.sequence - 1).await?;
-    let first_position = archive.find_first_lost_position(config, &head).await?;
+    let head = archive
+        .retry_request(|| archive.read_segment(Some(config.cluster_id), segment.sequence - 1))
+        .await?;
+    let first_position =
+        archive.retry_request(|| archive.find_first_lost_position(config, &head)).await?;
     let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
     let restore = Restore {
         epoch: select_epoch(config)?,

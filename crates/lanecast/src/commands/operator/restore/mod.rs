@@ -161,7 +161,10 @@ fn check_no_writer(head: Option<Arc<Segment>>, expected: &Segment) -> Result<()>
 
 /// Appends the first segment of an epoch, after which no earlier process appends one.
 async fn append_first_segment(archive: &Archive, segment: &Segment) -> Result<()> {
-    check_no_writer(archive.append_segment(Arc::new(segment.clone())).await?, segment)
+    check_no_writer(
+        archive.retry_request(|| archive.append_segment(Arc::new(segment.clone()))).await?,
+        segment,
+    )
 }
 
 fn commit_epoch(mut editor: ClusterEditor, restore: Restore) -> Result<()> {

@@ -43,9 +43,10 @@ impl VoterMarkers<'_> {
             nonce = stored_nonce;
         }
         if let Some(archive) = self.archive
-            && archive.has_marker(&name).await?
+            && archive.retry_request(|| archive.has_marker(&name)).await?
         {
-            let is_equal = archive.create_marker(&name, stored_nonce.into()).await?;
+            let is_equal =
+                archive.retry_request(|| archive.create_marker(&name, stored_nonce.into())).await?;
             ensure!(is_equal, describe_refusal(paths));
             nonce = stored_nonce;
         }
@@ -56,7 +57,10 @@ impl VoterMarkers<'_> {
     pub async fn create_marker(&self, paths: &NodePaths<'_>, nonce: u64) -> Result<()> {
         let Some(name) = self.format_name(paths) else { return Ok(()) };
         if let Some(archive) = self.archive {
-            ensure!(archive.create_marker(&name, nonce.into()).await?, describe_refusal(paths));
+            ensure!(
+                archive.retry_request(|| archive.create_marker(&name, nonce.into())).await?,
+                describe_refusal(paths)
+            );
         }
         for path in list_local_paths(paths, &name) {
             match create_file(&path, nonce) {
