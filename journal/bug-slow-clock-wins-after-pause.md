@@ -23,10 +23,12 @@ a step changes the difference between the two nodes' clocks, and a pause does no
 
 A model testing this fix found it on processes: 51 to 113 of 654 commit times were up to 11.5 s early. The difference between the clocks had changed, so the earlier one won.
 
-**Fix.** After a gap, a node takes the later clock if its monotonic clock confirms that one, unless the earlier clock has stood still. That alone failed a further case of the test:
-the node whose own clock had stepped took a report that had been queued before the pause. It now waits for a new one, for up to 1 s, as a node with a correct clock does.
+**Fix.** After a gap, a node takes the later clock if its monotonic clock confirms that one, unless the earlier clock has stood still. Until its first median, it discards readings that are over 2 s late.
 
-**Test.** `step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early`.
+**Failed attempts.** Waiting only if the local clock was behind the median passed in the simulator. A model testing it on processes showed that a report from the middle of the pause
+still confirmed the wrong clock. Discarding late readings after every gap cost a leader its lanes when only its monotonic clock stepped.
+
+**Tests.** `step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early` and `queued_reports_confirm_no_clock_that_stepped_back_during_a_pause`.
 
 **Cost.** With only two lane nodes running, a node whose wall and monotonic clocks both step forward during a pause, or while reports are over 2 s late, now takes its own time. The observations are the same.
 

@@ -99,6 +99,9 @@ impl WallClock {
         if Duration::from_micros(elapsed_us) >= SETTLING_TIME {
             self.gap_end_us = clock_us;
         }
+        if self.has_gap_since_median() && self.has_local_clock_moved() {
+            self.discard_late_readings();
+        }
         let mut unix_ms = self.compute_estimate(now, config);
         if unix_ms.is_none() && !self.is_initialized() && !self.is_settling() {
             unix_ms = has_single_holder(config).then_some(self.local_unix_ms);
@@ -109,6 +112,26 @@ impl WallClock {
             None => unix_ms = self.extrapolate_median(now),
         }
         self.estimate = unix_ms.map(|unix_ms| Reading { time: now, unix_ms });
+    }
+
+    fn has_gap_since_median(&self) -> bool {
+        self.last_median.is_some_and(|(_, clock_us)| self.gap_end_us > clock_us)
+    }
+
+    /// Returns false after a step of only the monotonic clock.
+    fn has_local_clock_moved(&self) -> bool {
+        self.last_median.is_some_and(|(median, _)| {
+            let previous_ms = i128::from(median.unix_ms) + self.local_error_ms;
+            previous_ms.abs_diff(self.local_unix_ms.into()) > LOCAL_LEAD_MAX_MS.into()
+        })
+    }
+
+    /// The first median after a gap selects the clock to follow, and a report that was queued during a pause
+    /// can confirm a wrong one.
+    fn discard_late_readings(&mut self) {
+        let delay_max = if self.is_settling() { Duration::MAX } else { REPORT_DELAY_MAX };
+        let late_delays = Duration::from_millis(LOCAL_LEAD_MAX_MS)..=delay_max;
+        self.peer_readings.retain(|_, (_, delay)| !late_delays.contains(delay));
     }
 
     fn record_median(&mut self, median: Reading) {
@@ -145,11 +168,11 @@ impl WallClock {
     /// Continues the last median on the monotonic clock. A gap since then may have been a step of that
     /// clock, so the wall clock then limits the result.
     fn extrapolate_median(&self, now: Timestamp) -> Option<u64> {
-        let (median, median_clock_us) = self.last_median?;
+        let (median, _) = self.last_median?;
         let unix_ms = median.add_age(now);
         Some(if self.local_unix_ms > unix_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
             unix_ms
-        } else if self.gap_end_us > median_clock_us {
+        } else if self.has_gap_since_median() {
             self.local_unix_ms
         } else {
             unix_ms.max(self.local_unix_ms)
@@ -168,7 +191,7 @@ impl WallClock {
         times.sort_unstable();
         let (lower, upper) = (times[(times.len() - 1) / 2], times[times.len() / 2]);
         // A gap may have been a step of the monotonic clock, so the time is then only known to be later.
-        let has_gap = self.last_median.is_some_and(|(_, clock_us)| self.gap_end_us > clock_us);
+        let has_gap = self.has_gap_since_median();
         let mut previous = self.last_median.map(|(median, _)| {
             let old_unix_ms = if has_gap { median.unix_ms } else { median.add_age(now) };
             median.extrapolate_unix_ms(now).unwrap_or(old_unix_ms)
@@ -187,13 +210,11 @@ impl WallClock {
         let is_upper_nearer =
             previous.is_some_and(|time| time.abs_diff(upper) < time.abs_diff(lower));
         let median = if is_upper_nearer { upper } else { lower };
-        if has_gap && self.is_settling() && self.is_median_from_before_gap(now, median) {
-            None
-        } else if self.local_unix_ms <= median.saturating_add(LOCAL_LEAD_MAX_MS) {
+        if self.local_unix_ms <= median.saturating_add(LOCAL_LEAD_MAX_MS) {
             Some(median.max(self.local_unix_ms))
         } else if self.is_settling() {
-            (!self.is_lead_explained(now, self.local_unix_ms, Duration::MAX)).then_some(median)
-        } else if self.is_lead_explained(now, self.local_unix_ms, REPORT_DELAY_MAX) {
+            (!self.is_lead_explained(now, Duration::MAX)).then_some(median)
+        } else if self.is_lead_explained(now, REPORT_DELAY_MAX) {
             Some(self.local_unix_ms)
         } else {
             Some(median)
@@ -211,23 +232,12 @@ impl WallClock {
         })
     }
 
-    /// Returns whether the local clock is too far behind `median` to check it, and the monotonic clock
-    /// shows that it may come from late reports.
-    fn is_median_from_before_gap(&self, now: Timestamp, median: u64) -> bool {
-        self.last_median.is_some_and(|(last_median, _)| {
-            let expected_ms = last_median.add_age(now);
-            median > self.local_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS)
-                && expected_ms > median.saturating_add(LOCAL_LEAD_MAX_MS)
-                && self.is_lead_explained(now, expected_ms, Duration::MAX)
-        })
-    }
-
-    /// Returns whether `expected_ms` agrees with every reading, given report delays of up to `delay_max`.
-    fn is_lead_explained(&self, now: Timestamp, expected_ms: u64, delay_max: Duration) -> bool {
+    /// Returns whether the local clock agrees with every reading, given report delays of up to `delay_max`.
+    fn is_lead_explained(&self, now: Timestamp, delay_max: Duration) -> bool {
         self.peer_readings.values().all(|&(reading, delay)| {
             let lead_max_ms = LOCAL_LEAD_MAX_MS + delay.min(delay_max).as_millis() as u64;
             let unix_ms = reading.extrapolate_unix_ms(now);
-            unix_ms.is_none_or(|unix_ms| expected_ms <= unix_ms.saturating_add(lead_max_ms))
+            unix_ms.is_none_or(|unix_ms| self.local_unix_ms <= unix_ms.saturating_add(lead_max_ms))
         })
     }
 }
@@ -236,4 +246,38 @@ impl WallClock {
 fn has_single_holder(config: &ClusterConfig) -> bool {
     let mut members = config.lanes.iter().flat_map(|lane| &lane.members);
     members.next().is_some_and(|first| members.all(|member| member == first))
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::NodeConfig;
+
+    use super::*;
+
+    /// The node is paused from second 2 to second 14, and then reads the queued reports one at a time.
+    #[test]
+    fn queued_reports_confirm_no_clock_that_stepped_back_during_a_pause() {
+        const ORIGIN_MS: u64 = 1_800_000_000_000;
+        let node = NodeConfig { roles: vec![Role::Lane], ..Default::default() };
+        let config = ClusterConfig { nodes: vec![node; 3], ..Default::default() };
+        for (local_step_ms, peer_step_ms) in [(5000, 0), (9000, 0), (0, 5000), (0, 7000)] {
+            let mut clock = WallClock::default();
+            for report_ms in (0..=14_000).step_by(100) {
+                let is_queued = report_ms > 2000;
+                let now_ms = if is_queued { 14_000 } else { report_ms };
+                let now = Timestamp::default() + Duration::from_millis(now_ms);
+                clock.local_unix_ms = ORIGIN_MS + now_ms - u64::from(is_queued) * local_step_ms;
+                let peer_ms = ORIGIN_MS + report_ms - u64::from(is_queued) * peer_step_ms;
+                let delay = Duration::from_millis(now_ms - report_ms);
+                clock.record_reading(now, NodeId(1), peer_ms, Duration::ZERO, delay);
+                clock.update_estimate(now, now_ms * 1000, &config);
+            }
+            let expected = CommitTime::from_unix_ms(ORIGIN_MS + 14_000);
+            assert_eq!(
+                clock.get_time(),
+                expected,
+                "local_step_ms={local_step_ms} peer_step_ms={peer_step_ms}"
+            );
+        }
+    }
 }

@@ -343,8 +343,10 @@ fn suspended_sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
 #[test]
 fn step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early() {
     for (stepped_index, step_s) in [(0, 5), (1, 5), (0, 20), (1, 20)] {
-        println!("stepped_index={stepped_index} step_s={step_s}");
-        check_backward_step_during_pause(stepped_index, step_s, 12);
+        for paused_range in [0..1, 1..2, 0..2] {
+            println!("stepped_index={stepped_index} step_s={step_s} paused_range={paused_range:?}");
+            check_backward_step_during_pause(stepped_index, step_s, paused_range);
+        }
     }
 }
 
@@ -352,19 +354,24 @@ fn step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early() {
 #[test]
 #[should_panic(expected = "time_ms=")]
 fn step_of_the_only_peers_clock_by_the_length_of_a_pause_makes_no_commit_time_early() {
-    (0..2).for_each(|stepped_index| check_backward_step_during_pause(stepped_index, 12, 12));
+    (0..2).for_each(|stepped_index| check_backward_step_during_pause(stepped_index, 12, 0..2));
 }
 
-fn check_backward_step_during_pause(stepped_index: usize, step_s: u64, pause_s: u64) {
+/// The members of `paused_range` are paused for 12 s.
+fn check_backward_step_during_pause(
+    stepped_index: usize,
+    step_s: u64,
+    paused_range: std::ops::Range<usize>,
+) {
     let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
     let members = get_members(&cluster);
     cluster.crash_node(members[2]);
     cluster.run_for(Duration::from_secs(1));
-    members[..2].iter().for_each(|&node| cluster.pause_node(node));
+    members[paused_range.clone()].iter().for_each(|&node| cluster.pause_node(node));
     let origin = WALL_CLOCK_ORIGIN - Duration::from_secs(step_s);
     cluster.set_wall_clock_origin(members[stepped_index], origin);
-    cluster.run_for(Duration::from_secs(pause_s));
-    members[..2].iter().for_each(|&node| cluster.resume_node(node));
+    cluster.run_for(Duration::from_secs(12));
+    members[paused_range].iter().for_each(|&node| cluster.resume_node(node));
     cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
     cluster.run_for(Duration::from_secs(3));
     assert_times_follow_submissions(&mut cluster, 0);
