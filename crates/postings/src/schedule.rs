@@ -15,7 +15,8 @@
 //! In a sequential schedule, every posting is a barrier.
 //!
 //! A repetition of a failed posting waits like any other, but the postings between the two that have
-//! already failed do not withhold it. Failed postings can thus be repeated in their original order.
+//! already failed do not withhold it, and neither do those that such a failure withholds. Failed postings
+//! can thus be repeated in their original order.
 //!
 //! Invariant: if no posting exceeds an overdraft limit in input order, none does in any order that
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
@@ -63,6 +64,8 @@ struct Entry {
     is_barrier: bool,
     /// The label of a posting that failed while this repetition waited for it.
     failed_blocker_label: Option<u64>,
+    /// If this posting has failed or is withheld: `Schedule::last_tag` when the submission that caused it failed.
+    last_tag_at_failure: Option<u64>,
     /// The tags of the entries to evaluate again when this one has a status.
     waiting_tags: Vec<u64>,
 }
@@ -170,6 +173,8 @@ impl EntryIndex {
 pub struct Schedule {
     ignores_dependencies: bool,
     is_sequential: bool,
+    /// The tag of the latest posting.
+    last_tag: u64,
     /// The latest postings, by tag from `first_unindexed_tag`, while none of them has had to wait.
     /// Independent transfers thus never enter the trees, which would double the cost of a row.
     unindexed_entries: VecDeque<Option<Entry>>,
@@ -220,6 +225,7 @@ impl Schedule {
         if self.ignores_dependencies {
             return self.candidate_tags.push_back(tag);
         }
+        self.last_tag = tag;
         let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
         let failed_tag = self.find_failed_tag(&posting.id, &operation);
         let is_barrier = match operation {
@@ -240,6 +246,7 @@ impl Schedule {
             operation,
             is_barrier,
             failed_blocker_label: None,
+            last_tag_at_failure: None,
             waiting_tags: Vec::new(),
         };
         let is_independent = self.first_discarded.is_none() && self.is_independent(&entry);
@@ -334,8 +341,13 @@ impl Schedule {
         let failed_tag = self.failed.find_latest_blocker(entry.original_tag, entry);
         // A later pending blocker may be the repetition of the failed one.
         let failed_tag = failed_tag.filter(|_| failed_tag > pending_tag);
-        let failed_label = failed_tag.map(|failed_tag| self.failed.entries[&failed_tag].label);
-        if let Some(blocker_label) = entry.failed_blocker_label.or(failed_label) {
+        let failed_entry = failed_tag.map(|failed_tag| &self.failed.entries[&failed_tag]);
+        if let Some(blocker_label) =
+            entry.failed_blocker_label.or(failed_entry.map(|failed| failed.label))
+        {
+            let entry = self.pending.entries.get_mut(&tag).expect("a candidate is pending");
+            let inherited_tag = failed_entry.and_then(|failed| failed.last_tag_at_failure);
+            entry.last_tag_at_failure = entry.last_tag_at_failure.max(inherited_tag);
             return Some((tag, Decision::Withhold { blocker_label }));
         }
         let Some(pending_tag) = pending_tag else { return Some((tag, Decision::Submit)) };
@@ -374,7 +386,8 @@ impl Schedule {
             self.repetition_conflicts.remove(&key);
         });
         if !is_acknowledged {
-            self.withhold_repetitions(tag, &entry);
+            let last_tag = *entry.last_tag_at_failure.get_or_insert(self.last_tag);
+            self.withhold_repetitions(tag, last_tag.max(tag), &entry);
         }
         self.candidate_tags.extend(std::mem::take(&mut entry.waiting_tags));
         // The earliest copy represents all.
@@ -386,6 +399,7 @@ impl Schedule {
             if copy_tag < tag {
                 if entry.original_tag == copy_tag {
                     copy.label = entry.label;
+                    copy.last_tag_at_failure = entry.last_tag_at_failure;
                 }
                 (first_tag, entry, copy) = (copy_tag, copy, entry);
             }
@@ -403,13 +417,14 @@ impl Schedule {
         self.failed.insert_entry(first_tag, entry);
     }
 
-    /// Marks each pending repetition after `failed_tag` that depends on `failed_entry`.
-    fn withhold_repetitions(&mut self, failed_tag: u64, failed_entry: &Entry) {
+    /// Marks each pending repetition from `failed_tag` to `last_tag` that depends on `failed_entry`.
+    fn withhold_repetitions(&mut self, failed_tag: u64, last_tag: u64, failed_entry: &Entry) {
         let mut mark_dependents = |conflict: Conflict| {
-            let range = (conflict, failed_tag)..=(conflict, u64::MAX);
+            let range = (conflict, failed_tag)..=(conflict, last_tag);
             for (_, tag) in self.repetition_conflicts.extract_if(range, |_| true) {
                 let entry = self.pending.entries.get_mut(&tag).expect("each conflict has an entry");
                 entry.failed_blocker_label = Some(failed_entry.label);
+                entry.last_tag_at_failure = entry.last_tag_at_failure.max(Some(last_tag));
             }
         };
         mark_dependents(None);

@@ -226,24 +226,59 @@ fn a_repetition_waits_for_a_pending_posting_that_was_added_after_its_failed_copy
 
 #[test]
 fn a_repetition_is_withheld_by_a_posting_that_fails_while_it_waits_for_another() {
-    let interest_run = Operation::InterestRun {
-        rate_ppb: 1,
-        business_date: BusinessDate(1),
-        funding_account: AccountId(2),
-    };
-    for repeated in [build_payment(0, 2, 3), build_posting(0, &interest_run)] {
-        let mut schedule = Schedule::new(false);
-        let fundings = [1, 2].map(|id| build_payment(id, 1, 2));
-        assert_eq!(run_posting(&mut schedule, 0, &repeated, false), Decision::Submit);
-        for (tag, posting) in (1..).zip(fundings.iter().chain([&repeated])) {
-            schedule.add_posting(tag, tag, posting);
-        }
-        assert_eq!(take_decisions(&mut schedule).len(), 2);
-        schedule.record_status(1, &fundings[0].id, false);
-        schedule.record_status(2, &fundings[1].id, true);
-        assert_eq!(take_decisions(&mut schedule), [(3, Decision::Withhold { blocker_label: 1 })]);
-        schedule.record_status(3, &repeated.id, false);
-        assert_eq!(run_posting(&mut schedule, 4, &repeated, true), Decision::Submit);
+    let (mut schedule, debit) = (Schedule::new(false), build_payment(0, 2, 3));
+    let fundings = [1, 2].map(|id| build_payment(id, 1, 2));
+    assert_eq!(run_posting(&mut schedule, 0, &debit, false), Decision::Submit);
+    for (tag, posting) in (1..).zip(fundings.iter().chain([&debit])) {
+        schedule.add_posting(tag, tag, posting);
+    }
+    assert_eq!(take_decisions(&mut schedule), [1, 2].map(|tag| (tag, Decision::Submit)));
+    schedule.record_status(1, &fundings[0].id, false);
+    schedule.record_status(2, &fundings[1].id, true);
+    assert_eq!(take_decisions(&mut schedule), [(3, Decision::Withhold { blocker_label: 1 })]);
+    schedule.record_status(3, &debit.id, false);
+    assert_eq!(run_posting(&mut schedule, 4, &debit, true), Decision::Submit);
+}
+
+#[test]
+fn a_sequential_repetition_is_withheld_by_a_posting_that_fails_while_it_waits() {
+    let mut schedule = Schedule::new_sequential();
+    let [first, second] = [build_payment(0, 1, 2), build_payment(1, 3, 4)];
+    assert_eq!(run_posting(&mut schedule, 0, &first, false), Decision::Submit);
+    let rows = [(1, &first), (2, &second), (3, &first)];
+    rows.iter().for_each(|&(tag, posting)| schedule.add_posting(tag, tag, posting));
+    for &(tag, posting) in &rows[..2] {
+        assert_eq!(take_decisions(&mut schedule), [(tag, Decision::Submit)]);
+        schedule.record_status(tag, &posting.id, tag == 1);
+    }
+    assert_eq!(take_decisions(&mut schedule), [(3, Decision::Withhold { blocker_label: 2 })]);
+}
+
+#[test]
+fn a_repetition_is_not_withheld_by_the_postings_that_its_failed_copy_withholds() {
+    let (mut schedule, repeated) = (Schedule::new(false), build_payment(0, 1, 2));
+    assert_eq!(run_posting(&mut schedule, 0, &repeated, false), Decision::Submit);
+    let chain = [build_payment(1, 3, 2), build_payment(2, 2, 4), build_payment(3, 4, 1), repeated];
+    (1..).zip(&chain).for_each(|(tag, posting)| schedule.add_posting(tag, tag, posting));
+    for ((tag, posting), blocker) in (1..).zip(&chain).zip([None, Some(0), Some(2), None]) {
+        let expected =
+            blocker.map_or(Decision::Submit, |blocker_label| Decision::Withhold { blocker_label });
+        assert_eq!(take_decisions(&mut schedule), [(tag, expected)]);
+        schedule.record_status(tag, &posting.id, blocker.is_none());
+    }
+}
+
+#[test]
+fn a_repetition_is_withheld_by_a_later_failure_that_withholds_its_funding() {
+    let (mut schedule, debit) = (Schedule::new(false), build_payment(0, 3, 4));
+    assert_eq!(run_posting(&mut schedule, 0, &debit, false), Decision::Submit);
+    let chain = [build_payment(1, 1, 2), build_payment(2, 2, 3), debit];
+    (1..).zip(&chain).for_each(|(tag, posting)| schedule.add_posting(tag, tag, posting));
+    assert_eq!(take_decisions(&mut schedule), [(1, Decision::Submit)]);
+    for (tag, posting) in (1..3).zip(&chain) {
+        schedule.record_status(tag, &posting.id, false);
+        let expected = Decision::Withhold { blocker_label: tag };
+        assert_eq!(take_decisions(&mut schedule), [(tag + 1, expected)]);
     }
 }
 
