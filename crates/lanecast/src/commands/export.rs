@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -39,6 +40,18 @@ impl<W: Write> Write for ProgressWriter<W> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
+    }
+}
+
+/// Returns the length of the output queue of a socket, terminal or pipe. It shrinks long before the kernel wakes
+/// a blocked writer.
+#[expect(unsafe_code, reason = "rustix has no wrapper for TIOCOUTQ")]
+fn count_queued_bytes(descriptor: BorrowedFd) -> Option<u64> {
+    let mut byte_count: libc::c_int = 0;
+    // SAFETY: the descriptor is open, and `TIOCOUTQ` writes one `c_int`.
+    match unsafe { libc::ioctl(descriptor.as_raw_fd(), libc::TIOCOUTQ, &raw mut byte_count) } {
+        0 => byte_count.try_into().ok(),
+        _ => rustix::io::ioctl_fionread(descriptor).ok(),
     }
 }
 
@@ -125,17 +138,21 @@ fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd
     Ok(end)
 }
 
-fn export_to_stream(arguments: &Arguments, output: impl Write) -> anyhow::Result<RangeEnd> {
+fn export_to_stream(arguments: &Arguments, output: impl Write + AsFd) -> anyhow::Result<RangeEnd> {
+    let descriptor = output.as_fd().try_clone_to_owned()?;
     let mut output = ProgressWriter(output);
     // A write to a full pipe blocks this thread, and with it the handling of signals.
-    std::thread::spawn(|| {
+    std::thread::spawn(move || {
         if let Ok(Completion::<()>::Interrupted { .. }) =
             run_until_interrupted(std::future::pending())
         {
             let mut progress_time = Instant::now();
+            let mut byte_count = count_queued_bytes(descriptor.as_fd());
             while progress_time.elapsed() < INTERRUPT_TIMEOUT {
                 std::thread::sleep(PROGRESS_CHECK_INTERVAL);
-                if HAS_PROGRESS.swap(false, Relaxed) {
+                let previous_byte_count =
+                    std::mem::replace(&mut byte_count, count_queued_bytes(descriptor.as_fd()));
+                if HAS_PROGRESS.swap(false, Relaxed) || byte_count != previous_byte_count {
                     progress_time = Instant::now();
                 }
             }
