@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use lanecast_client::{Client, ClientError, ClientOptions, Outcome, Reader, StallDetector, Tail};
 use lanecast_ledger::{
     AccountId, AccountListQuery, QUERY_ACCOUNT_COUNT_MAX, StatementQuery, decode_balance_response,
@@ -116,20 +118,22 @@ impl Session {
     async fn submit_postings(&self, postings: Vec<Posting>) -> Result<Vec<Outcome>, ClientError> {
         let client = self.connect_client().await?;
         let mut stall_detector = StallDetector::new(Instant::now(), self.options.deadline);
-        let (mut outcomes, mut submissions) = (Vec::with_capacity(postings.len()), VecDeque::new());
-        let (posting_count, mut postings) = (postings.len(), postings.into_iter());
+        let mut outcomes: Vec<Option<Outcome>> = vec![None; postings.len()];
+        let mut unsent_indexes = VecDeque::from_iter(0..postings.len());
+        let (mut submissions, mut outcome_count) = (FuturesUnordered::new(), 0);
         let mut stop_reason = None;
         loop {
             while stop_reason.is_none()
                 && (submissions.is_empty() || client.has_credit())
-                && submissions.len() < INITIAL_CALL_COUNT + 2 * outcomes.len()
+                && submissions.len() < INITIAL_CALL_COUNT + 2 * outcome_count
                 && !stall_detector.is_stalled()
-                && let Some(Posting { id, payload }) = postings.next()
+                && let Some(index) = unsent_indexes.pop_front()
             {
                 // If this task is aborted, dropping these futures cancels their calls.
-                match client.submit(&id, &payload).await {
-                    Ok(submission) => submissions.push_back(submission.wait_for_outcome()),
-                    Err(error) if submissions.is_empty() && outcomes.is_empty() => {
+                match client.submit(&postings[index].id, &postings[index].payload).await {
+                    Ok(submission) => submissions
+                        .push(submission.wait_for_outcome().map(move |outcome| (index, outcome))),
+                    Err(error) if submissions.is_empty() && outcome_count == 0 => {
                         return Err(error);
                     }
                     // Earlier postings may be paid, so the caller needs their outcomes.
@@ -138,16 +142,24 @@ impl Session {
                 // `submit` yields only when the pipeline is full.
                 tokio::task::coop::consume_budget().await;
             }
-            let Some(submission) = submissions.pop_front() else { break };
-            let outcome = submission.await;
-            stall_detector.record_status(Instant::now(), outcome.status);
-            outcomes.push(outcome);
+            let Some((index, outcome)) = submissions.next().await else { break };
+            let (now, status) = (Instant::now(), outcome.status);
+            outcome_count += 1;
+            stall_detector.record_status(now, status);
+            // A refusal does not undo the `unknown` of an earlier call.
+            let is_unknown =
+                outcomes[index].is_some_and(|previous| previous.status == SubmitStatus::Unknown);
+            if !(is_unknown && matches!(status, SubmitStatus::Refused(_))) {
+                outcomes[index] = Some(outcome);
+            }
+            if !status.is_final() && stall_detector.has_recent_position(now) {
+                unsent_indexes.push_front(index);
+            }
         }
         let is_rejected = matches!(stop_reason, Some(ClientError::Rejected(_)));
         let refusal = if is_rejected { Refusal::Unauthorized } else { Refusal::Unavailable };
-        let status = SubmitStatus::Refused(refusal);
-        outcomes.resize(posting_count, Outcome { status, result: None });
-        Ok(outcomes)
+        let unsent = Outcome { status: SubmitStatus::Refused(refusal), result: None };
+        Ok(outcomes.into_iter().map(|outcome| outcome.unwrap_or(unsent)).collect())
     }
 }
 

@@ -10,23 +10,30 @@ use lanecast_protocol::SubmitStatus;
 pub struct StallDetector {
     deadline: Duration,
     latest_position_at: Instant,
+    has_position: bool,
     is_stalled: bool,
 }
 
 impl StallDetector {
     /// `deadline` is that of each call.
     pub fn new(now: Instant, deadline: Duration) -> StallDetector {
-        StallDetector { deadline, latest_position_at: now, is_stalled: false }
+        StallDetector { deadline, latest_position_at: now, has_position: false, is_stalled: false }
     }
 
     pub fn is_stalled(&self) -> bool {
         self.is_stalled
     }
 
+    /// Returns whether a call got a position in the last half of a deadline.
+    pub fn has_recent_position(&self, now: Instant) -> bool {
+        self.has_position && now - self.latest_position_at < self.deadline / 2
+    }
+
     pub fn record_status(&mut self, now: Instant, status: SubmitStatus) {
         match status {
             SubmitStatus::Ordered(_) | SubmitStatus::Duplicate(_) | SubmitStatus::Conflict(_) => {
                 (self.latest_position_at, self.is_stalled) = (now, false);
+                self.has_position = true;
             }
             SubmitStatus::Refused(refusal) if !refusal.is_transient() => {}
             SubmitStatus::Refused(_) | SubmitStatus::Unknown => {

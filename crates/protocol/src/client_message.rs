@@ -258,6 +258,14 @@ impl Refusal {
 }
 
 impl SubmitStatus {
+    /// Returns whether submitting the transaction again cannot change this status.
+    pub fn is_final(self) -> bool {
+        match self {
+            SubmitStatus::Refused(refusal) => !refusal.is_transient(),
+            _ => self != SubmitStatus::Unknown,
+        }
+    }
+
     /// Returns the name used in command output and history files.
     pub fn get_name(self) -> &'static str {
         match self {

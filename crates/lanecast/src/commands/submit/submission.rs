@@ -54,14 +54,6 @@ impl WindowRow {
     }
 }
 
-/// Returns whether submitting the row again cannot change `status`.
-fn is_final(status: SubmitStatus) -> bool {
-    match status {
-        SubmitStatus::Refused(refusal) => !refusal.is_transient(),
-        _ => status != SubmitStatus::Unknown,
-    }
-}
-
 pub struct Submission {
     submitter: Submitter,
     stall_detector: StallDetector,
@@ -282,7 +274,7 @@ impl Submission {
         if !status.is_acknowledged() {
             // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
             let is_json_stream = !self.is_regular_file && !row.input.is_csv;
-            let releases_dependents = is_final(status) && is_json_stream && !self.is_sequential;
+            let releases_dependents = status.is_final() && is_json_stream && !self.is_sequential;
             self.schedule.record_status(tag, &row.get_posting().id, releases_dependents);
         }
     }
@@ -308,7 +300,7 @@ impl Submission {
                 if status.is_acknowledged() {
                     return;
                 }
-                !is_final(status)
+                !status.is_final()
             }
             Event::Result { result, .. } => {
                 row.outcome.result = result;
