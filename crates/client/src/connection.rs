@@ -96,10 +96,11 @@ impl Connection {
             }
             let segment_count = self.reader.count_out_of_order_segments().unwrap_or(0);
             let previous_count = self.segment_count.replace(segment_count);
-            if self.reader.get_received_bytes() > self.activity.1
-                || previous_count.is_some_and(|count| count != segment_count)
-            {
+            if previous_count.is_some_and(|count| count != segment_count) {
                 self.record_activity();
+            } else if self.reader.get_received_bytes() > self.activity.1 {
+                self.record_activity();
+                self.activity.0 = self.reader.get_receive_time();
             } else if is_first_half {
                 continue;
             } else if self.confirmation_time.is_some() {

@@ -71,6 +71,9 @@ impl Reader {
     ) -> Result<StatementPage, ClientError> {
         let (link, request) = (&mut self.statement_link, query.encode());
         if link.count_nodes() == 0 {
+            link.discover_statement_nodes().await;
+        }
+        if link.count_nodes() == 0 {
             return Err(ClientError::Setup(
                 "no replica of the cluster file has statements = true".to_owned(),
             ));

@@ -84,6 +84,10 @@ impl NodeDialer {
         }
     }
 
+    pub fn list_unselected_endpoints(&self) -> Vec<Endpoint> {
+        self.unselected_nodes.iter().map(|&(endpoint, _)| endpoint).collect()
+    }
+
     pub fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
         self.nodes.iter().map(|(endpoint, _)| endpoint.node)
     }

@@ -9,7 +9,7 @@ use lanecast_protocol::{
     RoleStatus,
 };
 use lanecast_transport::Connector;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::connection::{Connection, fetch_replica_list, fetch_status};
 use crate::node_dialer::{NodeDialer, RETRY_DELAY};
@@ -27,6 +27,8 @@ const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
+/// How long a statement query has no answer before another replica is asked which ones keep statements.
+const DISCOVERY_DELAY: Duration = Duration::from_millis(300);
 
 /// What the replicas have said about the history that the current request needs.
 #[derive(Default)]
@@ -167,7 +169,16 @@ impl NodeLink {
         parse_response: impl Fn(Response) -> Result<T, String>,
     ) -> Result<T, ClientError> {
         let deadline = Instant::now() + self.deadline.saturating_sub(spent_duration);
-        let attempts = self.repeat_attempts(request, parse_response, deadline);
+        let attempts = async {
+            if self.requires_statements {
+                let discovery = self.fetch_statement_nodes(DISCOVERY_DELAY);
+                tokio::select! {
+                    result = self.repeat_attempts(request, &parse_response, deadline) => return result,
+                    Some(nodes) = discovery => self.dialer.add_nodes(&nodes),
+                }
+            }
+            self.repeat_attempts(request, &parse_response, deadline).await
+        };
         let result = timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
             self.prefer_other_node();
             let mut cause = self.dialer.latest_failure.clone();
@@ -290,6 +301,37 @@ impl NodeLink {
                 nodes.iter().any(|&id| self.dialer.iter_nodes().all(|known_id| known_id != id));
             self.misses.nodes.extend(self.dialer.iter_nodes().filter(|id| !nodes.contains(id)));
         }
+    }
+
+    /// Also dials the replicas that keep statements only according to a newer cluster file.
+    pub async fn discover_statement_nodes(&mut self) {
+        let discovery = self.fetch_statement_nodes(Duration::ZERO);
+        if let Ok(Some(nodes)) = timeout(self.deadline, discovery).await {
+            self.dialer.add_nodes(&nodes);
+        }
+    }
+
+    /// After `delay`, asks the replicas that this link does not dial, until one answers. Returns the replicas with
+    /// statements in its cluster file, if that is newer and one of them is not dialed yet.
+    fn fetch_statement_nodes(
+        &self,
+        delay: Duration,
+    ) -> impl Future<Output = Option<Vec<NodeId>>> + use<> {
+        let (connector, own_revision) =
+            (self.dialer.connector.clone(), self.dialer.config.revision);
+        let endpoints = self.dialer.list_unselected_endpoints();
+        Box::pin(async move {
+            sleep(delay).await;
+            for &endpoint in &endpoints {
+                if let Some((revision, nodes)) =
+                    fetch_replica_list(&connector, endpoint, true).await
+                {
+                    let has_new_node = endpoints.iter().any(|other| nodes.contains(&other.node));
+                    return (revision > own_revision && has_new_node).then_some(nodes);
+                }
+            }
+            None
+        })
     }
 
     /// Returns whether the replica is known to run another state machine than the selected one.

@@ -144,26 +144,52 @@ async fn a_query_with_a_short_deadline_leaves_a_replica_that_holds_it() {
     assert_eq!(answer.unwrap().position, Position(100));
 }
 
-#[tokio::test]
-async fn a_frame_that_takes_longer_than_the_silence_timeout_arrives() {
-    let (cluster, mut config) = create_cluster();
+/// Starts a replica with a large answer, behind a proxy that forwards `forwarded_bytes_max` toward the client.
+/// The task returns the time from the last of those until the client closes the connection.
+async fn start_slow_replica(
+    cluster: &MockCluster,
+    config: &mut ClusterConfig,
+    forwarded_bytes_max: u64,
+) -> (MockNode, tokio::task::JoinHandle<std::io::Result<Duration>>) {
     let response = Response::Query { position: Position(0), response: vec![7; 150_000] };
-    let _replica = cluster.start_node(Role::Replica, 0, move |_, _| vec![response.clone()]);
+    let replica = cluster.start_node(Role::Replica, 0, move |_, _| vec![response.clone()]);
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let node = find_node_mut(&mut config, Role::Replica, 0);
+    let node = find_node_mut(config, Role::Replica, 0);
     let address = std::mem::replace(&mut node.address, proxy.local_addr().unwrap().to_string());
     // It forwards one connection, at 50 kB/s or less toward the client.
-    tokio::spawn(async move {
+    let task = tokio::spawn(async move {
         let (mut client_input, mut client_output) = proxy.accept().await?.0.into_split();
-        let (mut node_input, mut node_output) = TcpStream::connect(address).await?.into_split();
-        tokio::spawn(async move { tokio::io::copy(&mut client_input, &mut node_output).await });
+        let (node_input, mut node_output) = TcpStream::connect(address).await?.into_split();
+        let mut node_input = node_input.take(forwarded_bytes_max);
+        let upload =
+            tokio::spawn(async move { tokio::io::copy(&mut client_input, &mut node_output).await });
         let mut buffer = [0; 1000];
         while let length @ 1.. = node_input.read(&mut buffer).await? {
             client_output.write_all(&buffer[..length]).await?;
             sleep(Duration::from_millis(20)).await;
         }
-        std::io::Result::Ok(())
+        let silence_start = std::time::Instant::now();
+        _ = upload.await;
+        Ok(silence_start.elapsed())
     });
+    (replica, task)
+}
+
+#[tokio::test]
+async fn silence_within_a_frame_is_measured_from_its_last_byte() {
+    let (cluster, mut config) = create_cluster();
+    let (_replica, proxy) = start_slow_replica(&cluster, &mut config, 5000).await;
+    let mut reader = open_reader(&cluster, config, 15);
+    tokio::spawn(async move { reader.query(Position(0), b"").await });
+    // The timeout is 2.5 s, and the first check of the connection follows the request by 1.25 s.
+    let silence = proxy.await.unwrap().unwrap();
+    assert!(silence < Duration::from_millis(3300), "silence={silence:?}");
+}
+
+#[tokio::test]
+async fn a_frame_that_takes_longer_than_the_silence_timeout_arrives() {
+    let (cluster, mut config) = create_cluster();
+    let _replica = start_slow_replica(&cluster, &mut config, u64::MAX).await;
     let answer = open_reader(&cluster, config, 15).query(Position(0), b"").await.unwrap();
     assert_eq!(answer.response.len(), 150_000);
 }
@@ -233,6 +259,28 @@ async fn statement_is_read_from_a_replica_that_keeps_statements_only_in_the_newe
         [(0, 50), (1, 0)].map(|(rank, start)| start_replica_with_history(&cluster, rank, start));
     for result in read_history(reader).await {
         result.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn statement_is_read_when_no_statement_replica_of_the_older_cluster_file_remains() {
+    for (had_statements, is_running) in [(true, true), (true, false), (false, false)] {
+        let (mut cluster, mut config) = create_cluster();
+        for (rank, has_statements) in [(0, had_statements), (1, false)] {
+            find_node_mut(&mut config, Role::Replica, rank).statements = has_statements;
+        }
+        let mut reader = open_reader(&cluster, config.clone(), 10);
+        config.revision += 1;
+        cluster.config = config.into();
+        let _former = is_running.then(|| {
+            cluster.start_node(Role::Replica, 0, |_, _| {
+                vec![Response::Error { kind: ErrorKind::Unavailable, message: "disabled".into() }]
+            })
+        });
+        let _current = start_replica_with_history(&cluster, 1, 0);
+        let query = StatementQuery::new(AccountId(1));
+        let page = reader.fetch_statement_page(Position(0), &query).await;
+        assert_eq!(page.map(|page| page.end), Ok(Position(100)));
     }
 }
 

@@ -168,6 +168,11 @@ impl<M: Message> MessageReader<M> {
         lock_connection(&self.connection).get_received_bytes()
     }
 
+    /// Returns when the last of those bytes were read.
+    pub fn get_receive_time(&self) -> tokio::time::Instant {
+        lock_connection(&self.connection).get_receive_time()
+    }
+
     /// Returns a counter of the TCP segments that have arrived out of order.
     pub fn count_out_of_order_segments(&self) -> Option<u32> {
         lock_connection(&self.connection).count_out_of_order_segments()

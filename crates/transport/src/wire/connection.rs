@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use super::frame::{FrameDecoder, FrameQueue};
 use super::socket::delay_acknowledgement;
@@ -42,31 +43,61 @@ pub(crate) struct Connection<S = TcpStream> {
     input_end: Option<Result<(), ReadError>>,
     read_count: u64,
     received_bytes: u64,
+    /// When the socket last returned bytes.
+    receive_time: Instant,
 }
 
 impl Connection<std::net::TcpStream> {
     /// Registers the connection with the current runtime.
     pub fn attach_to_runtime(self) -> io::Result<Connection> {
-        let Connection { stream, tls, decoder, input_end, read_count, received_bytes } = self;
+        let Connection {
+            stream,
+            tls,
+            decoder,
+            input_end,
+            read_count,
+            received_bytes,
+            receive_time,
+        } = self;
         let stream = TcpStream::from_std(stream)?;
-        Ok(Connection { stream, tls, decoder, input_end, read_count, received_bytes })
+        Ok(Connection { stream, tls, decoder, input_end, read_count, received_bytes, receive_time })
     }
 }
 
 impl Connection {
     pub fn new(stream: TcpStream, tls: TlsSession, frame_bytes_max: usize) -> Connection {
         let decoder = FrameDecoder::new(frame_bytes_max);
-        Connection { stream, tls, decoder, input_end: None, read_count: 0, received_bytes: 0 }
+        Connection {
+            stream,
+            tls,
+            decoder,
+            input_end: None,
+            read_count: 0,
+            received_bytes: 0,
+            receive_time: Instant::now(),
+        }
     }
 
     pub fn detach_from_runtime(self) -> io::Result<Connection<std::net::TcpStream>> {
-        let Connection { stream, tls, decoder, input_end, read_count, received_bytes } = self;
+        let Connection {
+            stream,
+            tls,
+            decoder,
+            input_end,
+            read_count,
+            received_bytes,
+            receive_time,
+        } = self;
         let stream = stream.into_std()?;
-        Ok(Connection { stream, tls, decoder, input_end, read_count, received_bytes })
+        Ok(Connection { stream, tls, decoder, input_end, read_count, received_bytes, receive_time })
     }
 
     pub fn get_received_bytes(&self) -> u64 {
         self.received_bytes
+    }
+
+    pub fn get_receive_time(&self) -> Instant {
+        self.receive_time
     }
 
     pub fn count_out_of_order_segments(&self) -> Option<u32> {
@@ -161,6 +192,7 @@ impl Connection {
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut unfilled))?;
         let read_bytes = unfilled.filled().len();
         self.received_bytes += read_bytes as u64;
+        self.receive_time = Instant::now();
         RECEIVED_BYTES.set(RECEIVED_BYTES.get() + read_bytes as u64);
         buffer[..pending_bytes].copy_from_slice(self.tls.get_pending_input());
         let records = &mut buffer[..pending_bytes + read_bytes];

@@ -1,0 +1,8 @@
+# An older cluster file got no statements after they had moved to another replica
+
+- **Found by** a model testing the clients.
+- **How it showed:** `statement` failed at each deadline, although the file listed the replica that now kept statements.
+- **Cause:** the client asked for the current replicas only after `HistoryUnavailable`. A removed replica, or one without statements, never says that.
+- **Fix:** after 300 ms without an answer, or if its file has no replica with statements, it asks one of the other replicas.
+- **Test:** `statement_is_read_when_no_statement_replica_of_the_older_cluster_file_remains`.
+- **Cost:** one short connection for each statement page that takes over 300 ms.
