@@ -112,11 +112,21 @@ groups:
           summary: "{{ $labels.node }} has stored no snapshot for 10 minutes."
 
       - alert: LanecastArchiveBehind
-        expr: min(lanecast_archive_lag_seconds) > 300
+        # A partitioned replica's head stops, and its lag with it, so it counts only if no replica is ready.
+        expr: >-
+          (min(lanecast_archive_lag_seconds and on (node) lanecast_role_ready{role="replica"} == 1)
+          or min(lanecast_archive_lag_seconds)) > 300
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "The archive is more than 5 minutes behind, so the lanes cannot trim."
+
+      - alert: LanecastArchiveFailing
+        expr: lanecast_archive_failing == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} cannot use the archive, or finds it damaged; lanecast status gives the cause."
 
       - alert: LanecastArchivesDiffer
         expr: lanecast_archive_differing_peers > 0

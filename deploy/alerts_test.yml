@@ -203,6 +203,35 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_archive_lag_seconds{node="a"}', values: 60+0x15 400+0x15 }
+      - { series: 'lanecast_role_ready{node="a",role="replica"}', values: 1+0x31 }
+      - { series: 'lanecast_role_ready{node="a",role="lane"}', values: 0+0x31 }
+      - { series: 'lanecast_archive_lag_seconds{node="isolated"}', values: 1+0x31 }
+      - { series: 'lanecast_role_ready{node="isolated",role="replica"}', values: 0+0x31 }
+      - { series: 'lanecast_archive_lag_seconds{node="unmounted"}', values: 900+0x31 }
+      - { series: 'lanecast_role_ready{node="unmounted",role="replica"}', values: 1+0x31 }
+    alert_rule_test:
+      - { alertname: LanecastArchiveBehind, eval_time: 15m, exp_alerts: [] }
+      - alertname: LanecastArchiveBehind
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "The archive is more than 5 minutes behind, so the lanes cannot trim." }
+
+  - interval: 1m
+    input_series:
+      - { series: 'lanecast_archive_failing{node="a"}', values: 0+0x5 1+0x2 0+0x6 1+0x15 }
+      - { series: 'lanecast_archive_failing{node="b"}', values: 0+0x31 }
+    alert_rule_test:
+      - { alertname: LanecastArchiveFailing, eval_time: 8m, exp_alerts: [] }
+      - alertname: LanecastArchiveFailing
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: a }
+            exp_annotations: { summary: "a cannot use the archive, or finds it damaged; lanecast status gives the cause." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_archive_differing_peers{node="a"}', values: 0+0x15 1+0x15 }
     alert_rule_test:
       - { alertname: LanecastArchivesDiffer, eval_time: 15m, exp_alerts: [] }
