@@ -2,8 +2,8 @@
 
 use std::ops::{Deref, DerefMut};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use lanecast_client::{ClientError, ClientOptions, QueryAnswer, Reader};
@@ -18,6 +18,8 @@ use crate::submitter::BatchSubmitter;
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each reader is one of the 64 sessions that a client may have on a node.
 const POOL_READER_COUNT: usize = 8;
+/// It is well below [`CALL_TIMEOUT`], so a call on another node that needs the session still succeeds.
+const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 type ReaderFactory = Arc<dyn Fn() -> Result<Reader, ClientError> + Send + Sync>;
 
@@ -58,11 +60,26 @@ impl Backend {
 
     /// Closes the less recently used half of each pool's idle readers.
     pub fn release_idle_readers(&self) {
-        for pool in [&self.lookup_readers, &self.head_readers, &self.query_readers] {
-            let mut readers = pool.idle_readers.lock().expect("the pool does not panic");
+        for pool in self.list_pools() {
+            let mut readers = pool.lock_idle_readers();
             let release_count = readers.len().div_ceil(2);
             readers.drain(..release_count);
         }
+    }
+
+    /// Closes the readers that have been idle for [`READER_IDLE_TIMEOUT`]. Each pool keeps the one that was
+    /// used last, because it ranks failed nodes last, and a new reader would wait for them again.
+    pub fn close_expired_readers(&self, now: Instant) {
+        for pool in self.list_pools() {
+            let mut readers = pool.lock_idle_readers();
+            let latest_reader = readers.pop();
+            readers.retain(|idle| now < idle.released_at + READER_IDLE_TIMEOUT);
+            readers.extend(latest_reader);
+        }
+    }
+
+    fn list_pools(&self) -> [&ReaderPool; 3] {
+        [&self.lookup_readers, &self.head_readers, &self.query_readers]
     }
 
     pub fn open_reader(&self) -> Result<Reader, ClientError> {
@@ -96,16 +113,25 @@ impl Backend {
 pub(crate) struct ReaderPool {
     factory: ReaderFactory,
     permits: Semaphore,
-    idle_readers: Mutex<Vec<Reader>>,
+    idle_readers: Mutex<Vec<IdleReader>>,
+}
+
+struct IdleReader {
+    reader: Reader,
+    released_at: Instant,
 }
 
 impl ReaderPool {
     /// Waits for a reader, and prefers the one that was used last.
     pub async fn lease_reader(&self) -> Result<ReaderLease<'_>, ClientError> {
         let permit = self.permits.acquire().await.expect("the semaphore is never closed");
-        let idle_reader = self.idle_readers.lock().expect("the pool does not panic").pop();
+        let idle_reader = self.lock_idle_readers().pop().map(|idle| idle.reader);
         let reader = idle_reader.map_or_else(&*self.factory, Ok)?;
         Ok(ReaderLease { pool: self, reader: Some(reader), _permit: permit })
+    }
+
+    fn lock_idle_readers(&self) -> MutexGuard<'_, Vec<IdleReader>> {
+        self.idle_readers.lock().expect("the pool does not panic")
     }
 }
 
@@ -132,7 +158,9 @@ impl DerefMut for ReaderLease<'_> {
 
 impl Drop for ReaderLease<'_> {
     fn drop(&mut self) {
-        self.pool.idle_readers.lock().expect("the pool does not panic").extend(self.reader.take());
+        let idle_reader =
+            self.reader.take().map(|reader| IdleReader { reader, released_at: Instant::now() });
+        self.pool.lock_idle_readers().extend(idle_reader);
     }
 }
 

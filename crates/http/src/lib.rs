@@ -15,7 +15,7 @@ mod submitter;
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::{Input, Outbox, RoleStatus};
@@ -27,6 +27,7 @@ const THREAD_COUNT_MAX: usize = 8;
 /// Under contention, a thread of another role gets three times the CPU time of one of this role.
 const NICE_INCREMENT: i32 = 5;
 const EVICTION_INTERVAL: Duration = Duration::from_secs(30);
+const SESSION_EXPIRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Serves the API on `listener` with threads of its own, and status requests on `bus`. Returns only
 /// if it cannot start.
@@ -54,10 +55,12 @@ pub fn run_http(listener: TcpListener, view: NodeWatch, bus: BusHandle) -> io::R
 async fn serve_bus(server: &Server, mut bus: Bus) {
     let (mut inputs, mut outbox) = (Vec::new(), Outbox::default());
     let mut evictions = tokio::time::interval(EVICTION_INTERVAL);
+    let mut expiries = tokio::time::interval(SESSION_EXPIRY_INTERVAL);
     loop {
         tokio::select! {
             () = bus.receive(&mut inputs) => {}
             _ = evictions.tick() => server.evict_idle_clients(),
+            _ = expiries.tick() => server.close_expired_sessions(Instant::now()),
         }
         for input in inputs.drain(..) {
             if let Input::Request { session, request } = input {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use axum::http::StatusCode;
@@ -18,6 +18,8 @@ use crate::quota::{Quota, Resource};
 use crate::routes::build_router;
 
 const SESSION_COUNT_MAX: usize = 1 << 17;
+/// A certificate that starts no read or submission for this long loses its sessions, even if it is connected.
+const BACKEND_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Server {
     pub view: NodeWatch,
@@ -75,6 +77,16 @@ impl Server {
             Arc::strong_count(caller) > 1 || !caller.is_idle.swap(true, Relaxed)
         });
         clients.quotas.retain(|_, quota| Arc::strong_count(quota) > 1);
+    }
+
+    /// Closes the sessions whose idle timeout has expired. They count against the client's limit on each
+    /// gateway and replica, which it shares with other `http` nodes and with its native sessions.
+    pub fn close_expired_sessions(&self, now: Instant) {
+        let clients = self.clients.lock().expect("the table does not panic");
+        clients
+            .callers
+            .values()
+            .for_each(|caller| caller.lock_backend().close_expired_sessions(now));
     }
 
     /// If under a quarter of the permits is free, closes the sessions of the least recently used quarter
@@ -135,6 +147,17 @@ struct BackendSlot {
     observed_position: Arc<AtomicU64>,
 }
 
+impl BackendSlot {
+    fn close_expired_sessions(&mut self, now: Instant) {
+        if self.used_at.is_some_and(|used_at| now >= used_at + BACKEND_IDLE_TIMEOUT) {
+            self.backend = None;
+        }
+        if let Some(backend) = &self.backend {
+            backend.close_expired_readers(now);
+        }
+    }
+}
+
 impl CallerState {
     pub fn get_identity(&self) -> &ClientIdentity {
         &self.certificate.identity
@@ -162,5 +185,32 @@ impl CallerState {
 
     fn lock_backend(&self) -> MutexGuard<'_, BackendSlot> {
         self.backend.lock().expect("creating a backend does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_setup::{InitOptions, initialize_cluster};
+    use lanecast_transport::ClusterDirectory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn unused_backend_is_released_at_its_idle_timeout() {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = ClusterDirectory::new(temporary_directory.path());
+        let config = initialize_cluster(&directory, &InitOptions::default()).unwrap();
+        let credentials = ClientCredentials::load(directory.get_client_path("operator")).unwrap();
+        let (used_at, observed_position) = (Instant::now(), Arc::new(AtomicU64::new(7)));
+        let backend =
+            Some(Arc::new(Backend::new(config, credentials, "east", observed_position.clone())));
+        let mut slot =
+            BackendSlot { backend, revision: 1, used_at: Some(used_at), observed_position };
+
+        slot.close_expired_sessions(used_at + Duration::from_secs(59));
+        assert!(slot.backend.is_some());
+        slot.close_expired_sessions(used_at + Duration::from_secs(60));
+        assert!(slot.backend.is_none());
+        assert_eq!(slot.observed_position.load(Relaxed), 7);
     }
 }

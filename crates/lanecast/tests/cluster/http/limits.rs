@@ -1,6 +1,8 @@
 //! One client's load has bounds, and ends with its connections.
 
-use lanecast_protocol::{HttpStatus, Role, RoleStatus};
+use futures_util::future::join_all;
+use lanecast_protocol::{Endpoint, HttpStatus, Role, RoleStatus};
+use lanecast_transport::Connector;
 use serde_json::json;
 use tokio::task::JoinSet;
 
@@ -44,6 +46,47 @@ pub async fn check_closed_subscriptions(cluster: &TestCluster) {
     for _ in 0..20 {
         drop(bank.open_stream("from=0").await);
     }
+}
+
+/// The HTTP node's sessions count against the 64 that a client may have on each gateway and replica.
+pub async fn check_idle_readers(cluster: &TestCluster) {
+    let bank = Api::open(cluster, "bank-1");
+    let paths = ["balances?accounts=10", "transactions/none"];
+    let read_concurrently = async |path, expected_code| {
+        for response in join_all((0..16).map(|_| bank.build_get(path).send())).await {
+            assert_eq!(response.unwrap().status().as_u16(), expected_code, "path={path}");
+        }
+    };
+    for path in paths {
+        read_concurrently(path, 200).await;
+    }
+    read_concurrently("balances?accounts=10&min_position=1000&timeout_ms=300", 503).await;
+
+    let connector =
+        Connector::new(cluster.get_config().clone(), &cluster.load_credentials(1)).unwrap();
+    // One element for each session that the client has yet to open.
+    let mut endpoints = Vec::from_iter(
+        cluster
+            .get_config()
+            .nodes
+            .iter()
+            .flat_map(|node| [Endpoint { node: node.id, role: node.roles[0] }; 64]),
+    );
+    let mut sessions = Vec::new();
+    wait_until("the HTTP node holds at most one session for each of its 3 pools", async || {
+        // The client stays in use, so only the timeout of each reader can close a session.
+        bank.get_json("transactions/none", 200).await;
+        let dials =
+            endpoints.drain(..).map(async |endpoint| (endpoint, connector.connect(endpoint).await));
+        for (endpoint, result) in join_all(dials).await {
+            match result {
+                Ok(session) => sessions.push(session),
+                Err(_) => endpoints.push(endpoint),
+            }
+        }
+        endpoints.len() <= 3
+    })
+    .await;
 }
 
 pub async fn check_concurrency_limits(cluster: &TestCluster) {

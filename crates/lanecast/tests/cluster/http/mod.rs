@@ -45,6 +45,11 @@ async fn client_has_only_its_own_permissions() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_readers_release_their_sessions() {
+    limits::check_idle_readers(&start_cluster().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "streams 500 MB"]
 async fn slow_subscribers_hold_bounded_memory_and_miss_nothing() {
     limits::check_slow_subscribers(&start_cluster().await).await;
