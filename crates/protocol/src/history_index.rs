@@ -42,6 +42,9 @@ pub trait HistoryIndex {
     /// restart would not bring the unconfirmed positions back.
     fn discard_unconfirmed_positions(&mut self);
 
+    /// Returns whether the index may lack positions that a source can still give it.
+    fn is_backfill_pending(&self) -> bool;
+
     fn take_backfill_request(&mut self) -> Option<BackfillRequest>;
 
     /// Starts to answer a peer's `request`, unless too many are unanswered.

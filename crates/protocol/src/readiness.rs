@@ -89,6 +89,8 @@ fn check_replica(replica: &ReplicaStatus, round_duration: Duration) -> Result<()
         Err(format!("the replica is {lag:.1?} behind the head"))
     } else if block_count > 0 {
         Err(format!("the replica lacks {block_count} blocks of results"))
+    } else if replica.snapshots.is_rebuilding_statements {
+        Err("the replica has statements to copy or rebuild".to_owned())
     } else {
         check_head(replica.head_round)
     }

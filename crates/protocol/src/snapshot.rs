@@ -133,6 +133,7 @@ pub struct PeerStanding {
 
 /// What a replica reports about its snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "WireSnapshotStatus", into = "WireSnapshotStatus")]
 pub struct SnapshotStatus {
     /// The newest durable snapshot.
     pub latest: Option<OrderPoint>,
@@ -141,6 +142,34 @@ pub struct SnapshotStatus {
     pub transfer_count: u64,
     /// The blocks of the result log that are still to be copied from a peer or recomputed.
     pub missing_result_block_count: u64,
+    /// The result of [`crate::HistoryIndex::is_backfill_pending`].
+    pub is_rebuilding_statements: bool,
+}
+
+/// The layout of wire version 2. The last field is `missing_result_block_count` and [`REBUILD_FLAG`].
+type WireSnapshotStatus = (Option<OrderPoint>, Option<TransferStatus>, u64, u64);
+
+/// Encodes `is_rebuilding_statements`. Version 0.2.0 decodes it as missing results, so also as not ready.
+const REBUILD_FLAG: u64 = 1 << 63;
+
+impl From<SnapshotStatus> for WireSnapshotStatus {
+    fn from(status: SnapshotStatus) -> WireSnapshotStatus {
+        let flag = if status.is_rebuilding_statements { REBUILD_FLAG } else { 0 };
+        let count_and_flag = status.missing_result_block_count | flag;
+        (status.latest, status.transfer, status.transfer_count, count_and_flag)
+    }
+}
+
+impl From<WireSnapshotStatus> for SnapshotStatus {
+    fn from((latest, transfer, transfer_count, count_and_flag): WireSnapshotStatus) -> Self {
+        SnapshotStatus {
+            latest,
+            transfer,
+            transfer_count,
+            missing_result_block_count: count_and_flag & !REBUILD_FLAG,
+            is_rebuilding_statements: count_and_flag & REBUILD_FLAG != 0,
+        }
+    }
 }
 
 /// How far a replica has come in fetching a snapshot.

@@ -113,3 +113,18 @@ fn only_a_log_entry_may_hold_a_compressed_batch() {
     let outcome = decode_message::<Request>(&request.into());
     assert!(matches!(outcome, Err(DecodeError::BatchLengthMismatch { .. })), "{outcome:?}");
 }
+
+#[test]
+fn snapshot_status_has_the_layout_of_wire_version_2() {
+    for (is_rebuilding_statements, last_field) in [(false, 3), (true, 3 | 1u64 << 63)] {
+        let status = SnapshotStatus {
+            transfer_count: 2,
+            missing_result_block_count: 3,
+            is_rebuilding_statements,
+            ..SnapshotStatus::default()
+        };
+        let expected = postcard::to_vec(&[0, 0, 2, last_field]).unwrap();
+        assert_eq!(postcard::to_vec(&status).unwrap(), expected);
+        assert_eq!(postcard::from_bytes::<SnapshotStatus>(&expected).unwrap(), status);
+    }
+}

@@ -1,6 +1,6 @@
 //! The thread that fills gaps: it copies the segments of peers, and indexes the rest from the order.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,17 +38,17 @@ pub(crate) struct Backfill {
 impl Backfill {
     /// Returns once `is_stopped` is set.
     pub fn run_until_stopped(self) {
-        // The next attempt for each gap that has failed, by its start.
-        let mut retry_times = BTreeMap::<Position, Instant>::new();
+        // The next attempt for each gap that has failed. One that has grown is new, as a source may have its end.
+        let mut retry_times = HashMap::<Range<Position>, Instant>::new();
         // Those of them that no source has, unlike those that this disk cannot store yet.
-        let mut failed_starts = BTreeSet::new();
+        let mut failed_gaps = HashSet::new();
         while !self.is_stopped() {
             self.catalog.check_segments(|| self.is_stopped());
             let gaps = self.catalog.list_gaps();
-            retry_times.retain(|&start, _| gaps.iter().any(|gap| gap.start == start));
-            failed_starts.retain(|start| retry_times.contains_key(start));
-            self.catalog.record_failed_gaps(&failed_starts);
-            let due_gaps = gaps.iter().map(|gap| (retry_times.get(&gap.start).copied(), gap));
+            retry_times.retain(|gap, _| gaps.contains(gap));
+            failed_gaps.retain(|gap| retry_times.contains_key(gap));
+            self.catalog.record_failed_gaps(&failed_gaps);
+            let due_gaps = gaps.iter().map(|gap| (retry_times.get(gap).copied(), gap));
             let due_gaps = due_gaps.filter(|&(time, _)| time <= Some(Instant::now()));
             let Some((retry_time, gap)) = due_gaps.min_by_key(|&(time, _)| time) else {
                 thread::park_timeout(POLL_INTERVAL);
@@ -56,15 +56,15 @@ impl Backfill {
             };
             let outcome = self.reduce_gap(gap);
             if self.is_unchanged(gap) {
-                retry_times.insert(gap.start, Instant::now() + RETRY_INTERVAL);
+                retry_times.insert(gap.clone(), Instant::now() + RETRY_INTERVAL);
                 if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
-                    failed_starts.insert(gap.start);
+                    failed_gaps.insert(gap.clone());
                 }
                 if let (Err(error), None) = (outcome, retry_time) {
                     tracing::error!(start = %gap.start, end = %gap.end, %error, "cannot rebuild statements");
                 }
             } else {
-                retry_times.remove(&gap.start);
+                retry_times.remove(gap);
                 tracing::info!(start = %gap.start, end = %gap.end, "rebuilt statements in a gap");
             }
         }

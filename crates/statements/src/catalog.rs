@@ -5,10 +5,11 @@
 //!   diverged state.
 //! - An intact file is removed only by the size limit, or once other segments cover it.
 
-use std::collections::BTreeSet;
+use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{ClusterConfig, ClusterId, Position};
@@ -47,8 +48,8 @@ struct CatalogState {
     loaded_range: Range<Position>,
     confirmation: Confirmation,
     stored_confirmation: Option<Confirmation>,
-    /// The starts of the gaps for which the backfill has found no source. Absent without a backfill.
-    failed_gap_starts: Option<BTreeSet<Position>>,
+    /// The gaps for which the backfill has found no source. Absent without a backfill.
+    failed_gaps: Option<HashSet<Range<Position>>>,
 }
 
 impl CatalogState {
@@ -67,6 +68,8 @@ pub(crate) struct Catalog {
     pub cluster_id: ClusterId,
     bytes_max: u64,
     state: Mutex<CatalogState>,
+    /// Derived from `state`, whose lock is held during I/O.
+    has_pending_gap: AtomicBool,
 }
 
 impl Catalog {
@@ -77,7 +80,14 @@ impl Catalog {
         cluster_id: ClusterId,
         bytes_max: u64,
     ) -> Catalog {
-        Catalog { disk, directory, cluster_id, bytes_max, state: Mutex::default() }
+        Catalog {
+            disk,
+            directory,
+            cluster_id,
+            bytes_max,
+            state: Mutex::default(),
+            has_pending_gap: AtomicBool::new(false),
+        }
     }
 
     /// Lists the directory for a replica that starts at `position`. Later positions remain only if
@@ -138,7 +148,7 @@ impl Catalog {
             loaded_range: position..position,
             confirmation,
             stored_confirmation,
-            failed_gap_starts: config.map(|_| BTreeSet::new()),
+            failed_gaps: config.map(|_| HashSet::new()),
             coverage: Coverage::default(),
             quarantined: file_names
                 .iter()
@@ -203,7 +213,9 @@ impl Catalog {
     }
 
     pub fn set_open_position(&self, position: Position) {
-        self.lock_state().open_position = position;
+        let mut state = self.lock_state();
+        state.open_position = position;
+        self.publish_gap_status(&state);
     }
 
     /// Returns the segments of this moment, sorted by name.
@@ -213,14 +225,34 @@ impl Catalog {
 
     /// Returns the gaps before the open segment, except the one that the size limit has caused.
     pub fn list_gaps(&self) -> Vec<Range<Position>> {
-        let state = self.lock_state();
+        self.compute_gaps(&self.lock_state())
+    }
+
+    fn compute_gaps(&self, state: &CatalogState) -> Vec<Range<Position>> {
         let start =
             if self.bytes_max == u64::MAX { Position(0) } else { state.confirmation.trimmed_end };
         state.coverage.list_gaps(start..state.open_position)
     }
 
-    pub fn record_failed_gaps(&self, starts: &BTreeSet<Position>) {
-        self.lock_state().failed_gap_starts.iter_mut().for_each(|old| old.clone_from(starts));
+    pub fn record_failed_gaps(&self, gaps: &HashSet<Range<Position>>) {
+        let mut state = self.lock_state();
+        if let Some(old) = state.failed_gaps.as_mut().filter(|old| *old != gaps) {
+            old.clone_from(gaps);
+            self.publish_gap_status(&state);
+        }
+    }
+
+    /// Returns whether the backfill may yet find or fill a gap. Never waits for I/O.
+    pub fn has_pending_gap(&self) -> bool {
+        self.has_pending_gap.load(Ordering::Relaxed)
+    }
+
+    fn publish_gap_status(&self, state: &CatalogState) {
+        let is_pending = state.failed_gaps.as_ref().is_some_and(|failed_gaps| {
+            self.compute_gaps(state).iter().any(|gap| !failed_gaps.contains(gap))
+                || state.segments.iter().any(|segment| segment.state == FileState::Unchecked)
+        });
+        self.has_pending_gap.store(is_pending, Ordering::Relaxed);
     }
 
     /// Returns whether the backfill may yet fill the last gap before `position`, or has stored a
@@ -240,8 +272,8 @@ impl Catalog {
             FileState::Damaged => false,
         };
         let state = self.lock_state();
-        state.failed_gap_starts.as_ref().is_some_and(|starts| {
-            gap.is_some_and(|gap| !starts.contains(&gap.start))
+        state.failed_gaps.as_ref().is_some_and(|failed_gaps| {
+            gap.is_some_and(|gap| !failed_gaps.contains(&gap))
                 || state.segments.iter().any(is_pending)
         })
     }
@@ -488,6 +520,7 @@ impl Catalog {
         let (coverage, redundant) =
             Coverage::extract_redundant_segments(Arc::make_mut(&mut state.segments));
         state.coverage = coverage;
+        self.publish_gap_status(state);
         self.remove_unused_segments(redundant);
         self.remove_replaced_quarantined_files(state);
     }

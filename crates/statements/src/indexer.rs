@@ -73,8 +73,8 @@ impl Indexer {
         Indexer { is_backfill: true, is_loaded: true, balances, ..Indexer::new(catalog, options) }
     }
 
-    /// Records that the next batch is at `position`.
-    pub fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
+    /// Records that the next batch is at `position`. Returns whether it can be indexed.
+    pub fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) -> bool {
         if self.is_loaded
             && let Err(error) = self.catalog.update_epoch(position, &config)
         {
@@ -85,6 +85,7 @@ impl Indexer {
         self.head.iter().for_each(|head| self.stored_end = head.name.first_position);
         self.config = Some(config);
         self.head = self.take_head(position).ok();
+        self.head.is_some()
     }
 
     pub fn confirm_positions(&mut self, end: Position) {

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::sync::{Arc, Weak};
 
@@ -43,6 +44,9 @@ impl Default for StatementOptions {
 pub struct StatementLedger {
     ledger: Ledger,
     time: Option<CommitTime>,
+    catalog: Arc<Catalog>,
+    /// Whether the indexer has completed the last `open_index` without a failure.
+    is_open: Arc<AtomicBool>,
     workers: RefCell<Workers>,
     requests: RefCell<Vec<(ClientId, Weak<()>)>>,
     /// Disconnects once the entries below the snapshot in progress are durable.
@@ -62,6 +66,8 @@ impl StatementLedger {
         Ok(StatementLedger {
             ledger: Ledger::default(),
             time: None,
+            catalog: catalog.clone(),
+            is_open: Arc::default(),
             workers: RefCell::new(Workers::spawn(catalog, options)?),
             requests: RefCell::default(),
             pending_store: None,
@@ -86,7 +92,8 @@ impl StatementLedger {
 
 impl HistoryIndex for StatementLedger {
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
-        self.workers.get_mut().submit_task(Task::OpenIndex(position, config));
+        self.is_open = Arc::default();
+        self.workers.get_mut().submit_task(Task::OpenIndex(position, config, self.is_open.clone()));
     }
 
     fn confirm_positions(&mut self, end: Position) {
@@ -97,6 +104,10 @@ impl HistoryIndex for StatementLedger {
         let (sender, receiver) = channel();
         self.workers.get_mut().submit_task(Task::DiscardUnconfirmedPositions(sender));
         receiver.recv().ok();
+    }
+
+    fn is_backfill_pending(&self) -> bool {
+        !self.is_open.load(Ordering::Acquire) || self.catalog.has_pending_gap()
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {

@@ -42,7 +42,8 @@ pub(crate) struct PageRequest {
 }
 
 pub(crate) enum Task {
-    OpenIndex(Position, Arc<ClusterConfig>),
+    /// Sets the flag once the catalog lists the gaps below the position.
+    OpenIndex(Position, Arc<ClusterConfig>, Arc<AtomicBool>),
     IndexBatch(HistoryBatch),
     ConfirmPositions(Position),
     /// Drops the sender once it is done.
@@ -167,7 +168,9 @@ impl Drop for Workers {
 
 fn run_task(task: Task, indexer: &mut Indexer, reads: &Sender<(AccountView, PageRequest)>) {
     match task {
-        Task::OpenIndex(position, config) => indexer.open_index(position, config),
+        Task::OpenIndex(position, config, is_open) => {
+            is_open.store(indexer.open_index(position, config), Ordering::Release);
+        }
         Task::IndexBatch(HistoryBatch { first_position, time, batch, results }) => {
             indexer.index_transactions(first_position, time, batch.iter().zip(&results));
         }

@@ -1,5 +1,5 @@
-//! Completes a starting node's cluster file with the revocations and suspensions of its peers, so that
-//! an empty or old data directory and an old file undo none. An emptied node also takes their moves.
+//! Completes a starting node's cluster file with the revocations, suspensions and moves of its peers, so
+//! that an empty or old data directory and an old file undo none.
 //!
 //! A process takes these from the answers to its discovery, and from its first link to each peer. It
 //! takes nothing later and no other key, so a stolen key cannot change the nodes that already run.
@@ -17,6 +17,7 @@ use crate::NodeView;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PeerChanges {
     revision: u64,
+    epoch: u64,
     access: AccessConfig,
     /// By lane.
     moves: Vec<Vec<MemberMove>>,
@@ -34,6 +35,7 @@ impl PeerChanges {
             .collect();
         PeerChanges {
             revision: config.revision,
+            epoch: config.get_epoch(),
             access: config.access.clone(),
             moves,
             move_targets,
@@ -86,8 +88,10 @@ pub(crate) struct ChangeExchange(Mutex<ExchangeState>);
 
 #[derive(Default)]
 pub(crate) struct ExchangeState {
-    /// Whether the process has started with an empty data directory, and has adopted no later file.
+    /// Whether the process has started with an empty data directory.
     pub is_emptied: bool,
+    /// Whether the process has adopted a cluster file after the one that it has started with.
+    pub has_reloaded: bool,
     /// What the reloader has yet to adopt, one element per waiting dial. It then drops the sender.
     pub pending_changes: Vec<(PeerChanges, oneshot::Sender<()>)>,
     /// The peers whose changes the node has.
@@ -109,13 +113,18 @@ impl NodeView {
 
     /// Waits until the node runs with `changes`. Returns whether this view lacks one of them.
     pub(crate) async fn adopt_peer_changes(&self, mut changes: PeerChanges) -> bool {
-        if !self.change_exchange.lock_state().is_emptied {
+        let ExchangeState { is_emptied, has_reloaded, .. } = *self.change_exchange.lock_state();
+        // No stored file has verified the revision of an emptied node, which may have been raised by hand.
+        let is_peer_older =
+            changes.revision < self.config.revision && (has_reloaded || !is_emptied);
+        // A restore may undo the moves of an earlier epoch.
+        if has_reloaded || is_peer_older || changes.epoch < self.config.get_epoch() {
             changes.moves.clear();
             changes.move_targets.clear();
-            if changes.revision < self.config.revision {
-                // Version 0.2.0 recorded no resumption, so one of these may have ended.
-                changes.access.suspended_clients.clear();
-            }
+        }
+        if is_peer_older {
+            // Version 0.2.0 recorded no resumption, so one of these may have ended.
+            changes.access.suspended_clients.clear();
         }
         if changes.complete_config(&self.config) == *self.config {
             return false;

@@ -239,7 +239,7 @@ impl ConfigAdopter {
                 return Ok(false);
             }
             let view = current.build_successor(config, current.credentials.clone())?;
-            view.change_exchange.lock_state().is_emptied = false;
+            view.change_exchange.lock_state().has_reloaded = true;
             tracing::info!(revision = view.config.revision, "cluster file adopted");
             if let Err(error) = view.check_own_certificate() {
                 tracing::error!(%error, "isolated until new credentials are installed");

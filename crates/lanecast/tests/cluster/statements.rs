@@ -260,8 +260,18 @@ async fn replica_is_removed_only_once_another_has_its_statements() {
         message.contains("may be the last replica with some statements")
     })
     .await;
+    let node = cluster.get_config().find_node_by_name(REPLICAS[1]).unwrap().clone();
+    wait_until("only the statements block the readiness", async || {
+        let readiness = cluster.get_status_reader().check_node_readiness(&node).await;
+        readiness.expect_err("a replica without statements is ready").contains("statements")
+    })
+    .await;
 
     cluster.restart_node(REPLICAS[0]).unwrap();
+    wait_until("the replica is ready", async || {
+        cluster.get_status_reader().check_node_readiness(&node).await.is_ok()
+    })
+    .await;
     wait_until("the statements are copied", async || {
         cluster.build_command(&arguments).output().await.unwrap().status.success()
     })

@@ -32,6 +32,8 @@ pub(super) struct IndexService {
     /// Each with its peer and request ID. The index bounds their number.
     pending_answers: Vec<(NodeId, u64, DeferredAnswer)>,
     feed: Option<HistoryFeed>,
+    /// The index's answer at the last poll, for the status.
+    pub is_backfill_pending: bool,
 }
 
 impl IndexService {
@@ -74,6 +76,7 @@ impl<S: StateMachine> Replica<S> {
         self.index_service.confirmed_end = Position(0);
         if let Some(index) = self.state.state_machine.get_history_index() {
             index.open_index(position, self.config.clone());
+            self.index_service.is_backfill_pending = index.is_backfill_pending();
         }
     }
 
@@ -115,6 +118,8 @@ impl<S: StateMachine> Replica<S> {
             is_pending
         });
         let index = self.state.state_machine.get_history_index();
+        self.index_service.is_backfill_pending =
+            index.as_deref().is_some_and(HistoryIndex::is_backfill_pending);
         match index.and_then(HistoryIndex::take_backfill_request) {
             Some(BackfillRequest::ListPeers { reply }) => {
                 let peers = self.snapshots.backfill.peers.iter().copied();

@@ -144,6 +144,7 @@ impl<S: StateMachine> Replica<S> {
             transfer,
             transfer_count: *transfer_count,
             missing_result_block_count: self.state.result_log.count_missing_blocks(),
+            is_rebuilding_statements: self.index_service.is_backfill_pending,
         }
     }
 

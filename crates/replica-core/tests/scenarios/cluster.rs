@@ -84,6 +84,10 @@ impl HistoryIndex for Counter {
         faults.kept_index_end = Some(faults.confirmed_index_end);
     }
 
+    fn is_backfill_pending(&self) -> bool {
+        false
+    }
+
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
         None
     }

@@ -113,6 +113,18 @@ impl Sources<'_> {
         }
     }
 
+    /// Serves the backfill only while it is pending.
+    fn wait_until_ready(&mut self, replica: &mut TestReplica) {
+        let deadline = Instant::now() + TIMEOUT;
+        while replica.ledger.is_backfill_pending() {
+            assert!(Instant::now() < deadline, "the backfill is still pending");
+            match replica.ledger.take_backfill_request() {
+                Some(request) => self.serve_request(request),
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+    }
+
     fn wait_until_complete(&mut self, replica: &mut TestReplica) {
         for account in (0..ACCOUNT_COUNT).map(AccountId) {
             self.wait_for_statement(replica, StatementQuery::new(account)).unwrap();
@@ -444,4 +456,66 @@ fn statements_that_the_size_limit_has_removed_are_not_rebuilt_after_a_restart() 
         assert!(Instant::now() < deadline && replica.ledger.take_backfill_request().is_none());
     }
     assert_eq!(replica.list_files(), paths);
+}
+
+#[test]
+fn backfill_is_pending_until_the_replica_has_all_statements() {
+    let order = Order::generate(30, BATCH_COUNT);
+    for has_log in [false, true] {
+        let (mut peer, snapshot) = build_peer(&order, BATCH_COUNT, 97);
+        let mut sources = Sources { order: &order, has_log, peer: (!has_log).then_some(&mut peer) };
+        let disk = MemoryDisk::default();
+        let mut replica = start_replica(&disk, OPTIONS);
+        sources.wait_until_ready(&mut replica);
+        restore_snapshot(&mut replica, &snapshot);
+        sources.wait_until_ready(&mut replica);
+        replica.check_all_statements(&order);
+
+        // Only the footer of the previous segment shows this gap.
+        let paths = replica.list_files();
+        drop(replica);
+        disk.remove_file(&paths[2]).unwrap();
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &snapshot);
+        sources.wait_until_ready(&mut replica);
+        replica.check_all_statements(&order);
+    }
+}
+
+#[test]
+fn gap_without_a_source_is_pending_again_once_it_grows() {
+    let order = Order::generate(31, BATCH_COUNT);
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    for batch_count in [100, 250] {
+        restore_snapshot(&mut replica, &build_peer(&order, batch_count, 60).1);
+        let outcome = replica.check_statement(&order, build_query(Position(0)));
+        assert!(matches!(outcome, Err(QueryError::Unavailable(_))), "{outcome:?}");
+        assert!(replica.ledger.is_backfill_pending());
+        Sources { order: &order, has_log: false, peer: None }.wait_until_ready(&mut replica);
+        let outcome = replica.check_statement(&order, build_query(Position(0)));
+        assert_eq!(get_earliest_position(outcome), Order::get_position(batch_count));
+    }
+}
+
+#[test]
+fn statements_beyond_the_size_limit_are_not_pending() {
+    let (order, disk) = (Order::generate(32, BATCH_COUNT), MemoryDisk::default());
+    let (mut peer, snapshot) = build_peer(&order, BATCH_COUNT, 60);
+    // The starts are with an empty directory, with all files, and with those of version 0.2.0.
+    for keeps_confirmation in [true, false, true] {
+        let mut replica =
+            TestReplica::open(&disk, StatementOptions { bytes_max: 40_000, ..OPTIONS });
+        restore_snapshot(&mut replica, &snapshot);
+        Sources { order: &order, has_log: false, peer: Some(&mut peer) }
+            .wait_until_ready(&mut replica);
+        let start =
+            get_earliest_position(replica.check_statement(&order, build_query(Position(0))));
+        assert!(start < Order::get_position(BATCH_COUNT));
+        replica.check_statement(&order, build_query(start)).unwrap();
+        let path = replica.list_files()[0].with_file_name("confirmed");
+        drop(replica);
+        if !keeps_confirmation {
+            disk.remove_file(&path).unwrap();
+        }
+    }
 }

@@ -27,13 +27,17 @@ async fn join_peer(
     if is_emptied {
         reloader.record_empty_directory();
     }
+    wait_for_link(&mut gateway, &mut reloader, peer).await;
+    (gateway, reloader)
+}
+
+async fn wait_for_link(gateway: &mut TestRole, reloader: &mut Reloader, peer: &mut TestRole) {
     let connect = async {
-        while !is_link_working(&mut gateway, peer, Duration::from_millis(20)).await {
+        while !is_link_working(gateway, peer, Duration::from_millis(20)).await {
             assert!(reloader.poll_files());
         }
     };
     tokio::time::timeout(TEST_TIMEOUT, connect).await.unwrap();
-    (gateway, reloader)
 }
 
 #[tokio::test]
@@ -51,7 +55,7 @@ async fn link_carries_nothing_before_its_node_has_the_peers_revocations_and_susp
 }
 
 #[tokio::test]
-async fn only_an_emptied_node_takes_moves_and_their_new_members_from_a_peer() {
+async fn starting_node_takes_moves_and_their_new_members_from_a_peer() {
     for is_emptied in [true, false] {
         let mut cluster = create_cluster_with_movable_members();
         let mut outdated = ClusterConfig::clone(&cluster.config);
@@ -59,14 +63,41 @@ async fn only_an_emptied_node_takes_moves_and_their_new_members_from_a_peer() {
         cluster.commit_change(|config| config.lanes[0].move_member(NodeId(8), NodeId(9)));
         let (current, mut peer) = (cluster.config.clone(), cluster.start_role(WEST_LANE));
         let (gateway, mut reloader) =
-            join_peer(&mut cluster, outdated.clone(), is_emptied, &mut peer).await;
+            join_peer(&mut cluster, outdated, is_emptied, &mut peer).await;
         let watch = gateway.network.watch_view();
         let moved = ClusterConfig { revision: 0, ..ClusterConfig::clone(&current) };
-        assert_eq!(*watch.borrow().config, if is_emptied { moved } else { outdated });
+        assert_eq!(*watch.borrow().config, moved, "is_emptied={is_emptied}");
 
         fs::write(cluster.directory.get_config_path(), current.to_toml()).unwrap();
         assert!(reloader.poll_files());
         assert_eq!(watch.borrow().config, current);
+    }
+}
+
+#[tokio::test]
+async fn node_takes_no_move_from_an_older_peer_or_after_a_reload() {
+    for cause in ["revision", "epoch", "reload"] {
+        let mut cluster = create_cluster_with_movable_members();
+        let mut expected = ClusterConfig::clone(&cluster.config);
+        cluster.commit_change(|config| config.lanes[0].move_member(NodeId(8), NodeId(9)));
+        let mut peer = cluster.start_role(WEST_LANE);
+        match cause {
+            "revision" => expected.revision = 9,
+            "epoch" => expected.restores.push(Restore {
+                epoch: 5,
+                first_position: Position(0),
+                generation_id: None,
+                archive_segment: None,
+            }),
+            _ => {}
+        }
+        cluster.config = Arc::new(expected.clone());
+        let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+        expected.revision += u64::from(cause == "reload");
+        fs::write(cluster.directory.get_config_path(), expected.to_toml()).unwrap();
+        assert!(reloader.poll_files());
+        wait_for_link(&mut gateway, &mut reloader, &mut peer).await;
+        assert_eq!(*gateway.network.watch_view().borrow().config, expected, "cause={cause}");
     }
 }
 

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use lanecast_protocol::{
-    ClusterConfig, DiskSpace, Endpoint, NodeConfig, Role, RoleLoad, check_readiness,
+    ClusterConfig, DiskSpace, Endpoint, NodeConfig, NodeId, Role, RoleLoad, RoleStatus,
+    check_readiness,
 };
 use serde::Serialize;
 
@@ -24,7 +25,7 @@ pub struct ClusterReport<'a> {
     pub is_ready: bool,
     /// Whether a replica has halted or differs from a peer.
     pub has_divergence: bool,
-    /// Whether a replica of the default state machine is ready, so that submissions get results.
+    /// Whether a replica of the default state machine is ready, apart from its statements, so that submissions get results.
     pub has_serving_replica: bool,
     /// Whether a role answers, but no longer receives the order or, as a gateway, results.
     pub has_disconnected_role: bool,
@@ -69,10 +70,14 @@ pub fn build_report<'a>(
         config.nodes.iter().map(|node| build_node_report(config, answers, &lanes, node)).collect();
     let has_divergence =
         nodes.iter().flat_map(|node| node.roles.values()).any(|role| role.report.has_diverged());
-    let has_serving_replica = nodes.iter().flat_map(|node| node.roles.values()).any(|role| {
-        role.not_ready_reason.is_none()
-            && matches!(&role.report, RoleReport::Replica { state_machine, .. }
-                if *state_machine == config.settings.state_machine)
+    let has_serving_replica = answers.values().flatten().any(|(status, process)| {
+        let RoleStatus::Replica(replica) = status else { return false };
+        let (mut replica, process) = (replica.clone(), process.clone().unwrap_or_default());
+        // Results do not depend on statements.
+        replica.snapshots.is_rebuilding_statements = false;
+        replica.state_machine == config.settings.state_machine
+            && check_readiness(&RoleStatus::Replica(replica), &process, config.get_round_duration())
+                .is_ok()
     });
     let is_complete = nodes.iter().all(|node| node.is_reachable)
         && lanes.iter().all(|lane| lane.leader.is_some());
@@ -103,6 +108,24 @@ pub fn build_report<'a>(
     }
 }
 
+/// A node with an outdated cluster file reports no member for the lanes that were moved to it.
+fn check_hosted_lanes(
+    config: &ClusterConfig,
+    node: NodeId,
+    status: &RoleStatus,
+) -> Result<(), String> {
+    let RoleStatus::Lane(members) = status else { return Ok(()) };
+    for (lane, lane_config) in config.iter_lanes() {
+        if lane_config.members.contains(&node) && !members.iter().any(|member| member.lane == lane)
+        {
+            return Err(format!(
+                "the node has not joined lane {lane}, which lists it in this cluster file"
+            ));
+        }
+    }
+    Ok(())
+}
+
 fn build_node_report<'a>(
     config: &ClusterConfig,
     answers: &'a Answers,
@@ -115,7 +138,9 @@ fn build_node_report<'a>(
     let entries = answers.clone().map(|(role, answer)| {
         let not_ready_reason = answer.as_ref().ok().and_then(|(status, process)| {
             let process = process.clone().unwrap_or_default();
-            check_readiness(status, &process, config.get_round_duration()).err()
+            check_readiness(status, &process, config.get_round_duration())
+                .and_then(|()| check_hosted_lanes(config, node.id, status))
+                .err()
         });
         let load = answer.as_ref().ok().and_then(|(_, process)| Some(process.as_ref()?.load));
         let report =

@@ -11,6 +11,7 @@ pub struct SnapshotReport {
     transfer: Option<TransferReport>,
     transfer_count: u64,
     missing_result_block_count: u64,
+    is_rebuilding_statements: bool,
 }
 
 #[derive(Serialize)]
@@ -37,6 +38,7 @@ impl SnapshotReport {
             transfer,
             transfer_count: status.transfer_count,
             missing_result_block_count: status.missing_result_block_count,
+            is_rebuilding_statements: status.is_rebuilding_statements,
         }
     }
 }
@@ -49,6 +51,9 @@ impl fmt::Display for SnapshotReport {
         }
         if self.missing_result_block_count > 0 {
             write!(formatter, " missing_result_blocks={}", self.missing_result_block_count)?;
+        }
+        if self.is_rebuilding_statements {
+            write!(formatter, " REBUILDING statements")?;
         }
         match &self.transfer {
             None => Ok(()),

@@ -218,3 +218,24 @@ fn cluster_with_a_lane_node_that_receives_no_round_is_not_healthy() {
     let text = format_text(&config, &answers, TableFlags::default());
     assert!(text.contains("node-4 ") && text.contains("is cut off from the aggregators"), "{text}");
 }
+
+#[test]
+fn replica_that_rebuilds_statements_serves_results_but_is_not_ready() {
+    let ((config, mut answers), mut replica) = (build_cluster(), build_replica());
+    replica.snapshots.is_rebuilding_statements = true;
+    answers.get_mut(&REPLICA).unwrap().as_mut().unwrap().0 = RoleStatus::Replica(replica);
+    let report = build_report(&config, &answers, false);
+    assert!(report.is_healthy && !report.is_ready);
+    let text = format_text(&config, &answers, TableFlags::default());
+    assert!(text.contains("REBUILDING statements"), "{text}");
+}
+
+#[test]
+fn node_without_a_member_that_the_cluster_file_lists_is_not_ready() {
+    let (mut config, answers) = build_cluster();
+    assert!(config.lanes[0].move_member(NodeId(2), NodeId(4)));
+    let report = build_report(&config, &answers, false);
+    assert!(report.is_healthy && !report.is_ready && !report.nodes[4].is_ready);
+    let text = format_text(&config, &answers, TableFlags::default());
+    assert!(text.contains("NOT READY: the node has not joined lane 0"), "{text}");
+}
