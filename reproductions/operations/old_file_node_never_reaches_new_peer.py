@@ -1,6 +1,7 @@
-"""A node misses a move to a new node, and returns with its old cluster file. Another then crashes.
+"""A node misses a `node replace`, and returns empty with its old cluster file. Another crashes.
 
-With --replace, it misses a `node replace`, and is emptied. The control gives it the current file.
+With --move, it misses a move to a new node and keeps its disk, which passes.
+The control gives it the current file.
 """
 
 import shutil
@@ -20,7 +21,7 @@ def return_with_old_file(cluster, is_control):
         cluster.allocate_host(),
     )
     flags = ("--address", f"{host}:27400", "--metrics-address", f"{host}:27940")
-    if "--replace" in sys.argv:
+    if "--move" not in sys.argv:
         cluster.stop_node("lane-east-1")
         process = cluster.spawn_command("node", "replace", "lane-east-1", *flags, "--timeout", 30)
         while process.poll() is None:
