@@ -246,7 +246,7 @@ impl DiskCheck {
         let has_answered = |node: &NodeId| {
             *node == own_node || self.iter_answers(lane).any(|(peer, _)| peer == *node)
         };
-        let voter_nodes = member.get_log().get_voters().iter().map(|voter| &voter.node);
+        let voter_nodes = member.get_log().get_weighted_voters().iter().map(|voter| &voter.node);
         let has_lane_majority = is_node_majority(voter_nodes, has_answered)
             || is_node_majority(member.get_members().iter(), has_answered);
         let terms = self.iter_answers(lane).map(|(_, answer)| answer.term);
@@ -280,7 +280,7 @@ impl DiskCheck {
     }
 }
 
-fn is_node_majority<'a>(
+pub(crate) fn is_node_majority<'a>(
     nodes: impl ExactSizeIterator<Item = &'a NodeId>,
     is_counted: impl Fn(&NodeId) -> bool,
 ) -> bool {

@@ -15,7 +15,7 @@ use self::position_check::RemainingLogs;
 pub(crate) use self::position_check::list_lane_batches;
 use crate::LaneRecovery;
 use crate::consensus::{Log, Member};
-use crate::disk_check::DiskOrigin;
+use crate::disk_check::{DiskOrigin, is_node_majority};
 
 /// The number of elections by which the remaining member's new term exceeds all known terms, so
 /// that it also exceeds those that only lost voters reached.
@@ -108,11 +108,12 @@ impl ClusterLogState {
             statuses.clone().filter(|(_, status)| status.voter_status > VoterStatus::NonVoter);
         peers.any(|(node, peer)| peer.leader == Some(*node))
             || statuses.clone().any(|(_, candidate)| {
-                let nodes = &candidate.voter_nodes;
-                let votes = (voters.clone()).filter(|(voter, status)| {
-                    nodes.contains(voter) && status.last <= candidate.last
-                });
-                votes.count() > nodes.len() / 2
+                let can_vote = |node: &NodeId| {
+                    (voters.clone())
+                        .any(|(voter, status)| voter == *node && status.last <= candidate.last)
+                };
+                is_node_majority(candidate.voter_nodes.iter(), can_vote)
+                    || is_node_majority(candidate.weighted_voter_nodes.iter(), can_vote)
             })
     }
 

@@ -66,6 +66,34 @@ pub fn compute_caught_up_lag(round_trip: Duration) -> Duration {
     CAUGHT_UP_LAG.max(round_trip + CAUGHT_UP_EXCESS)
 }
 
+/// Returns the voter that a move is to remove after the addition of `learner`.
+pub fn find_replaced_voter(
+    member: &Member,
+    learner: NodeId,
+    ranks: &BTreeMap<NodeId, usize>,
+) -> Option<NodeId> {
+    let nodes = member.get_log().get_voters().iter().map(|voter| voter.node);
+    let new_nodes = nodes.clone().chain([learner]);
+    let candidates = nodes.filter(|&node| is_replaced(node, new_nodes.clone(), member, ranks));
+    candidates.min_by_key(|node| ranks.get(node) != ranks.get(&learner))
+}
+
+/// Returns whether `node` is not a member, and another of `voter_nodes` has its rank.
+///
+/// Of two concurrent moves, only the one whose new voter has been added may end. The other's old
+/// voter may be the last one of its region.
+fn is_replaced(
+    node: NodeId,
+    mut voter_nodes: impl Iterator<Item = NodeId>,
+    member: &Member,
+    ranks: &BTreeMap<NodeId, usize>,
+) -> bool {
+    !member.get_members().contains(&node)
+        && ranks.get(&node).is_none_or(|rank| {
+            voter_nodes.any(|other| other != node && ranks.get(&other) == Some(rank))
+        })
+}
+
 impl ReplicationMonitor {
     pub fn new(round_duration: Duration, inherited_index: LogIndex) -> ReplicationMonitor {
         ReplicationMonitor { records: Vec::new(), round_duration, inherited_index }
@@ -158,7 +186,7 @@ impl ReplicationMonitor {
             node != member.get_id().node && context.peers.find_suspicion(node).is_some()
                 || self.get_excess(node, context) > context.peers.get_timeout()
         };
-        let voters = member.get_log().get_voters();
+        let voters = member.get_log().get_weighted_voters();
         let on_time_voters = voters.iter().filter(|voter| !is_late(voter.node));
         let regions =
             Vec::from_iter(on_time_voters.map(|voter| context.get_region_index(voter.node)));
@@ -193,7 +221,7 @@ impl ReplicationMonitor {
         if !is_syncing(member.get_id()) || disk_lag > disk_lag_max {
             Some("disk_stalled")
         } else {
-            (!is_majority(log.get_voters(), is_syncing)).then_some("no_majority")
+            (!is_majority(log.get_weighted_voters(), is_syncing)).then_some("no_majority")
         }
     }
 
@@ -224,6 +252,7 @@ impl ReplicationMonitor {
             follower.get_member_id().is_some_and(|id| !voters.contains(&id))
                 && members.contains(&node)
                 && self.is_incarnation_current(follower)
+                && self.can_change_voter(member, node)
                 && self.has_caught_up(
                     node,
                     follower.synced_index,
@@ -243,29 +272,23 @@ impl ReplicationMonitor {
 
     /// Returns the voter that a move replaces, once a majority of the others has caught up, and each
     /// of those has all IDs.
-    ///
-    /// Of two concurrent moves, only the one whose new voter has been added may end. The other's old
-    /// voter may be the last one of its region.
     pub fn find_removable(
         &self,
         member: &Member,
         ranks: &BTreeMap<NodeId, usize>,
     ) -> Option<NodeId> {
         let voters = Some(member.get_log().get_voters()).filter(|_| member.has_surplus_voter())?;
-        let followers = voters.iter().copied().filter(|&voter| voter != member.get_id());
-        let unlisted = followers.filter(|voter| !member.get_members().contains(&voter.node));
-        let is_replaced = |voter: &MemberId| {
-            ranks.get(&voter.node).is_none_or(|rank| {
-                voters.iter().any(|other| other != voter && ranks.get(&other.node) == Some(rank))
-            })
-        };
-        let removable =
-            unlisted.filter(is_replaced).min_by_key(|&voter| member.get_synced_index_of(voter))?;
+        let nodes = voters.iter().map(|voter| voter.node);
+        let candidates = voters.iter().copied().filter(|&voter| {
+            voter != member.get_id()
+                && is_replaced(voter.node, nodes.clone(), member, ranks)
+                && self.can_change_voter(member, voter.node)
+        });
+        let removable = candidates.min_by_key(|&voter| {
+            (member.get_log().is_common_voter(voter.node), member.get_synced_index_of(voter))
+        })?;
         let others: Vec<_> = voters.iter().copied().filter(|&voter| voter != removable).collect();
-        let last_index = member.get_log().get_last().id.index;
-        let has_caught_up = |voter: MemberId| {
-            self.has_caught_up(voter.node, member.get_synced_index_of(voter), last_index)
-        };
+        let has_caught_up = |voter| self.has_voter_caught_up(member, voter);
         let is_copying = |&voter: &MemberId| {
             voter != member.get_id()
                 && has_caught_up(voter)
@@ -273,6 +296,19 @@ impl ReplicationMonitor {
         };
         (is_majority(&others, has_caught_up) && !others.iter().any(is_copying))
             .then_some(removable.node)
+    }
+
+    /// A change of a common voter first ends the joint configuration. Returns false if `node` is one, and
+    /// the voters that have caught up would then be no quorum.
+    fn can_change_voter(&self, member: &Member, node: NodeId) -> bool {
+        let log = member.get_log();
+        !log.is_common_voter(node)
+            || is_majority(log.get_voters(), |voter| self.has_voter_caught_up(member, voter))
+    }
+
+    fn has_voter_caught_up(&self, member: &Member, voter: MemberId) -> bool {
+        let last_index = member.get_log().get_last().id.index;
+        self.has_caught_up(voter.node, member.get_synced_index_of(voter), last_index)
     }
 
     fn has_caught_up(&self, node: NodeId, synced_index: LogIndex, end_index: LogIndex) -> bool {

@@ -35,6 +35,8 @@ pub(crate) enum Start {
     /// As `Leader`; then `faulty_disk` was wiped, and has caught up as a learner.
     Learner,
     /// As `Leader`; then all nodes have synced the addition of the node that is not an initial member.
+    JointConfiguration,
+    /// As `JointConfiguration`, but the addition lists each voter once, as in a log of release 0.2.0.
     SurplusVoter,
 }
 

@@ -74,6 +74,10 @@ pub enum Event {
     MoveCompleted,
     /// That happens for the second time.
     SecondMoveCompleted,
+    /// An entry commits that lists each voter of a joint configuration once.
+    JointConfigurationUnweighted,
+    /// An entry of a joint configuration commits while only common voters hold it.
+    CommonVotersCommitted,
     /// A node that is not an initial member is elected.
     NewNodeElected,
 }

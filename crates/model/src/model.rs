@@ -70,8 +70,13 @@ impl Model for Configuration {
         if self.start != Start::Empty {
             self.apply_input(&mut state, NodeId(0), &Input::Campaign(Term(0)));
             self.run_until_quiescent(&mut state);
-            if self.start == Start::SurplusVoter {
-                self.apply_input(&mut state, NodeId(0), &Input::Promote(NodeId(self.member_count)));
+            let addition = match self.start {
+                Start::JointConfiguration => Some(Input::Promote(NodeId(self.member_count))),
+                Start::SurplusVoter => Some(Input::AddUnweighted(NodeId(self.member_count))),
+                Start::Empty | Start::Leader | Start::Learner => None,
+            };
+            if let Some(addition) = addition {
+                self.apply_input(&mut state, NodeId(0), &addition);
                 self.run_until_quiescent(&mut state);
             }
             state.network.clear();
@@ -162,6 +167,8 @@ impl Model for Configuration {
             InstalledMemberElected,
             MoveCompleted,
             SecondMoveCompleted,
+            JointConfigurationUnweighted,
+            CommonVotersCommitted,
             NewNodeElected
         )));
         properties
@@ -274,7 +281,7 @@ impl Budget {
             Action::Step(_, input) => match input {
                 Input::Deliver(_) | Input::Sync | Input::Renew(_) => return Some(self),
                 Input::AppendBatch => &mut self.batches,
-                Input::Promote(_) => &mut self.promotion_steps,
+                Input::Promote(_) | Input::AddUnweighted(_) => &mut self.promotion_steps,
                 Input::SetMembers(_) => &mut self.revisions,
                 Input::Trim => &mut self.trims,
                 Input::Probe(_) => &mut self.probes,

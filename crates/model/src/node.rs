@@ -42,6 +42,8 @@ pub enum Input {
     AppendBatch,
     /// Takes the next step to promote this node, or to remove it if it is not a member.
     Promote(NodeId),
+    /// Adds this node as a surplus voter without a joint configuration, as release 0.2.0 does.
+    AddUnweighted(NodeId),
     /// Adopts a cluster file, older or newer, with these members.
     SetMembers(&'static [NodeId]),
     Probe(NodeId),
@@ -209,9 +211,20 @@ impl Node {
             Input::Sync => self.complete_write(output, effects),
             Input::AppendBatch => {
                 let transaction = Transaction { client_id: ClientId(1), id: b"1", payload: b"" };
-                self.append_entry(Batch::from_iter([transaction]), None, output);
+                let batch = Batch::from_iter([transaction]).into();
+                self.append_entry(NewEntry { batch, ..NewEntry::default() }, output);
             }
-            Input::Promote(node) => self.append_entry(Batch::default(), Some(node), output),
+            Input::Promote(node) => {
+                let mut nodes = self.member.get_log().get_voters().iter().map(|voter| voter.node);
+                let replaced = nodes.find(|node| !self.member.get_members().contains(node));
+                let (promotable, removable) = (Some(node), Some(node));
+                let entry = NewEntry { promotable, replaced, removable, ..NewEntry::default() };
+                self.append_entry(entry, output);
+            }
+            Input::AddUnweighted(node) => {
+                let entry = NewEntry { promotable: Some(node), ..NewEntry::default() };
+                self.append_entry(entry, output);
+            }
             Input::SetMembers(members) => self.member.set_members(members.into(), Vec::new()),
             Input::Probe(node) => self.member.probe_follower(node, output),
             Input::Suspect => {
@@ -256,16 +269,12 @@ impl Node {
             effects.events.insert_if(Event::NewNodeElected, !is_initial_member);
             let is_installed = self.durable.get_log().get_point(LogIndex(0)).is_none();
             effects.events.insert_if(Event::InstalledMemberElected, is_installed);
-            self.append_entry(Batch::default(), None, output);
+            self.append_entry(NewEntry::default(), output);
         }
     }
 
-    fn append_entry(
-        &mut self,
-        batch: Batch,
-        promotable: Option<NodeId>,
-        output: &mut MemberOutput,
-    ) {
+    /// Appends `entry` in the next round.
+    fn append_entry(&mut self, entry: NewEntry, output: &mut MemberOutput) {
         let log = self.member.get_log();
         let progress = self.options.has_commit_notices.then(|| Progress {
             commit_index: log.get_commit_index(),
@@ -275,15 +284,7 @@ impl Node {
             expiry_horizon: Default::default(),
         });
         let round = Round(log.get_last().round.0 + 1);
-        let entry = NewEntry {
-            round,
-            progress,
-            batch: batch.into(),
-            time: None,
-            promotable,
-            removable: promotable,
-        };
-        self.member.append_entry(entry, output);
+        self.member.append_entry(NewEntry { round, progress, ..entry }, output);
     }
 
     fn complete_write(&mut self, output: &mut MemberOutput, effects: &mut Effects) {

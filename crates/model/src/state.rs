@@ -119,10 +119,18 @@ impl State {
         events.insert_if(Event::BatchBeatsSkip, has_competing_entry && is_batch);
         events
             .insert_if(Event::InheritedBatchCommitted, is_batch && entry.point.term < commit_term);
-        let member_count = Some(self.nodes[0].member.get_members().len());
-        let move_count =
-            self.history.iter().filter(|entry| entry.voter_count > member_count).count();
-        let is_complete = entry.voter_count == member_count;
+        let member_count = self.nodes[0].member.get_members().len();
+        let counts = Vec::from_iter(self.history.iter().filter_map(|entry| entry.voter_count));
+        let moves = counts.split(|&count| count <= member_count);
+        let move_count = moves.filter(|surplus_counts| !surplus_counts.is_empty()).count();
+        let is_complete = entry.voter_count == Some(member_count);
+        let is_joint = counts.last() == Some(&(2 * member_count));
+        let is_unweighted = is_joint && entry.voter_count == Some(member_count + 1);
+        events.insert_if(Event::JointConfigurationUnweighted, is_unweighted);
+        let mut holders = self.nodes.iter().filter(|node| node.log.contains(entry));
+        let is_common =
+            |node: &Hashed<Node>| node.member.get_log().is_common_voter(node.member.get_id().node);
+        events.insert_if(Event::CommonVotersCommitted, is_joint && holders.all(is_common));
         events.insert_if(Event::PromotionCompleted, is_complete);
         events.insert_if(Event::MoveCompleted, is_complete && move_count > 0);
         events.insert_if(Event::SecondMoveCompleted, is_complete && move_count > 1);

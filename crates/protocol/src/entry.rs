@@ -66,7 +66,8 @@ pub struct Entry {
     /// Covers `progress`, `voters`, `time` and `batch`.
     content_checksum: u64,
     pub progress: Option<Box<Progress>>,
-    /// The lane's voters from this entry on. It adds, removes or replaces exactly one.
+    /// The lane's voters from this entry on. It adds, removes or replaces at most one. A quorum is a majority
+    /// of this list, at whose end a joint configuration repeats the voters that are both old and new.
     pub voters: Option<Box<[MemberId]>>,
     /// The leader's estimate of the wall-clock time. Only an entry with a batch has one, so that
     /// idle skips stay equal. A position's commit time is the highest one through its round.

@@ -23,7 +23,7 @@ pub struct CommittedTotals {
 pub struct LaneCheckpoint {
     pub lane: LaneId,
     pub point: LogPoint,
-    /// The voters in force at `point`.
+    /// The voters in force at `point`, as in [`crate::Entry::voters`].
     pub voters: Box<[MemberId]>,
     /// The index at which `voters` took effect.
     pub voters_index: LogIndex,

@@ -88,6 +88,8 @@ pub struct MembershipStatus {
     pub voter_status: VoterStatus,
     /// As in [`MemberProbeReply`].
     pub voter_nodes: BTreeSet<NodeId>,
+    /// The nodes of the log's last [`crate::Entry::voters`]. A majority of this list can elect the log.
+    pub weighted_voter_nodes: Vec<NodeId>,
     pub last: LogEnd,
     pub commit: LogEnd,
     /// The latest end of the order that the log states, committed or not.

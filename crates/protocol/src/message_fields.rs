@@ -134,7 +134,7 @@ pub struct MarkReport {
     pub mark: LogPoint,
     /// The last entry through `mark` that the member knows to be committed.
     pub commit: LogPoint,
-    /// The voters in force at `mark`.
+    /// The voters in force at `mark`, as in [`crate::Entry::voters`].
     pub voters: MarkVoters,
     /// All batches of that log with `after_round < round <= mark.round`.
     pub after_round: Round,

@@ -140,8 +140,9 @@ impl Member {
         };
         pre_votes.retain(|&(voter, _)| voter != source);
         pre_votes.push((source, term));
-        if is_majority(self.log.get_voters(), |voter| pre_votes.iter().any(|vote| vote.0 == voter))
-        {
+        if is_majority(self.log.get_weighted_voters(), |voter| {
+            pre_votes.iter().any(|vote| vote.0 == voter)
+        }) {
             let highest_term = pre_votes.iter().map(|&(_, term)| term).max().unwrap_or(term);
             self.start_campaign(highest_term.advance_to_owner(self.id.node), "pre_vote", output);
         }
@@ -298,7 +299,7 @@ impl Member {
             && self.synced_term == self.term
             && self.is_voter()
             && self.log.get_last().to_log_end() >= self.required_log_end
-            && is_majority(self.log.get_voters(), |voter| {
+            && is_majority(self.log.get_weighted_voters(), |voter| {
                 voter == self.id || supporters.contains(&voter)
             })
         {

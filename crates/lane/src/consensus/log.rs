@@ -49,7 +49,7 @@ pub struct Log {
     transaction_count: u64,
     discarded_transaction_count: u64,
     totals: CommittedTotals,
-    /// The voters in force at `base`, then each later change with its index.
+    /// The weighted voters in force at `base`, then each later change with its index.
     memberships: VecDeque<(LogIndex, Box<[MemberId]>)>,
 }
 
@@ -97,7 +97,7 @@ impl Log {
         LaneCheckpoint { lane, point, voters, voters_index, totals, headers }
     }
 
-    /// Returns the voters in force at the cached `index`, and the index at which they took effect.
+    /// Returns the weighted voters in force at the cached `index`, and the index at which they took effect.
     pub fn get_membership_at(&self, index: LogIndex) -> (LogIndex, &[MemberId]) {
         let membership = self.memberships.iter().rfind(|membership| membership.0 <= index);
         let (start_index, voters) = membership.expect("index is cached");
@@ -106,7 +106,18 @@ impl Log {
 
     /// Returns the voters of the last membership change, whether or not it is committed.
     pub fn get_voters(&self) -> &[MemberId] {
+        get_distinct_voters(self.get_weighted_voters())
+    }
+
+    /// Returns [`Log::get_voters`] followed by the common voters of a joint configuration, which so count
+    /// twice. A quorum is a majority of this list.
+    pub fn get_weighted_voters(&self) -> &[MemberId] {
         self.get_membership_at(self.last.id.index).1
+    }
+
+    /// Returns whether the configuration is joint, and `node` is among both its old and its new voters.
+    pub fn is_common_voter(&self, node: NodeId) -> bool {
+        self.get_weighted_voters().iter().filter(|voter| voter.node == node).count() > 1
     }
 
     /// Returns the index of the last membership change, or 0.
@@ -121,7 +132,7 @@ impl Log {
         let previous = previous.filter(|_| self.get_change_index() > self.commit_index);
         let removed = previous
             .into_iter()
-            .flat_map(|(_, old_voters)| old_voters)
+            .flat_map(|(_, old_voters)| get_distinct_voters(old_voters))
             .filter(|voter| !voters.contains(voter));
         voters.iter().chain(removed).copied()
     }
@@ -350,6 +361,13 @@ impl Log {
             }
         }
     }
+}
+
+/// Returns the prefix of `weighted_voters` that ends before the first repeated voter.
+fn get_distinct_voters(weighted_voters: &[MemberId]) -> &[MemberId] {
+    let is_repeated = |&index: &usize| weighted_voters[..index].contains(&weighted_voters[index]);
+    let end_index = (1..weighted_voters.len()).find(is_repeated);
+    &weighted_voters[..end_index.unwrap_or(weighted_voters.len())]
 }
 
 #[cfg(test)]

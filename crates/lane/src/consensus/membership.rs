@@ -13,6 +13,15 @@
 //! A member moves by the same kind of steps, in the other order: the new node is added as a surplus
 //! voter, and then a voter that is not a member is removed. The members only select the steps, so
 //! nodes may disagree about them.
+//!
+//! The addition starts a *joint configuration*: a quorum is a majority of the old voters and a majority
+//! of the new ones. The entry states that by listing twice the *common voters*, which belong to both. A
+//! majority of that list is exactly such a quorum, and so is every majority of the distinct voters.
+//! Three steps may follow, because their quorums intersect all joint ones:
+//! - The old or the new voter is removed. A joint quorum holds a majority of those that remain.
+//! - The incarnation of one of those two is replaced. All quorums hold a majority of the other voters.
+//! - The same voters are listed once each. Only after that may a common voter be removed or replaced:
+//!   a majority without it could be disjoint from a joint quorum of common voters.
 
 use lanecast_protocol::{
     LogEnd, LogIndex, MemberId, MembershipStatus, NodeId, VoterStatus, WalRecord,
@@ -95,9 +104,11 @@ impl Member {
     /// `voter_status` is that of the node's disk.
     pub fn build_membership_status(&self, voter_status: VoterStatus) -> MembershipStatus {
         let commit = self.log.get_point(self.log.get_commit_index());
+        let weighted_voters = self.log.get_weighted_voters().iter();
         MembershipStatus {
             voter_status: if self.is_voter() { voter_status } else { VoterStatus::NonVoter },
             voter_nodes: self.log.list_voter_nodes(),
+            weighted_voter_nodes: weighted_voters.map(|voter| voter.node).collect(),
             last: self.log.get_last().to_log_end(),
             commit: commit.expect("commit_index is cached").to_log_end(),
             order_point: self.log.find_last_order_point(),
@@ -123,33 +134,55 @@ impl Member {
         self.log.get_last().to_log_end().max(self.required_log_end)
     }
 
-    /// Returns the voters after the next step that promotes the member on `node`, unless that is a
-    /// voter already or no such step is allowed now.
-    pub(super) fn plan_promotion(&self, node: NodeId) -> Option<Vec<MemberId>> {
+    /// Returns the weighted voters after the next step that promotes the member on `node`, unless that is
+    /// a voter already or no such step is allowed now. `replaced` is as in [`super::NewEntry`].
+    pub(super) fn plan_promotion(
+        &self,
+        node: NodeId,
+        replaced: Option<NodeId>,
+    ) -> Option<Vec<MemberId>> {
         let (learner, voters) = (self.find_follower(node)?.get_member_id()?, self.log.get_voters());
-        if voters.contains(&learner) || !self.members.contains(&node) {
+        if voters.contains(&learner) || !self.members.contains(&node) || !self.can_change_voters() {
             return None;
+        } else if self.log.is_common_voter(node) {
+            return Some(voters.to_vec());
         }
-        let mut new_voters = self.plan_voters_without(node)?;
-        if new_voters.len() == voters.len() || voters.len().is_multiple_of(2) {
+        let mut new_voters = self.list_voters_without(node);
+        let is_addition = new_voters.len() == voters.len();
+        if is_addition && self.has_surplus_voter() {
+            return None;
+        } else if is_addition || voters.len().is_multiple_of(2) {
             new_voters.push(learner);
         }
-        (new_voters.len() <= self.members.len() + 1).then_some(new_voters)
-    }
-
-    /// Returns the voters after the step that ends a move away from `node`, if that is allowed now.
-    pub(super) fn plan_removal(&self, node: NodeId) -> Option<Vec<MemberId>> {
-        if !self.has_surplus_voter() || node == self.id.node || self.members.contains(&node) {
-            return None;
+        if new_voters.len() <= self.members.len() {
+            return Some(new_voters);
         }
-        self.plan_voters_without(node).filter(|voters| voters.len() == self.members.len())
+        let common_voters = match voters.iter().find(|voter| Some(voter.node) == replaced) {
+            Some(old_voter) if is_addition => self.list_voters_without(old_voter.node),
+            _ => self.log.get_weighted_voters()[voters.len()..].to_vec(),
+        };
+        Some([new_voters, common_voters].concat())
     }
 
-    /// Returns `None` until the last change and an entry of this leader's term are committed.
-    fn plan_voters_without(&self, node: NodeId) -> Option<Vec<MemberId>> {
-        let commit = self.log.get_point(self.log.get_commit_index())?;
-        let others = self.log.get_voters().iter().copied().filter(|voter| voter.node != node);
-        (commit.term == self.term && commit.id.index >= self.log.get_change_index())
-            .then(|| others.collect())
+    /// Returns the voters after the next step that ends a move away from `node`, if that is allowed now.
+    pub(super) fn plan_removal(&self, node: NodeId) -> Option<Vec<MemberId>> {
+        let is_unlisted_follower = node != self.id.node && !self.members.contains(&node);
+        if !self.has_surplus_voter() || !is_unlisted_follower || !self.can_change_voters() {
+            return None;
+        } else if self.log.is_common_voter(node) {
+            return Some(self.log.get_voters().to_vec());
+        }
+        Some(self.list_voters_without(node)).filter(|voters| voters.len() == self.members.len())
+    }
+
+    /// Returns whether the last change and an entry of this leader's term are committed.
+    fn can_change_voters(&self) -> bool {
+        self.log.get_point(self.log.get_commit_index()).is_some_and(|commit| {
+            commit.term == self.term && commit.id.index >= self.log.get_change_index()
+        })
+    }
+
+    fn list_voters_without(&self, node: NodeId) -> Vec<MemberId> {
+        self.log.get_voters().iter().copied().filter(|voter| voter.node != node).collect()
     }
 }

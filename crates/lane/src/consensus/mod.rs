@@ -11,8 +11,8 @@
 //!   at least as up to date. A restarted member is a follower, so it never leads a term twice.
 //! - No entry of a term exists before that term's election is won.
 //! - An entry is committed by a majority that synced it, or a later entry, during that entry's term.
-//! - A majority is of the voters in the log's last membership change. Voters are incarnations, so a
-//!   node that may have lost data counts in no quorum until it is added again; see [`membership`].
+//! - A majority is of the weighted voters in the log's last membership change. Voters are incarnations,
+//!   so a node that may have lost data counts in no quorum until it is added again; see [`membership`].
 
 mod election;
 mod install;

@@ -24,7 +24,10 @@ pub struct NewEntry {
     pub time: Option<CommitTime>,
     /// A follower that has caught up. If it is a learner, the entry takes the next step to promote it.
     pub promotable: Option<NodeId>,
-    /// A voter that is no longer a member. The entry removes it if the lane has a surplus voter.
+    /// The voter that `promotable` replaces in a move. With it, the addition starts a joint configuration.
+    pub replaced: Option<NodeId>,
+    /// A voter that is no longer a member. If the lane has a surplus voter, the entry takes the next step to
+    /// remove it.
     pub removable: Option<NodeId>,
 }
 
@@ -101,11 +104,11 @@ impl Member {
     /// Appends an entry. Requires that this member leads.
     pub fn append_entry(&mut self, new_entry: NewEntry, output: &mut MemberOutput) {
         assert!(self.is_leader(), "lane={} is not led by this member", self.lane);
-        let NewEntry { round, progress, batch, time, promotable, removable } = new_entry;
+        let NewEntry { round, progress, batch, time, promotable, replaced, removable } = new_entry;
         let previous = self.log.get_last().id;
         let mut entry =
             Entry::with_time(self.lane, self.term, previous, round, progress, batch, time);
-        let promotion = promotable.and_then(|node| self.plan_promotion(node));
+        let promotion = promotable.and_then(|node| self.plan_promotion(node, replaced));
         if let Some(voters) = promotion.or_else(|| self.plan_removal(removable?)) {
             tracing::info!(lane = %self.lane, ?voters, "membership change proposed");
             entry = entry.with_voters(voters);
@@ -238,7 +241,7 @@ impl Member {
     }
 
     pub(super) fn advance_leader_commit(&mut self) {
-        let voters = self.log.get_voters();
+        let voters = self.log.get_weighted_voters();
         let majority_indexes = (voters.iter().map(|&voter| self.get_synced_index_of(voter)))
             .filter(|&index| is_majority(voters, |voter| self.get_synced_index_of(voter) >= index));
         let index = majority_indexes.max().unwrap_or_default();

@@ -253,3 +253,19 @@ fn half_of_the_voters_of_a_move_are_no_majority_by_the_log_of_an_emptied_member(
     log_state.members[2].1.membership.voter_status = VoterStatus::NonVoter;
     assert_eq!(recovery.plan_forced_recovery(log_state, 1, Incarnation(7)).lanes.len(), 1);
 }
+
+/// The move from node 4 to node 5 is unfinished, and node 0 has lost its vote. Nodes 1 to 3 can elect a leader.
+#[test]
+fn quorum_of_a_joint_configuration_prevents_a_recovery() {
+    let mut log_state = build_peer_state(&[5, 5, 5]);
+    let mut recovery = replay_node(0, 5);
+    let voters = (0..6).chain(0..4).map(NodeId).map(MemberId::new_initial_member);
+    let previous = recovery.lanes[0].0.get_log().get_last().id;
+    let entry = Entry::new(LANE, Term(1), previous, Round(6), None, Batch::default());
+    recovery.restore_record(WalRecord::Entry(entry.with_voters(voters.collect())), &mut Vec::new());
+    let status = recovery.lanes[0].0.build_membership_status(VoterStatus::CheckedVoter);
+    log_state.members.iter_mut().for_each(|(_, peer)| peer.membership = status.clone());
+    recovery.lanes[0].0.set_incarnation(Incarnation(3));
+    let plan = recovery.plan_forced_recovery(log_state, 1, Incarnation(7));
+    assert!(plan.records.is_empty() && plan.conflicts.is_empty(), "{:?}", plan.lanes);
+}

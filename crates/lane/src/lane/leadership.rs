@@ -14,7 +14,7 @@ use crate::compression::BatchCompressor;
 use crate::consensus::{Member, NewEntry};
 use crate::expiry::{LeaderExpiry, find_expiry_refusal};
 use crate::host_context::HostContext;
-use crate::replication_monitor::ReplicationMonitor;
+use crate::replication_monitor::{ReplicationMonitor, find_replaced_voter};
 
 /// A leader with no new batch positions still records an order point after this many rounds. That
 /// bounds what aggregators and members retain, and what a cold start recomputes.
@@ -207,12 +207,14 @@ impl Lane {
         self.measurements.skip_count += u64::from(batch.is_empty());
         self.measurements.batch_count += u64::from(!batch.is_empty());
         let promotable = leadership.replication.find_promotable(&self.member, &self.member_ranks);
+        let replaced =
+            promotable.and_then(|node| find_replaced_voter(&self.member, node, &self.member_ranks));
         let removable = leadership
             .replication
             .find_removable(&self.member, &self.member_ranks)
             .filter(|_| self.has_all_ids());
         let time = context.wall_clock.get_time();
-        let entry = NewEntry { round, progress, batch, time, promotable, removable };
+        let entry = NewEntry { round, progress, batch, time, promotable, replaced, removable };
         self.member.append_entry(entry, &mut self.output);
     }
 }

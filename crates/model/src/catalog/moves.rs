@@ -8,6 +8,9 @@ const FOLLOWER_MOVED: &[NodeId] = &[NodeId(0), NodeId(1), NodeId(3)];
 
 const MOVE: Configuration =
     Configuration { member_lists: &[FOLLOWER_MOVED], keeps_all_marks: false, ..DEFAULT };
+/// The move replaces the leader, so nodes 1 and 2 are the common voters.
+const JOINT: Configuration =
+    Configuration { member_lists: &[LEADER_MOVED], start: Start::JointConfiguration, ..MOVE };
 const RANDOM_MOVES: Configuration = Configuration {
     name: "random_moves",
     search: Search::Simulation { step_count: 300_000 },
@@ -50,12 +53,62 @@ pub const MOVES: &[Configuration] = &[
         expected_events: &[MoveCompleted, CommitAfterOldDisk],
         ..MOVE
     },
+    Configuration {
+        name: "joint_failover",
+        budget: Budget { suspicions: 1, campaigns: 1, promotion_steps: 1, ..ZERO },
+        expected_events: &[CommonVotersCommitted, MoveCompleted],
+        ..JOINT
+    },
+    Configuration {
+        name: "joint_removal_of_common_voter",
+        search: Search::SlowExhaustive,
+        member_lists: &[LEADER_MOVED, FOLLOWER_MOVED],
+        budget: Budget { suspicions: 1, campaigns: 1, promotion_steps: 2, revisions: 1, ..ZERO },
+        expected_events: &[CommonVotersCommitted, JointConfigurationUnweighted, MoveCompleted],
+        ..JOINT
+    },
+    Configuration {
+        name: "joint_wipe_of_common_voter",
+        search: Search::SlowExhaustive,
+        budget: Budget {
+            suspicions: 1,
+            campaigns: 1,
+            probes: 1,
+            wipes: 1,
+            promotion_steps: 1,
+            ..ZERO
+        },
+        faulty_disk: Some(NodeId(2)),
+        expected_events: &[CommonVotersCommitted, JointConfigurationUnweighted],
+        ..JOINT
+    },
+    Configuration {
+        name: "joint_wipe_of_new_voter",
+        search: Search::SlowExhaustive,
+        budget: Budget {
+            suspicions: 1,
+            campaigns: 1,
+            probes: 1,
+            wipes: 1,
+            promotion_steps: 1,
+            ..ZERO
+        },
+        faulty_disk: Some(NodeId(3)),
+        expected_events: &[CommonVotersCommitted, MoveCompleted],
+        ..JOINT
+    },
     RANDOM_MOVES,
     Configuration {
         name: "random_moves_old_disk",
         budget: Budget { wipes: 0, old_copies: 1, ..RANDOM_MOVES.budget },
         faulty_disk: Some(NodeId(1)),
         expected_events: &[MoveCompleted, CommitAfterOldDisk],
+        ..RANDOM_MOVES
+    },
+    Configuration {
+        name: "random_joint",
+        start: Start::JointConfiguration,
+        expected_events: &[CommonVotersCommitted, JointConfigurationUnweighted, MoveCompleted],
         ..RANDOM_MOVES
     },
 ];

@@ -136,7 +136,7 @@ impl Oracle {
             current.contains(lane, id) || destroyed.iter().any(|logs| logs.contains(lane, id))
         });
         let voter_count =
-            holders.clone().filter(|&&node| voters.iter().any(|voter| voter.node == node)).count();
+            voters.iter().filter(|voter| holders.clone().any(|&node| voter.node == node)).count();
         require!(
             holders.clone().count() > member_count / 2 && 2 * voter_count >= voters.len(),
             "P1",

@@ -1,5 +1,6 @@
 //! Members that move to other nodes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::{
@@ -102,9 +103,7 @@ fn learner_of_a_move_takes_no_vacancy_of_another_region() {
     assert_ids_survive(&mut cluster);
 }
 
-/// An open bug: see `journal/bug-region-loss-during-move.md`.
 #[test]
-#[should_panic(expected = "the two other regions have no leader")]
 fn loss_of_a_region_during_a_move_within_it_leaves_a_majority() {
     let mut cluster = start_cluster(HistoryPolicy::Keep);
     let [from, other, _] = get_members(&cluster);
@@ -115,6 +114,84 @@ fn loss_of_a_region_during_a_move_within_it_leaves_a_majority() {
     [from, to].into_iter().for_each(|node| cluster.crash_node(node));
     cluster.run_for(2 * SECOND);
     assert!(cluster.find_leader(LANE).is_some(), "the two other regions have no leader");
+}
+
+#[track_caller]
+fn wait_until_leader_has_voters(cluster: &mut Cluster, voter_count: usize) {
+    cluster.wait_until(TIMEOUT, "the leader appends the change", |cluster| {
+        let leader = cluster.find_leader(LANE).and_then(|leader| cluster.find_member(leader, LANE));
+        leader.is_some_and(|member| member.get_log().get_voters().len() == voter_count)
+    });
+}
+
+/// Moves the member of `moved_rank` within its region. `delay` after the addition, crashes the lane nodes in the
+/// region of `lost_rank`.
+fn lose_region_in_move(member_count: usize, moved_rank: usize, lost_rank: usize, delay: Duration) {
+    println!(
+        "member_count={member_count} moved_rank={moved_rank} lost_rank={lost_rank} delay={delay:?}"
+    );
+    let topology =
+        Topology { member_count, lane_node_count: member_count, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    let members = cluster.list_members(LANE);
+    start_move(&mut cluster, members[moved_rank]);
+    wait_until_leader_has_voters(&mut cluster, member_count + 1);
+    cluster.run_for(delay);
+    let get_region = |node| cluster.get_config().get_region_index(node);
+    let mut lost_nodes = cluster.list_nodes_with_role(Role::Lane);
+    lost_nodes.retain(|&node| get_region(node) == get_region(members[lost_rank]));
+    lost_nodes.iter().for_each(|&node| cluster.crash_node(node));
+    assert_continuous_delivery(&mut cluster, SECOND);
+    cluster.heal_all();
+    wait_until_moved(&mut cluster, members[moved_rank]);
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn delivery_continues_after_the_loss_of_any_region_at_any_step_of_a_move() {
+    for member_count in [3, 5] {
+        for (moved_rank, lost_rank) in [(0, 0), (0, 1), (2, 0), (2, 1), (2, 2)] {
+            for delay in [0, 20, 50, 100, 200].map(Duration::from_millis) {
+                lose_region_in_move(member_count, moved_rank, lost_rank, delay);
+            }
+        }
+    }
+}
+
+/// The emptied member is the only successor that is not draining, so the move cannot end before it votes.
+#[test]
+fn common_voter_is_replaced_only_after_the_joint_configuration_has_ended() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [from, draining, emptied] = get_members(&cluster);
+    let to = start_move(&mut cluster, from);
+    [to, draining].into_iter().for_each(|node| cluster.set_draining(node, true));
+    cluster.distribute_config();
+    wait_until_leader_has_voters(&mut cluster, 4);
+    cluster.wipe_disk(emptied);
+    cluster.start_node(emptied);
+    wait_until_moved(&mut cluster, from);
+    let entries = cluster.get_committed_entries(LANE).iter();
+    let lengths = Vec::from_iter(entries.filter_map(|entry| Some(entry.voters.as_ref()?.len())));
+    assert_eq!(lengths, [6, 4, 4, 3]);
+    assert_ids_survive(&mut cluster);
+}
+
+#[test]
+fn common_voters_restart_and_continue_without_the_region_of_a_move() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [from, second, third] = get_members(&cluster);
+    let to = start_move(&mut cluster, from);
+    cluster.wait_until(TIMEOUT, "the addition is synced", |cluster| {
+        let member = cluster.find_member(second, LANE).unwrap();
+        let log = member.get_log();
+        member.has_surplus_voter() && log.get_synced_index() >= log.get_change_index()
+    });
+    [from, to, second, third].into_iter().for_each(|node| cluster.cut_power(node));
+    [second, third].into_iter().for_each(|node| cluster.start_node(node));
+    assert!(cluster.find_member(second, LANE).unwrap().has_surplus_voter());
+    cluster.wait_until(TIMEOUT, "the removal commits", Cluster::are_moves_complete);
+    measure_delivery(&mut cluster);
+    assert_ids_survive(&mut cluster);
 }
 
 #[test]
@@ -153,12 +230,7 @@ fn move_completes_after_the_leader_loses_power_at_either_step() {
             let from = get_members(&cluster)[rank];
             start_move(&mut cluster, from);
             for &count in voter_counts {
-                cluster.wait_until(TIMEOUT, "the leader appends the change", |cluster| {
-                    let leader = cluster
-                        .find_leader(LANE)
-                        .and_then(|leader| cluster.find_member(leader, LANE));
-                    leader.is_some_and(|member| member.get_log().get_voters().len() == count)
-                });
+                wait_until_leader_has_voters(&mut cluster, count);
             }
             let leader = cluster.get_leader(LANE);
             cluster.run_for(Duration::from_millis(delay_ms));
@@ -351,7 +423,8 @@ fn replicate_change_to(cluster: &mut Cluster, voter_count: usize, holder: NodeId
             && let ConsensusMessage::Append { entries, .. } = message
         {
             let mut changes = entries.iter().filter_map(|entry| entry.voters.as_ref());
-            has_sent_change |= changes.any(|voters| voters.len() == voter_count);
+            has_sent_change |=
+                changes.any(|voters| BTreeSet::from_iter(voters).len() == voter_count);
             if has_sent_change && envelope.destination.node != holder {
                 return Delivery::Drop;
             }
