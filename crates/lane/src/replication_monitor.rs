@@ -32,8 +32,6 @@ const CAUGHT_UP_EXCESS: Duration = Duration::from_millis(200);
 
 struct MemberRecord {
     node: NodeId,
-    /// The incarnation that replies, and the leader's last index when it began to.
-    replier: Option<(MemberId, LogIndex)>,
     synced_index: LogIndex,
     round_trip: Duration,
     /// What the follower stated with its highest synced index.
@@ -117,7 +115,6 @@ impl ReplicationMonitor {
             if self.find_record(node).is_none() {
                 self.records.push(MemberRecord {
                     node,
-                    replier: None,
                     synced_index: LogIndex(0),
                     round_trip: Duration::ZERO,
                     readiness: Readiness::CopyingIds,
@@ -131,10 +128,6 @@ impl ReplicationMonitor {
             let follower = member.find_follower(record.node);
             let own_index = member.get_log().get_synced_index();
             let synced_index = follower.map_or(own_index, |follower| follower.synced_index);
-            let member_id = follower.and_then(FollowerProgress::get_member_id);
-            if member_id != record.replier.map(|(id, _)| id) {
-                record.replier = member_id.map(|id| (id, last_index));
-            }
             let is_idle = synced_index == last_index && (!is_waiting || record.node == own_node);
             if synced_index > record.synced_index || is_idle {
                 record.advanced_at = time;
@@ -208,7 +201,9 @@ impl ReplicationMonitor {
                     true => context.last_sync_wait,
                     false => peers.get_sync_wait(voter.node),
                 };
-                record.replier.is_none_or(|(id, _)| id == voter)
+                let replier =
+                    member.find_follower(voter.node).and_then(FollowerProgress::get_member_id);
+                replier.is_none_or(|id| id == voter)
                     && peers.get_time().duration_since(record.advanced_at)
                         < timeout.min(RESIGNATION_TIMEOUT_MAX) + 2 * sync_wait
             })
@@ -251,7 +246,7 @@ impl ReplicationMonitor {
             let node = follower.node;
             follower.get_member_id().is_some_and(|id| !voters.contains(&id))
                 && members.contains(&node)
-                && self.is_incarnation_current(follower)
+                && follower.is_incarnation_current()
                 && self.can_change_voter(member, node)
                 && self.has_caught_up(
                     node,
@@ -316,14 +311,5 @@ impl ReplicationMonitor {
         synced_index > LogIndex(0)
             && estimate_lag(synced_index, end_index, self.round_duration)
                 <= compute_caught_up_lag(round_trip)
-    }
-
-    /// Returns whether `follower` has synced an entry that is newer than its incarnation's first
-    /// reply. Delayed replies of an earlier incarnation cannot, so they remove no live voter.
-    fn is_incarnation_current(&self, follower: &FollowerProgress) -> bool {
-        let replier = self.find_record(follower.node).and_then(|record| record.replier);
-        replier.is_some_and(|(id, index)| {
-            follower.get_member_id() == Some(id) && follower.synced_index > index
-        })
     }
 }

@@ -33,6 +33,7 @@ const DEFAULT: Configuration = Configuration {
 const SLOW: Configuration = Configuration { search: Search::SlowExhaustive, ..DEFAULT };
 const ZERO: Budget = Budget {
     batches: 0,
+    skips: 0,
     suspicions: 0,
     campaigns: 0,
     leadership_transfers: 0,
@@ -187,7 +188,14 @@ const MEMBERSHIP: &[Configuration] = &[
     Configuration {
         name: "promotion",
         start: Start::Learner,
-        budget: Budget { suspicions: 1, campaigns: 1, restarts: 1, promotion_steps: 2, ..ZERO },
+        budget: Budget {
+            skips: 1,
+            suspicions: 1,
+            campaigns: 1,
+            restarts: 1,
+            promotion_steps: 2,
+            ..ZERO
+        },
         faulty_disk: Some(NodeId(2)),
         expected_events: &[PromotionCompleted, PromotionInterrupted],
         ..DEFAULT
@@ -209,7 +217,7 @@ const MEMBERSHIP: &[Configuration] = &[
     Configuration {
         name: "promotion_across_terms",
         start: Start::Learner,
-        budget: Budget { suspicions: 2, campaigns: 2, promotion_steps: 2, ..ZERO },
+        budget: Budget { skips: 2, suspicions: 2, campaigns: 2, promotion_steps: 2, ..ZERO },
         faulty_disk: Some(NodeId(2)),
         expected_events: &[PromotionCompleted, PromotionInterrupted],
         ..SLOW
@@ -327,6 +335,7 @@ const FIVE_MEMBER: &[Configuration] = &[
 
 const RANDOM_BUDGET: Budget = Budget {
     batches: 6,
+    skips: 4,
     suspicions: 8,
     campaigns: 6,
     leadership_transfers: 1,

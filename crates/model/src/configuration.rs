@@ -10,6 +10,8 @@ use crate::node::NodeOptions;
 pub struct Budget {
     /// In addition to the skip with which each leader starts its term.
     pub batches: u8,
+    /// Entries that only let a leader add a learner. Node 0 has committed one at the start.
+    pub skips: u8,
     pub suspicions: u8,
     pub campaigns: u8,
     /// Transfers and resignations.

@@ -70,6 +70,10 @@ impl Model for Configuration {
         if self.start != Start::Empty {
             self.apply_input(&mut state, NodeId(0), &Input::Campaign(Term(0)));
             self.run_until_quiescent(&mut state);
+            if state.get_node(NodeId(0)).needs_skip_for_learner() {
+                self.apply_input(&mut state, NodeId(0), &Input::AppendSkip);
+                self.run_until_quiescent(&mut state);
+            }
             let addition = match self.start {
                 Start::JointConfiguration => Some(Input::Promote(NodeId(self.member_count))),
                 Start::SurplusVoter => Some(Input::AddUnweighted(NodeId(self.member_count))),
@@ -194,6 +198,9 @@ impl Configuration {
             self.member_lists.iter().for_each(|members| emit(Input::SetMembers(members)));
             emit(Input::Trim);
             emit(Input::AppendBatch);
+            if state.budget.promotion_steps > 0 && node.needs_skip_for_learner() {
+                emit(Input::AppendSkip);
+            }
             emit(Input::Resign);
             for peer in self.iter_nodes().filter(|&peer| peer != id) {
                 emit(Input::Transfer(peer));
@@ -281,6 +288,7 @@ impl Budget {
             Action::Step(_, input) => match input {
                 Input::Deliver(_) | Input::Sync | Input::Renew(_) => return Some(self),
                 Input::AppendBatch => &mut self.batches,
+                Input::AppendSkip => &mut self.skips,
                 Input::Promote(_) | Input::AddUnweighted(_) => &mut self.promotion_steps,
                 Input::SetMembers(_) => &mut self.revisions,
                 Input::Trim => &mut self.trims,

@@ -40,6 +40,8 @@ pub enum Input {
     /// Completes the oldest write.
     Sync,
     AppendBatch,
+    /// Appends the skip that must commit between a learner's first reply and its addition.
+    AppendSkip,
     /// Takes the next step to promote this node, or to remove it if it is not a member.
     Promote(NodeId),
     /// Adds this node as a surplus voter without a joint configuration, as release 0.2.0 does.
@@ -178,6 +180,16 @@ impl Node {
         }
     }
 
+    /// Returns whether the next step for a learner adds it, and the log has no entry after its first reply.
+    pub fn needs_skip_for_learner(&self) -> bool {
+        let (log, voters) = (self.member.get_log(), self.member.get_log().get_voters());
+        self.member.get_followers().iter().any(|follower| {
+            follower.first_reply_index == log.get_last().id.index
+                && (voters.len().is_multiple_of(2)
+                    || voters.iter().all(|voter| voter.node != follower.node))
+        })
+    }
+
     pub fn count_unsynced_records(&self) -> usize {
         self.writes.iter().map(|(records, _)| records.len()).sum()
     }
@@ -214,6 +226,7 @@ impl Node {
                 let batch = Batch::from_iter([transaction]).into();
                 self.append_entry(NewEntry { batch, ..NewEntry::default() }, output);
             }
+            Input::AppendSkip => self.append_entry(NewEntry::default(), output),
             Input::Promote(node) => {
                 let mut nodes = self.member.get_log().get_voters().iter().map(|voter| voter.node);
                 let replaced = nodes.find(|node| !self.member.get_members().contains(node));

@@ -10,6 +10,10 @@
 //! majority of the voters is always a majority of the nodes. Majorities before and after that step
 //! still intersect.
 //!
+//! A leader adds a learner only after it has committed an entry that is newer than the learner's first
+//! reply. No earlier incarnation of that node has then won a later term. A deposed leader could otherwise
+//! make it a voter in its own log, and it could win that term again.
+//!
 //! A member moves by the same kind of steps, in the other order: the new node is added as a surplus
 //! voter, and then a voter that is not a member is removed. The members only select the steps, so
 //! nodes may disagree about them.
@@ -141,7 +145,8 @@ impl Member {
         node: NodeId,
         replaced: Option<NodeId>,
     ) -> Option<Vec<MemberId>> {
-        let (learner, voters) = (self.find_follower(node)?.get_member_id()?, self.log.get_voters());
+        let follower = self.find_follower(node)?;
+        let (learner, voters) = (follower.get_member_id()?, self.log.get_voters());
         if voters.contains(&learner) || !self.members.contains(&node) || !self.can_change_voters() {
             return None;
         } else if self.log.is_common_voter(node) {
@@ -152,6 +157,9 @@ impl Member {
         if is_addition && self.has_surplus_voter() {
             return None;
         } else if is_addition || voters.len().is_multiple_of(2) {
+            if self.log.get_commit_index() <= follower.first_reply_index {
+                return None;
+            }
             new_voters.push(learner);
         }
         if new_voters.len() <= self.members.len() {

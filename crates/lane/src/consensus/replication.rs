@@ -37,6 +37,8 @@ pub struct FollowerProgress {
     pub node: NodeId,
     /// The incarnation of the last reply, which the other fields describe.
     incarnation: Option<Incarnation>,
+    /// The leader's last index at the first reply of `incarnation`, or 0 if that came from a voter.
+    pub first_reply_index: LogIndex,
     /// The follower has synced the leader's log through this index.
     pub synced_index: LogIndex,
     next_index: LogIndex,
@@ -54,6 +56,7 @@ impl FollowerProgress {
         FollowerProgress {
             node,
             incarnation: None,
+            first_reply_index: LogIndex(0),
             synced_index: LogIndex(0),
             next_index,
             rewind_count: 0,
@@ -66,6 +69,12 @@ impl FollowerProgress {
     /// Returns the follower's identity, once it has replied.
     pub fn get_member_id(&self) -> Option<MemberId> {
         self.incarnation.map(|incarnation| MemberId { node: self.node, incarnation })
+    }
+
+    /// Returns whether a learner has synced an entry that is newer than its incarnation's first
+    /// reply. Delayed replies of an earlier incarnation cannot, so they remove no live voter.
+    pub fn is_incarnation_current(&self) -> bool {
+        self.synced_index > self.first_reply_index
     }
 
     /// Returns whether all entries through `last_index` have been sent to the follower.
@@ -199,7 +208,7 @@ impl Member {
         if term != self.term {
             return;
         }
-        let Some(follower) = self.state.identify_follower(sender) else { return };
+        let Some(follower) = self.identify_follower(sender) else { return };
         follower.synced_index = follower.synced_index.max(index);
         follower.next_index = follower.next_index.max(index.next());
         while let Some((_, byte_count)) = follower.in_flight.pop_front_if(|sent| sent.0 <= index) {
@@ -219,11 +228,11 @@ impl Member {
         if term != self.term {
             return;
         }
-        let Some(follower) = self.state.identify_follower(sender) else { return };
+        let common_index = if self.log.contains(last) { last.index } else { commit_index };
+        let Some(follower) = self.identify_follower(sender) else { return };
         if rewind_count != follower.rewind_count {
             return;
         }
-        let common_index = if self.log.contains(last) { last.index } else { commit_index };
         follower.next_index = common_index.max(follower.synced_index).next();
         follower.rewind_count += 1;
         follower.in_flight.clear();
@@ -330,18 +339,21 @@ impl Member {
             self.log.advance_commit((*matched_index).min(*leader_commit_index));
         }
     }
-}
 
-impl MemberState {
     /// Returns the progress of `sender`, without what another incarnation of its node had synced.
     fn identify_follower(&mut self, sender: MemberId) -> Option<&mut FollowerProgress> {
-        let follower = self.find_follower(sender.node)?;
+        let follower = self.state.find_follower(sender.node)?;
         if follower.incarnation.replace(sender.incarnation) != Some(sender.incarnation) {
             follower.synced_index = LogIndex(0);
+            let is_voter = self.log.get_voters().contains(&sender);
+            follower.first_reply_index =
+                if is_voter { LogIndex(0) } else { self.log.get_last().id.index };
         }
         Some(follower)
     }
+}
 
+impl MemberState {
     pub(super) fn find_follower(&mut self, node: NodeId) -> Option<&mut FollowerProgress> {
         match self {
             MemberState::Leader { followers } => {

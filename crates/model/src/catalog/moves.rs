@@ -11,6 +11,23 @@ const MOVE: Configuration =
 /// The move replaces the leader, so nodes 1 and 2 are the common voters.
 const JOINT: Configuration =
     Configuration { member_lists: &[LEADER_MOVED], start: Start::JointConfiguration, ..MOVE };
+const JOINT_COPY: Configuration = Configuration {
+    name: "joint_copy_of_new_voter",
+    search: Search::SlowExhaustive,
+    budget: Budget {
+        suspicions: 1,
+        campaigns: 1,
+        probes: 1,
+        old_copies: 1,
+        promotion_steps: 1,
+        ..ZERO
+    },
+    rewind_count_max: 0,
+    leader_count_max: 2,
+    faulty_disk: Some(NodeId(3)),
+    expected_events: &[NewNodeElected, MoveCompleted],
+    ..JOINT
+};
 const RANDOM_MOVES: Configuration = Configuration {
     name: "random_moves",
     search: Search::Simulation { step_count: 300_000 },
@@ -32,7 +49,7 @@ pub const MOVES: &[Configuration] = &[
         name: "move_and_return",
         member_lists: &[FOLLOWER_MOVED, INITIAL_MEMBERS],
         start: Start::SurplusVoter,
-        budget: Budget { promotion_steps: 3, revisions: 1, ..ZERO },
+        budget: Budget { skips: 1, promotion_steps: 3, revisions: 1, ..ZERO },
         expected_events: &[SecondMoveCompleted],
         ..MOVE
     },
@@ -67,42 +84,27 @@ pub const MOVES: &[Configuration] = &[
         expected_events: &[CommonVotersCommitted, JointConfigurationUnweighted, MoveCompleted],
         ..JOINT
     },
+    JOINT_COPY,
     Configuration {
-        name: "joint_wipe_of_common_voter",
-        search: Search::SlowExhaustive,
-        budget: Budget {
-            suspicions: 1,
-            campaigns: 1,
-            probes: 1,
-            wipes: 1,
-            promotion_steps: 1,
-            ..ZERO
-        },
+        name: "joint_copy_of_common_voter",
         faulty_disk: Some(NodeId(2)),
         expected_events: &[CommonVotersCommitted, JointConfigurationUnweighted],
-        ..JOINT
+        ..JOINT_COPY
     },
-    Configuration {
-        name: "joint_wipe_of_new_voter",
-        search: Search::SlowExhaustive,
-        budget: Budget {
-            suspicions: 1,
-            campaigns: 1,
-            probes: 1,
-            wipes: 1,
-            promotion_steps: 1,
-            ..ZERO
-        },
-        faulty_disk: Some(NodeId(3)),
-        expected_events: &[CommonVotersCommitted, MoveCompleted],
-        ..JOINT
-    },
+    Configuration { name: "copy_of_surplus_voter", start: Start::SurplusVoter, ..JOINT_COPY },
     RANDOM_MOVES,
     Configuration {
         name: "random_moves_old_disk",
         budget: Budget { wipes: 0, old_copies: 1, ..RANDOM_MOVES.budget },
         faulty_disk: Some(NodeId(1)),
         expected_events: &[MoveCompleted, CommitAfterOldDisk],
+        ..RANDOM_MOVES
+    },
+    Configuration {
+        name: "random_joint_wipe_of_new_voter",
+        start: Start::JointConfiguration,
+        faulty_disk: Some(NodeId(3)),
+        expected_events: &[CommonVotersCommitted, MoveCompleted],
         ..RANDOM_MOVES
     },
     Configuration {
