@@ -13,10 +13,11 @@ fn replace_with_learner(group: &mut Group, node: usize) -> Disk {
 }
 
 fn promote_learner(group: &mut Group, leader: usize, learner: usize, nodes: &[usize]) {
-    while group.append_promotion(leader, learner) {
+    // The addition follows the removal, or else any commit after the learner's first reply.
+    for _ in 0..2 {
+        group.append_promotion(leader, learner);
         group.run_among(nodes);
     }
-    group.run_among(nodes);
     assert!(group.members[learner].is_voter());
 }
 
@@ -91,6 +92,21 @@ fn new_leader_changes_no_voter_before_it_commits_in_its_term() {
 
     group.commit_skip(1, 3, &[0, 1, 2]);
     assert!(group.append_promotion(1, 2));
+}
+
+/// With four voters, one entry replaces an incarnation. As a voter, node 3 could win its term a second time.
+#[test]
+fn deposed_leader_does_not_add_the_new_incarnation_of_its_successor() {
+    let mut group = Group::start(5);
+    replace_with_learner(&mut group, 4);
+    assert!(group.append_promotion(0, 4));
+    group.run_among(&[0, 1, 2, 3]);
+    group.elect_leader(3, &[1, 2, 3]);
+    replace_with_learner(&mut group, 3);
+    for _ in 0..3 {
+        assert!(!group.append_promotion(0, 3));
+        group.run_among(&[0, 3]);
+    }
 }
 
 #[test]
