@@ -34,6 +34,7 @@ mod pipeline;
 mod reader;
 mod rejections;
 mod stall_detector;
+mod statement_discovery;
 
 pub use client::{Client, Outcome, Submission};
 pub use connection::{

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::connection::{Connection, fetch_replica_list, fetch_status};
 use crate::node_dialer::{NodeDialer, RETRY_DELAY};
+use crate::statement_discovery::StatementDiscovery;
 use crate::{ClientError, ClientOptions};
 use lanecast_client_core::rank_by_distance;
 
@@ -27,8 +28,6 @@ const QUERY_SILENCE_TIMEOUT_MIN: Duration = Duration::from_millis(300);
 const TAIL_SILENCE_TIMEOUT: Duration = Duration::from_millis(800);
 /// The initial silence timeout of a gateway, which holds a lookup for 1 s at most.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
-/// How long a statement query has no answer before another replica is asked which ones keep statements.
-const DISCOVERY_DELAY: Duration = Duration::from_millis(300);
 
 /// What the replicas have said about the history that the current request needs.
 #[derive(Default)]
@@ -171,7 +170,7 @@ impl NodeLink {
         let deadline = Instant::now() + self.deadline.saturating_sub(spent_duration);
         let attempts = async {
             if self.requires_statements {
-                let discovery = self.fetch_statement_nodes(DISCOVERY_DELAY);
+                let discovery = Box::pin(StatementDiscovery::new(&self.dialer).poll_replicas());
                 tokio::select! {
                     result = self.repeat_attempts(request, &parse_response, deadline) => return result,
                     Some(nodes) = discovery => self.dialer.add_nodes(&nodes),
@@ -214,6 +213,9 @@ impl NodeLink {
                 && !self.misses.has_unknown_replica
                 && let Some((earliest_position, message)) = self.misses.earliest.clone()
             {
+                if self.requires_statements && self.discover_statement_nodes().await {
+                    continue;
+                }
                 let kind = ErrorKind::HistoryUnavailable { earliest_position };
                 return Err(ClientError::Request { kind, message });
             }
@@ -303,35 +305,12 @@ impl NodeLink {
         }
     }
 
-    /// Also dials the replicas that keep statements only according to a newer cluster file.
-    pub async fn discover_statement_nodes(&mut self) {
-        let discovery = self.fetch_statement_nodes(Duration::ZERO);
-        if let Ok(Some(nodes)) = timeout(self.deadline, discovery).await {
-            self.dialer.add_nodes(&nodes);
-        }
-    }
-
-    /// After `delay`, asks the replicas that this link does not dial, until one answers. Returns the replicas with
-    /// statements in its cluster file, if that is newer and one of them is not dialed yet.
-    fn fetch_statement_nodes(
-        &self,
-        delay: Duration,
-    ) -> impl Future<Output = Option<Vec<NodeId>>> + use<> {
-        let (connector, own_revision) =
-            (self.dialer.connector.clone(), self.dialer.config.revision);
-        let endpoints = self.dialer.list_unselected_endpoints();
-        Box::pin(async move {
-            sleep(delay).await;
-            for &endpoint in &endpoints {
-                if let Some((revision, nodes)) =
-                    fetch_replica_list(&connector, endpoint, true).await
-                {
-                    let has_new_node = endpoints.iter().any(|other| nodes.contains(&other.node));
-                    return (revision > own_revision && has_new_node).then_some(nodes);
-                }
-            }
-            None
-        })
+    /// Also dials the replicas that keep statements only according to a newer cluster file. Returns whether
+    /// there are any.
+    pub async fn discover_statement_nodes(&mut self) -> bool {
+        let discovery = StatementDiscovery::new(&self.dialer).ask_all_replicas();
+        let nodes = timeout(self.deadline, discovery).await.ok().flatten();
+        nodes.inspect(|nodes| self.dialer.add_nodes(nodes)).is_some()
     }
 
     /// Returns whether the replica is known to run another state machine than the selected one.

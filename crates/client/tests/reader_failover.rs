@@ -285,6 +285,37 @@ async fn statement_is_read_when_no_statement_replica_of_the_older_cluster_file_r
 }
 
 #[tokio::test]
+async fn moved_statements_are_found_after_their_replica_was_down() {
+    let (mut cluster, mut config) = create_cluster();
+    for (rank, has_statements) in [(0, true), (1, false)] {
+        find_node_mut(&mut config, Role::Replica, rank).statements = has_statements;
+    }
+    let mut reader = open_reader(&cluster, config.clone(), 10);
+    config.revision += 1;
+    cluster.config = config.into();
+    let read = tokio::spawn(async move {
+        reader.fetch_statement_page(Position(0), &StatementQuery::new(AccountId(1))).await
+    });
+    sleep(Duration::from_secs(1)).await;
+    let _current = start_replica_with_history(&cluster, 1, 0);
+    assert_eq!(read.await.unwrap().map(|page| page.end), Ok(Position(100)));
+}
+
+#[tokio::test]
+async fn statement_is_not_reported_as_gone_by_a_replica_with_the_older_cluster_file() {
+    let (mut cluster, mut config) = create_cluster();
+    for (rank, has_statements) in [(0, true), (1, false)] {
+        find_node_mut(&mut config, Role::Replica, rank).statements = has_statements;
+    }
+    let reader = open_reader(&cluster, config.clone(), 10);
+    let _outdated = start_replica_with_history(&cluster, 0, 50);
+    config.revision += 1;
+    cluster.config = config.into();
+    let _current = start_replica_with_history(&cluster, 1, 0);
+    assert_eq!(read_history(reader).await, [Ok(()), Ok(())]);
+}
+
+#[tokio::test]
 async fn history_is_not_reported_as_gone_after_the_cluster_has_added_a_replica() {
     let (mut cluster, mut config) = create_cluster();
     let mut older_config = config.clone();
