@@ -9,7 +9,9 @@
 - **Tests:** `loss_of_a_region_during_a_move_within_it_leaves_a_majority`, `delivery_continues_after_the_loss_of_any_region_at_any_step_of_a_move`,
   `common_voters_restart_and_continue_without_the_region_of_a_move`, `common_voter_is_replaced_only_after_the_joint_configuration_has_ended`,
   `quorum_of_a_joint_configuration_prevents_a_recovery`, and the model's configurations with `joint` in their names.
-- **Cost:** if B or C loses its disk within the window, one more entry returns the lane to 3 of 4 until the move ends. A member's status has one more field.
+- **Cost:** a member's status has one more field.
+- **Open:** if B or C loses its disk or is moved within the window, one more entry returns the lane to 3 of 4 until the move ends. A model testing the fix showed that the region's loss then
+  still stops the order. Restoring the weights afterwards would only shorten that window. `loss_of_a_region_after_a_lost_disk_in_the_same_move_leaves_a_majority` is expected to fail.
 
 ## Safety
 

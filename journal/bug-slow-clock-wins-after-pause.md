@@ -33,4 +33,5 @@ still confirmed the wrong clock. Discarding late readings after every gap cost a
 **Cost.** With only two lane nodes running, a node whose wall and monotonic clocks both step forward during a pause, or while reports are over 2 s late, now takes its own time. The observations are the same.
 
 **Open.** If the step is within 2 s of the pause's length, the other node observes exactly a forward step of its own two clocks, which must not move the commit time.
+If the paused node's own clock steps so, its queued reports look like a step of its monotonic clock. Later reports could tell them apart; that has not been tried.
 `step_of_the_only_peers_clock_by_the_length_of_a_pause_makes_no_commit_time_early` is expected to fail.

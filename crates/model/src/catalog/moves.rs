@@ -58,7 +58,7 @@ pub const MOVES: &[Configuration] = &[
         search: Search::SlowExhaustive,
         member_lists: &[FOLLOWER_MOVED, LEADER_MOVED, INITIAL_MEMBERS],
         start: Start::SurplusVoter,
-        budget: Budget { suspicions: 2, promotion_steps: 2, revisions: 1, ..ZERO },
+        budget: Budget { skips: 1, suspicions: 2, promotion_steps: 2, revisions: 1, ..ZERO },
         expected_events: &[MoveCompleted, PromotionInterrupted, EntryOverwritten],
         ..MOVE
     },
@@ -83,6 +83,16 @@ pub const MOVES: &[Configuration] = &[
         budget: Budget { suspicions: 1, campaigns: 1, promotion_steps: 2, revisions: 1, ..ZERO },
         expected_events: &[CommonVotersCommitted, JointConfigurationUnweighted, MoveCompleted],
         ..JOINT
+    },
+    // Without a skip, no leader of `old_disk_in_move` but the first can add the learner.
+    Configuration {
+        name: "old_disk_before_addition",
+        budget: Budget { skips: 1, probes: 0, ..JOINT_COPY.budget },
+        member_lists: MOVE.member_lists,
+        start: MOVE.start,
+        faulty_disk: Some(NodeId(0)),
+        expected_events: &[CommitAfterOldDisk],
+        ..JOINT_COPY
     },
     JOINT_COPY,
     Configuration {

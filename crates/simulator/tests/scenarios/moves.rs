@@ -159,8 +159,8 @@ fn delivery_continues_after_the_loss_of_any_region_at_any_step_of_a_move() {
 }
 
 /// The emptied member is the only successor that is not draining, so the move cannot end before it votes.
-#[test]
-fn common_voter_is_replaced_only_after_the_joint_configuration_has_ended() {
+/// Returns the old and the new member.
+fn wipe_common_voter_in_move() -> (Cluster, [NodeId; 2]) {
     let mut cluster = start_cluster(HistoryPolicy::Keep);
     let [from, draining, emptied] = get_members(&cluster);
     let to = start_move(&mut cluster, from);
@@ -169,6 +169,26 @@ fn common_voter_is_replaced_only_after_the_joint_configuration_has_ended() {
     wait_until_leader_has_voters(&mut cluster, 4);
     cluster.wipe_disk(emptied);
     cluster.start_node(emptied);
+    (cluster, [from, to])
+}
+
+/// An open bug: see `journal/bug-region-loss-during-move.md`.
+#[test]
+#[should_panic(expected = "the two other regions have no leader")]
+fn loss_of_a_region_after_a_lost_disk_in_the_same_move_leaves_a_majority() {
+    let (mut cluster, lost_nodes) = wipe_common_voter_in_move();
+    cluster.wait_until(TIMEOUT, "the emptied member votes", |cluster| {
+        let entries = cluster.get_committed_entries(LANE).iter();
+        entries.filter(|entry| entry.voters.is_some()).count() == 3
+    });
+    lost_nodes.into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.find_leader(LANE).is_some(), "the two other regions have no leader");
+}
+
+#[test]
+fn common_voter_is_replaced_only_after_the_joint_configuration_has_ended() {
+    let (mut cluster, [from, _]) = wipe_common_voter_in_move();
     wait_until_moved(&mut cluster, from);
     let entries = cluster.get_committed_entries(LANE).iter();
     let lengths = Vec::from_iter(entries.filter_map(|entry| Some(entry.voters.as_ref()?.len())));
