@@ -177,7 +177,7 @@ impl BackupDirectory {
             let (term, last) = (member.get_term(), member.get_log().get_last());
             let end = last.to_log_end();
             let election_bound = LogBound { term, end, round: last.round };
-            (member.get_lane(), RestoredLog { end, election_bound })
+            (member.get_lane(), RestoredLog { end, election_bound, is_committed: false })
         });
         Some(RestoredLogs {
             generation_id,

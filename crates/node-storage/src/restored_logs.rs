@@ -34,8 +34,10 @@ pub struct LogBound {
 pub struct RestoredLog {
     /// The end of the member's own log at the restore.
     pub end: LogEnd,
-    /// The member helps to elect only a log that reaches this: its own, or a later one of a peer.
+    /// The member helps to elect only a log that reaches this: its own, or a prefix of a peer's.
     pub election_bound: LogBound,
+    /// Whether the lane has committed the end of `election_bound` in this generation.
+    pub is_committed: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,8 +5,8 @@
 //!
 //! Each restored member has a durable *election bound*, and helps to elect no log below it. A node passes
 //! once, in every lane of the cluster, each possible majority has a member whose bound covers what the node
-//! knows. Until then it raises its own bounds to those of its peers, so that a majority of one backup passes
-//! without the other members.
+//! knows, or a member has seen the lane commit that. Until its first vote, a member raises its bound to what
+//! its peers need, so that a majority of one backup passes without the other members.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -14,15 +14,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_lane::LaneHost;
-use lanecast_node_storage::{LogBound, RestoredLogs, StorageError};
+use lanecast_lane::consensus::Member;
+use lanecast_node_storage::{LogBound, RestoredLog, RestoredLogs, StorageError};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, Input, LaneId, LaneMessage, NodeId, NodeMessage, Outbox, Role,
-    Timestamp, VoterStatus,
+    ClusterConfig, ConsensusMessage, Endpoint, Input, LaneId, LaneMessage, LogPoint, NodeId,
+    NodeMessage, Outbox, Role, Round, Timestamp, VoterStatus,
 };
 
 use self::report::{LogState, MemberReport, NodeReport, decode_report, encode_report};
+use self::rules::{Verdict, check_lane, find_prefixes, is_term_ahead, raise_bound};
 
 mod report;
+mod rules;
 #[cfg(test)]
 mod tests;
 
@@ -30,15 +33,6 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The lanes of a peer that has stopped answering may have continued since its last report.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-
-/// In ascending order of severity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Verdict {
-    Covered,
-    /// It depends on members that have not answered.
-    Undecided,
-    Uncovered,
-}
 
 /// Runs the check of this node, and answers those of the others for as long as the generation lasts.
 pub struct BackupCheck {
@@ -51,6 +45,8 @@ pub struct BackupCheck {
     next_request: Timestamp,
     /// The last verdict, and when it is to be logged.
     next_warning: Option<(Verdict, Timestamp)>,
+    /// When to log that a member still lacks the end of its election bound.
+    next_bound_warning: Option<Timestamp>,
 }
 
 impl BackupCheck {
@@ -70,6 +66,7 @@ impl BackupCheck {
             reports: BTreeMap::new(),
             next_request: Timestamp::default(),
             next_warning: None,
+            next_bound_warning: None,
         }))
     }
 
@@ -96,16 +93,43 @@ impl BackupCheck {
             }
             _ => true,
         });
-        if !self.is_pending() || now < self.next_request {
+        if now < self.next_request || (self.logs.lanes.is_empty() && !self.is_pending()) {
             return Ok(());
         }
         self.next_request = now + REQUEST_INTERVAL;
+        self.reports.retain(|_, (time, _)| now < *time + REPORT_TIMEOUT);
+        self.reports.insert(self.node, (now, self.build_report(host)));
+        if !self.is_pending() && !self.has_uncommitted_bound() {
+            return Ok(());
+        }
         let nodes = BTreeSet::from_iter(self.config.lanes.iter().flat_map(|lane| &lane.members));
         for &node in nodes.into_iter().filter(|&&node| node != self.node) {
             let peer = Endpoint { node, role: Role::Lane };
             outbox.send_recovery_probe(peer, self.logs.generation_id, Default::default());
         }
         self.evaluate_reports(now, host)
+    }
+
+    /// Removes the `messages` from `first_index` on, which are the host's, or applies the bounds to them.
+    pub fn filter_outputs(&self, messages: &mut Vec<(Endpoint, NodeMessage)>, first_index: usize) {
+        if self.is_pending() {
+            messages.truncate(first_index);
+        }
+        for (_, message) in &mut messages[first_index..] {
+            if let NodeMessage::Lane(message) = message {
+                self.restrict_vote(message);
+            }
+        }
+    }
+
+    /// Makes a vote from or for this node count only if the candidate's log reaches the election bound.
+    fn restrict_vote(&self, message: &mut LaneMessage) {
+        if let LaneMessage::Consensus { lane, message, .. } = message
+            && let ConsensusMessage::Vote { required, .. } = message
+            && let Some(log) = self.logs.lanes.get(lane)
+        {
+            *required = log.election_bound.end.max(*required);
+        }
     }
 
     /// Returns whether `host` is to get `message`.
@@ -129,58 +153,217 @@ impl BackupCheck {
                 self.reports.insert(source.node, (now, decode_report(probe_reply)));
                 return false;
             }
-            // The disk check needs a lane peer's reply, and bars the logs below its frontiers from elections.
-            LaneMessage::RecoveryProbeReply { probe_reply, .. } if source.role == Role::Lane => {
-                let ends =
-                    self.logs.lanes.iter().map(|(&lane, log)| (lane, log.election_bound.end));
-                probe_reply.frontiers.extend(ends);
+            // An election that the bound would invalidate must not raise the term.
+            LaneMessage::Consensus { lane, message, .. } => {
+                let candidate_end = match message {
+                    ConsensusMessage::PreVoteRequest { last, .. } => Some(*last),
+                    ConsensusMessage::PreVote { .. } => (host.iter_members())
+                        .find(|member| member.get_lane() == *lane)
+                        .map(|member| member.get_log().get_last().to_log_end()),
+                    _ => None,
+                };
+                if let Some(end) = candidate_end
+                    && self.iter_lanes_below_bound(host).any(|other| other == *lane)
+                    && end < self.logs.lanes[lane].election_bound.end
+                {
+                    return false;
+                }
             }
             _ => {}
         }
+        self.restrict_vote(message);
         !self.is_pending()
     }
 
+    fn iter_restored_members<'a>(
+        &self,
+        host: &'a LaneHost,
+    ) -> impl Iterator<Item = (&'a Member, RestoredLog)> {
+        let members = host.iter_members().filter(|member| !member.is_retired());
+        members.filter_map(|member| Some((member, *self.logs.lanes.get(&member.get_lane())?)))
+    }
+
+    fn iter_lanes_below_bound(&self, host: &LaneHost) -> impl Iterator<Item = LaneId> {
+        self.iter_restored_members(host).filter_map(|(member, log)| {
+            let end = member.get_log().get_last().to_log_end();
+            (!log.is_committed && end < log.election_bound.end).then_some(member.get_lane())
+        })
+    }
+
+    fn find_complete_round(&self, host: &LaneHost) -> Round {
+        if self.config.restores.last().is_some_and(|restore| restore.generation_id.is_some()) {
+            return self.logs.complete_round;
+        }
+        // A forced recovery has started another epoch, which keeps only the order of the remaining logs.
+        let points = host.iter_members().map(|member| member.get_log().find_last_order_point());
+        points.max().unwrap_or_default().round.min(self.logs.complete_round)
+    }
+
     fn build_report(&self, host: &LaneHost) -> NodeReport {
-        let members = host.iter_statuses().map(|status| {
-            let log = self.logs.lanes.get(&status.lane).copied().unwrap_or_default();
-            let state = match status.membership.voter_status {
-                _ if status.membership.last != log.end => LogState::Continued,
+        let complete_round = self.find_complete_round(host);
+        let rounds = self.reports.values().map(|(_, report)| report.complete_round);
+        let rounds = Vec::from_iter(rounds.chain([complete_round]));
+        let members = self.iter_restored_members(host).map(|(member, restored)| {
+            let status = member.build_membership_status(host.get_disk_voter_status());
+            let state = match status.voter_status {
+                _ if restored.is_committed => LogState::Committed,
+                _ if status.last != restored.end => LogState::Continued,
                 VoterStatus::NonVoter => LogState::NonVoter,
                 VoterStatus::UncheckedVoter | VoterStatus::CheckedVoter => LogState::Voter,
             };
-            (status.lane, MemberReport { state, election_bound: log.election_bound })
+            let (log, mut points) = (member.get_log(), Vec::new());
+            if state == LogState::Voter {
+                points.extend(log.get_point(status.commit.index));
+                points.extend(log.iter_after(status.commit.index).map(LogPoint::from));
+            }
+            let [committed_prefix, term_prefix] =
+                find_prefixes(&points, &rounds).unwrap_or_default();
+            let election_bound = restored.election_bound;
+            let report = MemberReport { state, election_bound, committed_prefix, term_prefix };
+            (member.get_lane(), report)
         });
-        members.collect()
+        NodeReport { complete_round, members: members.collect() }
     }
 
-    /// Makes raised bounds durable before any report states them, and a pass before the first vote.
+    /// A silent member is `None`.
+    fn list_member_reports(&self, lane: LaneId) -> Vec<Option<MemberReport>> {
+        Vec::from_iter(self.config.lanes[lane.to_index()].members.iter().map(|node| {
+            Some(self.reports.get(node)?.1.members.get(&lane).copied().unwrap_or_default())
+        }))
+    }
+
+    /// Returns whether every lane has a member that has closed `round`.
+    fn is_round_closed(&self, round: Round) -> bool {
+        self.config.iter_lanes().all(|(lane, _)| {
+            let mut members = self.list_member_reports(lane).into_iter().flatten();
+            members.any(|member| member.election_bound.round >= round)
+        })
+    }
+
+    /// Raises `bound` for the members of `lane` that are `eligible_nodes`. One that may be from after the backup
+    /// counts only if the lane has no majority without such members.
+    fn find_raised_bound(
+        &self,
+        lane: LaneId,
+        bound: LogBound,
+        eligible_nodes: &BTreeSet<NodeId>,
+    ) -> LogBound {
+        let own_report = &self.reports[&self.node].1;
+        let is_later = |node: &NodeId| {
+            self.reports.get(node).is_some_and(|(_, report)| is_term_ahead(report, own_report))
+        };
+        let nodes = &self.config.lanes[lane.to_index()].members;
+        let members = nodes.iter().zip(self.list_member_reports(lane));
+        let other_voters = members.clone().filter(|(node, member)| {
+            let state = member.map(|member| member.state);
+            !is_later(node) && !matches!(state, Some(LogState::Unrestored | LogState::NonVoter))
+        });
+        let has_other_majority = other_voters.count() > nodes.len() / 2;
+        (members.filter(|(node, _)| eligible_nodes.contains(node)))
+            .filter_map(|(node, member)| member.filter(|_| !(has_other_majority && is_later(node))))
+            .fold(bound, |bound, peer| raise_bound(bound, &peer))
+    }
+
+    /// Returns the longest restored log that the lane of `member` is known to have committed in this
+    /// generation, once the election bound of `restored` is obsolete.
+    fn find_committed_bound(&self, member: &Member, restored: RestoredLog) -> Option<LogBound> {
+        let (log, bound) = (member.get_log(), restored.election_bound);
+        // The only voter, as after a forced recovery, commits its whole log.
+        let commit = match log.get_voters() == [member.get_id()] {
+            true => log.get_last(),
+            false => log.get_point(log.get_commit_index())?,
+        };
+        if commit.to_log_end() <= bound.end {
+            return None;
+        }
+        // This member's own check does not exclude that the generation has used a peer's later term again.
+        let own_ends =
+            [bound.end, restored.end].into_iter().filter(|end| end.term <= restored.end.term);
+        let own_ends = own_ends.filter_map(|end| {
+            let point = log.get_point(end.index).filter(|point| point.term == end.term)?;
+            Some((end, point.round))
+        });
+        let peer_ends = (self.list_member_reports(member.get_lane()).into_iter().flatten())
+            .filter(|peer| peer.state == LogState::Committed)
+            .map(|peer| (peer.election_bound.end, peer.election_bound.round));
+        own_ends.chain(peer_ends).max().map(|(end, round)| LogBound { end, round, ..bound })
+    }
+
+    /// Returns whether a report about one of this node's restored lanes can still change.
+    fn has_uncommitted_bound(&self) -> bool {
+        let lanes = self.reports[&self.node].1.members.keys();
+        let mut members = lanes.flat_map(|&lane| self.list_member_reports(lane)).flatten();
+        members.any(|member| !matches!(member.state, LogState::Unrestored | LogState::Committed))
+    }
+
+    fn update_bounds(&mut self, host: &LaneHost) {
+        // The other nodes cannot pass, so a lane must not wait for their logs.
+        let reports = self.reports.iter();
+        let eligible_nodes = BTreeSet::from_iter(reports.filter_map(|(&node, (_, report))| {
+            self.is_round_closed(report.complete_round).then_some(node)
+        }));
+        for (member, mut log) in Vec::from_iter(self.iter_restored_members(host)) {
+            let lane = member.get_lane();
+            let has_participated = member.get_term() > log.election_bound.term
+                || member.get_log().get_last().to_log_end() != log.end;
+            if let Some(bound) = self.find_committed_bound(member, log) {
+                (log.election_bound, log.is_committed) = (bound, true);
+            } else if !has_participated && !log.is_committed {
+                log.election_bound =
+                    self.find_raised_bound(lane, log.election_bound, &eligible_nodes);
+            }
+            self.logs.lanes.insert(lane, log);
+        }
+    }
+
+    /// Makes changed bounds durable before any report states them, and a pass before the first vote.
     fn evaluate_reports(&mut self, now: Timestamp, host: &LaneHost) -> Result<(), StorageError> {
         let stored_logs = self.logs.clone();
-        self.reports.retain(|_, (time, _)| now < *time + REPORT_TIMEOUT);
-        self.reports.values().for_each(|(_, report)| raise_bounds(&mut self.logs, report));
-        self.reports.insert(self.node, (now, self.build_report(host)));
-        let statuses: BTreeMap<_, _> =
-            host.iter_statuses().map(|status| (status.lane, status.membership)).collect();
-        let verdicts = self.config.iter_lanes().map(|(lane, lane_config)| {
-            let own = statuses.get(&lane).map(|status| (status.last.term, status.commit));
-            let (term, end) = own.unwrap_or_default();
-            let members = Vec::from_iter(lane_config.members.iter().map(|node| {
-                Some(self.reports.get(node)?.1.get(&lane).copied().unwrap_or_default())
-            }));
-            // Before the check, only a forced recovery changes this node's log. It has made its own check.
-            let verdict = match self.reports[&self.node].1.get(&lane) {
-                Some(own) if own.state == LogState::Continued => Verdict::Covered,
-                _ => check_lane(LogBound { term, end, round: self.logs.complete_round }, &members),
-            };
-            (verdict, lane)
-        });
-        let (verdict, lane) = verdicts.max().expect("lane_count is positive");
-        self.logs.is_unchecked = verdict != Verdict::Covered;
+        self.update_bounds(host);
+        if self.is_pending() {
+            self.reports.insert(self.node, (now, self.build_report(host)));
+            let (verdict, lane) = self.check_lanes(host);
+            self.logs.is_unchecked = verdict != Verdict::Covered;
+            self.log_verdict(now, verdict, lane);
+        } else {
+            self.log_missing_entries(now, host);
+        }
         if self.logs != stored_logs {
             self.logs.write_file(&self.data_directory)?;
         }
-        self.log_verdict(now, verdict, lane);
         Ok(())
+    }
+
+    /// Returns the most severe verdict, and its lane.
+    fn check_lanes(&self, host: &LaneHost) -> (Verdict, LaneId) {
+        let round = self.find_complete_round(host);
+        let own_logs =
+            BTreeMap::from_iter(self.iter_restored_members(host).map(|(member, log)| {
+                let commit = member.build_membership_status(VoterStatus::NonVoter).commit;
+                (member.get_lane(), (log.end.term, commit))
+            }));
+        let verdicts = self.config.iter_lanes().map(|(lane, _)| {
+            let (term, end) = own_logs.get(&lane).copied().unwrap_or_default();
+            (check_lane(LogBound { term, end, round }, &self.list_member_reports(lane)), lane)
+        });
+        verdicts.max().expect("lane_count is positive")
+    }
+
+    fn log_missing_entries(&mut self, now: Timestamp, host: &LaneHost) {
+        let Some(lane) = self.iter_lanes_below_bound(host).next() else {
+            self.next_bound_warning = None;
+            return;
+        };
+        if self.next_bound_warning.take_if(|time| now >= *time).is_some() {
+            tracing::warn!(
+                %lane,
+                election_bound = ?self.logs.lanes[&lane].election_bound.end,
+                "waiting for a member whose restored log reaches election_bound; start it. If it is \
+                 lost or refused, extract the same backup on every node, and begin again with \
+                 `lanecast restore --new-epoch`"
+            );
+        }
+        self.next_bound_warning.get_or_insert(now + WARNING_INTERVAL);
     }
 
     fn log_verdict(&mut self, now: Timestamp, verdict: Verdict, lane: LaneId) {
@@ -195,7 +378,9 @@ impl BackupCheck {
             Verdict::Undecided => tracing::warn!(
                 %lane,
                 "waiting to compare the restored logs with more members of this lane; start them, \
-                 empty if their backup is lost"
+                 empty if their backup is lost. If all run and the cluster orders, start this node \
+                 empty. If it does not order, use `lanecast lane recover` for a lane that has lost \
+                 most backups, or begin again with `lanecast restore --new-epoch`"
             ),
             Verdict::Uncovered => tracing::error!(
                 %lane,
@@ -205,46 +390,5 @@ impl BackupCheck {
                  `lanecast restore --new-epoch`"
             ),
         }
-    }
-}
-
-/// Raises the bounds in `logs` to those of the voters in `report`.
-///
-/// A restart of the cluster starts a new term in every lane. A peer that is a term ahead in all of them is
-/// therefore ignored: other lanes may refuse it, and these would then wait for its logs.
-fn raise_bounds(logs: &mut RestoredLogs, report: &NodeReport) {
-    let pairs = (logs.lanes.iter_mut()).filter_map(|(lane, log)| {
-        let peer = report.get(lane).filter(|peer| peer.state == LogState::Voter)?;
-        Some((&mut log.election_bound, peer.election_bound))
-    });
-    let pairs = Vec::from_iter(pairs);
-    if pairs.iter().any(|(own, peer)| peer.end.term <= own.end.term) {
-        for (own, peer) in pairs.into_iter().filter(|(own, peer)| peer.end > own.end) {
-            *own = LogBound { term: own.term.max(peer.end.term), ..peer };
-        }
-    }
-}
-
-/// Decides whether every majority of a lane's `members` continues `required`. A silent member is `None`.
-fn check_lane(required: LogBound, members: &[Option<MemberReport>]) -> Verdict {
-    // A member that has no vote now may have helped to continue the lane, and lost its data since.
-    let may_have_continued = members
-        .iter()
-        .any(|member| member.is_none_or(|member| member.state == LogState::Continued));
-    let reports = members.iter().flatten();
-    let voters = reports.filter(|member| may_have_continued || member.state == LogState::Voter);
-    let bounds = voters.map(|member| member.election_bound);
-    let lower_count = bounds
-        .filter(|bound| {
-            bound.term < required.term || bound.end < required.end || bound.round < required.round
-        })
-        .count();
-    let silent_count = members.iter().filter(|member| member.is_none()).count();
-    if lower_count > members.len() / 2 {
-        Verdict::Uncovered
-    } else if lower_count + silent_count > members.len() / 2 {
-        Verdict::Undecided
-    } else {
-        Verdict::Covered
     }
 }

@@ -265,9 +265,10 @@ async fn wait_until_refused(cluster: &TestCluster, name: &str) {
     .await;
 }
 
-/// Starts all nodes from a backup but [`LATER_NODE`], whose restored log has five later transfers.
+/// Restores all nodes from a backup but [`LATER_NODE`], whose restored log has five later transfers.
 async fn restore_with_later_directory(cluster: &mut TestCluster, is_epoch_later: bool) {
     let kept_end = submit_transfers(cluster, "kept").await;
+    cluster.wait_until_backup_is_redundant().await;
     back_up_cluster(cluster).await;
     let end = submit_transfers(cluster, "lost").await;
     let members = cluster.fetch_members(LATER_NODE).await;
@@ -295,8 +296,29 @@ async fn restore_with_later_directory(cluster: &mut TestCluster, is_epoch_later:
     for name in list_node_names(cluster) {
         cluster.run_operation(&format!("restore {name}")).await;
     }
+}
+
+fn start_backup_nodes(cluster: &mut TestCluster) {
     for name in list_node_names(cluster).iter().filter(|&name| name != LATER_NODE) {
         cluster.restart_node(name).unwrap();
+    }
+}
+
+/// Starts [`LATER_NODE`], and runs its peers with empty directories for 10 intervals of its check.
+async fn run_later_node_beside_empty_peers(cluster: &mut TestCluster) {
+    let names = ["lane-east-1", "lane-central-1"];
+    let paths = names.map(|name| cluster.get_directory().get_node_data_path(name));
+    paths.iter().for_each(|path| fs::rename(path, path.with_extension("restored")).unwrap());
+    for name in names.into_iter().chain([LATER_NODE]) {
+        cluster.restart_node(name).unwrap();
+        wait_until("the node answers", async || !cluster.fetch_members(name).await.is_empty())
+            .await;
+    }
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    cluster.kill_nodes(&names).unwrap();
+    for path in paths {
+        fs::remove_dir_all(&path).unwrap();
+        fs::rename(path.with_extension("restored"), path).unwrap();
     }
 }
 
@@ -304,6 +326,11 @@ async fn restore_with_later_directory(cluster: &mut TestCluster, is_epoch_later:
 async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup() {
     let mut cluster = TestCluster::start().await;
     restore_with_later_directory(&mut cluster, false).await;
+    run_later_node_beside_empty_peers(&mut cluster).await;
+    let log = cluster.read_log(LATER_NODE);
+    assert!(!log.contains("backup check finished"), "{LATER_NODE} passes beside empty peers");
+    start_backup_nodes(&mut cluster);
+    wait_until_refused(&cluster, LATER_NODE).await;
     let mut calls = cluster.submit_postings(build_transfers(1, "new", 5)).await;
     assert_all_acknowledged(&calls);
 
@@ -322,6 +349,7 @@ async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup
 async fn backup_does_not_continue_an_epoch_that_a_later_directory_has_started() {
     let mut cluster = TestCluster::start().await;
     restore_with_later_directory(&mut cluster, true).await;
+    start_backup_nodes(&mut cluster);
     for name in ["lane-east-1", "lane-central-1"] {
         wait_until_refused(&cluster, name).await;
     }

@@ -6,6 +6,7 @@
 mod archive;
 mod archive_restore;
 mod backup;
+mod backup_check;
 mod bad_input;
 mod capacity;
 mod capacity_benchmark;

@@ -7,7 +7,6 @@ use std::process::Stdio;
 use lanecast_archive::{Archive, Segment};
 use lanecast_client::fetch_frontiers;
 use lanecast_protocol::{Endpoint, HistoryPolicy, Position, Restore, Role};
-use lanecast_replica::load_stored_frontiers;
 use lanecast_setup::ClusterEditor;
 use lanecast_storage::{DataDirectory, NodeIdentity};
 use lanecast_testbed::cluster::RestoreMode;
@@ -303,14 +302,7 @@ async fn second_cold_restore_without_any_marker_reassigns_no_position() {
     let directory = cluster.get_directory().clone();
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
     wait_until_all_ready(&cluster).await;
-    for name in ["replica-central-1", "replica-west-1"] {
-        let path = directory.get_node_data_path(name);
-        wait_until("the replica is a witness of each lane", async || {
-            let frontiers = load_stored_frontiers(cluster.get_config(), &path);
-            frontiers.iter().map(|frontier| frontier.index.0).min() > Some(0)
-        })
-        .await;
-    }
+    cluster.wait_until_backup_is_redundant().await;
     kill_all_nodes(&mut cluster);
     let (data_path, backup_path) =
         (directory.get_node_data_path(NODE), directory.get_path().join("backup"));

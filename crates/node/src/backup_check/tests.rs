@@ -1,6 +1,6 @@
-use lanecast_node_storage::RestoredLog;
-use lanecast_protocol::{LogEnd, LogIndex, Round, Term};
+use lanecast_protocol::{EntryId, LogEnd, LogIndex, Round, Term};
 
+use super::LogState::*;
 use super::Verdict::*;
 use super::*;
 
@@ -11,28 +11,46 @@ const fn build_bound(term: u64, index: u64) -> LogBound {
 
 const REQUIRED: LogBound = build_bound(5, 100);
 
-fn build_voter(election_bound: LogBound) -> MemberReport {
-    MemberReport { state: LogState::Voter, election_bound }
+fn build_member(state: LogState, election_bound: LogBound) -> Option<MemberReport> {
+    Some(MemberReport { state, election_bound, ..MemberReport::default() })
+}
+
+/// Returns a voter with the entries 100 to 110, of which the first is known to be committed. Those from
+/// `term_start_index` on are of term 6.
+fn build_peer(term_start_index: u64, complete_rounds: &[Round]) -> MemberReport {
+    let build_end = |index| build_bound(5 + u64::from(index >= term_start_index), index);
+    let points = Vec::from_iter((100..=110).map(build_end).map(|LogBound { term, end, round }| {
+        LogPoint { term, id: EntryId { index: end.index, ..EntryId::default() }, round }
+    }));
+    let [committed_prefix, term_prefix] = find_prefixes(&points, complete_rounds).unwrap();
+    MemberReport { state: Voter, election_bound: build_end(110), committed_prefix, term_prefix }
 }
 
 #[test]
 fn lane_is_covered_only_if_no_majority_lacks_the_term_the_commit_or_the_round() {
-    let (holder, empty) = (Some(build_voter(REQUIRED)), Some(MemberReport::default()));
+    let (holder, empty) = (build_member(Voter, REQUIRED), Some(MemberReport::default()));
     for election_bound in [
         LogBound { term: Term(4), ..REQUIRED },
         LogBound { end: build_bound(5, 99).end, ..REQUIRED },
         LogBound { end: build_bound(4, 900).end, ..REQUIRED },
         LogBound { round: Round(199), ..REQUIRED },
     ] {
-        let lower = Some(build_voter(election_bound));
-        let continued = Some(MemberReport { state: LogState::Continued, election_bound });
+        let lower = build_member(Voter, election_bound);
+        let continued = build_member(Continued, election_bound);
         for (members, expected) in [
             (&[holder, holder, None][..], Covered),
             (&[holder, holder, continued], Covered),
-            (&[holder, lower, empty], Covered),
+            (&[holder, holder, empty], Covered),
+            (&[holder, lower, empty], Undecided),
+            (&[holder, empty, empty], Undecided),
+            (&[lower, empty, empty], Undecided),
+            (&[lower, empty, None], Undecided),
+            (&[build_member(Committed, REQUIRED), empty, empty], Covered),
+            (&[build_member(Committed, REQUIRED), continued, empty], Covered),
+            (&[holder, continued, continued], Uncovered),
             (&[holder, lower, None], Undecided),
             (&[holder, lower, lower], Uncovered),
-            (&[holder, continued, empty], Uncovered),
+            (&[holder, continued, empty], Undecided),
             (&[lower, lower, None], Uncovered),
             (&[holder, holder, lower, lower, None], Undecided),
             (&[None], Undecided),
@@ -44,24 +62,71 @@ fn lane_is_covered_only_if_no_majority_lacks_the_term_the_commit_or_the_round() 
 
 #[test]
 fn silent_member_may_have_continued_the_lane_with_an_emptied_one() {
-    let members = [Some(build_voter(REQUIRED)), Some(MemberReport::default()), None];
+    let members = [build_member(Voter, REQUIRED), Some(MemberReport::default()), None];
     assert_eq!(check_lane(REQUIRED, &members), Undecided);
 }
 
 #[test]
-fn bounds_rise_only_to_those_of_a_voter_that_shares_a_term() {
-    let (earlier, later) = (build_bound(5, 90), build_bound(6, 110));
-    for (state, peer_bounds, expected) in [
-        (LogState::Voter, [earlier, later], [REQUIRED, later]),
-        (LogState::Voter, [later, later], [REQUIRED; 2]),
-        (LogState::NonVoter, [earlier, later], [REQUIRED; 2]),
+fn committed_bound_covers_no_later_term_entry_or_round() {
+    let committed = build_member(Committed, LogBound { term: Term(6), ..REQUIRED });
+    for required in [
+        LogBound { term: Term(6), ..REQUIRED },
+        LogBound { end: build_bound(5, 101).end, ..REQUIRED },
+        LogBound { round: Round(201), ..REQUIRED },
     ] {
-        let log = RestoredLog { end: REQUIRED.end, election_bound: REQUIRED };
-        let lanes = [(LaneId(0), log), (LaneId(1), log)].into();
-        let mut logs = RestoredLogs { lanes, ..RestoredLogs::default() };
-        let members = peer_bounds.map(|election_bound| MemberReport { state, election_bound });
-        let report = NodeReport::from_iter((0..).map(LaneId).zip(members));
-        raise_bounds(&mut logs, &decode_report(&encode_report(&report)));
-        assert!(logs.lanes.values().map(|log| log.election_bound).eq(expected), "{logs:?}");
+        assert_eq!(check_lane(required, &[committed, None, None]), Undecided, "{required:?}");
     }
+}
+
+#[test]
+fn bound_rises_only_to_what_a_voter_requires() {
+    let lower = build_bound(5, 90);
+    let with_vote = |bound| LogBound { term: Term(6), ..bound };
+    for (bound, peer, expected) in [
+        (lower, build_peer(111, &[]), REQUIRED),
+        (lower, build_peer(111, &[Round(150), Round(205), Round(221)]), build_bound(5, 103)),
+        (build_bound(5, 101), build_peer(111, &[]), build_bound(5, 101)),
+        (lower, build_peer(107, &[]), build_bound(6, 107)),
+        (with_vote(lower), build_peer(107, &[]), with_vote(REQUIRED)),
+        (lower, MemberReport { state: NonVoter, ..build_peer(107, &[]) }, lower),
+    ] {
+        assert_eq!(raise_bound(bound, &peer), expected, "{bound:?} {peer:?}");
+    }
+}
+
+#[test]
+fn peer_is_a_term_ahead_only_if_it_shares_no_term() {
+    let build_report = |terms: [u64; 2]| {
+        let members = terms.map(|term| build_member(Voter, build_bound(term, 100)).unwrap());
+        NodeReport { members: (0..).map(LaneId).zip(members).collect(), ..NodeReport::default() }
+    };
+    assert!(is_term_ahead(&build_report([6, 6]), &build_report([5, 5])));
+    assert!(!is_term_ahead(&build_report([5, 6]), &build_report([5, 5])));
+}
+
+#[test]
+fn report_is_decoded_as_it_was_encoded() {
+    let members = [Unrestored, NonVoter, Voter, Continued, Committed]
+        .map(|state| MemberReport { state, ..build_peer(107, &[]) });
+    let members = (0..).map(LaneId).zip(members).collect();
+    let report = NodeReport { complete_round: Round(9), members };
+    assert_eq!(decode_report(&encode_report(&report)), report);
+}
+
+/// An open bug: see `journal/bug-backup-check-refuses-valid-backups.md`. The third member has voted in the
+/// lost peer's last term, and has no entry of it.
+#[test]
+#[should_panic(expected = "no remaining log reaches the election bound")]
+fn backup_from_an_election_survives_the_loss_of_the_elected_member() {
+    let bound = raise_bound(build_bound(5, 90), &build_peer(107, &[]));
+    assert!(build_bound(5, 106).end >= bound.end, "no remaining log reaches the election bound");
+}
+
+/// An open bug: see the same file. A later directory beside an earlier one gives the same reports.
+#[test]
+#[should_panic(expected = "the late member waits")]
+fn late_member_passes_after_the_first_leader_is_lost_before_its_first_commit() {
+    let members =
+        [build_member(Voter, REQUIRED), build_member(Continued, build_bound(5, 99)), None];
+    assert_eq!(check_lane(REQUIRED, &members), Covered, "the late member waits");
 }

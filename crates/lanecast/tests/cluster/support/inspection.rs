@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
 use lanecast_protocol::{MemberStatus, NodeId, Role};
+use lanecast_replica::load_stored_frontiers;
 use lanecast_testbed::cluster::ResourceUsage;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -44,6 +45,31 @@ impl TestCluster {
             self.assert_no_unexpected_exit();
             let members = self.fetch_members(name).await;
             !members.is_empty() && members.iter().all(has_rejoined)
+        })
+        .await;
+    }
+
+    /// Waits until a cold backup would start without any one lane node: each member has an entry of the
+    /// preferred leader's term, so that no handover is due, and each replica is a witness of each lane.
+    pub async fn wait_until_backup_is_redundant(&self) {
+        let config = self.get_config();
+        for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica)) {
+            let path = self.get_directory().get_node_data_path(&node.name);
+            wait_until("the replica is a witness of each lane", async || {
+                let frontiers = load_stored_frontiers(config, &path);
+                frontiers.iter().map(|frontier| frontier.index.0).min() > Some(0)
+            })
+            .await;
+        }
+        wait_until("all logs end in the terms of the preferred leaders", async || {
+            let status = self.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
+            config.iter_lanes().all(|(lane, lane_config)| {
+                let members = status.iter_members().filter(|(_, member)| member.lane == lane);
+                let terms = Vec::from_iter(members.map(|(_, member)| member.membership.last.term));
+                terms.len() == lane_config.members.len()
+                    && terms[0].get_owner() == lane_config.members[0]
+                    && terms.iter().all(|&term| term == terms[0])
+            })
         })
         .await;
     }
