@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
 use lanecast_protocol::{
-    ClientId, GatewayMessage, LaneId, NodeId, NodeMessage, Refusal, Settings, SubmitStatus,
+    ClientId, GatewayMessage, HistoryPolicy, LaneId, NodeId, NodeMessage, Position, Refusal,
+    RetentionConfig, Role, Settings, SubmitStatus,
 };
-use lanecast_simulator::{ClientSetup, Cluster, Delivery, NetworkFaults, Topology};
+use lanecast_simulator::{ClientSetup, Cluster, Delivery, Load, NetworkFaults, Topology};
 
 const LANE: LaneId = LaneId(0);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -114,4 +115,69 @@ fn gateway_does_not_wait_for_discarded_slot() {
 
     let status = cluster.wait_for_status(call, Duration::from_millis(600));
     assert!(matches!(status, SubmitStatus::Duplicate(_)), "status={status:?}");
+}
+
+#[test]
+fn restored_replica_whose_cursor_is_trimmed_rejects_its_snapshot_before_it_serves() {
+    let retention = RetentionConfig {
+        history: HistoryPolicy::Discard,
+        log_retention_s: 0.0,
+        snapshot_interval_s: 0.2,
+        checkpoint_interval_s: 0.1,
+        ..RetentionConfig::default()
+    };
+    let topology =
+        Topology { lane_count: 1, retention, wal_segment_bytes: 16384, ..Topology::default() };
+    let mut cluster = Cluster::start(topology, 1);
+    let replica = cluster.list_nodes_with_role(Role::Replica)[0];
+    cluster.submit_to_lane(LANE);
+    cluster.wait_until_converged(TIMEOUT);
+    let end = Position(cluster.get_order().len() as u64);
+    cluster.wait_until(TIMEOUT, "a snapshot covers the posting", |cluster| {
+        let latest = cluster.get_snapshot_status(replica).latest;
+        latest.is_some_and(|point| point.position == end)
+    });
+    let backup = cluster.back_up_cluster();
+    cluster.restore_cluster(backup);
+    cluster.heal_all();
+    cluster.crash_node(replica);
+    cluster.start_load(Load::default());
+    cluster.run_for(Duration::from_secs(4));
+    cluster.stop_load();
+
+    cluster.start_node(replica);
+    assert_eq!(cluster.get_applied_position(replica), end);
+    cluster.wait_until(2 * TIMEOUT, "the snapshot is rejected", |cluster| {
+        let is_rejected = cluster.get_applied_position(replica) < end;
+        assert!(is_rejected || cluster.find_replica(replica).expect("it runs").is_suspended());
+        is_rejected
+    });
+    cluster.wait_until_converged(TIMEOUT);
+}
+
+/// Applies `stop_node` to a client's only gateway while the client holds a call that was refused
+/// during a stall. The call must be delivered within 2 s once the cluster has recovered.
+fn check_held_call_resumes(stop_node: fn(&mut Cluster, NodeId)) {
+    let topology = Topology { lane_count: 1, gateway_count: 1, ..Topology::default() };
+    let mut cluster = Cluster::start(topology, 1);
+    let gateway = cluster.list_nodes_with_role(Role::Gateway)[0];
+    cluster.list_members(LANE)[1..].iter().for_each(|&node| cluster.pause_node(node));
+    let call = cluster.submit_to_lane(LANE);
+    cluster.run_for(Duration::from_secs(3));
+    stop_node(&mut cluster, gateway);
+    cluster.heal_all();
+
+    cluster.wait_until(TIMEOUT, "the cluster recovers", Cluster::is_converged);
+    cluster.wait_until_delivered(call, Duration::from_secs(2));
+}
+
+#[test]
+fn held_call_resumes_after_a_crash_of_the_only_gateway() {
+    check_held_call_resumes(Cluster::crash_node);
+}
+
+#[test]
+#[should_panic(expected = "timeout=2s waiting until the call is delivered")]
+fn held_call_resumes_after_a_power_loss_of_the_only_gateway() {
+    check_held_call_resumes(Cluster::cut_power);
 }

@@ -28,6 +28,9 @@ pub(super) struct ReplicaRole {
     pub replica: Replica<Ledger>,
     /// The number of transactions that the replica's state covers.
     pub applied_position: Position,
+    /// The first position that a restore has reassigned, while the process has neither served nor
+    /// applied anything. Only then may it replace a snapshot at or above it by an earlier one.
+    first_unverified_position: Option<Position>,
     store: SnapshotStore,
     /// Each task with the time at which it ends.
     tasks: VecDeque<(Timestamp, DiskTask)>,
@@ -36,6 +39,7 @@ pub(super) struct ReplicaRole {
 struct AppliedLog<'a> {
     oracle: &'a Oracle,
     position: &'a mut Position,
+    first_unverified_position: &'a mut Option<Position>,
     has_restored: bool,
 }
 
@@ -46,11 +50,17 @@ impl ReplicaHost for AppliedLog<'_> {
 
     fn record_batch(&mut self, applied: AppliedBatch<'_>) {
         self.oracle.check_applied_batch(*self.position, applied);
+        *self.first_unverified_position = None;
         self.position.0 += u64::from(applied.batch.get_count());
     }
 
     fn record_restore(&mut self, position: Position) {
-        assert!(position >= *self.position, "violation of P2: a restore to position={position}");
+        let is_unverified =
+            self.first_unverified_position.is_some_and(|first| *self.position >= first);
+        assert!(
+            position >= *self.position || is_unverified,
+            "violation of P2: a restore to position={position}"
+        );
         (*self.position, self.has_restored) = (position, true);
     }
 }
@@ -89,6 +99,7 @@ impl ReplicaRole {
         Ok(ReplicaRole {
             replica,
             applied_position: status.applied.position,
+            first_unverified_position: config.find_first_reassigned_position(0),
             store,
             tasks: VecDeque::new(),
         })
@@ -113,8 +124,13 @@ impl ReplicaRole {
             observe_completion(&completion, oracle);
             completions.push(ReplicaCompletion::Disk(completion));
         }
-        let mut log =
-            AppliedLog { oracle, position: &mut self.applied_position, has_restored: false };
+        self.first_unverified_position.take_if(|_| !self.replica.is_suspended());
+        let mut log = AppliedLog {
+            oracle,
+            position: &mut self.applied_position,
+            first_unverified_position: &mut self.first_unverified_position,
+            has_restored: false,
+        };
         let mut effects = ReplicaEffects { outbox, host: &mut log };
         let schedule = self.replica.run_step(now, inputs, completions, &mut effects)?;
         if log.has_restored {

@@ -83,9 +83,14 @@ fn check_answers(cluster: &mut Cluster, random: &mut Random) {
     let retries =
         calls.into_iter().map(|(call, id)| cluster.resubmit_call(call, clients[id.0 as usize]));
     let retries: Vec<_> = retries.collect();
-    cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
-    let (expired, retries): (Vec<_>, _) =
+    let (mut expired, mut retries): (Vec<_>, Vec<_>) =
         retries.into_iter().partition(|&call| cluster.is_expired(call));
+    cluster.wait_until_converged(CONVERGENCE_TIMEOUT);
+    // A retry that is concurrent with the commit of a horizon may get either answer.
+    expired.extend(retries.extract_if(.., |&mut call| {
+        let position = cluster.get_call(call).status.and_then(SubmitStatus::get_position);
+        cluster.is_expired(call) && position.is_none()
+    }));
     check_expired_answers(cluster, expired);
     for call in retries.into_iter().map(|retry| cluster.get_call(retry)) {
         let status = call.status.filter(|status| status.get_position().is_some());
@@ -121,4 +126,36 @@ fn check_replicas(cluster: &Cluster) {
     let statuses = replicas.filter_map(|node| Some(cluster.find_replica(node)?.build_status()));
     let hashes: Vec<_> = statuses.map(|status| (status.chain_hash, status.state_digest)).collect();
     assert!(hashes.iter().all(|hash| *hash == hashes[0]), "violation of P2: replica hashes differ");
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{IdTime, LaneId};
+    use rand::SeedableRng;
+
+    use super::*;
+    use crate::Topology;
+
+    #[test]
+    fn retry_that_precedes_the_commit_of_a_horizon_may_get_its_position() {
+        let (lane, mut duplicate_count) = (LaneId(0), 0);
+        for delay_ms in 10..30 {
+            let mut cluster = Cluster::start(Topology { lane_count: 1, ..Topology::default() }, 1);
+            let id_time = cluster.get_id_time();
+            let original = cluster.submit_uuid_to_lane(lane, id_time);
+            cluster.run_for(Duration::from_millis(delay_ms));
+            cluster.request_expiry(cluster.get_leader(lane), IdTime(id_time.0 + 1));
+            // This call delays convergence until the horizon has committed.
+            cluster.submit_to_lane(lane);
+
+            check_answers(&mut cluster, &mut Random::seed_from_u64(1));
+            let duplicates = cluster.iter_calls().filter(|&(call, state)| {
+                call != original
+                    && cluster.is_expired(call)
+                    && matches!(state.status, Some(SubmitStatus::Duplicate(_)))
+            });
+            duplicate_count += duplicates.count();
+        }
+        assert!(duplicate_count > 0, "no retry precedes the commit of the horizon");
+    }
 }
