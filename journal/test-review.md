@@ -3,7 +3,19 @@
 The reviewer was a model that wrote none of the changes. It read the removed lines of all tests, oracles, fuzz checks, planted bugs and CI
 steps from `f292438` to `da20e2a`, also in tests that are newer than `f292438`. No workload or audit rule changed.
 
-## Changes since `da20e2a`
+## Changes since `0544846`
+
+Each was read by a model that did not write it.
+
+| Change | Verdict |
+|---|---|
+| `408aec2`: the recording disk takes a lock | As strict |
+| Tests of promotions append two entries, and count distinct voters; the oracle counts weights | As strict; the oracle is slightly stricter |
+| The model's additions need a skip | **Weaker** for `racing_moves` and `old_disk_in_move`. The first now has a skip. With one, the second did not end in 200 s, so the bounded `old_disk_before_addition` covers additions by a later leader. |
+| `cold_restore_gives_no_vote_...` starts the node instead of reading the command's output | Not weaker: it was an expected failure |
+| `a2e9923`: a replica may return to an earlier snapshot; a retry that races an expiry may get its position | Accepted. Seeds 204177 and 203059 failed on correct behaviour. The first applies only after a restore, before the replica has served or applied anything. |
+
+## Changes from `da20e2a` to `0544846`
 
 Another model, which also wrote none of the changes, read the removed lines from `da20e2a` on. No workload, audit rule, planted bug or released fixture changed.
 
