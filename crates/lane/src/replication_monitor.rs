@@ -20,7 +20,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// member's last wait is added, up to the maximum, so that overload is not mistaken for a failure. A new
 /// leader has completed no wait, so the lateness of its connections counts as one. Twice the wait for the
 /// member's last sync is added without a maximum: a disk that is slow completes syncs, and a stalled one does not.
-/// The last wait of a follower that has sent no message for this long is not added.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_millis(800);
 const RESIGNATION_TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// A leader resigns when its own disk is this far behind the commits, which bounds its memory. While the
@@ -196,11 +195,8 @@ impl ReplicationMonitor {
         let is_syncing = |voter: MemberId| {
             self.find_record(voter.node).is_some_and(|record| {
                 let lateness = peers.get_round_trip_lateness(voter.node);
-                let is_silent = voter != member.get_id()
-                    && peers.get_silence_duration(voter.node) >= RESIGNATION_TIMEOUT;
-                let wait =
-                    if is_silent { Duration::ZERO } else { record.timer.get_completed_wait() };
-                let timeout = RESIGNATION_TIMEOUT + 2 * wait.max(lateness);
+                let timeout =
+                    RESIGNATION_TIMEOUT + 2 * record.timer.get_completed_wait().max(lateness);
                 let sync_wait = match voter == member.get_id() {
                     true => context.last_sync_wait,
                     false => peers.get_sync_wait(voter.node),
