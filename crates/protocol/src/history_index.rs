@@ -19,8 +19,8 @@ pub struct HistoryBatch {
 
 /// What an index needs to fill its gaps. A request cancels the previous one of its kind.
 pub enum BackfillRequest {
-    /// Asks for the other replicas that keep statements, nearest first.
-    ListPeers { reply: Sender<Vec<NodeId>> },
+    /// Asks for the other replicas whose `statements` key in the cluster file is `has_statements`, nearest first.
+    ListPeers { has_statements: bool, reply: Sender<Vec<NodeId>> },
     /// Asks for the result of [`HistoryIndex::answer_peer`] on `peer`. There may be no reply.
     AskPeer { peer: NodeId, request: Vec<u8>, reply: Sender<Bytes> },
     /// Asks for the batches that hold the applied `positions`, in groups. The replica drops `groups`

@@ -84,22 +84,38 @@ impl Backfill {
     /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`.
     fn reduce_gap(&self, gap: &Range<Position>) -> io::Result<()> {
         self.catalog.check_free_space()?;
+        let peer_outcome = self.copy_from_peers(gap, true);
+        if !self.is_unchanged(gap) {
+            return Ok(());
+        }
+        let Err(error) = self.index_history(gap) else { return Ok(()) };
+        if self.is_unchanged(gap) {
+            // This node's cluster file may be from before a peer got `statements = true`.
+            self.copy_from_peers(gap, false)?;
+        }
+        peer_outcome.and(Err(error))
+    }
+
+    /// Asks the peers whose `statements` key is `has_statements`, until one reduces `gap`. Fails if
+    /// none does, but one may have a part of it. A silent peer counts only with `has_statements`.
+    fn copy_from_peers(&self, gap: &Range<Position>, has_statements: bool) -> io::Result<()> {
         let (reply, peers) = channel();
-        self.requests.send(BackfillRequest::ListPeers { reply }).ok();
-        // The failure of a peer that may have the gap.
-        let mut peer_error = None;
+        self.requests.send(BackfillRequest::ListPeers { has_statements, reply }).ok();
+        let mut outcome = Ok(());
         for peer in self.receive_reply(&peers, Duration::MAX)? {
             if let Err(error) = self.copy_segments(peer, gap) {
                 tracing::debug!(%peer, %error, "cannot copy statements");
-                if error.kind() != ErrorKind::NotFound {
-                    peer_error = Some(io::Error::other(format!("node_id={peer}: {error}")));
+                match error.kind() {
+                    ErrorKind::NotFound => {}
+                    ErrorKind::TimedOut if !has_statements => {}
+                    _ => outcome = Err(io::Error::other(format!("node_id={peer}: {error}"))),
                 }
             }
             if !self.is_unchanged(gap) {
                 return Ok(());
             }
         }
-        self.index_history(gap).map_err(|error| peer_error.unwrap_or(error))
+        outcome
     }
 
     fn receive_reply<T>(&self, receiver: &Receiver<T>, timeout: Duration) -> io::Result<T> {
@@ -138,8 +154,17 @@ impl Backfill {
     fn copy_segments(&self, peer: NodeId, gap: &Range<Position>) -> io::Result<()> {
         let mut position = gap.start;
         while position < gap.end {
-            let (header, mut chunk) =
-                self.fetch_chunk(peer, ChunkRequest { position, offset: 0 })?;
+            let last_position = Position(gap.end.0 - 1);
+            let (header, mut chunk) = match self
+                .fetch_chunk(peer, ChunkRequest { position, offset: 0 })
+            {
+                // The peer's open segment, which has no file yet, may start within the gap.
+                Err(error) if error.kind() == ErrorKind::NotFound && position < last_position => {
+                    position = last_position;
+                    continue;
+                }
+                outcome => outcome?,
+            };
             let ChunkHeader { name, end_position, file_bytes } = header;
             if name.first_position >= gap.end || end_position <= position {
                 break;
@@ -154,8 +179,10 @@ impl Backfill {
                         break;
                     }
                     let next_header;
-                    (next_header, chunk) =
-                        self.fetch_chunk(peer, ChunkRequest { position, offset })?;
+                    // The peer has this segment, so no error kind may mark the gap as failed.
+                    (next_header, chunk) = self
+                        .fetch_chunk(peer, ChunkRequest { position, offset })
+                        .map_err(io::Error::other)?;
                     if next_header != header || chunk.is_empty() {
                         return Err(io::Error::other("the peer has replaced the segment"));
                     }

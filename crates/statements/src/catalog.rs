@@ -197,19 +197,8 @@ impl Catalog {
         self.lock_state().confirmation.confirmed_end
     }
 
-    /// Returns whether a segment that cannot be given to a peer yet has, or will have, `position`.
-    pub fn is_position_pending(&self, position: Position) -> bool {
-        let state = self.lock_state();
-        let is_pending = |segment: &StoredSegment| match segment.state {
-            FileState::Unchecked => true,
-            FileState::Intact => segment.end_position > state.confirmation.confirmed_end,
-            FileState::Damaged => false,
-        };
-        position >= state.open_position
-            || state.segments.iter().any(|segment| {
-                (segment.name.first_position..segment.end_position).contains(&position)
-                    && is_pending(segment)
-            })
+    pub fn get_open_position(&self) -> Position {
+        self.lock_state().open_position
     }
 
     pub fn set_open_position(&self, position: Position) {

@@ -17,8 +17,8 @@ pub(crate) struct ChunkRequest {
     pub offset: u64,
 }
 
-/// A reply is `Some` of this header and the chunk. It is `None` if the peer is yet to store or confirm the
-/// requested position, and empty if it has no such segment.
+/// A reply is `Some` of this header and the chunk. It is `None` if the peer is yet to store the requested
+/// position, or to check, confirm or read the next segment, and empty if it has no such segment.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ChunkHeader {
     pub name: SegmentName,
@@ -30,18 +30,24 @@ pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
     let Ok(ChunkRequest { position, offset }) = postcard::from_bytes(request) else {
         return Vec::new();
     };
-    let is_pending = catalog.is_position_pending(position);
+    let mut is_pending = position >= catalog.get_open_position();
     let confirmed_end = catalog.get_confirmed_end();
-    for segment in catalog.list_segments().iter().filter(|segment| {
-        segment.state == FileState::Intact
-            && position < segment.end_position
-            && segment.end_position <= confirmed_end
-    }) {
+    for segment in catalog
+        .list_segments()
+        .iter()
+        .filter(|segment| segment.state != FileState::Damaged && position < segment.end_position)
+    {
+        // A later segment or an empty reply would state that this replica lacks these positions.
+        if segment.state == FileState::Unchecked || segment.end_position > confirmed_end {
+            is_pending = true;
+            break;
+        }
         match read_chunk(catalog, segment, offset) {
             Ok(reply) => return reply,
             Err(error) => {
                 catalog.record_read_error(segment, &error);
                 if !is_damage(&error) {
+                    is_pending = true;
                     break;
                 }
             }

@@ -121,12 +121,14 @@ impl<S: StateMachine> Replica<S> {
         self.index_service.is_backfill_pending =
             index.as_deref().is_some_and(HistoryIndex::is_backfill_pending);
         match index.and_then(HistoryIndex::take_backfill_request) {
-            Some(BackfillRequest::ListPeers { reply }) => {
+            Some(BackfillRequest::ListPeers { has_statements, reply }) => {
                 let peers = self.snapshots.backfill.peers.iter().copied();
-                let has_index = |&peer: &NodeId| {
-                    self.config.find_node(peer).is_some_and(|node| node.statements)
+                let is_selected = |&peer: &NodeId| {
+                    self.config
+                        .find_node(peer)
+                        .is_some_and(|node| node.statements == has_statements)
                 };
-                reply.send(peers.filter(has_index).collect()).ok();
+                reply.send(peers.filter(is_selected).collect()).ok();
                 // The index no longer reads an earlier feed.
                 self.close_history_feed(outbox);
             }

@@ -63,8 +63,9 @@ struct Sources<'a> {
 impl Sources<'_> {
     fn serve_request(&mut self, request: BackfillRequest) {
         match request {
-            BackfillRequest::ListPeers { reply } => {
-                reply.send(Vec::from_iter(self.peer.iter().map(|_| NodeId(1)))).unwrap()
+            BackfillRequest::ListPeers { has_statements, reply } => {
+                let is_listed = has_statements && self.peer.is_some();
+                reply.send(Vec::from_iter(is_listed.then_some(NodeId(1)))).unwrap()
             }
             BackfillRequest::AskPeer { request, reply, .. } => {
                 let answer = self.peer.as_mut().unwrap().ledger.answer_peer(request).unwrap();
@@ -123,6 +124,38 @@ impl Sources<'_> {
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
         }
+    }
+
+    /// Serves the backfill until it is no longer pending, or repeats an attempt on the same gap. Returns
+    /// whether it is pending. `is_listed` is the peer's `statements` key in the replica's cluster file.
+    fn serve_until_retry(
+        &mut self,
+        replica: &mut TestReplica,
+        is_listed: bool,
+        is_silent: bool,
+    ) -> bool {
+        let (deadline, mut unanswered) = (Instant::now() + TIMEOUT, Vec::new());
+        let mut previous_paths = None;
+        while replica.ledger.is_backfill_pending() {
+            assert!(Instant::now() < deadline, "the backfill has neither ended nor retried");
+            match replica.ledger.take_backfill_request() {
+                Some(BackfillRequest::ListPeers { has_statements, reply }) => {
+                    let paths = replica.list_files();
+                    reply
+                        .send(Vec::from_iter((has_statements == is_listed).then_some(NodeId(1))))
+                        .unwrap();
+                    if has_statements && previous_paths.replace(paths.clone()) == Some(paths) {
+                        break;
+                    }
+                }
+                Some(request @ BackfillRequest::AskPeer { .. }) if is_silent => {
+                    unanswered.push(request)
+                }
+                Some(request) => self.serve_request(request),
+                None => std::thread::sleep(Duration::from_millis(1)),
+            }
+        }
+        replica.ledger.is_backfill_pending()
     }
 
     fn wait_until_complete(&mut self, replica: &mut TestReplica) {
@@ -518,4 +551,86 @@ fn statements_beyond_the_size_limit_are_not_pending() {
             disk.remove_file(&path).unwrap();
         }
     }
+}
+
+fn check_copy_from_peer_without_prefix(is_stored: bool) {
+    let order = Order::generate(33, BATCH_COUNT);
+    let options = StatementOptions { segment_entry_count: 1 << 20, ..OPTIONS };
+    let mut peer = start_replica(&MemoryDisk::default(), options);
+    restore_snapshot(&mut peer, &build_peer(&order, 100, 60).1);
+    peer.apply_until(&order, 101);
+    let query = build_query(Order::get_position(100));
+    peer.check_statement(&order, query).unwrap();
+    if is_stored {
+        peer.take_snapshot();
+    }
+    assert_eq!(peer.list_files().len(), usize::from(is_stored));
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &build_peer(&order, 101, 60).1);
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    assert!(sources.serve_until_retry(&mut replica, true, false), "ready without statements");
+    peer.take_snapshot();
+    peer.ledger.confirm_positions(Order::get_position(101));
+    peer.check_statement(&order, query).unwrap();
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut replica);
+    replica.check_statement(&order, query).unwrap();
+}
+
+#[test]
+fn gap_is_pending_while_a_peers_unconfirmed_segment_starts_within_it() {
+    check_copy_from_peer_without_prefix(true);
+}
+
+#[test]
+fn gap_is_pending_while_a_peers_open_segment_starts_within_it() {
+    check_copy_from_peer_without_prefix(false);
+}
+
+fn check_copy_from_unlisted_peer(is_silent: bool) {
+    let order = Order::generate(34, BATCH_COUNT);
+    let (mut peer, snapshot) = build_peer(&order, BATCH_COUNT, 97);
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    let is_pending = sources.serve_until_retry(&mut replica, false, is_silent);
+    if is_silent {
+        assert!(is_pending, "ready without statements");
+    } else {
+        assert!(!is_pending);
+        replica.check_all_statements(&order);
+    }
+}
+
+#[test]
+fn statements_are_copied_from_a_peer_that_lacks_the_key_in_an_old_cluster_file() {
+    check_copy_from_unlisted_peer(false);
+}
+
+/// See journal/bug-old-file-replica-lacks-statements.md.
+#[test]
+#[should_panic(expected = "ready without statements")]
+fn gap_is_pending_while_an_unlisted_statement_peer_is_silent() {
+    check_copy_from_unlisted_peer(true);
+}
+
+/// See journal/bug-restart-waits-for-dead-statement-peer.md.
+#[test]
+#[should_panic(expected = "the missing range is pending again")]
+fn missing_range_is_not_pending_after_a_restart_with_a_silent_peer() {
+    let (order, disk) = (Order::generate(35, BATCH_COUNT), MemoryDisk::default());
+    let snapshot = build_peer(&order, 100, 60).1;
+    let mut peer = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut peer, &snapshot);
+    Sources { order: &order, has_log: false, peer: None }.wait_until_ready(&mut peer);
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    sources.wait_until_ready(&mut replica);
+    drop(replica);
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    assert!(
+        !sources.serve_until_retry(&mut replica, true, true),
+        "the missing range is pending again"
+    );
 }
