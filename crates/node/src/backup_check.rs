@@ -100,7 +100,8 @@ impl BackupCheck {
         self.reports.retain(|_, (time, _)| now < *time + REPORT_TIMEOUT);
         self.reports.insert(self.node, (now, self.build_report(host)));
         if !self.is_pending() && !self.has_uncommitted_bound() {
-            return Ok(());
+            // The last report may state a longer committed log.
+            return self.evaluate_reports(now, host);
         }
         let nodes = BTreeSet::from_iter(self.config.lanes.iter().flat_map(|lane| &lane.members));
         for &node in nodes.into_iter().filter(|&&node| node != self.node) {
@@ -286,7 +287,12 @@ impl BackupCheck {
         let peer_ends = (self.list_member_reports(member.get_lane()).into_iter().flatten())
             .filter(|peer| peer.state == LogState::Committed)
             .map(|peer| (peer.election_bound.end, peer.election_bound.round));
-        own_ends.chain(peer_ends).max().map(|(end, round)| LogBound { end, round, ..bound })
+        let stored_end = restored.is_committed.then_some((bound.end, bound.round));
+        own_ends.chain(peer_ends).chain(stored_end).max().map(|(end, round)| LogBound {
+            end,
+            round,
+            ..bound
+        })
     }
 
     /// Returns whether a report about one of this node's restored lanes can still change.
