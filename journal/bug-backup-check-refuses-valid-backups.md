@@ -10,6 +10,10 @@
 
 The bound used to enter the disk check, which runs once. It now applies to each vote and pre-vote, so it can rise after a pass.
 
+A model testing this fix found a further regression: a late node never passed if the member whose log the lanes had continued was lost. A node stopped evaluating reports
+when the last one said `Committed`, without merging that one. `late_node_passes_after_the_loss_of_the_member_whose_log_was_continued` depends on the order of those reports, and failed in 1 of 2 runs
+without the fix. The tester's case failed in 4 of 4, and passes in 3 of 3.
+
 ## What stays open
 
 Each is an outage, and the node logs the remedy.

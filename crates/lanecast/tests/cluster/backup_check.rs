@@ -114,3 +114,24 @@ async fn other_lanes_pass_after_a_forced_recovery_of_a_restored_lane() {
     start_stopped_nodes(&mut cluster).await;
     assert_order_continues(&cluster, &calls).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_node_passes_after_the_loss_of_the_member_whose_log_was_continued() {
+    let ([first_name, late_name, lost_name], mut cluster) = (MEMBERS, TestCluster::start().await);
+    cluster.wait_until_backup_is_redundant().await;
+    cluster.kill_node(first_name).unwrap();
+    let calls = cluster.submit_postings(build_transfers(1, "kept", 5)).await;
+    assert_all_acknowledged(&calls);
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    cluster.kill_node(lost_name).unwrap();
+    tokio::time::sleep(Duration::from_millis(600)).await;
+    restore_present_data(&mut cluster, &[]).await;
+    start_other_nodes(&mut cluster, &[late_name]);
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "early", 5)).await);
+    // The members exchange their reports every 50 ms.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.kill_node(lost_name).unwrap();
+    cluster.restart_node(late_name).unwrap();
+    wait_for_log_line(&cluster, late_name, PASS_LINE).await;
+    assert_order_continues(&cluster, &calls).await;
+}
