@@ -69,7 +69,7 @@ Another model, which also wrote none of the changes, read the removed lines from
 | `009559e`: the archive restore waits for lane transfers | Accepted: `unknown` and `duplicate` are correct for a resent call, and the wait permits exact statuses |
 | `5c79cfd`: the fuzz check required of account lists only their owner and order | Too weak. It now checks `from` and `limit` against the whole list. |
 | `3688e44`: long statements are read in about 40 pages | As strict: every row is compared, and short statements keep their page sizes |
-| `flood.toml` has a factor of 600 instead of 1,000 | **Open.** It is a lighter load, in a benchmark without assertions. The original was not run. |
+| `flood.toml` had a factor of 600 instead of 1,000 | Restored, and [measured](bug-flood-raises-latency.md) |
 
 On three cores, `lane_without_a_majority_...` with the original 2 s met that limit in 2 of 2 runs. Both then failed an unchanged assertion,
 with 1,634 and 2,254 `busy` calls after the recovery. Too little CPU for 48 MB/s is the likely cause, but that is not confirmed.
