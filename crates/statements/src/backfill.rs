@@ -28,6 +28,15 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The groups of batches, of about 1 MiB each, that wait for this thread.
 const QUEUED_GROUP_COUNT: usize = 8;
 
+/// Of the errors of two sources, returns the one whose source is more likely to have a gap's positions.
+fn select_less_conclusive(first: io::Error, second: io::Error) -> io::Error {
+    std::cmp::min_by_key(first, second, |error| match error.kind() {
+        ErrorKind::NotFound => 2,
+        ErrorKind::TimedOut => 1,
+        _ => 0,
+    })
+}
+
 pub(crate) struct Backfill {
     pub catalog: Arc<Catalog>,
     pub options: StatementOptions,
@@ -57,7 +66,12 @@ impl Backfill {
             let outcome = self.reduce_gap(gap);
             if self.is_unchanged(gap) {
                 retry_times.insert(gap.clone(), Instant::now() + RETRY_INTERVAL);
-                if outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                let has_no_source = outcome.as_ref().is_err_and(|error| match error.kind() {
+                    // The silent peers have answered for this gap before the restart.
+                    ErrorKind::TimedOut => self.catalog.is_stored_as_missing(gap),
+                    kind => kind == ErrorKind::NotFound,
+                });
+                if has_no_source {
                     failed_gaps.insert(gap.clone());
                 }
                 if let (Err(error), None) = (outcome, retry_time) {
@@ -81,7 +95,8 @@ impl Backfill {
             .any(|other| other.start <= gap.start && gap.end <= other.end)
     }
 
-    /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`.
+    /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`, and
+    /// with [`ErrorKind::TimedOut`] if all have but silent peers.
     fn reduce_gap(&self, gap: &Range<Position>) -> io::Result<()> {
         self.catalog.check_free_space()?;
         let peer_outcome = self.copy_from_peers(gap, true);
@@ -89,33 +104,30 @@ impl Backfill {
             return Ok(());
         }
         let Err(error) = self.index_history(gap) else { return Ok(()) };
+        let mut errors = Vec::from_iter(peer_outcome.err());
         if self.is_unchanged(gap) {
             // This node's cluster file may be from before a peer got `statements = true`.
-            self.copy_from_peers(gap, false)?;
+            errors.extend(self.copy_from_peers(gap, false).err());
         }
-        peer_outcome.and(Err(error))
+        Err(errors.into_iter().fold(error, select_less_conclusive))
     }
 
-    /// Asks the peers whose `statements` key is `has_statements`, until one reduces `gap`. Fails if
-    /// none does, but one may have a part of it. A silent peer counts only with `has_statements`.
+    /// Asks the peers whose `statements` key is `has_statements`, until one reduces `gap`. Otherwise
+    /// returns their least conclusive error, if there is one.
     fn copy_from_peers(&self, gap: &Range<Position>, has_statements: bool) -> io::Result<()> {
         let (reply, peers) = channel();
         self.requests.send(BackfillRequest::ListPeers { has_statements, reply }).ok();
-        let mut outcome = Ok(());
+        let mut errors = Vec::new();
         for peer in self.receive_reply(&peers, Duration::MAX)? {
             if let Err(error) = self.copy_segments(peer, gap) {
                 tracing::debug!(%peer, %error, "cannot copy statements");
-                match error.kind() {
-                    ErrorKind::NotFound => {}
-                    ErrorKind::TimedOut if !has_statements => {}
-                    _ => outcome = Err(io::Error::other(format!("node_id={peer}: {error}"))),
-                }
+                errors.push(io::Error::new(error.kind(), format!("node_id={peer}: {error}")));
             }
             if !self.is_unchanged(gap) {
                 return Ok(());
             }
         }
-        outcome
+        errors.into_iter().reduce(select_less_conclusive).map_or(Ok(()), Err)
     }
 
     fn receive_reply<T>(&self, receiver: &Receiver<T>, timeout: Duration) -> io::Result<T> {

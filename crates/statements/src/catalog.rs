@@ -18,6 +18,8 @@ use lanecast_storage::disk::{Disk, DiskFile, OpenMode, is_media_error};
 use crate::confirmation::Confirmation;
 use crate::coverage::{Coverage, FileState, SegmentName, StoredSegment};
 use crate::format::SegmentFile;
+use crate::metadata_file::MetadataFile;
+use crate::missing_ranges::{MISSING_RANGE_COUNT_MAX, MissingRanges};
 use crate::quarantine::QuarantinedSegment;
 
 /// Each thread that writes segments has a temporary file.
@@ -50,9 +52,20 @@ struct CatalogState {
     stored_confirmation: Option<Confirmation>,
     /// The gaps for which the backfill has found no source. Absent without a backfill.
     failed_gaps: Option<HashSet<Range<Position>>>,
+    /// The content of the file `missing`.
+    missing_ranges: MissingRanges,
 }
 
 impl CatalogState {
+    fn is_stored_as_missing(&self, gap: &Range<Position>) -> bool {
+        self.missing_ranges.epoch == self.confirmation.epoch
+            && self.missing_ranges.gaps.contains(gap)
+    }
+
+    fn has_unchecked_segment(&self) -> bool {
+        self.segments.iter().any(|segment| segment.state == FileState::Unchecked)
+    }
+
     fn get_stored_end(&self) -> Position {
         self.segments.iter().map(|segment| segment.end_position).max().unwrap_or_default()
     }
@@ -149,6 +162,8 @@ impl Catalog {
             confirmation,
             stored_confirmation,
             failed_gaps: config.map(|_| HashSet::new()),
+            missing_ranges: MissingRanges::read_file(&**disk, directory, self.cluster_id)
+                .unwrap_or_default(),
             coverage: Coverage::default(),
             quarantined: file_names
                 .iter()
@@ -227,7 +242,36 @@ impl Catalog {
         let mut state = self.lock_state();
         if let Some(old) = state.failed_gaps.as_mut().filter(|old| *old != gaps) {
             old.clone_from(gaps);
+            self.store_missing_ranges(&mut state);
             self.publish_gap_status(&state);
+        }
+    }
+
+    /// Returns whether every source has lacked `gap` in this epoch, possibly before a restart.
+    pub fn is_stored_as_missing(&self, gap: &Range<Position>) -> bool {
+        self.lock_state().is_stored_as_missing(gap)
+    }
+
+    /// Adds the failed gaps to the file `missing`, and removes the ranges that are no longer gaps.
+    fn store_missing_ranges(&self, state: &mut CatalogState) {
+        // An unchecked segment hides the gap that follows it.
+        let Some(failed_gaps) =
+            state.failed_gaps.as_ref().filter(|_| !state.has_unchecked_segment())
+        else {
+            return;
+        };
+        let mut gaps = self.compute_gaps(state);
+        gaps.retain(|gap| failed_gaps.contains(gap) || state.is_stored_as_missing(gap));
+        gaps.truncate(MISSING_RANGE_COUNT_MAX);
+        let epoch = if gaps.is_empty() { 0 } else { state.confirmation.epoch };
+        let ranges = MissingRanges { epoch, gaps };
+        if ranges != state.missing_ranges {
+            match ranges.write_file(&*self.disk, &self.directory, self.cluster_id) {
+                Ok(()) => state.missing_ranges = ranges,
+                Err(error) => {
+                    tracing::error!(%error, "cannot store the missing ranges of the statements")
+                }
+            }
         }
     }
 
@@ -239,7 +283,7 @@ impl Catalog {
     fn publish_gap_status(&self, state: &CatalogState) {
         let is_pending = state.failed_gaps.as_ref().is_some_and(|failed_gaps| {
             self.compute_gaps(state).iter().any(|gap| !failed_gaps.contains(gap))
-                || state.segments.iter().any(|segment| segment.state == FileState::Unchecked)
+                || state.has_unchecked_segment()
         });
         self.has_pending_gap.store(is_pending, Ordering::Relaxed);
     }
@@ -509,6 +553,7 @@ impl Catalog {
         let (coverage, redundant) =
             Coverage::extract_redundant_segments(Arc::make_mut(&mut state.segments));
         state.coverage = coverage;
+        self.store_missing_ranges(state);
         self.publish_gap_status(state);
         self.remove_unused_segments(redundant);
         self.remove_replaced_quarantined_files(state);
@@ -516,7 +561,7 @@ impl Catalog {
 
     fn remove_replaced_quarantined_files(&self, state: &mut CatalogState) {
         // The coverage of an unchecked segment is an upper bound.
-        if state.segments.iter().any(|segment| segment.state == FileState::Unchecked) {
+        if state.has_unchecked_segment() {
             return;
         }
         for segment in state.quarantined.extract_if(.., |segment| {

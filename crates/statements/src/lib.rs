@@ -16,6 +16,8 @@ mod confirmation;
 mod coverage;
 mod format;
 mod indexer;
+mod metadata_file;
+mod missing_ranges;
 mod open_segment;
 mod page_reader;
 mod quarantine;

@@ -1,19 +1,50 @@
 //! Serves the state machine's [`HistoryIndex`]: it confirms positions, passes messages between the
 //! indexes of two replicas, and reads history for a gap.
+//!
+//! An index gives a gap up once all replicas of its cluster file have sent an empty reply. A request therefore
+//! lists those replicas, and gets no empty reply from a peer whose later file has a further one.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::mpsc::{Sender, SyncSender, TryRecvError, TrySendError};
 
 use bytes::Bytes;
 use lanecast_protocol::{
-    BackfillRequest, DeferredAnswer, HistoryBatch, HistoryIndex, NodeId, Outbox, Position,
-    SnapshotMessage, StateMachine, Timestamp,
+    BackfillRequest, ClusterConfig, DeferredAnswer, HistoryBatch, HistoryIndex, NodeId, Outbox,
+    Position, Role, SnapshotMessage, StateMachine, Timestamp,
 };
 
 use super::Replica;
 use crate::result_log::BatchResults;
 use crate::snapshot::send_to_peer;
 use crate::tails::RepairScan;
+
+/// The `request` of a [`SnapshotMessage::IndexRequest`], in the postcard format: the revision and the replicas
+/// of the sender's cluster file, and the request of its index.
+type RequestEnvelope = (u64, BTreeSet<NodeId>, Vec<u8>);
+
+fn list_replicas(config: &ClusterConfig) -> BTreeSet<NodeId> {
+    let replicas = config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
+    replicas.map(|node| node.id).collect()
+}
+
+struct PeerRequest {
+    peer: NodeId,
+    request_id: u64,
+    /// Whether the peer's cluster file is older than this replica's, and lacks a replica.
+    lacks_replica: bool,
+}
+
+impl PeerRequest {
+    fn send_reply(&self, bytes: Bytes, outbox: &mut Outbox) {
+        let PeerRequest { peer, request_id, lacks_replica } = *self;
+        if lacks_replica && bytes.is_empty() {
+            tracing::warn!(%peer, "a peer needs the current cluster file to rebuild its statements");
+        } else {
+            send_to_peer(peer, SnapshotMessage::IndexReply { request_id, bytes }, outbox);
+        }
+    }
+}
 
 /// The receiver of `TailSet::index_scan`.
 struct HistoryFeed {
@@ -29,8 +60,8 @@ pub(super) struct IndexService {
     /// The ID of the last request to a peer.
     request_id: u64,
     awaited_reply: Option<(NodeId, Sender<Bytes>)>,
-    /// Each with its peer and request ID. The index bounds their number.
-    pending_answers: Vec<(NodeId, u64, DeferredAnswer)>,
+    /// The index bounds their number.
+    pending_answers: Vec<(PeerRequest, DeferredAnswer)>,
     feed: Option<HistoryFeed>,
     /// The index's answer at the last poll, for the status.
     pub is_backfill_pending: bool,
@@ -46,17 +77,21 @@ impl IndexService {
         &mut self,
         (peer, request_id, request): (NodeId, u64, Vec<u8>),
         index: Option<&mut dyn HistoryIndex>,
+        config: &ClusterConfig,
         outbox: &mut Outbox,
     ) {
+        let Ok((revision, replicas, bytes)) = postcard::from_bytes::<RequestEnvelope>(&request)
+        else {
+            return;
+        };
+        let lacks_replica =
+            revision < config.revision && !list_replicas(config).is_subset(&replicas);
+        let request = PeerRequest { peer, request_id, lacks_replica };
         match index {
             Some(index) => self
                 .pending_answers
-                .extend(index.answer_peer(request).map(|answer| (peer, request_id, answer))),
-            None => send_to_peer(
-                peer,
-                SnapshotMessage::IndexReply { request_id, bytes: Bytes::new() },
-                outbox,
-            ),
+                .extend(index.answer_peer(bytes).map(|answer| (request, answer))),
+            None => request.send_reply(Bytes::new(), outbox),
         }
     }
 
@@ -108,12 +143,11 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn poll_index_requests(&mut self, outbox: &mut Outbox) {
-        self.index_service.pending_answers.retain(|&(peer, request_id, ref answer)| {
+        self.index_service.pending_answers.retain(|(request, answer)| {
             let answer = answer.try_recv();
             let is_pending = answer == Err(TryRecvError::Empty);
             if let Ok(answer) = answer {
-                let bytes = answer.unwrap_or_default().into();
-                send_to_peer(peer, SnapshotMessage::IndexReply { request_id, bytes }, outbox);
+                request.send_reply(answer.unwrap_or_default().into(), outbox);
             }
             is_pending
         });
@@ -133,6 +167,9 @@ impl<S: StateMachine> Replica<S> {
                 self.close_history_feed(outbox);
             }
             Some(BackfillRequest::AskPeer { peer, request, reply }) => {
+                let envelope: RequestEnvelope =
+                    (self.config.revision, list_replicas(&self.config), request);
+                let request = postcard::to_vec(&envelope).expect("a request is serializable");
                 let service = &mut self.index_service;
                 (service.request_id, service.awaited_reply) =
                     (service.request_id.wrapping_add(1), Some((peer, reply)));

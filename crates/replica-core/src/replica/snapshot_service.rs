@@ -306,7 +306,12 @@ impl<S: StateMachine> Replica<S> {
             SnapshotMessage::IndexRequest { state_machine, request_id, request } => {
                 let is_served = state_machine == name;
                 let index = self.state.state_machine.get_history_index().filter(|_| is_served);
-                self.index_service.handle_request((peer, request_id, request), index, outbox);
+                self.index_service.handle_request(
+                    (peer, request_id, request),
+                    index,
+                    &self.config,
+                    outbox,
+                );
             }
             SnapshotMessage::IndexReply { request_id, bytes } => {
                 self.index_service.handle_reply(peer, request_id, bytes);

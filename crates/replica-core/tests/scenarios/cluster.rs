@@ -49,6 +49,7 @@ pub struct Faults {
     pub kept_index_end: Option<Position>,
     confirmed_index_end: Position,
     pub index_epoch: u64,
+    pub backfill_request: Option<BackfillRequest>,
 }
 
 /// Rejects every third position, and echoes queries. Clones share their faults.
@@ -89,11 +90,14 @@ impl HistoryIndex for Counter {
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
-        None
+        self.faults.lock().unwrap().backfill_request.take()
     }
 
-    fn answer_peer(&mut self, _: Vec<u8>) -> Option<DeferredAnswer> {
-        None
+    /// Echoes `request`.
+    fn answer_peer(&mut self, request: Vec<u8>) -> Option<DeferredAnswer> {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        sender.send(Ok(request)).unwrap();
+        Some(receiver)
     }
 }
 
@@ -335,7 +339,11 @@ impl Cluster {
     }
 
     pub fn announce_restores(&mut self, restores: Vec<Restore>) {
-        Arc::make_mut(&mut self.config).restores = restores;
+        self.update_config(|config| config.restores = restores);
+    }
+
+    pub fn update_config(&mut self, change: impl FnOnce(&mut ClusterConfig)) {
+        change(Arc::make_mut(&mut self.config));
         self.deliver_input(Input::ConfigChanged(self.config.clone()));
     }
 

@@ -3,6 +3,7 @@
 mod cluster;
 mod divergence;
 mod failover;
+mod index_requests;
 mod ordering;
 mod query_limits;
 mod recovery_probe;

@@ -606,16 +606,12 @@ fn statements_are_copied_from_a_peer_that_lacks_the_key_in_an_old_cluster_file()
     check_copy_from_unlisted_peer(false);
 }
 
-/// See journal/bug-old-file-replica-lacks-statements.md.
 #[test]
-#[should_panic(expected = "ready without statements")]
 fn gap_is_pending_while_an_unlisted_statement_peer_is_silent() {
     check_copy_from_unlisted_peer(true);
 }
 
-/// See journal/bug-restart-waits-for-dead-statement-peer.md.
 #[test]
-#[should_panic(expected = "the missing range is pending again")]
 fn missing_range_is_not_pending_after_a_restart_with_a_silent_peer() {
     let (order, disk) = (Order::generate(35, BATCH_COUNT), MemoryDisk::default());
     let snapshot = build_peer(&order, 100, 60).1;
@@ -633,4 +629,43 @@ fn missing_range_is_not_pending_after_a_restart_with_a_silent_peer() {
         !sources.serve_until_retry(&mut replica, true, true),
         "the missing range is pending again"
     );
+}
+
+/// Returns a replica that has found no source for the first 100 batches, and a peer that has them.
+fn store_missing_range(order: &Order, disk: &MemoryDisk) -> (TestReplica, TestReplica, Snapshot) {
+    let (peer, snapshot) = build_peer(order, 100, 60);
+    let mut replica = TestReplica::open(disk, OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    Sources { order, has_log: false, peer: None }.wait_until_ready(&mut replica);
+    (replica, peer, snapshot)
+}
+
+#[test]
+fn missing_range_that_was_rebuilt_and_lost_again_waits_for_a_silent_peer() {
+    let (order, disk) = (Order::generate(36, BATCH_COUNT), MemoryDisk::default());
+    let (mut replica, mut peer, snapshot) = store_missing_range(&order, &disk);
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    for is_silent in [false, true] {
+        let paths = replica.list_files();
+        drop(replica);
+        paths.iter().for_each(|path| disk.remove_file(path).unwrap());
+        replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &snapshot);
+        assert_eq!(sources.serve_until_retry(&mut replica, true, is_silent), is_silent);
+        assert_eq!(replica.list_files().is_empty(), is_silent);
+    }
+}
+
+#[test]
+fn missing_range_of_an_earlier_epoch_waits_for_a_silent_peer() {
+    let (order, disk) = (Order::generate(37, BATCH_COUNT), MemoryDisk::default());
+    let (replica, mut peer, snapshot) = store_missing_range(&order, &disk);
+    drop(replica);
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    replica.restore_snapshot(&snapshot);
+    let first_position = Order::get_position(100);
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    replica.ledger.open_index(first_position, build_config(vec![restore]));
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    assert!(sources.serve_until_retry(&mut replica, true, true));
 }

@@ -194,7 +194,7 @@ impl TestReplica {
 
     pub fn list_files(&self) -> Vec<PathBuf> {
         let mut names = self.disk.list_directory(Path::new(DIRECTORY)).unwrap();
-        names.retain(|name| name != "confirmed");
+        names.retain(|name| name != "confirmed" && name != "missing");
         names.sort();
         names.iter().map(|name| Path::new(DIRECTORY).join(name)).collect()
     }
