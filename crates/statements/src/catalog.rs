@@ -46,6 +46,8 @@ struct CatalogState {
     file_count: u64,
     /// The first position of the indexer's open segment.
     open_position: Position,
+    /// The end of the open segment's file, while the last attempt to extend it has failed.
+    unstored_start: Option<Position>,
     /// From the position of the replica's start to the end of the segments that it has kept then.
     loaded_range: Range<Position>,
     confirmation: Confirmation,
@@ -105,7 +107,8 @@ impl Catalog {
 
     /// Lists the directory for a replica that starts at `position`. Later positions remain only if
     /// they are confirmed, and no restore in `config` has assigned them again. Without a stored
-    /// confirmation, those below `confirmed_end` are confirmed.
+    /// confirmation, those below `confirmed_end` are confirmed. A `confirmed_end` of at least `position`
+    /// states that the replica's snapshot is from before the last restore.
     pub fn load_segments(
         &self,
         position: Position,
@@ -129,6 +132,11 @@ impl Catalog {
             confirmed_end: position.max(confirmed_end),
             trimmed_end: Position(0),
         });
+        let shared_end = config
+            .and_then(|config| {
+                confirmation.find_first_differing_position(config, confirmed_end >= position)
+            })
+            .map_or(position, |end| end.min(position));
         let confirmation =
             config.map_or(confirmation, |config| confirmation.convert_to_epoch(config));
         let file_names = disk.list_directory(directory)?;
@@ -158,6 +166,7 @@ impl Catalog {
             segments: Arc::new(segments),
             file_count: names.len() as u64,
             open_position: position,
+            unstored_start: None,
             loaded_range: position..position,
             confirmation,
             stored_confirmation,
@@ -170,8 +179,11 @@ impl Catalog {
                 .filter_map(|text| QuarantinedSegment::parse_name(text))
                 .collect(),
         };
-        let outcome =
-            self.discard_positions(&mut state, position, position.max(confirmation.confirmed_end));
+        let outcome = self.discard_positions(
+            &mut state,
+            position,
+            shared_end.max(confirmation.confirmed_end),
+        );
         state.loaded_range.end = state.get_stored_end();
         outcome.inspect_err(|_| *state = CatalogState::default())
     }
@@ -197,12 +209,13 @@ impl Catalog {
         let Some(lost_position) = config.find_first_reassigned_position(epoch) else {
             return Ok(());
         };
-        state.confirmation =
-            Confirmation { trimmed_end, ..state.confirmation.convert_to_epoch(config) };
+        let previous = state.confirmation;
+        state.confirmation = Confirmation { trimmed_end, ..previous.convert_to_epoch(config) };
         let end = lost_position.max(position.min(state.loaded_range.start));
         if end < state.loaded_range.end {
+            self.discard_positions(&mut state, end, end)
+                .inspect_err(|_| state.confirmation = previous)?;
             state.loaded_range = end.min(state.loaded_range.start)..end;
-            return self.discard_positions(&mut state, end, end);
         }
         self.store_confirmation(&mut state);
         Ok(())
@@ -218,7 +231,18 @@ impl Catalog {
 
     pub fn set_open_position(&self, position: Position) {
         let mut state = self.lock_state();
-        state.open_position = position;
+        (state.open_position, state.unstored_start) = (position, None);
+        self.publish_gap_status(&state);
+    }
+
+    /// Returns the first position of the open segment that a failed write has left only in memory.
+    pub fn get_unstored_start(&self) -> Option<Position> {
+        self.lock_state().unstored_start
+    }
+
+    pub fn set_unstored_start(&self, position: Option<Position>) {
+        let mut state = self.lock_state();
+        state.unstored_start = position;
         self.publish_gap_status(&state);
     }
 
@@ -275,7 +299,7 @@ impl Catalog {
         }
     }
 
-    /// Returns whether the backfill may yet find or fill a gap. Never waits for I/O.
+    /// Returns whether the backfill may yet find or fill a gap, or a restart would cause one. Never waits for I/O.
     pub fn has_pending_gap(&self) -> bool {
         self.has_pending_gap.load(Ordering::Relaxed)
     }
@@ -284,6 +308,7 @@ impl Catalog {
         let is_pending = state.failed_gaps.as_ref().is_some_and(|failed_gaps| {
             self.compute_gaps(state).iter().any(|gap| !failed_gaps.contains(gap))
                 || state.has_unchecked_segment()
+                || state.unstored_start.is_some()
         });
         self.has_pending_gap.store(is_pending, Ordering::Relaxed);
     }
@@ -503,10 +528,12 @@ impl Catalog {
         end: Position,
     ) -> io::Result<()> {
         let segments = Arc::make_mut(&mut state.segments);
-        while let Some(mut last) = segments.pop_if(|last| last.name.first_position >= end) {
-            self.quarantine_segment(&mut last, end, &mut state.quarantined)?;
+        // A segment stays listed until its file is gone, so that a repetition after a failure finds it.
+        while let Some(last) = segments.last_mut().filter(|last| last.name.first_position >= end) {
+            self.quarantine_segment(last, end, &mut state.quarantined)?;
             // A damaged file is still there.
             self.remove_segment(last.name)?;
+            segments.pop();
         }
         let is_base = |segment: &StoredSegment| {
             segment.name.is_full && segment.name.first_position < position
@@ -522,12 +549,13 @@ impl Catalog {
             }
         }
         // These are damaged, and could not be truncated.
-        for segment in segments.extract_if(.., |segment| segment.end_position > end) {
+        for segment in segments.iter().filter(|segment| segment.end_position > end) {
             let path = self.build_path(segment.name);
             self.disk
                 .rename_file(&path, &path.with_added_extension("rejected"))
                 .or_else(ignore_missing_file)?;
         }
+        segments.retain(|segment| segment.end_position <= end);
         self.disk.sync_directory(&self.directory)?;
         self.update_coverage(state);
         // The replica computes the later positions again, and may diverge in them.

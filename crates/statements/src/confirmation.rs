@@ -23,6 +23,23 @@ impl MetadataFile for Confirmation {
 }
 
 impl Confirmation {
+    /// Returns the position from which the segments may be of another order than the replica's snapshot,
+    /// because the replica has passed a restore without opening them.
+    pub fn find_first_differing_position(
+        self,
+        config: &ClusterConfig,
+        is_snapshot_before_last_restore: bool,
+    ) -> Option<Position> {
+        if !is_snapshot_before_last_restore {
+            return config.find_first_reassigned_position(self.epoch);
+        }
+        let earlier_restores = config.restores.iter().rev().skip(1);
+        earlier_restores
+            .filter(|restore| restore.epoch > self.epoch)
+            .map(|restore| restore.first_position)
+            .min()
+    }
+
     /// Returns what still holds in the epoch of `config`.
     pub fn convert_to_epoch(self, config: &ClusterConfig) -> Confirmation {
         if self.epoch == config.get_epoch() {

@@ -10,7 +10,7 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_ledger::{AccountId, Change, InterestRate, Leg, Operation};
-use lanecast_protocol::{ClusterConfig, CommitTime, Position, QueryError, ResultCode, Transaction};
+use lanecast_protocol::{ClusterConfig, CommitTime, Position, ResultCode, Transaction};
 
 use crate::StatementOptions;
 use crate::balances::Balances;
@@ -32,8 +32,6 @@ pub(crate) struct Indexer {
     is_loaded: bool,
     /// What the replica has confirmed before the directory was loaded.
     initial_confirmed_end: Position,
-    /// The cluster file at the replica's start.
-    config: Option<Arc<ClusterConfig>>,
     balances: Balances,
     /// Absent until the position of `balances` is known.
     head: Option<SegmentHead>,
@@ -42,8 +40,6 @@ pub(crate) struct Indexer {
     delta_entry_count: usize,
     /// The end of the open segment when it was last stored.
     stored_end: Position,
-    /// Why nothing is indexed until the next restore.
-    failure: Option<QueryError>,
 }
 
 impl Indexer {
@@ -54,13 +50,11 @@ impl Indexer {
             is_backfill: false,
             is_loaded: false,
             initial_confirmed_end: Position(0),
-            config: None,
             balances: Balances::default(),
             head: None,
             entries: EntryBuffer::default(),
             delta_entry_count: 0,
             stored_end: Position(0),
-            failure: None,
         }
     }
 
@@ -73,19 +67,27 @@ impl Indexer {
         Indexer { is_backfill: true, is_loaded: true, balances, ..Indexer::new(catalog, options) }
     }
 
-    /// Records that the next batch is at `position`. Returns whether it can be indexed.
-    pub fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) -> bool {
-        if self.is_loaded
-            && let Err(error) = self.catalog.update_epoch(position, &config)
-        {
-            self.record_failure(&error);
-            self.head = None;
+    /// Must succeed before the first batch or query, which is at `position`. Later calls do nothing.
+    pub fn load_directory(
+        &mut self,
+        position: Position,
+        config: Option<&ClusterConfig>,
+    ) -> io::Result<()> {
+        if !self.is_loaded {
+            self.catalog.load_segments(position, self.initial_confirmed_end, config)?;
+            self.is_loaded = true;
         }
+        Ok(())
+    }
+
+    /// Records that the next batch is at `position`. After a failure, it must be repeated.
+    pub fn open_index(&mut self, position: Position, config: &ClusterConfig) -> io::Result<()> {
+        self.load_directory(position, Some(config))?;
+        self.catalog.update_epoch(position, config)?;
         // The open segment's file may be gone.
         self.head.iter().for_each(|head| self.stored_end = head.name.first_position);
-        self.config = Some(config);
-        self.head = self.take_head(position).ok();
-        self.head.is_some()
+        self.head = Some(self.take_head(position));
+        Ok(())
     }
 
     pub fn confirm_positions(&mut self, end: Position) {
@@ -96,20 +98,15 @@ impl Indexer {
         }
     }
 
-    /// Requires a call of `replace_balances` since the last batch.
-    pub fn discard_unconfirmed_positions(&mut self) {
-        if self.is_loaded
-            && let Err(error) = self.catalog.discard_unconfirmed_positions()
-        {
-            self.record_failure(&error);
-        }
+    /// Requires a call of `replace_balances` since the last batch. After a failure, it must be repeated.
+    pub fn discard_unconfirmed_positions(&mut self) -> io::Result<()> {
+        if self.is_loaded { self.catalog.discard_unconfirmed_positions() } else { Ok(()) }
     }
 
     /// Continues from a restored state, at the position of the next call.
     pub fn replace_balances(&mut self, balances: Balances) {
         self.store_open_segment();
         (self.balances, self.head, self.entries) = (balances, None, EntryBuffer::default());
-        self.failure = None;
     }
 
     pub fn index_transactions<'a>(
@@ -118,7 +115,7 @@ impl Indexer {
         time: Option<CommitTime>,
         transactions: impl Iterator<Item = (Transaction<'a>, &'a ResultCode)>,
     ) {
-        let Ok(mut head) = self.take_head(first_position) else { return };
+        let mut head = self.take_head(first_position);
         for (transaction, &result) in transactions {
             let (position, client_id, id) =
                 (head.extent.end_position, transaction.client_id, transaction.id);
@@ -147,43 +144,38 @@ impl Indexer {
     /// Makes all indexed positions durable. The segment stays open, and a later file replaces this one.
     pub fn store_open_segment(&mut self) {
         if let Some(head) = self.head.take() {
-            self.store_entries(&head);
+            let is_stored = self.store_entries(&head);
+            if !self.is_backfill {
+                let stored_end = self.stored_end.max(head.name.first_position);
+                self.catalog.set_unstored_start((!is_stored).then_some(stored_end));
+            }
             self.head = Some(head);
         }
     }
 
-    /// Returns what a reader needs for the entries of `account` below `position`, the next to be indexed.
-    pub fn build_view(
-        &mut self,
-        account: AccountId,
-        position: Position,
-    ) -> Result<AccountView, QueryError> {
-        let head = self.take_head(position)?;
-        self.head = Some(head.clone());
-        let record = self.entries.build_record(account, &self.balances);
-        Ok(AccountView::new(self.catalog.clone(), head, record))
+    /// Repeats `store_open_segment` if it has failed.
+    pub fn retry_failed_store(&mut self) {
+        if self.catalog.get_unstored_start().is_some() && self.catalog.check_free_space().is_ok() {
+            self.store_open_segment();
+        }
     }
 
-    /// Opens a full segment at `position` if none is open, and loads the directory if necessary.
-    fn take_head(&mut self, position: Position) -> Result<SegmentHead, QueryError> {
-        if !self.is_loaded && self.failure.is_none() {
-            match self.catalog.load_segments(
-                position,
-                self.initial_confirmed_end,
-                self.config.as_deref(),
-            ) {
-                Ok(()) => self.is_loaded = true,
-                Err(error) => self.record_failure(&error),
-            }
-        }
-        if self.head.is_none() && self.failure.is_none() {
+    /// Returns what a reader needs for the entries of `account` below `position`, the next to be indexed.
+    pub fn build_view(&mut self, account: AccountId, position: Position) -> AccountView {
+        let head = self.take_head(position);
+        self.head = Some(head.clone());
+        let record = self.entries.build_record(account, &self.balances);
+        AccountView::new(self.catalog.clone(), head, record)
+    }
+
+    /// Opens a full segment at `position` if none is open.
+    fn take_head(&mut self, position: Position) -> SegmentHead {
+        let Some(head) = self.head.take() else {
             self.stored_end = position;
-            return Ok(self.open_segment(position, true));
-        }
-        let head =
-            self.head.take().ok_or_else(|| self.failure.clone().expect("loading has failed"))?;
+            return self.open_segment(position, true);
+        };
         assert_eq!(head.extent.end_position, position, "gap in the indexed order");
-        Ok(head)
+        head
     }
 
     /// Stores the segment of `head`, and returns the head of the next one.
@@ -278,12 +270,6 @@ impl Indexer {
             tracing::error!(file = head.name.format_name(), %error, "cannot store statements");
         }
         outcome.is_ok()
-    }
-
-    fn record_failure(&mut self, error: &io::Error) {
-        let message = format!("cannot open the directory of the statements: {error}");
-        tracing::error!("{message}");
-        self.failure = Some(QueryError::Unavailable(message));
     }
 }
 

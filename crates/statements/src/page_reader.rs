@@ -216,6 +216,16 @@ impl AccountView {
     }
 
     /// A stored copy of the open segment does not count.
+    /// Refuses a `page` that a restart would lose, so that `node remove` does not count it as a copy.
+    pub fn check_durability(&self, page: StatementPage) -> Result<StatementPage, QueryError> {
+        match self.catalog.get_unstored_start().filter(|&start| start < page.end) {
+            Some(start) => Err(QueryError::Unavailable(format!(
+                "the replica cannot store the statements from position={start}"
+            ))),
+            None => Ok(page),
+        }
+    }
+
     fn get_open_index(&self) -> usize {
         let first_position = self.head.name.first_position;
         self.segments.partition_point(|segment| segment.name.first_position < first_position)

@@ -45,7 +45,7 @@ pub struct StatementLedger {
     ledger: Ledger,
     time: Option<CommitTime>,
     catalog: Arc<Catalog>,
-    /// Whether the indexer has completed the last `open_index` without a failure.
+    /// Whether the indexer has completed the last `open_index`.
     is_open: Arc<AtomicBool>,
     workers: RefCell<Workers>,
     requests: RefCell<Vec<(ClientId, Weak<()>)>>,
@@ -207,7 +207,7 @@ impl StateMachine for StatementLedger {
         match request {
             Ok((query, permit)) => {
                 let request = PageRequest { query, answer, permit };
-                self.workers.borrow_mut().submit_task(Task::ReadPage(position, request));
+                self.workers.borrow_mut().submit_page_request(position, request);
             }
             Err(error) => answer.send(Err(error)).expect("the receiver exists"),
         }

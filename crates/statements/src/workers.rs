@@ -3,8 +3,9 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 use lanecast_ledger::StatementQuery;
 use lanecast_protocol::{
@@ -16,7 +17,9 @@ use crate::backfill::Backfill;
 use crate::balances::Balances;
 use crate::catalog::Catalog;
 use crate::indexer::Indexer;
+use crate::page_queue::PageQueue;
 use crate::page_reader::AccountView;
+use crate::retry::{RETRY_INTERVAL_MAX, RetryLoop, Stopped};
 use crate::transfer::build_reply;
 
 /// Apply waits for the indexer beyond this. It holds a second of the peak rate, for which the segment
@@ -41,6 +44,14 @@ pub(crate) struct PageRequest {
     pub permit: Arc<()>,
 }
 
+impl PageRequest {
+    pub fn send_answer(self, answer: Result<Vec<u8>, QueryError>) {
+        drop(self.permit);
+        // The query may have timed out.
+        self.answer.send(answer).ok();
+    }
+}
+
 pub(crate) enum Task {
     /// Sets the flag once the catalog lists the gaps below the position.
     OpenIndex(Position, Arc<ClusterConfig>, Arc<AtomicBool>),
@@ -51,7 +62,8 @@ pub(crate) enum Task {
     ReplaceBalances(Balances),
     /// Drops the sender once all earlier batches are durable, or their write has failed.
     StoreOpenSegment(Sender<()>),
-    ReadPage(Position, PageRequest),
+    /// Has the ID of a request in the [`PageQueue`].
+    ReadPage(Position, u64),
 }
 
 pub(crate) struct Workers {
@@ -63,6 +75,7 @@ pub(crate) struct Workers {
     group_bytes: usize,
     peer_requests: Option<SyncSender<(Vec<u8>, AnswerSender)>>,
     pub backfill_requests: Receiver<BackfillRequest>,
+    page_queue: Arc<PageQueue>,
     is_stopped: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
 }
@@ -87,19 +100,35 @@ impl Workers {
         let (groups, group_receiver) = channel::<(Vec<Task>, usize)>();
         let (size_sender, finished_sizes) = channel();
         let (reads, read_receiver) = channel::<(AccountView, PageRequest)>();
+        let page_queue = Arc::<PageQueue>::default();
+        let retry_loop =
+            RetryLoop { is_stopped: is_stopped.clone(), page_queue: page_queue.clone() };
         let run_indexer = move || {
-            for (tasks, group_bytes) in group_receiver {
-                tasks.into_iter().for_each(|task| run_task(task, &mut indexer, &reads));
-                size_sender.send(group_bytes).ok();
+            let mut next_retry = Instant::now();
+            loop {
+                match group_receiver.recv_timeout(RETRY_INTERVAL_MAX) {
+                    Ok((tasks, group_bytes)) => {
+                        for task in tasks {
+                            let Ok(()) = run_task(task, &mut indexer, &retry_loop, &reads) else {
+                                return;
+                            };
+                        }
+                        size_sender.send(group_bytes).ok();
+                    }
+                    Err(RecvTimeoutError::Timeout) => {}
+                    Err(RecvTimeoutError::Disconnected) => return indexer.retry_failed_store(),
+                }
+                if Instant::now() >= next_retry {
+                    indexer.retry_failed_store();
+                    next_retry = Instant::now() + RETRY_INTERVAL_MAX;
+                }
             }
         };
         let run_reader = move || {
             for (mut view, request) in read_receiver {
-                let PageRequest { query, answer, permit } = request;
-                let response = view.read_page(&query).map(|page| page.encode());
-                drop(permit);
-                // The query may have timed out.
-                answer.send(response).ok();
+                let page =
+                    view.read_page(&request.query).and_then(|page| view.check_durability(page));
+                request.send_answer(page.map(|page| page.encode()));
             }
         };
         let threads = vec![
@@ -118,6 +147,7 @@ impl Workers {
             group_bytes: 0,
             peer_requests: Some(peer_requests),
             backfill_requests,
+            page_queue,
             is_stopped,
             threads,
         })
@@ -127,6 +157,13 @@ impl Workers {
     pub fn submit_peer_request(&self, request: Vec<u8>) -> Option<DeferredAnswer> {
         let (answer, receiver) = channel();
         self.peer_requests.as_ref()?.try_send((request, answer)).ok().map(|()| receiver)
+    }
+
+    /// Reads a page of the statements below `position`, which is that of the next batch.
+    pub fn submit_page_request(&mut self, position: Position, request: PageRequest) {
+        if let Some(request_id) = self.page_queue.push_request(request) {
+            self.submit_task(Task::ReadPage(position, request_id));
+        }
     }
 
     /// Tasks run in order. Only a batch may wait for later tasks.
@@ -166,23 +203,34 @@ impl Drop for Workers {
     }
 }
 
-fn run_task(task: Task, indexer: &mut Indexer, reads: &Sender<(AccountView, PageRequest)>) {
+fn run_task(
+    task: Task,
+    indexer: &mut Indexer,
+    retry_loop: &RetryLoop,
+    reads: &Sender<(AccountView, PageRequest)>,
+) -> Result<(), Stopped> {
     match task {
         Task::OpenIndex(position, config, is_open) => {
-            is_open.store(indexer.open_index(position, config), Ordering::Release);
+            retry_loop.run_operation(|| indexer.open_index(position, &config))?;
+            is_open.store(true, Ordering::Release);
         }
         Task::IndexBatch(HistoryBatch { first_position, time, batch, results }) => {
+            retry_loop.run_operation(|| indexer.load_directory(first_position, None))?;
             indexer.index_transactions(first_position, time, batch.iter().zip(&results));
         }
         Task::ConfirmPositions(end) => indexer.confirm_positions(end),
-        Task::DiscardUnconfirmedPositions(_completion) => indexer.discard_unconfirmed_positions(),
+        Task::DiscardUnconfirmedPositions(_completion) => {
+            retry_loop.run_operation(|| indexer.discard_unconfirmed_positions())?;
+        }
         Task::ReplaceBalances(balances) => indexer.replace_balances(balances),
         Task::StoreOpenSegment(_completion) => indexer.store_open_segment(),
-        Task::ReadPage(position, request) => {
-            match indexer.build_view(request.query.account, position) {
-                Ok(view) => reads.send((view, request)).expect("the reader has panicked"),
-                Err(error) => _ = request.answer.send(Err(error)),
+        Task::ReadPage(position, request_id) => {
+            retry_loop.run_operation(|| indexer.load_directory(position, None))?;
+            if let Some(request) = retry_loop.page_queue.take_request(request_id) {
+                let view = indexer.build_view(request.query.account, position);
+                reads.send((view, request)).expect("the reader has panicked");
             }
         }
     }
+    Ok(())
 }

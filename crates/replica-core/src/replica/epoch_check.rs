@@ -290,6 +290,11 @@ impl<S: StateMachine> Replica<S> {
         if self.standing_service.stored.is_none() {
             self.comparator.standing.confirmed_position = self.state.get_position();
         }
+        if !self.index_service.is_open && self.comparator.standing.epoch != self.config.get_epoch()
+        {
+            // The snapshot has survived the last restore, and so have the positions that were indexed with it.
+            self.confirm_indexed_positions(self.state.get_position());
+        }
         self.comparator.standing.epoch = self.config.get_epoch();
         self.open_history_index();
     }

@@ -56,6 +56,8 @@ struct HistoryFeed {
 
 #[derive(Default)]
 pub(super) struct IndexService {
+    /// Whether this process has opened the index.
+    pub is_open: bool,
     confirmed_end: Position,
     /// The ID of the last request to a peer.
     request_id: u64,
@@ -108,7 +110,7 @@ impl<S: StateMachine> Replica<S> {
     /// Tells the index the position of the next batch, and the epoch.
     pub(super) fn open_history_index(&mut self) {
         let position = self.state.get_position();
-        self.index_service.confirmed_end = Position(0);
+        (self.index_service.is_open, self.index_service.confirmed_end) = (true, Position(0));
         if let Some(index) = self.state.state_machine.get_history_index() {
             index.open_index(position, self.config.clone());
             self.index_service.is_backfill_pending = index.is_backfill_pending();

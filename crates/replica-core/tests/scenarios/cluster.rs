@@ -49,6 +49,8 @@ pub struct Faults {
     pub kept_index_end: Option<Position>,
     confirmed_index_end: Position,
     pub index_epoch: u64,
+    /// The confirmed end of the history index when it was last opened.
+    pub opened_index_end: Position,
     pub backfill_request: Option<BackfillRequest>,
 }
 
@@ -72,7 +74,9 @@ pub fn compute_expected_result(position: Position) -> ResultCode {
 
 impl HistoryIndex for Counter {
     fn open_index(&mut self, _: Position, config: Arc<ClusterConfig>) {
-        self.faults.lock().unwrap().index_epoch = config.get_epoch();
+        let mut faults = self.faults.lock().unwrap();
+        (faults.index_epoch, faults.opened_index_end) =
+            (config.get_epoch(), faults.confirmed_index_end);
     }
 
     fn confirm_positions(&mut self, end: Position) {

@@ -471,3 +471,25 @@ fn outvoted_replica_of_a_restored_cluster_keeps_the_terms_of_its_frontiers() {
     cluster.replica.restore_frontiers(expected.clone());
     assert_eq!(cluster.replica.build_status().frontiers, expected);
 }
+
+#[test]
+fn index_learns_whether_the_snapshot_is_from_before_the_last_restore() {
+    let mut cluster = start_replicas(1).clusters.remove(0);
+    cluster.run_rounds(SECOND + 50);
+    cluster.is_replica_paused = true;
+    let first_position = Position(10);
+    cluster.announce_restores(vec![Restore {
+        epoch: 5,
+        first_position,
+        generation_id: None,
+        archive_segment: None,
+    }]);
+    cluster.is_replica_paused = false;
+    for is_first_start in [true, false] {
+        *cluster.counter.faults.lock().unwrap() = Default::default();
+        cluster.restart_replica();
+        let expected = if is_first_start { cluster.get_applied() } else { Position(0) };
+        cluster.run_rounds(2 * SECOND);
+        assert_eq!(cluster.counter.faults.lock().unwrap().opened_index_end, expected);
+    }
+}

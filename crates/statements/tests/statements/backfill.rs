@@ -669,3 +669,121 @@ fn missing_range_of_an_earlier_epoch_waits_for_a_silent_peer() {
     let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
     assert!(sources.serve_until_retry(&mut replica, true, true));
 }
+
+/// Returns a disk with 300 batches that differ from `order` after 153, and are confirmed through `confirmed_count`.
+fn store_discarded_order(seed: u64, order: &Order, confirmed_count: usize) -> MemoryDisk {
+    let (mut discarded_order, disk) = (Order::generate(seed, BATCH_COUNT), MemoryDisk::default());
+    discarded_order.batches[153..]
+        .iter_mut()
+        .for_each(|(_, batch)| *batch = order.batches[152].1.clone());
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.apply_until(&discarded_order, 300);
+    replica.take_snapshot();
+    replica.ledger.confirm_positions(Order::get_position(confirmed_count));
+    disk
+}
+
+fn assert_statement_is_unavailable(replica: &TestReplica) {
+    let outcome = replica.read_page(0, &build_query(Order::get_position(100)));
+    assert!(matches!(outcome, Err(QueryError::Unavailable(_))), "the statement is not refused");
+}
+
+#[test]
+fn snapshot_of_a_later_epoch_keeps_no_statements_of_the_discarded_order() {
+    let (order, first_position) = (Order::generate(38, BATCH_COUNT), Order::get_position(153));
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    for (batch_count, has_second_restore) in [(250, false), (350, false), (250, true)] {
+        let mut replica = TestReplica::open(&store_discarded_order(38, &order, 300), OPTIONS);
+        replica.restore_snapshot(&build_peer(&order, batch_count, 60).1);
+        let (position, mut restores) = (Order::get_position(batch_count), vec![restore]);
+        if has_second_restore {
+            restores.push(Restore { epoch: 9, first_position: position, ..restore });
+            replica.ledger.confirm_positions(position);
+        }
+        replica.ledger.open_index(position, build_config(restores));
+        Sources { order: &order, has_log: true, peer: None }.wait_until_complete(&mut replica);
+    }
+}
+
+#[test]
+fn snapshot_that_has_survived_a_restore_keeps_its_statements_beyond_the_first_position() {
+    let (order, disk) = (Order::generate(39, BATCH_COUNT), MemoryDisk::default());
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.apply_until(&order, 200);
+    let snapshot = replica.take_snapshot();
+    let [first_position, position] = [153, 200].map(Order::get_position);
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    for is_first_start in [true, false] {
+        drop(replica);
+        replica = TestReplica::open(&disk, OPTIONS);
+        replica.restore_snapshot(&snapshot);
+        if is_first_start {
+            replica.ledger.confirm_positions(position);
+        }
+        replica.ledger.open_index(position, build_config(vec![restore]));
+        replica.check_all_statements(&order);
+    }
+}
+
+#[test]
+fn failed_open_is_repeated_and_loses_no_statements() {
+    let (order, disk) = (Order::generate(40, BATCH_COUNT), MemoryDisk::default());
+    disk.inject_failure(0, ErrorKind::OutOfMemory);
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.apply_until(&order, 200);
+    assert_statement_is_unavailable(&replica);
+    assert!(replica.ledger.is_backfill_pending());
+    disk.clear_failure();
+    replica.take_snapshot();
+    replica.check_all_statements(&order);
+    assert!(!replica.ledger.is_backfill_pending());
+}
+
+#[test]
+fn quarantine_that_fails_midway_is_completed() {
+    let (order, first_position) = (Order::generate(41, BATCH_COUNT), Order::get_position(153));
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    let snapshots = [100, 350].map(|batch_count| build_peer(&order, batch_count, 60).1);
+    for success_count in (0..).step_by(3) {
+        let disk = store_discarded_order(41, &order, 170);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &snapshots[0]);
+        replica.take_snapshot();
+        disk.inject_failure(success_count, ErrorKind::StorageFull);
+        replica.ledger.open_index(Order::get_position(100), build_config(vec![restore]));
+        let has_failed = replica.read_page(0, &build_query(Position(0))).is_err();
+        disk.clear_failure();
+        replica.ledger.confirm_positions(Order::get_position(100));
+        replica.take_snapshot();
+        drop(replica);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        replica.restore_snapshot(&snapshots[1]);
+        replica.ledger.open_index(Order::get_position(350), build_config(vec![restore]));
+        Sources { order: &order, has_log: true, peer: None }.wait_until_complete(&mut replica);
+        if !has_failed {
+            return assert!(success_count > 0);
+        }
+    }
+}
+
+#[test]
+fn statements_that_are_only_in_memory_after_a_snapshot_are_pending_until_they_are_stored() {
+    let (order, disk) = (Order::generate(42, BATCH_COUNT), MemoryDisk::default());
+    let options = StatementOptions { segment_entry_count: 1 << 20, ..OPTIONS };
+    let mut replica = start_replica(&disk, options);
+    replica.apply_until(&order, 100);
+    replica.take_snapshot();
+    disk.inject_failure(0, ErrorKind::StorageFull);
+    replica.apply_until(&order, 101);
+    let snapshot = replica.take_snapshot();
+    assert!(replica.ledger.is_backfill_pending(), "ready with unstored statements");
+    assert_statement_is_unavailable(&replica);
+    let query = StatementQuery { to: Some(Order::get_position(99)), ..build_query(Position(0)) };
+    replica.check_statement(&order, query).unwrap();
+    disk.clear_failure();
+    Sources { order: &order, has_log: false, peer: None }.wait_until_ready(&mut replica);
+    drop(replica);
+    let mut replica = TestReplica::open(&disk, options);
+    restore_snapshot(&mut replica, &snapshot);
+    replica.check_all_statements(&order);
+}
