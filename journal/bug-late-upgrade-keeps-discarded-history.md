@@ -16,5 +16,9 @@
   A valid snapshot of such a time is rejected too, and its statements from the first lost position on are quarantined.
 - **Version 0.1.0** needs no rule. Its entries have no time, and it had no restores, so a peer without a time at that position has not assigned it again
   (`snapshot_without_commit_times_is_used_only_if_a_peer_has_none_at_its_position`).
-- **Limit.** Equal times still pass if the commit time began to stand still in the last seconds of the surviving order and those rules miss it, or if both orders reach one position in the same millisecond.
-  `discarded_snapshot_with_the_peers_commit_time_is_rejected` is its expected failure. A peer's result log has no hash of old transactions to compare instead.
+- **Third fix.** Equal times still passed if both orders reached one position in the same millisecond, so they prove nothing, and the rules of the second fix are removed. A different time still
+  rejects at once. After an equal one, the replica asks that peer for the hashes of its earlier snapshots, and is accepted only if some peer has its own
+  (`discarded_snapshot_with_the_peers_commit_time_is_rejected`).
+- **Its cost** is that of the rejected option. Peers have the hashes from their last snapshot before the upgrade on. An older valid directory is rejected too, and copies its statements after the first
+  lost position from a peer. If no peer has them, they stay [quarantined until an operator renames them](bug-equal-snapshot-drops-statements.md). No rule can avoid both errors: such a peer holds
+  only times and rejections of those positions, which can be equal in two orders.

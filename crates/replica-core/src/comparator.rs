@@ -185,6 +185,12 @@ impl Comparator {
         if standing.has_withdrawn || position >= disputed_position {
             self.remove_opponents(|opponent| opponent == source);
         }
+        // An origin that was removed, or is this replica, cannot agree. Then it suffices that no peer objects.
+        let own_origin = self.get_origin();
+        self.standing.is_unvouched &= self.comparison.is_none()
+            || (self.peers.iter()).any(|peer| {
+                peer.node == own_origin || matches!(peer.vote, Vote::Pending | Vote::Differs)
+            });
         let confirmed_position = position?;
         // Once all peers agree, no other state is left for the copies to outvote.
         let is_independent =

@@ -4,16 +4,16 @@
 //! until every lane has confirmed its cursor. Otherwise it rejects the snapshot, and takes the previous one.
 //!
 //! A directory without `replica/standing` may be of any epoch. If the lanes have trimmed its cursor, a peer
-//! decides: the snapshot is in the order if its last position has the same commit time there. A restore
-//! assigns each position from its first one on to a later round, and so to a later time. That fails
-//! while the commit time stands still because clocks have been ahead, so such a snapshot is rejected.
+//! decides: the snapshot is in the order only if a serving peer of this epoch has had its hashes. Version
+//! 0.1.0 had neither commit times nor restores, so it suffices there that the peer has no time at that position.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use lanecast_protocol::{
     CommitTime, EntryId, FeedEntries, LaneId, LogEnd, LogIndex, NodeId, Outbox, Position, Round,
-    SnapshotMessage, StateMachine, Summary, Timestamp,
+    SnapshotMessage, SnapshotOffer, StateMachine, StateSample, Summary, Timestamp,
 };
 use lanecast_topology::FanOutPlan;
 
@@ -31,8 +31,8 @@ use crate::stream::StreamCursor;
 const MISSING_ENTRY_TIMEOUT: Duration = Duration::from_secs(5);
 /// One peer is asked for a commit time in each such interval.
 const PEER_REQUEST_INTERVAL: Duration = Duration::from_millis(100);
-/// How far the order of a backup may extend beyond the first position of its restore.
-const BACKUP_SUFFIX_MS_MAX: u64 = 10_000;
+/// Once a peer lacks the snapshot's hashes, each peer is asked this many more times.
+const REMAINING_ATTEMPT_COUNT: usize = 3;
 /// Separates the probe's stream ID from the replica's others.
 const STREAM_ID_OFFSET: u64 = 1 << 60;
 
@@ -47,7 +47,11 @@ pub(super) struct EpochCheck {
     /// Whether `replica/standing` names an earlier epoch. The data of version 0.2.0 names none.
     is_epoch_recorded: bool,
     is_confirmed_by_peer: bool,
+    /// The peers that serve the snapshot's last position in this epoch, with its commit time.
+    serving_peers: BTreeSet<NodeId>,
     peer_request_count: usize,
+    /// The snapshot is rejected beyond this `peer_request_count`.
+    peer_request_count_max: Option<usize>,
     next_peer_request: Timestamp,
     /// The time and the head since which the logs lack the cursor.
     missing_since: Option<(Timestamp, Round)>,
@@ -70,6 +74,21 @@ impl EpochCheck {
         self.is_beyond_logs = !summary.frontiers.contains(&EntryId::default())
             && ((summary.end.round >= point.round && summary.end.position < point.position)
                 || pairs.any(|(frontier, entry)| frontier.index < entry.index));
+    }
+
+    /// Takes the samples of a peer that has answered with the commit time. `own_sample` is the snapshot's.
+    pub fn handle_offer(
+        &mut self,
+        peer: NodeId,
+        offer: &SnapshotOffer,
+        own_sample: StateSample,
+        peer_count: usize,
+    ) {
+        if self.serving_peers.contains(&peer) {
+            self.is_confirmed_by_peer |= offer.ancestor_samples.contains(&own_sample);
+            self.peer_request_count_max
+                .get_or_insert(self.peer_request_count + REMAINING_ATTEMPT_COUNT * peer_count);
+        }
     }
 
     /// Returns the last position of the snapshot, if it has one.
@@ -120,6 +139,11 @@ impl EpochCheck {
         {
             return Some("the lanes' logs do not have its last entries".to_owned());
         }
+        if !self.is_confirmed_by_peer
+            && self.peer_request_count_max.is_some_and(|count| self.peer_request_count > count)
+        {
+            return Some("no peer has had its hashes".to_owned());
+        }
         self.contradiction.take()
     }
 }
@@ -147,7 +171,9 @@ impl<S: StateMachine> Replica<S> {
             is_beyond_logs: false,
             is_epoch_recorded: self.standing_service.stored.is_some(),
             is_confirmed_by_peer: false,
+            serving_peers: BTreeSet::new(),
             peer_request_count: 0,
+            peer_request_count_max: None,
             next_peer_request: now,
             missing_since: None,
         });
@@ -239,9 +265,11 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn handle_commit_time_reply(
         &mut self,
+        peer: NodeId,
         epoch: u64,
         position: Position,
         time: Option<CommitTime>,
+        outbox: &mut Outbox,
     ) -> io::Result<()> {
         let Some(mut check) = self.epoch_check.take_if(|check| {
             epoch == self.config.get_epoch() && check.get_last_position() == Some(position)
@@ -252,35 +280,20 @@ impl<S: StateMachine> Replica<S> {
         if !self.state.result_log.read_results(position, 1, &mut results)? || results.time != time {
             check.contradiction =
                 Some(format!("its commit time at position={position} is not a peer's"));
-        } else if let Some(time) = time
-            && self.is_time_ambiguous(position, time)?
-        {
-            check.contradiction =
-                Some(format!("its commit time at position={position} may precede a restore"));
+        } else if time.is_some() {
+            check.serving_peers.insert(peer);
+            let request = SnapshotMessage::OfferRequest {
+                state_machine: self.state.state_machine.get_name().to_owned(),
+                selected: None,
+                requested_round: None,
+                applied_position: self.state.get_position(),
+            };
+            send_to_peer(peer, request, outbox);
         } else {
             check.is_confirmed_by_peer = true;
         }
         self.epoch_check = Some(check);
         Ok(())
-    }
-
-    /// Returns whether the commit time may have stood at `time` during a restore at or below `position`.
-    fn is_time_ambiguous(&mut self, position: Position, time: CommitTime) -> io::Result<bool> {
-        for restore in self.config.restores.iter().filter(|item| item.first_position <= position) {
-            let kept_position = Position(restore.first_position.0.saturating_sub(1));
-            let mut kept = BatchResults::default();
-            let is_known = self.state.result_log.read_results(kept_position, 1, &mut kept)?;
-            // The epoch of a new generation is the Unix time of its restore, in seconds.
-            let was_clock_ahead = kept.time.map(CommitTime::to_unix_ms).is_some_and(|kept_ms| {
-                restore.generation_id.is_some()
-                    && kept_ms / 1000 > restore.epoch
-                    && time.to_unix_ms() <= kept_ms + BACKUP_SUFFIX_MS_MAX
-            });
-            if !is_known || kept.time == Some(time) || was_clock_ahead {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// The index is opened only now, as it keeps all positions below the state's.

@@ -279,7 +279,15 @@ impl<S: StateMachine> Replica<S> {
                 };
                 send_to_peer(peer, SnapshotMessage::Offer(offer), outbox);
             }
-            SnapshotMessage::Offer(offer) => fetcher.handle_offer(now, peer, offer),
+            SnapshotMessage::Offer(offer) => match &mut self.epoch_check {
+                Some(check) => check.handle_offer(
+                    peer,
+                    &offer,
+                    self.state.build_sample(),
+                    backfill.peers.len(),
+                ),
+                None => fetcher.handle_offer(now, peer, offer),
+            },
             SnapshotMessage::ChunkRequest { round, indexes } if is_donor => {
                 if let Some(manifest) = producer.catalog.renew_lease(now, round) {
                     donor.queue_chunks(peer, manifest, &indexes);
@@ -320,7 +328,7 @@ impl<S: StateMachine> Replica<S> {
                 self.answer_commit_time_request(peer, epoch, position, outbox)?;
             }
             SnapshotMessage::CommitTimeReply { epoch, position, time } => {
-                self.handle_commit_time_reply(epoch, position, time)?;
+                self.handle_commit_time_reply(peer, epoch, position, time, outbox)?;
             }
             SnapshotMessage::OfferRequest { .. }
             | SnapshotMessage::ChunkRequest { .. }

@@ -3,7 +3,7 @@
 use lanecast_protocol::{Position, Restore};
 use lanecast_storage::disk::Disk;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, FIRST_REPLICA_ID};
 use crate::divergence::{Replicas, SECOND, is_serving};
 use crate::result_repair::check_results;
 
@@ -347,9 +347,7 @@ fn snapshot_without_commit_times_is_used_only_if_a_peer_has_none_at_its_position
     );
 }
 
-/// An open bug: see `journal/bug-late-upgrade-keeps-discarded-history.md`.
 #[test]
-#[should_panic(expected = "wrong verdict on a snapshot with is_discarded=true")]
 fn discarded_snapshot_with_the_peers_commit_time_is_rejected() {
     check_snapshot_of_unknown_epoch(Some(|peer| peer.payload_bytes += 1));
 }
@@ -491,5 +489,41 @@ fn index_learns_whether_the_snapshot_is_from_before_the_last_restore() {
         let expected = if is_first_start { cluster.get_applied() } else { Position(0) };
         cluster.run_rounds(2 * SECOND);
         assert_eq!(cluster.counter.faults.lock().unwrap().opened_index_end, expected);
+    }
+}
+
+/// The last two replicas run another state machine, so they never agree.
+#[test]
+fn copies_serve_once_their_dead_donor_is_emptied_or_removed() {
+    for (copy_count, is_removed) in [(2, false), (2, true), (1, false), (1, true)] {
+        let names = [vec!["counter"; 1 + copy_count], vec!["other"; 2]].concat();
+        let (mut replicas, indexes) =
+            (Replicas::from_names(&names), Vec::from_iter(0..names.len()));
+        replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
+        pause_all_except(&mut replicas, &[0]);
+        replicas.run_rounds(2 * SECOND);
+        for index in 1..=copy_count {
+            pause_all_except(&mut replicas, &[0, index]);
+            restart_after_trim(&mut replicas, index);
+        }
+        pause_all_except(&mut replicas, &indexes[1..]);
+        replicas.run_rounds(3 * SECOND);
+        assert!(!replicas.clusters[1..=copy_count].iter_mut().any(is_serving));
+        if is_removed {
+            for cluster in &mut replicas.clusters[1..] {
+                cluster.update_config(|config| {
+                    config.nodes.retain(|node| node.id.0 != FIRST_REPLICA_ID)
+                });
+            }
+        } else {
+            replicas.clusters[0].disk = Default::default();
+            pause_all_except(&mut replicas, &indexes[..=copy_count]);
+            restart_after_trim(&mut replicas, 0);
+            pause_all_except(&mut replicas, &indexes);
+        }
+        replicas.run_rounds(3 * SECOND);
+        let are_serving =
+            replicas.clusters[usize::from(is_removed)..=copy_count].iter_mut().all(is_serving);
+        assert!(are_serving, "copy_count={copy_count} is_removed={is_removed}");
     }
 }
