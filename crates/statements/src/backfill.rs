@@ -119,7 +119,14 @@ impl Backfill {
         self.requests.send(BackfillRequest::ListPeers { has_statements, reply }).ok();
         let mut errors = Vec::new();
         for peer in self.receive_reply(&peers, Duration::MAX)? {
-            if let Err(error) = self.copy_segments(peer, gap) {
+            let mut outcome = self.copy_segments(peer, gap, false);
+            let is_exhausted =
+                !outcome.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
+            if is_exhausted && self.is_unchanged(gap) {
+                // The intact blocks of a damaged segment may be their only copy.
+                outcome = self.copy_segments(peer, gap, true);
+            }
+            if let Err(error) = outcome {
                 tracing::debug!(%peer, %error, "cannot copy statements");
                 errors.push(io::Error::new(error.kind(), format!("node_id={peer}: {error}")));
             }
@@ -163,12 +170,19 @@ impl Backfill {
         }
     }
 
-    fn copy_segments(&self, peer: NodeId, gap: &Range<Position>) -> io::Result<()> {
+    fn copy_segments(
+        &self,
+        peer: NodeId,
+        gap: &Range<Position>,
+        is_damaged: bool,
+    ) -> io::Result<()> {
         let mut position = gap.start;
+        // Each retry finds a damaged segment again, so the first request is only for its header.
+        let offset = if is_damaged { u64::MAX } else { 0 };
         while position < gap.end {
             let last_position = Position(gap.end.0 - 1);
             let (header, mut chunk) = match self
-                .fetch_chunk(peer, ChunkRequest { position, offset: 0 })
+                .fetch_chunk(peer, ChunkRequest { position, offset, is_damaged })
             {
                 // The peer's open segment, which has no file yet, may start within the gap.
                 Err(error) if error.kind() == ErrorKind::NotFound && position < last_position => {
@@ -181,7 +195,12 @@ impl Backfill {
             if name.first_position >= gap.end || end_position <= position {
                 break;
             }
-            self.catalog.store_segment(BACKFILL_TEMPORARY_NAME, (name, end_position), |file| {
+            let segment = (
+                name,
+                end_position,
+                if is_damaged { FileState::Damaged } else { FileState::Intact },
+            );
+            self.catalog.store_segment(BACKFILL_TEMPORARY_NAME, segment, |file| {
                 let mut offset = 0;
                 loop {
                     file.write_at(&chunk, offset)?;
@@ -193,7 +212,7 @@ impl Backfill {
                     let next_header;
                     // The peer has this segment, so no error kind may mark the gap as failed.
                     (next_header, chunk) = self
-                        .fetch_chunk(peer, ChunkRequest { position, offset })
+                        .fetch_chunk(peer, ChunkRequest { position, offset, is_damaged })
                         .map_err(io::Error::other)?;
                     if next_header != header || chunk.is_empty() {
                         return Err(io::Error::other("the peer has replaced the segment"));
@@ -204,7 +223,9 @@ impl Backfill {
                 if copy.footer.extent.end_position != end_position {
                     return Err(build_error("the footer has another end_position"));
                 }
-                copy.verify_blocks()?;
+                if !is_damaged {
+                    copy.verify_blocks()?;
+                }
                 file.sync()
             })?;
             position = end_position;

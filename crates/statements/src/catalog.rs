@@ -392,20 +392,21 @@ impl Catalog {
         Ok(())
     }
 
-    /// Adds the segment that `write` writes and syncs, unless the others cover it. It replaces a
+    /// Adds the segment that `write` writes and syncs, unless the others cover it. An intact one replaces a
     /// shorter or damaged one of that `name`.
     pub fn store_segment(
         &self,
         temporary_name: &str,
-        (name, end_position): (SegmentName, Position),
+        (name, end_position, file_state): (SegmentName, Position, FileState),
         write: impl FnOnce(&dyn DiskFile) -> io::Result<()>,
     ) -> io::Result<()> {
         let is_stored = |state: &CatalogState| {
             state.coverage.covers_segment(name, end_position)
                 || state.segments.iter().any(|other| {
                     other.name == name
-                        && other.state == FileState::Intact
-                        && other.end_position >= end_position
+                        && (file_state == FileState::Damaged
+                            || (other.state == FileState::Intact
+                                && other.end_position >= end_position))
                 })
         };
         if is_stored(&self.lock_state()) {
@@ -424,8 +425,7 @@ impl Catalog {
         self.disk.sync_directory(&self.directory)?;
         let (file_id, file_bytes) = (state.file_count, file_bytes?);
         state.file_count += 1;
-        let segment =
-            StoredSegment { name, end_position, file_bytes, file_id, state: FileState::Intact };
+        let segment = StoredSegment { name, end_position, file_bytes, file_id, state: file_state };
         let segments = Arc::make_mut(&mut state.segments);
         match segments.binary_search_by_key(&name.get_sort_key(), |other| other.name.get_sort_key())
         {

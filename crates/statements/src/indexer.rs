@@ -15,7 +15,7 @@ use lanecast_protocol::{ClusterConfig, CommitTime, Position, ResultCode, Transac
 use crate::StatementOptions;
 use crate::balances::Balances;
 use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog, INDEXER_TEMPORARY_NAME};
-use crate::coverage::SegmentName;
+use crate::coverage::{FileState, SegmentName};
 use crate::format::{SegmentWriter, TransactionRecord};
 use crate::open_segment::{EntryBuffer, SegmentHead};
 use crate::page_reader::AccountView;
@@ -153,8 +153,15 @@ impl Indexer {
         }
     }
 
-    /// Repeats `store_open_segment` if it has failed.
+    /// Repeats `store_open_segment` if it has failed, or if its file is damaged.
     pub fn retry_failed_store(&mut self) {
+        if let Some(head) = &self.head
+            && (self.catalog.list_segments().iter())
+                .any(|segment| segment.name == head.name && segment.state == FileState::Damaged)
+        {
+            self.stored_end = head.name.first_position;
+            self.catalog.set_unstored_start(Some(self.stored_end));
+        }
         if self.catalog.get_unstored_start().is_some() && self.catalog.check_free_space().is_ok() {
             self.store_open_segment();
         }
@@ -258,7 +265,7 @@ impl Indexer {
             if self.is_backfill { BACKFILL_TEMPORARY_NAME } else { INDEXER_TEMPORARY_NAME };
         let outcome = self.catalog.store_segment(
             temporary_name,
-            (head.name, head.extent.end_position),
+            (head.name, head.extent.end_position, FileState::Intact),
             |file| {
                 let mut writer =
                     SegmentWriter::new(file, self.catalog.cluster_id, head.name.first_position);

@@ -787,3 +787,52 @@ fn statements_that_are_only_in_memory_after_a_snapshot_are_pending_until_they_ar
     restore_snapshot(&mut replica, &snapshot);
     replica.check_all_statements(&order);
 }
+
+#[test]
+fn intact_blocks_of_a_peers_damaged_segment_are_copied_and_later_replaced() {
+    let order = Order::generate(43, BATCH_COUNT);
+    let (mut peer, snapshot) = build_peer(&order, BATCH_COUNT, 97);
+    let list_readable_ranges = |replica: &TestReplica| {
+        let queries = (0..100)
+            .map(Position)
+            .map(|from| StatementQuery { to: Some(from), ..build_query(from) });
+        Vec::from_iter(queries.map(|query| replica.check_statement(&order, query).is_ok()))
+    };
+    let path = peer.list_files()[0].clone();
+    // The last transaction block ends before the footer, whose length starts the trailer of 24 bytes.
+    let damage_file = |bytes: &mut Vec<u8>| {
+        let footer_end = bytes.len() - 24;
+        let footer_bytes = u32::from_le_bytes(*bytes[footer_end..].first_chunk().unwrap());
+        bytes[footer_end - footer_bytes as usize - 1] ^= 1;
+    };
+    peer.disk.modify_file(&path, damage_file).unwrap();
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut replica);
+    let expected = list_readable_ranges(&peer);
+    assert!(expected.contains(&false));
+    assert_eq!(list_readable_ranges(&replica), expected);
+
+    let (mut peer, deadline) = (build_peer(&order, BATCH_COUNT, 60).0, Instant::now() + TIMEOUT);
+    let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
+    while list_readable_ranges(&replica).contains(&false) {
+        assert!(Instant::now() < deadline, "the damaged copy is not replaced");
+        replica
+            .ledger
+            .take_backfill_request()
+            .into_iter()
+            .for_each(|request| sources.serve_request(request));
+    }
+    sources.wait_until_complete(&mut replica);
+}
+
+#[test]
+fn damaged_file_of_an_idle_peers_open_segment_is_written_again() {
+    let order = Order::generate(44, BATCH_COUNT);
+    let (mut peer, snapshot) = build_peer(&order, 101, 1 << 20);
+    peer.disk.modify_file(peer.list_files().last().unwrap(), |bytes| bytes[5] ^= 1).unwrap();
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut replica);
+    replica.check_all_statements(&order);
+}
