@@ -40,3 +40,8 @@ The two versions never ran on the same fleet, so some of the gain may be the mac
   was still resigning with `slow_commit` 100 s after its first time, so leadership keeps returning to it. A backoff was not tried.
 - Replicas switched the source of a lane 5 to 11 times per second in the full run.
 - A lane is read from one member at a time. Not tried: more lane nodes, which would need less of each connection.
+
+## Test
+
+`replica_that_is_10_minutes_behind_reaches_the_head_under_load_with_one_snapshot` simulates the outage with one lane at 4 MB/s, and a replica that can process a quarter more.
+It passes: the replica is at the head within 4 s. It does not reproduce the fleet's failure, which has not been run again.

@@ -301,3 +301,32 @@ fn restored_replica_does_not_wait_for_a_forwarder_that_is_behind_it() {
     assert!(gap < SECOND / 2, "gap={gap:?}");
     assert_recovery(&mut cluster);
 }
+
+/// The replica can process only a quarter more than the stream, so a replay of the outage would take longer than 30 s.
+#[test]
+fn replica_that_is_10_minutes_behind_reaches_the_head_under_load_with_one_snapshot() {
+    let mut topology = separate_roles(build_single_lane_topology());
+    topology.snapshots.replay_bytes_min = 0;
+    let mut cluster = Cluster::start(topology, 1);
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    cluster.crash_node(replicas[0]);
+    // A light load for most of the outage saves simulation time.
+    for (load, duration_s) in [(Load { rate: 5.0, ..LOAD }, 590), (LOAD, 10)] {
+        cluster.start_load(load);
+        cluster.run_for(duration_s * SECOND);
+    }
+    let cpu_bytes_per_s = Some(STREAM_BYTES_PER_S * 5 / 4);
+    cluster.set_node_limits(replicas[0], NodeLimits { cpu_bytes_per_s, ..NodeLimits::default() });
+    cluster.start_node(replicas[0]);
+    let has_reached_head = (0..15).any(|_| {
+        let peer_lag = measure_lag(&mut cluster, &replicas[1..], SECOND);
+        assert!(peer_lag < SECOND / 4, "peer_lag={peer_lag:?}");
+        measure_lag(&mut cluster, &replicas, SECOND) < SECOND / 4
+    });
+    assert!(has_reached_head, "{:?}", get_counters(&cluster, replicas[0]));
+    let lag = measure_lag(&mut cluster, &replicas, 3 * SECOND);
+    println!("time={:?} lag={lag:?}", cluster.get_time());
+    assert!(lag < SECOND / 4, "lag={lag:?}");
+    assert_eq!(cluster.get_snapshot_status(replicas[0]).transfer_count, 1);
+    assert_recovery(&mut cluster);
+}
