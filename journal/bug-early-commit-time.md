@@ -31,4 +31,17 @@ A process that has had no median admits nothing. The exception is a node that ho
 
 **Cost.** A sole member that starts while it reaches no other lane node answers `unavailable`, even if the other lanes run.
 
-**What remains.** A machine that is suspended while it hears no lane node stops its monotonic clock. That looks like a step of the wall clock, so its times are early until it hears one.
+## A suspended machine
+
+Its monotonic clock stops, which looks like a forward step of its wall clock. Its times were early until it heard a current report. That also happened beside running
+peers, because their readings from before the suspension had not aged.
+
+**Fix.** The round clock of an aggregator on another node is a third clock. After a forward jump of its wall clock, a leader discards its readings and has no time until
+such an aggregator has answered, or a report arrives 1 s later. Without reports, it takes its wall clock if the round clock has advanced as far.
+
+**Tests.** The three that start with `suspended_`.
+
+**Cost.** A forward step of over 2 s stalls a leader's lanes for a round trip and a report, or for 1 s without reports. A leader that then hears no other node waits until it does.
+
+**Limit.** If it hears no lane node, and the aggregator that answers first was suspended with it, all that it observes equals a step of its wall clock.
+`CLOCK_BOOTTIME` would show a suspension by the kernel, but not one by a hypervisor; it has not been tried.

@@ -32,6 +32,19 @@ still confirmed the wrong clock. Discarding late readings after every gap cost a
 
 **Cost.** With only two lane nodes running, a node whose wall and monotonic clocks both step forward during a pause, or while reports are over 2 s late, now takes its own time. The observations are the same.
 
-**Open.** If the step is within 2 s of the pause's length, the other node observes exactly a forward step of its own two clocks, which must not move the commit time.
-If the paused node's own clock steps so, its queued reports look like a step of its monotonic clock. Later reports could tell them apart; that has not been tried.
-`step_of_the_only_peers_clock_by_the_length_of_a_pause_makes_no_commit_time_early` is expected to fail.
+## The step is as long as the pause
+
+To the other node, the reports then equal those after a forward step of its own two clocks. To the stepped node, queued reports equal those after a step of its monotonic clock.
+The second case needs no node to be down.
+
+**Fix.** Other machines' monotonic clocks advance during a pause, and not during a local step. The rate probes already carry them, and `gap_detector.rs` compares them across
+each gap. Late readings are discarded until a reply proves a step, and a node whose only peer's clock has stood still waits for that peer's reply. A node with at most two
+running peers probes both, whichever it calibrates against. One that hears no lane node uses the probes of gateways and aggregators, and subtracts its wall clock's known error.
+
+**Tests.** `step_of_the_only_peers_clock_by_the_length_of_a_pause_makes_no_commit_time_early`, `backward_step_by_the_length_of_a_pause_makes_no_commit_time_early_in_any_resume_order`
+and `paused_sole_member_with_a_slow_wall_clock_gives_no_early_commit_time`.
+
+**Cost.** After a step of its monotonic clock, a leader closes no round for one round trip.
+
+**Limit.** Two cases still look like a step. A paused node's only peer has stopped both of its clocks, as in a frozen virtual machine: that is two clocks against two.
+Or a sole member hears no lane node, and no gateway or aggregator probes it.

@@ -141,16 +141,18 @@ impl ClockSync {
         outbox.send_message(peer.aggregator, request);
     }
 
-    pub fn handle_reply(&mut self, now: Timestamp, source: Endpoint, reply: &ClockReply) {
+    /// Returns whether `reply` was used.
+    pub fn handle_reply(&mut self, now: Timestamp, source: Endpoint, reply: &ClockReply) -> bool {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.aggregator == source) else {
-            return;
+            return false;
         };
         // A reply to an earlier process measures no round trip, and may be from before a reboot.
         if !(self.started_at..=now).contains(&reply.sent_at) {
-            return;
+            return false;
         }
         peer.round_trip.record_sample(reply.sent_at, now);
         self.clock.follow_peer(now, reply.clock_us, peer.round_trip.get_shortest_us().unwrap_or(0));
         self.delays.record_round_trips(source.node, peer.region, &reply.round_trips_us);
+        true
     }
 }

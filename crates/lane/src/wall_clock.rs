@@ -13,6 +13,8 @@ use std::time::Duration;
 
 use lanecast_protocol::{ClusterConfig, CommitTime, NodeId, Role, Timestamp};
 
+use crate::gap_detector::{GAP_MIN, GapCause, GapDetector};
+
 /// This also bounds the error that a wrong monotonic clock adds to a reading.
 const READING_AGE_MAX: Duration = Duration::from_secs(2);
 
@@ -22,7 +24,10 @@ const LOCAL_LEAD_MAX_MS: u64 = 2000;
 const REPORT_DELAY_MAX: Duration = Duration::from_secs(60);
 /// After a gap this long on the round clock, the delay of a report proves nothing for as long: the process
 /// may have been paused, or its clocks may have jumped.
-const SETTLING_TIME: Duration = Duration::from_secs(1);
+const SETTLING_TIME: Duration = GAP_MIN;
+/// With so few peers, the loss of one leaves two clocks, and their monotonic clocks must break a tie.
+const PROBED_PEER_COUNT_MAX: usize = 2;
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A wall clock showed `unix_ms` at `time`.
 #[derive(Clone, Copy)]
@@ -41,8 +46,22 @@ impl Reading {
     }
 }
 
+/// The wall clock has jumped ahead of the monotonic clock. It was stepped, or the machine was suspended.
+#[derive(Clone, Copy)]
+struct ForwardJump {
+    time: Timestamp,
+    /// Whether the round clock has since followed that of another machine, and so includes a suspension.
+    is_round_clock_synced: bool,
+}
+
 #[derive(Default)]
 pub struct WallClock {
+    pub gaps: GapDetector,
+    /// The last jump, until there is a time again.
+    forward_jump: Option<ForwardJump>,
+    /// `local_unix_ms` at the last `update_estimate`.
+    previous_local_unix_ms: u64,
+    next_probe: Timestamp,
     /// This machine's clock, which the driver sets before each step.
     pub local_unix_ms: u64,
     /// Each reading, and the delay of its report that it does not include.
@@ -69,13 +88,18 @@ impl WallClock {
         self.estimate.map_or(self.local_unix_ms, |estimate| estimate.unix_ms)
     }
 
-    /// Returns whether this process has had a time. From then on, it lacks one only while it `is_settling`.
+    /// Returns whether this process has had a time. From then on, it lacks one only while it `is_waiting`.
     pub fn is_initialized(&self) -> bool {
         self.last_median.is_some()
     }
 
+    /// Returns whether there is no time until other nodes' clocks explain a pause or a clock jump.
+    pub fn is_waiting(&self) -> bool {
+        self.estimate.is_none() && (self.is_initialized() || self.is_settling())
+    }
+
     /// Returns whether reports that were sent after the last pause or clock jump may still be under way.
-    pub fn is_settling(&self) -> bool {
+    fn is_settling(&self) -> bool {
         Duration::from_micros(self.clock_us - self.gap_end_us) < SETTLING_TIME
     }
 
@@ -93,13 +117,42 @@ impl WallClock {
         self.peer_readings.insert(peer, (Reading { time: now, unix_ms }, extra_delay));
     }
 
+    /// Records that the round clock has followed another machine's reply to a request from `sent_at`.
+    pub fn record_round_clock_sync(&mut self, sent_at: Timestamp) {
+        if let Some(jump) = &mut self.forward_jump
+            && sent_at >= jump.time
+            && !jump.is_round_clock_synced
+        {
+            jump.is_round_clock_synced = true;
+            self.peer_readings.clear();
+        }
+    }
+
+    /// Returns the peers whose monotonic clocks are due to be read.
+    pub fn poll_probes(&mut self, now: Timestamp) -> Vec<NodeId> {
+        if now < self.next_probe || self.is_settling() && !self.gaps.has_gap() {
+            return Vec::new();
+        }
+        self.next_probe = now + PROBE_INTERVAL;
+        let peers = Vec::from_iter(self.iter_current_peers(now));
+        if peers.len() <= PROBED_PEER_COUNT_MAX { peers } else { Vec::new() }
+    }
+
+    fn iter_current_peers(&self, now: Timestamp) -> impl Iterator<Item = NodeId> {
+        let readings = self.peer_readings.iter();
+        readings.filter_map(move |(&peer, (reading, _))| {
+            reading.extrapolate_unix_ms(now).and(Some(peer))
+        })
+    }
+
     /// `clock_us` is the time on the round clock, which never decreases.
     pub fn update_estimate(&mut self, now: Timestamp, clock_us: u64, config: &ClusterConfig) {
         let elapsed_us = clock_us - std::mem::replace(&mut self.clock_us, clock_us);
         if Duration::from_micros(elapsed_us) >= SETTLING_TIME {
             self.gap_end_us = clock_us;
         }
-        if self.has_gap_since_median() && self.has_local_clock_moved() {
+        self.detect_forward_jump(now);
+        if self.has_gap_since_median() && self.may_have_paused(now) {
             self.discard_late_readings();
         }
         let mut unix_ms = self.compute_estimate(now, config);
@@ -108,21 +161,49 @@ impl WallClock {
         }
         match unix_ms {
             Some(unix_ms) => self.record_median(Reading { time: now, unix_ms }),
-            None if self.is_settling() => {}
-            None => unix_ms = self.extrapolate_median(now),
+            None if self.can_extrapolate(now) => unix_ms = self.extrapolate_median(now),
+            None => {}
         }
+        self.forward_jump.take_if(|_| unix_ms.is_some());
         self.estimate = unix_ms.map(|unix_ms| Reading { time: now, unix_ms });
+    }
+
+    /// After a suspension, neither the age of a reading nor its delay includes the suspended time. Readings
+    /// are therefore discarded until the round clock is correct, or the queued reports have been read.
+    fn detect_forward_jump(&mut self, now: Timestamp) {
+        let elapsed_ms = self.gaps.record_tick(now).as_millis() as u64;
+        let previous_ms = std::mem::replace(&mut self.previous_local_unix_ms, self.local_unix_ms);
+        if self.is_initialized()
+            && self.local_unix_ms.saturating_sub(previous_ms) > elapsed_ms + LOCAL_LEAD_MAX_MS
+        {
+            self.forward_jump = Some(ForwardJump { time: now, is_round_clock_synced: false });
+        }
+        if (self.forward_jump)
+            .is_some_and(|jump| !jump.is_round_clock_synced && now < jump.time + SETTLING_TIME)
+        {
+            self.peer_readings.clear();
+        }
+    }
+
+    /// Returns whether no peer is heard, and none is expected to be.
+    fn can_extrapolate(&self, now: Timestamp) -> bool {
+        !self.is_settling()
+            && self.iter_current_peers(now).next().is_none()
+            && (self.forward_jump)
+                .is_none_or(|jump| jump.is_round_clock_synced && now >= jump.time + SETTLING_TIME)
     }
 
     fn has_gap_since_median(&self) -> bool {
         self.last_median.is_some_and(|(_, clock_us)| self.gap_end_us > clock_us)
     }
 
-    /// Returns false after a step of only the monotonic clock.
-    fn has_local_clock_moved(&self) -> bool {
+    /// Returns false after a step of only the round clock, or a proven step of only the monotonic clock.
+    fn may_have_paused(&self, now: Timestamp) -> bool {
         self.last_median.is_some_and(|(median, _)| {
             let previous_ms = i128::from(median.unix_ms) + self.local_error_ms;
             previous_ms.abs_diff(self.local_unix_ms.into()) > LOCAL_LEAD_MAX_MS.into()
+                || median.extrapolate_unix_ms(now).is_none()
+                    && self.gaps.find_cause() != Some(GapCause::ClockStep)
         })
     }
 
@@ -136,6 +217,7 @@ impl WallClock {
 
     fn record_median(&mut self, median: Reading) {
         self.last_median = Some((median, self.clock_us));
+        self.gaps.reset_baselines(median.time);
         let compute_error_ms = |unix_ms| i128::from(unix_ms) - i128::from(median.unix_ms);
         self.local_error_ms = compute_error_ms(self.local_unix_ms);
         for (&peer, (reading, _)) in &self.peer_readings {
@@ -165,17 +247,22 @@ impl WallClock {
         u64::try_from(corrected_ms).ok().filter(|_| has_wrong_clock)
     }
 
-    /// Continues the last median on the monotonic clock. A gap since then may have been a step of that
-    /// clock, so the wall clock then limits the result.
+    /// Continues the last median on the monotonic clock. The wall clock limits the result after a gap that may
+    /// have been a step of that clock. It raises the result if the round clock confirms a suspension.
     fn extrapolate_median(&self, now: Timestamp) -> Option<u64> {
-        let (median, _) = self.last_median?;
+        let (median, clock_us) = self.last_median?;
         let unix_ms = median.add_age(now);
-        Some(if self.local_unix_ms > unix_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
+        let round_unix_ms = median.unix_ms.saturating_add((self.clock_us - clock_us) / 1000);
+        // The wall clock either has its error at the last median, or has been corrected since.
+        let corrected_ms = u64::try_from(i128::from(self.local_unix_ms) - self.local_error_ms);
+        let local_times = [self.local_unix_ms].into_iter().chain(corrected_ms);
+        let local_unix_ms = local_times.min_by_key(|time| time.abs_diff(round_unix_ms))?;
+        Some(if local_unix_ms > round_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
             unix_ms
-        } else if self.has_gap_since_median() {
-            self.local_unix_ms
+        } else if self.gaps.has_gap() && self.gaps.find_cause() != Some(GapCause::Pause) {
+            local_unix_ms
         } else {
-            unix_ms.max(self.local_unix_ms)
+            unix_ms.max(local_unix_ms)
         })
     }
 
@@ -203,7 +290,7 @@ impl WallClock {
                 && self.find_corrected_unix_ms(now, Duration::MAX).is_some()
             {
                 return None;
-            } else if self.is_gap_a_pause(now, lower, upper) {
+            } else if self.is_gap_a_pause(now, lower, upper)? {
                 previous = Some(upper);
             }
         }
@@ -221,15 +308,31 @@ impl WallClock {
         }
     }
 
-    /// Returns whether the monotonic clock confirms `upper_unix_ms`, and `lower_unix_ms` has not stood still
-    /// across the gap, as it would have during a step of the local clocks.
-    fn is_gap_a_pause(&self, now: Timestamp, lower_unix_ms: u64, upper_unix_ms: u64) -> bool {
-        self.last_median.is_some_and(|(median, _)| {
-            let unix_ms_without_gap =
-                median.unix_ms.saturating_add((self.clock_us - self.gap_end_us) / 1000);
-            upper_unix_ms.abs_diff(median.add_age(now)) <= LOCAL_LEAD_MAX_MS
-                && lower_unix_ms.abs_diff(unix_ms_without_gap) > LOCAL_LEAD_MAX_MS
-        })
+    /// Returns whether the monotonic clock confirms `upper_unix_ms`, and both local clocks have not stepped
+    /// together. Returns `None` while a peer's monotonic clock is still to decide that.
+    fn is_gap_a_pause(
+        &self,
+        now: Timestamp,
+        lower_unix_ms: u64,
+        upper_unix_ms: u64,
+    ) -> Option<bool> {
+        let (median, _) = self.last_median?;
+        let is_near = |first_ms: u64, second_ms| first_ms.abs_diff(second_ms) <= LOCAL_LEAD_MAX_MS;
+        if !is_near(upper_unix_ms, median.add_age(now)) {
+            return Some(false);
+        }
+        // A correct clock stands still across a step of the local clocks.
+        let unix_ms_without_gap =
+            median.unix_ms.saturating_add((self.clock_us - self.gap_end_us) / 1000);
+        if !is_near(lower_unix_ms, unix_ms_without_gap) {
+            return Some(true);
+        }
+        match self.gaps.find_cause() {
+            _ if is_near(lower_unix_ms, upper_unix_ms) || !self.gaps.has_gap() => Some(false),
+            _ if self.local_unix_ms <= lower_unix_ms => Some(true),
+            None if self.iter_current_peers(now).any(|peer| self.gaps.has_baseline(peer)) => None,
+            cause => Some(cause == Some(GapCause::Pause)),
+        }
     }
 
     /// Returns whether the local clock agrees with every reading, given report delays of up to `delay_max`.

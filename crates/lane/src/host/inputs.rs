@@ -8,6 +8,7 @@ use lanecast_protocol::{
 use super::LaneHost;
 use crate::effects::Effects;
 use crate::forced_recovery::list_lane_batches;
+use crate::gap_detector::{ClockSample, SampleKind};
 use crate::id_query::ClientLookup;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 
@@ -105,7 +106,11 @@ impl LaneHost {
                 self.context.order.handle_summary(now, source, &summary, lane_points);
             }
             LaneMessage::ClockReply(reply) => {
-                self.context.clock_sync.handle_reply(now, source, &reply);
+                if self.context.clock_sync.handle_reply(now, source, &reply)
+                    && source.node != self.node
+                {
+                    self.context.wall_clock.record_round_clock_sync(reply.sent_at);
+                }
                 self.context.ticks.follow_clock(now, &self.context.clock_sync);
             }
             LaneMessage::TickRequest { round } => {
@@ -172,9 +177,20 @@ impl LaneHost {
                 self.context.links.record_reply(self.context.peers.get_time(), source.node);
             }
             LaneMessage::RateProbe { sent_at } => {
+                let sample = ClockSample { local_time: now, peer_time: sent_at };
+                self.context.wall_clock.gaps.record_sample(source.node, SampleKind::Probe, sample);
                 effects.outbox.send_rate_reply(source, sent_at, raw_now)
             }
             LaneMessage::RateReply { sent_at, time } => {
+                if let Some(round_trip_us) = raw_now.0.checked_sub(sent_at.0) {
+                    let local_time = Timestamp(now.0.saturating_sub(round_trip_us));
+                    let sample = ClockSample { local_time, peer_time: time };
+                    self.context.wall_clock.gaps.record_sample(
+                        source.node,
+                        SampleKind::Reply,
+                        sample,
+                    );
+                }
                 if self.clock.handle_reply(raw_now, source, sent_at, time) {
                     self.discard_measurements(now);
                 }

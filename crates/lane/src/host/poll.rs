@@ -92,6 +92,7 @@ impl LaneHost {
         clock_sync.poll(now, &mut effects.outbox);
         order.poll(now, &mut effects.outbox);
         self.poll_links(&mut effects.outbox);
+        self.send_clock_probes(now, &mut effects.outbox);
         self.poll_maintenance(now, effects);
         self.id_queries.start_lookup(now, &mut self.context, effects);
         effects.outbox.messages.append(&mut self.context.deferred_messages);

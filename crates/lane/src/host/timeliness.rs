@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::DegradationCause::{Cpu, Disk, IdIndex, Receiving, Sending};
-use lanecast_protocol::{HealthReport, NodeId, Outbox, Timestamp};
+use lanecast_protocol::{Endpoint, HealthReport, LaneMessage, NodeId, Outbox, Role, Timestamp};
 
 use super::LaneHost;
 use crate::estimators::QueueTimer;
@@ -62,6 +62,17 @@ impl LaneHost {
         let HostContext { links, peers, order, config, .. } = &mut self.context;
         links.send_probes(peers.get_time(), &self.gateways, order.get_low_watermark(), outbox);
         links.update_state(order.get_end().round, config, peers);
+    }
+
+    /// Reads the monotonic clocks that the wall clock needs and the calibration does not read.
+    pub(super) fn send_clock_probes(&mut self, now: Timestamp, outbox: &mut Outbox) {
+        let sent_at = self.clock.convert_deadline(now);
+        for node in self.context.wall_clock.poll_probes(now) {
+            let peer = Endpoint { node, role: Role::Lane };
+            if !self.clock.is_probing(peer) {
+                outbox.send_message(peer, LaneMessage::RateProbe { sent_at });
+            }
+        }
     }
 
     /// Records the lateness of the tick at `now`. Returns whether the node's health has changed.

@@ -154,8 +154,7 @@ impl Lane {
             (*lookahead, *lookahead_expiry) = (lag, now + LOOKAHEAD_HOLD_TIME);
         }
         // After a pause, the next reports bring a time. Without those of its followers, this leader resigns.
-        let lacks_time =
-            context.wall_clock.get_time().is_none() && context.wall_clock.is_settling();
+        let lacks_time = context.wall_clock.is_waiting();
         if !lacks_time {
             let ahead = *lookahead + self.start_term_change(now, context).unwrap_or_default();
             let round_us = context.config.get_round_duration().as_micros();

@@ -321,9 +321,7 @@ fn long_pause_beside_a_slow_wall_clock_makes_no_commit_time_early() {
     }
 }
 
-/// An open bug: see `journal/bug-early-commit-time.md`.
 #[test]
-#[should_panic(expected = "time_ms=")]
 fn suspended_sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
     let (mut cluster, leader, others) = start_sole_member();
     let call_count = cluster.iter_calls().count();
@@ -350,9 +348,7 @@ fn step_of_the_only_peers_clock_during_a_pause_makes_no_commit_time_early() {
     }
 }
 
-/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
 #[test]
-#[should_panic(expected = "time_ms=")]
 fn step_of_the_only_peers_clock_by_the_length_of_a_pause_makes_no_commit_time_early() {
     (0..2).for_each(|stepped_index| check_backward_step_during_pause(stepped_index, 12, 0..2));
 }
@@ -375,4 +371,89 @@ fn check_backward_step_during_pause(
     cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
     cluster.run_for(Duration::from_secs(3));
     assert_times_follow_submissions(&mut cluster, 0);
+}
+
+/// Pauses `nodes` for 12 s, during which their monotonic clocks run at `clock_rate` and three calls are
+/// submitted. They resume in order, `resume_interval` apart.
+fn check_calls_during_pause(
+    cluster: &mut Cluster,
+    nodes: &[NodeId],
+    clock_rate: f64,
+    resume_interval: Duration,
+) {
+    let call_count = cluster.iter_calls().count();
+    for &node in nodes {
+        cluster.pause_node(node);
+        cluster.set_clock_rate(node, clock_rate);
+    }
+    for duration_ms in [300, 11_600, 100] {
+        cluster.run_for(Duration::from_millis(duration_ms));
+        cluster.submit_to_lane(LANE);
+    }
+    cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+    for &node in nodes {
+        cluster.set_clock_rate(node, 1.0);
+        cluster.resume_node(node);
+        cluster.run_for(resume_interval);
+    }
+    cluster.run_for(Duration::from_secs(2));
+    assert_times_follow_submissions(cluster, call_count);
+}
+
+/// With nine lane nodes, the two that run do not calibrate their clocks against each other.
+#[test]
+fn backward_step_by_the_length_of_a_pause_makes_no_commit_time_early_in_any_resume_order() {
+    for (lane_node_count, running_count) in [(3, 2), (3, 3), (9, 2)] {
+        for (stepped_index, first_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            for interval in [100, 1500].map(Duration::from_millis) {
+                println!("lane_node_count={lane_node_count} running_count={running_count}");
+                println!(
+                    "stepped_index={stepped_index} first_index={first_index} interval={interval:?}"
+                );
+                let topology = Topology { lane_node_count, ..build_single_lane_topology() };
+                let mut cluster = Cluster::start(separate_roles(topology), 1);
+                let [first, second, third] = get_members(&cluster);
+                let mut nodes = [first, third, second][..running_count].to_vec();
+                let lane_nodes = cluster.list_nodes_with_role(Role::Lane).into_iter();
+                lane_nodes
+                    .filter(|node| !nodes.contains(node))
+                    .for_each(|node| cluster.crash_node(node));
+                cluster.run_for(Duration::from_secs(3));
+                nodes.iter().for_each(|&node| cluster.pause_node(node));
+                let origin = WALL_CLOCK_ORIGIN - Duration::from_secs(12);
+                cluster.set_wall_clock_origin(nodes[stepped_index], origin);
+                nodes.swap(0, first_index);
+                check_calls_during_pause(&mut cluster, &nodes, 1.0, interval);
+            }
+        }
+    }
+}
+
+/// The readings from before the suspension have not aged on the monotonic clock.
+#[test]
+fn suspended_leader_that_hears_its_peers_gives_no_early_commit_time() {
+    for suspended_count in [1, 3] {
+        let (mut cluster, leader, mut nodes) = start_sole_member();
+        nodes.insert(0, leader);
+        check_calls_during_pause(&mut cluster, &nodes[..suspended_count], 0.0, Duration::ZERO);
+    }
+}
+
+#[test]
+fn paused_sole_member_with_a_slow_wall_clock_gives_no_early_commit_time() {
+    for time_before_pause in [0, 1].map(Duration::from_secs) {
+        let (mut cluster, leader, others) = start_sole_member();
+        cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(12));
+        cluster.run_for(time_before_pause);
+        others.into_iter().for_each(|node| cluster.pause_node(node));
+        check_calls_during_pause(&mut cluster, &[leader], 1.0, Duration::ZERO);
+    }
+}
+
+#[test]
+fn suspended_sole_member_waits_for_the_round_clock_of_another_machine() {
+    let (mut cluster, leader, others) = start_sole_member();
+    let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+    others.into_iter().chain(aggregators).for_each(|node| cluster.pause_node(node));
+    check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
 }
