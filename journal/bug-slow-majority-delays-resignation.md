@@ -1,7 +1,9 @@
-# Open: a leader resigns late when its slow majority dies
+# A leader resigned late after its slow majority died
 
 - **Found by** a model [reviewing changed tests](test-review.md).
-- **How it shows:** calls get `busy` instead of `unavailable` for over 2 s.
-- **Attempt:** `804dc3e` resigns after 800 ms of silence. It passed the scenarios and 300 seeds, but was not run on processes, and a slow majority that pauses for that long would cause an election.
-  `84108b3` removes it.
-- **Test:** `lane_is_unavailable_2_s_after_its_slow_majority_dies`, an expected failure.
+- **How it showed:** both followers died after syncs of 600 ms. Two seconds later a call still got `busy` instead of `unavailable`.
+- **Cause:** the timeout of a resignation grows by twice each member's last wait, so that overload is not mistaken for a failure. A dead member kept that extension.
+- **Fix:** a follower from which no message has arrived for 1.5 s loses it. A suspicion does not suffice: under overload, a short silence would end a term.
+- **Failed attempt:** `804dc3e` took 800 ms. On processes with syncs of 600 ms, a pause of both followers for 1.2 s then caused an election, and a gap of 5.1 s instead of 1.2 s.
+- **Test:** `lane_is_unavailable_2_s_after_its_slow_majority_dies`.
+- **Cost:** a pause of a slow majority for over 1.5 s causes such an election.

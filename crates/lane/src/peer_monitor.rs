@@ -373,6 +373,12 @@ impl PeerMonitor {
         Duration::from_micros(report.map_or(0, |report| report.sync_wait_us.into()))
     }
 
+    /// Returns the time since the last message from `node`.
+    pub fn get_silence_duration(&self, node: NodeId) -> Duration {
+        let last_contact = self.peers.get(&node).map(|peer| peer.last_contact);
+        self.get_time().duration_since(last_contact.unwrap_or_default())
+    }
+
     /// Returns the last report of `node`, unless it is silent.
     pub fn find_live_report(&self, node: NodeId) -> Option<&HealthReport> {
         self.find_report(node).filter(|_| self.find_suspicion(node) != Some(Suspicion::Silent))

@@ -22,6 +22,9 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// member's last sync is added without a maximum: a disk that is slow completes syncs, and a stalled one does not.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_millis(800);
 const RESIGNATION_TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// The last wait of a follower that has sent no message for this long is not added. An election among slow
+/// disks takes seconds, so this is as long as still lets gateways answer `unavailable` within 2 s.
+const SILENCE_MAX: Duration = Duration::from_millis(1500);
 /// A leader resigns when its own disk is this far behind the commits, which bounds its memory. While the
 /// fleet is late, the limit is `RESIGNATION_TIMEOUT_MAX`: under overload, a successor's disk is no faster.
 const DISK_LAG_MAX: Duration = Duration::from_secs(1);
@@ -195,8 +198,11 @@ impl ReplicationMonitor {
         let is_syncing = |voter: MemberId| {
             self.find_record(voter.node).is_some_and(|record| {
                 let lateness = peers.get_round_trip_lateness(voter.node);
-                let timeout =
-                    RESIGNATION_TIMEOUT + 2 * record.timer.get_completed_wait().max(lateness);
+                let is_silent = voter != member.get_id()
+                    && peers.get_silence_duration(voter.node) >= SILENCE_MAX;
+                let wait =
+                    if is_silent { Duration::ZERO } else { record.timer.get_completed_wait() };
+                let timeout = RESIGNATION_TIMEOUT + 2 * wait.max(lateness);
                 let sync_wait = match voter == member.get_id() {
                     true => context.last_sync_wait,
                     false => peers.get_sync_wait(voter.node),

@@ -160,9 +160,7 @@ fn lane_is_unavailable_2_s_after_its_majority_dies() {
     check_refusal_after_majority_loss(Duration::from_millis(1));
 }
 
-/// A known issue: the leader resigns later, and until then the call gets the status `busy`.
 #[test]
-#[should_panic(expected = "status=Some(Refused(Stalled))")]
 fn lane_is_unavailable_2_s_after_its_slow_majority_dies() {
     check_refusal_after_majority_loss(Duration::from_millis(600));
 }
