@@ -18,10 +18,12 @@ use window::ResultWindow;
 
 /// The most attempts that wait for the replicas to apply them. Later ones get no result.
 const WAITER_COUNT_MAX: usize = 1 << 22;
-/// The most attempts that wait for a lookup. Later ones get no result.
+/// The most attempts that wait for a lookup. Beyond it, those with the lowest positions get no result.
 const LOOKUP_COUNT_MAX: usize = 1 << 20;
 /// The most positions in one lookup message.
 const LOOKUP_MESSAGE_COUNT_MAX: usize = 1 << 14;
+/// The most lookups that are repeated at one renewal.
+const REPEAT_COUNT_MAX: usize = 4 * LOOKUP_MESSAGE_COUNT_MAX;
 
 pub struct ResultTracker {
     subscription: Subscription,
@@ -33,6 +35,8 @@ pub struct ResultTracker {
     lookups: BTreeMap<Position, Vec<Attempt>>,
     lookup_count: usize,
     unsent_lookups: Vec<Position>,
+    /// Where the next repeat starts, so that positions which no replica has do not block the others.
+    repeat_start: Position,
     /// Each repeat of a lookup also goes to the next of these: after a restore from a snapshot, the
     /// nearest replicas may lack old results.
     fallback_replicas: VecDeque<Endpoint>,
@@ -51,6 +55,7 @@ impl ResultTracker {
             lookups: BTreeMap::new(),
             lookup_count: 0,
             unsent_lookups: Vec::new(),
+            repeat_start: Position(0),
             order_end: Position(0),
             polled_end: Position(0),
         }
@@ -107,7 +112,12 @@ impl ResultTracker {
             sessions.finish_result(attempt, Some(result));
         } else if position >= window.end && self.waiters.len() < WAITER_COUNT_MAX {
             self.waiters.push_back((position, attempt));
-        } else if position < window.start && self.lookup_count < LOOKUP_COUNT_MAX {
+        } else if position < window.start {
+            if self.lookup_count == LOOKUP_COUNT_MAX
+                && let Some(&lowest) = self.lookups.keys().next()
+            {
+                self.finish_lookup(lowest, None, sessions);
+            }
             self.lookups.entry(position).or_default().push(attempt);
             self.lookup_count += 1;
             self.unsent_lookups.push(position);
@@ -149,10 +159,19 @@ impl ResultTracker {
         sessions: &mut Sessions,
     ) {
         for (position, result, _) in results {
-            for attempt in self.lookups.remove(position).into_iter().flatten() {
-                self.lookup_count -= 1;
-                sessions.finish_result(attempt, Some(*result));
-            }
+            self.finish_lookup(*position, Some(*result), sessions);
+        }
+    }
+
+    fn finish_lookup(
+        &mut self,
+        position: Position,
+        result: Option<ResultCode>,
+        sessions: &mut Sessions,
+    ) {
+        for attempt in self.lookups.remove(&position).into_iter().flatten() {
+            self.lookup_count -= 1;
+            sessions.finish_result(attempt, result);
         }
     }
 
@@ -163,11 +182,14 @@ impl ResultTracker {
         if !renewals.is_empty() {
             if self.lookups.len() > self.unsent_lookups.len() && !self.fallback_replicas.is_empty()
             {
-                self.fallback_replicas.rotate_left(1);
+                self.fallback_replicas.rotate_left(usize::from(self.repeat_start == Position(0)));
                 fallback = self.fallback_replicas.front().copied();
             }
             self.unsent_lookups.clear();
-            self.unsent_lookups.extend(self.lookups.keys().take(4 * LOOKUP_MESSAGE_COUNT_MAX));
+            let mut positions =
+                self.lookups.range(self.repeat_start..).map(|(&position, _)| position);
+            self.unsent_lookups.extend(positions.by_ref().take(REPEAT_COUNT_MAX));
+            self.repeat_start = positions.next().unwrap_or(Position(0));
         }
         for replica in renewals {
             outbox.send_message(replica, ReplicaMessage::ResultsRequest);
@@ -178,5 +200,48 @@ impl ResultTracker {
             }
         }
         self.unsent_lookups.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use lanecast_protocol::{NodeId, NodeMessage, Role, SessionId};
+
+    use super::*;
+
+    /// Returns how many of 4 replicas are asked for the last of `lookup_count` positions, none of which
+    /// gets an answer.
+    fn count_asked_replicas(lookup_count: usize) -> usize {
+        let replicas = (1..=4).map(|id| Endpoint { node: NodeId(id), role: Role::Replica });
+        let replicas = Vec::from_iter(replicas);
+        let mut tracker = ResultTracker::new(replicas.clone(), Timestamp(0));
+        let (mut sessions, end) = (Sessions::default(), Position(lookup_count as u64));
+        let (session, quota) = (SessionId(1), Default::default());
+        let attempt = Attempt { session, tag: 0, record_bytes: 0, index_cost: 0, quota };
+        tracker.handle_results(Timestamp(0), replicas[0], end..end, &[], &mut sessions);
+        (0..end.0).for_each(|position| {
+            tracker.request_result(Position(position), attempt, &mut sessions)
+        });
+        let mut asked_nodes = BTreeSet::new();
+        for second in 0..100 {
+            let mut outbox = Outbox::default();
+            tracker.poll(Timestamp(second * 1_000_000), &mut outbox);
+            for (replica, message) in outbox.messages {
+                if let NodeMessage::Replica(ReplicaMessage::ResultLookup(positions)) = message
+                    && positions.contains(&Position(end.0 - 1))
+                {
+                    asked_nodes.insert(replica.node);
+                }
+            }
+        }
+        asked_nodes.len()
+    }
+
+    #[test]
+    fn unanswered_lookups_do_not_block_later_ones() {
+        let lookup_counts = [1, 2 * REPEAT_COUNT_MAX, LOOKUP_COUNT_MAX + 1];
+        assert_eq!(lookup_counts.map(count_asked_replicas), [4; 3]);
     }
 }
