@@ -18,12 +18,12 @@ use crate::peer_monitor::PeerMonitor;
 const EXCESS_MAX_S: f64 = 0.06;
 const EXCESS_SUM_MAX: f64 = EXCESS_MAX_S * EXCESS_MAX_S;
 /// The hold-off by the number of recent degradations. The first also applies to a new process.
-const HOLD_OFFS_S: [u64; 6] = [3, 9, 27, 81, 243, 300];
+pub const HOLD_OFFS_S: [u64; 6] = [3, 9, 27, 81, 243, 300];
 /// Each late tick extends a hold-off by this, up to its full length. A node without its lanes has
 /// little load, so it must be on time nearly always.
 const HOLD_OFF_EXTENSION: Duration = Duration::from_millis(250);
 /// One degradation is forgotten for each such time without any.
-const FORGETTING_INTERVAL: Duration = Duration::from_secs(120);
+pub const FORGETTING_INTERVAL: Duration = Duration::from_secs(120);
 /// A degraded node transfers its lanes while it is this many times as late as the fleet. Overload is
 /// uneven, and a transfer would only move it.
 pub const TRANSFER_LATENESS_FACTOR: u32 = 6;

@@ -119,6 +119,13 @@ impl Lane {
                     replication.record_readiness(source, index, readiness, &self.member);
                 }
             }
+            ConsensusMessage::Rejected { term, last, .. } if term == self.member.get_term() => {
+                if let Some(Leadership { replication, .. }) = &mut self.leadership
+                    && !replication.record_rejection(source.node, last, &self.member)
+                {
+                    return;
+                }
+            }
             ConsensusMessage::NewerTerm { term, has_leader: false }
                 if self.member.is_leader() && term > self.member.get_term() =>
             {

@@ -10,6 +10,7 @@ mod catch_up;
 mod clock_sync;
 mod compression;
 pub mod consensus;
+mod crash_history;
 mod disk_check;
 mod effects;
 mod estimators;

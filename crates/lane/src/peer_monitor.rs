@@ -16,6 +16,7 @@ use lanecast_protocol::{
 };
 use lanecast_timing::DetectorClock;
 
+use crate::crash_history::CrashHistory;
 use crate::estimators::select_common_value;
 use crate::health::TRANSFER_LATENESS_FACTOR;
 
@@ -28,6 +29,9 @@ const GAP_DECAY_TIME: Duration = Duration::from_secs(20);
 const LATENESS_DECAY_TIME: Duration = Duration::from_secs(8);
 /// The interval between reports to a peer that gets none at each tick.
 const BACKGROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A leader measures its sending lateness only at healthy peers. A node therefore finds nobody late until this
+/// long after its degradation, when that lateness has become part of the fleet's.
+const RECOVERY_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Why a node suspects a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +53,7 @@ struct Peer {
     /// The longest silence for which a failover was not worthwhile, decayed.
     short_gap: Duration,
     suspicion: Option<Suspicion>,
+    crashes: CrashHistory,
 }
 
 impl Peer {
@@ -112,6 +117,8 @@ pub struct PeerMonitor {
     limits_updated_at: Timestamp,
     /// The last report to all peers.
     broadcast_report: HealthReport,
+    /// No peer is late before this time.
+    grace_period_end: Timestamp,
 }
 
 impl PeerMonitor {
@@ -131,6 +138,7 @@ impl PeerMonitor {
             next_check: Timestamp(0),
             limits_updated_at: Timestamp(0),
             broadcast_report: HealthReport::default(),
+            grace_period_end: Timestamp(0),
         }
     }
 
@@ -193,6 +201,7 @@ impl PeerMonitor {
         // An urgent copy may have overtaken `report`. A greater lead is that of an earlier process.
         let lead = Duration::from_micros(previous.clock_us.saturating_sub(report.clock_us));
         if lead.is_zero() || lead > delay {
+            peer.crashes.record_report(previous, &report);
             *previous = report;
         }
     }
@@ -253,6 +262,9 @@ impl PeerMonitor {
             return false;
         }
         self.next_check = time + TIMEOUT_MAX;
+        if self.broadcast_report.is_degraded {
+            self.grace_period_end = time + RECOVERY_GRACE_PERIOD;
+        }
         let ambient_lateness =
             self.receiving_lateness.max(self.get_fleet_lateness()).max(own_lateness);
         let silence_max = (self.timeout + self.receiving_lateness.min(self.timeout_min))
@@ -270,7 +282,7 @@ impl PeerMonitor {
             } else {
                 self.next_check = self.next_check.min(deadline);
                 (peer.get_lateness(time, self.timeout_min) > lateness_max
-                    && !self.broadcast_report.is_degraded)
+                    && time >= self.grace_period_end)
                     .then_some(Suspicion::Late)
             };
             if std::mem::replace(&mut peer.suspicion, suspicion) != suspicion {
@@ -414,6 +426,12 @@ impl PeerMonitor {
 
     pub fn find_report(&self, node: NodeId) -> Option<&HealthReport> {
         self.peers.get(&node)?.report.as_ref()
+    }
+
+    /// Returns for how long `node` has been healthy, beyond the hold-off for its recent crashes.
+    pub fn find_healthy_ms(&self, node: NodeId) -> Option<u32> {
+        let peer = self.peers.get(&node)?;
+        peer.report.as_ref()?.healthy_ms?.checked_sub(peer.crashes.get_return_delay_ms())
     }
 
     pub fn is_degraded(&self, node: NodeId) -> bool {

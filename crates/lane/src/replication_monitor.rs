@@ -4,11 +4,11 @@
 //! member.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_merge::is_majority;
-use lanecast_protocol::{LogIndex, MemberId, NodeId, Readiness, Timestamp};
+use lanecast_protocol::{EntryId, LogIndex, MemberId, NodeId, Readiness, Timestamp};
 
 use crate::consensus::{FollowerProgress, Member, MemberOutput};
 use crate::estimators::QueueTimer;
@@ -16,6 +16,8 @@ use crate::host_context::HostContext;
 
 /// A follower that syncs nothing for this long is probed.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The most unanswered probes that are recorded per follower.
+const PROBE_COUNT_MAX: usize = 32;
 /// A leader resigns when its own disk, or a majority, has synced nothing for this long. Twice a
 /// member's last wait is added, up to the maximum, so that overload is not mistaken for a failure. A new
 /// leader has completed no wait, so the lateness of its connections counts as one. Twice the wait for the
@@ -43,6 +45,8 @@ struct MemberRecord {
     timer: QueueTimer,
     advanced_at: Timestamp,
     probed_at: Timestamp,
+    /// The last index that was sent before each unanswered probe.
+    probe_indexes: VecDeque<LogIndex>,
 }
 
 /// The state of one leadership. Every `member` argument is its leader.
@@ -124,6 +128,7 @@ impl ReplicationMonitor {
                     timer: QueueTimer::default(),
                     advanced_at: time,
                     probed_at: time,
+                    probe_indexes: VecDeque::new(),
                 });
             }
         }
@@ -140,6 +145,10 @@ impl ReplicationMonitor {
             record.timer.record_progress(time, last_index.0, synced_index.0);
             if time.duration_since(record.advanced_at.max(record.probed_at)) >= PROBE_INTERVAL {
                 record.probed_at = time;
+                if record.probe_indexes.len() == PROBE_COUNT_MAX {
+                    record.probe_indexes.pop_front();
+                }
+                record.probe_indexes.extend(follower.map(FollowerProgress::get_sent_index));
                 member.probe_follower(record.node, output);
             }
         }
@@ -158,6 +167,22 @@ impl ReplicationMonitor {
         {
             record.readiness = readiness;
         }
+    }
+
+    /// Records a `Rejected` from `node`, whose log ends at `last`, and returns whether it calls for a rewind.
+    /// It does not if it answers a probe that followed `last`: the later appends are still under way.
+    pub fn record_rejection(&mut self, node: NodeId, last: EntryId, member: &Member) -> bool {
+        let record = self.records.iter_mut().find(|record| record.node == node);
+        let (Some(record), Some(follower)) = (record, member.find_follower(node)) else {
+            return true;
+        };
+        record.probe_indexes.retain(|&index| index >= last.index);
+        let is_complete =
+            record.probe_indexes.pop_front() == Some(last.index) && member.get_log().contains(last);
+        if !is_complete {
+            record.probe_indexes.clear();
+        }
+        !is_complete || follower.get_sent_index() <= last.index
     }
 
     fn find_record(&self, node: NodeId) -> Option<&MemberRecord> {

@@ -77,6 +77,10 @@ impl FollowerProgress {
         self.synced_index > self.first_reply_index
     }
 
+    pub fn get_sent_index(&self) -> LogIndex {
+        LogIndex(self.next_index.0 - 1)
+    }
+
     /// Returns whether all entries through `last_index` have been sent to the follower.
     pub fn has_been_sent(&self, last_index: LogIndex) -> bool {
         self.next_index > last_index

@@ -119,9 +119,7 @@ impl Lane {
                 rank_by_location(node) < rank_by_location(member.get_id().node)
                     && is_ready(node)
                     && now >= leadership.elected_at + TERM_DURATION_MIN
-                    && peers
-                        .find_report(node)
-                        .is_some_and(|report| report.healthy_ms >= Some(return_ms))
+                    && peers.find_healthy_ms(node) >= Some(return_ms)
                     && replication.get_excess(node, context) <= peers.get_timeout()
             }
         };

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Channel, Degradation, DegradationCause, LaneId, LaneMessage, NodeId, NodeMessage, Role,
+    Channel, ConsensusMessage, Degradation, DegradationCause, LaneId, LaneMessage, NodeId,
+    NodeMessage, Role,
 };
 use lanecast_simulator::{
     Cluster, Delivery, LinkState, Load, MeasuredRun, NodeLimits, Stutter, Topology,
@@ -215,9 +216,8 @@ fn node_that_stays_slow_for_ten_minutes_costs_few_interruptions_and_returns() {
     }
 }
 
-/// An open bug: a new process has the shortest hold-off. The limit is that of a node that stays slow.
+/// The limit is that of a node that stays slow.
 #[test]
-#[should_panic(expected = "the node has regained its lane after each crash")]
 fn node_that_crashes_whenever_it_leads_costs_few_interruptions() {
     let topology = Topology { replica_count: 1, ..build_single_lane_topology() };
     let mut cluster = Cluster::start(topology, 1);
@@ -233,6 +233,9 @@ fn node_that_crashes_whenever_it_leads_costs_few_interruptions() {
         }
         cluster.run_for(SECOND);
     }
+    cluster.wait_until(6 * MINUTE, "the lane returns", |cluster| {
+        cluster.find_leader(LANE) == Some(node)
+    });
 }
 
 #[test]
@@ -380,4 +383,60 @@ fn new_node_without_lanes_does_not_hide_a_leader_that_slows_down_gradually() {
         cluster.run_for(Duration::from_millis(50));
     }
     assert_ne!(cluster.get_leader(LANE), leader);
+}
+
+/// The leader probes the follower while its appends are queued.
+#[test]
+fn queue_to_a_follower_causes_no_duplicate_appends() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let [leader, follower, _] = get_members(&cluster);
+    cluster.start_load(Load::default());
+    cluster.run_for(SECOND);
+    let first_indexes = record_messages(&mut cluster, move |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::Append { entries, .. },
+            ..
+        }) if envelope.destination.node == follower => entries.first().map(|entry| entry.index),
+        _ => None,
+    });
+    cluster.set_link_delay(leader, follower, SECOND);
+    cluster.run_for(3 * SECOND);
+    let first_indexes = first_indexes.borrow();
+    assert!(
+        first_indexes.len() > 50 && first_indexes.is_sorted(),
+        "first_indexes={first_indexes:?}"
+    );
+}
+
+/// The leader learns that it is late only once both followers are healthy.
+#[test]
+fn follower_whose_degradation_ends_starts_no_failover_from_a_loaded_leader() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    let [leader, _, follower] = get_members(&cluster);
+    cluster.start_load(Load { rate: 1000.0, ..Load::default() });
+    cluster.run_for(4 * SECOND);
+    cluster.isolate_host(follower);
+    cluster.run_for(SECOND / 10);
+    cluster.heal_all();
+    cluster.run_for(SECOND);
+    assert_eq!(list_degraded_nodes(&cluster), [follower]);
+    let voters = record_messages(&mut cluster, |envelope| match &envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::Vote { .. },
+            ..
+        }) => Some(envelope.source.node),
+        _ => None,
+    });
+    cluster.add_filter(move |envelope| {
+        let is_queued = envelope.source.node == leader
+            && envelope.destination.role == Role::Lane
+            && envelope.message.get_channel() == Channel::Bulk;
+        if is_queued { Delivery::Delay(Duration::from_millis(400)) } else { Delivery::Deliver }
+    });
+    cluster.wait_until(MINUTE, "the follower is healthy", |cluster| {
+        find_degradation(cluster, follower).is_none()
+    });
+    cluster.run_for(3 * SECOND);
+    let first_voter = voters.borrow().first().copied();
+    assert!(first_voter.is_none_or(|voter| voter == leader), "first_voter={first_voter:?}");
 }
