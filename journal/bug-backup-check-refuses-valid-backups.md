@@ -14,20 +14,32 @@ A model testing this fix found a further regression: a late node never passed if
 when the last one said `Committed`, without merging that one. `late_node_passes_after_the_loss_of_the_member_whose_log_was_continued` depends on the order of those reports, and failed in 1 of 2 runs
 without the fix. The tester's case failed in 4 of 4, and passes in 3 of 3.
 
+## Elections before and after the restore
+
+The first two were found by reasoning, and the third on processes by a model testing the restore procedures, in 3 of 3 runs.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| The member that was being elected at the backup was lost before the first election, and the lane needed another restore | To exclude a missed term, a member promised to elect only a log with an entry of it | It promises only the term: a vote in that term or a lower one does not count, and the candidate tries a later one | `backup_from_an_election_survives_the_loss_of_the_elected_member` |
+| The first leader was lost before its first commit, and a late member waited | A bound was frozen at the first vote | A member stores the lowest term and the shortest log that it has voted for, and raises its bound up to those at any time. Every candidate of a valid backup holds all commits. | `late_member_passes_after_the_first_leader_is_lost_before_its_first_commit` |
+| The elected member started late, after its voter had crashed, and waited | The same, for the term | The same | `late_elected_member_passes_after_the_loss_of_its_voter` |
+| A member had missed the last election of all its lanes, and waited for the absent third | Its peer looked like a later directory | Only a peer that states more of the order than the epoch, and a commit of a missed term, counts as later | `member_that_missed_the_last_election_passes_without_the_third` |
+
+The first two tests were of single rules. They now run consensus members behind their checks, deterministically, as does `member_stores_the_committed_log_of_the_last_report` for the
+regression above. `valid_backup_survives_the_loss_of_any_node_at_any_time` passes seeds 0 to 9,999, and runs 300. Of 30,000 seeds of an earlier version, one showed the first wait below.
+The audit and the process tests no longer avoid backups during elections.
+
+Rejected, by reasoning: a large step of all terms at the restore, after which an unchecked node only votes and follows until its lanes commit. That is exact within a lane. But
+a log also states positions that depend on the other lanes, so the bounds and the reports would all have stayed.
+
 ## What stays open
 
-Each is an outage, and the node logs the remedy.
+A member that missed an election waits for an absent node in two cases. Starting that node, even empty, ends the wait, and the log says so.
 
-- **The backup was taken during an election, and the elected member is lost before the first election after the restore.** A member that missed that term has promised to elect only a log with an entry of it. If the third
-  member voted without receiving one, the backup must be restored again. Withdrawing the promise unconditionally would let the lane use a lower term, and the absent member would then overwrite its commits. Raising the member's term instead
-  might be safe, but needs a change of the consensus, and was not tried. Test: `backup_from_an_election_survives_the_loss_of_the_elected_member`.
-- **A lane's first leader is lost before a peer has learned of its first commit, which takes about 100 ms, and the third member has yet to pass.** If that member knows more than the peer's bound, it waits. A later directory gives the same reports,
-  and the lost leader may have used its indexes again. Test: `late_member_passes_after_the_first_leader_is_lost_before_its_first_commit`.
-- **A member missed the last election of all its lanes, and the third is absent.** The lane waits until that one starts, empty or restored. A timeout was rejected: it would adopt a later directory whenever nodes start slowly.
-  Tests that restore without a member first wait until no election is due.
-
-The first two were found by reasoning, and their tests are of the rules, not of processes.
+- It missed a commit of that election, and an election of each common lane, and its peer states more of the order than the node that started the epoch. A later directory gives the same reports.
+  A timeout was rejected: it would adopt a later directory whenever nodes start slowly. Test: `epoch_of_a_member_that_missed_the_last_election_starts_without_the_third`.
+- The peer does not host some lane, of which no running majority and no recorded commit has closed the peer's round. This is the cost of [another fix](bug-later-directory-starts-epoch.md).
 
 ## Cost
 
-One byte per lane in `wal/restored`, which is not released. A restored node keeps asking its peers every 50 ms until their bounds are committed.
+Some bytes per lane in `wal/restored`, which is not released, and one sync of it before a lane's first vote. A restored node keeps asking its peers every 50 ms until their bounds are committed.

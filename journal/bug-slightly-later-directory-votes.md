@@ -21,6 +21,5 @@
   - Comparing only terms, without bounds. A backup that was taken during an election would need all members.
 - **Cost:** the file `wal/restored`, and about two requests at 50 ms intervals at the first start. A member that missed the last election of all its lanes makes its peer wait for the third, which may be empty;
   1 of 4 runs in which a member stopped 1 s early waited. A lane whose longest log is lost before its first election needs another restore. A later directory that hosts every lane is refused, although it did no harm if all started together.
-- **Limit:** the epoch states its round in units of 16, and rounds do not identify entries. A later directory that starts the epoch goes unnoticed by the others if its order ends within 16 rounds of
-  the end of their logs in every lane. That was not reproduced: the restart, the elections and a posting would have to fit into 128 ms. The simulator does not run the check.
+- **Limit:** rounds do not identify entries, so [a later directory that started the epoch](bug-later-directory-starts-epoch.md) could go unnoticed. The simulator does not run the check.
 - **Revised** after [a wrong answer](bug-later-directory-passes-beside-empty-nodes.md) and [three regressions](bug-backup-check-refuses-valid-backups.md).

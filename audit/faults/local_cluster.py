@@ -2,13 +2,11 @@
 
 import json
 import os
-import re
 import shutil
 import signal
 import socket
 import subprocess
 import sys
-from collections import Counter
 from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
@@ -105,10 +103,6 @@ class LocalCluster:
         disk = self.disks[name] = Disk(self._directory / "disks" / name, self.has_images)
         self._disk_cleanup.callback(disk.unmount_image)
         return disk
-
-    def count_lane_elections(self) -> Counter[int]:
-        logs = b"".join(path.read_bytes() for path in (self._directory / "logs").glob("*.log"))
-        return Counter(map(int, re.findall(rb"election started lane=(\d+)", logs)))
 
     def read_lane_members(self) -> list[list[str]]:
         config = self.cluster.read_config()

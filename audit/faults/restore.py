@@ -4,7 +4,7 @@ import shutil
 import time
 from dataclasses import replace
 from functools import partial
-from itertools import chain, product
+from itertools import product
 
 from audit.checking.rules import Rule
 from audit.faults.context import FAULT_DURATION_S, Context
@@ -19,7 +19,7 @@ def take_cold_backup(context: Context) -> float:
     """Return a time at which all nodes were stopped. Some later commits are then to be lost."""
     local = context.local
     names = list(local.cluster.read_nodes())
-    retry_until_success(partial(_kill_nodes_between_elections, context, names))
+    local.kill_nodes(names)
     backup_s = time.monotonic()
     for name in list_data_nodes(local, names):
         local.disks[name].save_files()
@@ -30,24 +30,6 @@ def take_cold_backup(context: Context) -> float:
     context.wait_for_new_commit()
     time.sleep(1)
     return backup_s
-
-
-def _kill_nodes_between_elections(context: Context, names: list[str]) -> None:
-    """Kill `names`, but restart them and fail if a node may have missed an election of each lane.
-
-    After a restore, such a node would wait for the member that `restore_cluster` leaves out.
-    """
-    local = context.local
-    election_counts = local.count_lane_elections()
-    context.wait_until_ready()
-    local.kill_nodes(names)
-    lane_members = local.read_lane_members()
-    changed_lanes = local.count_lane_elections() - election_counts
-    unchanged = [members for lane, members in enumerate(lane_members) if lane not in changed_lanes]
-    if set(chain(*unchanged)) != set(chain(*lane_members)):
-        local.start_nodes(names)
-        context.wait_until_ready()
-        raise ProcedureError(f"elections coincide with the backup: {changed_lanes=}")
 
 
 def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:

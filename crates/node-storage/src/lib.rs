@@ -22,5 +22,5 @@ pub use id_store::{DiskIdStore, DiskTransferStore};
 pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
 pub use replica_error::ReplicaError;
-pub use restore::{BackupDirectory, StoredEpochs};
-pub use restored_logs::{LogBound, RestoredLog, RestoredLogs};
+pub use restore::{BackupDirectory, StoredEpochs, find_replicated_order_point};
+pub use restored_logs::{LogBound, LowestVote, RestoredLog, RestoredLogs, RestoredRounds};

@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lanecast_lane::LaneRecovery;
+use lanecast_lane::consensus::Member;
 use lanecast_protocol::{
-    ClusterConfig, EntryId, Generation, LaneId, NodeConfig, OrderPoint, Position, Restore, Role,
-    Round, WalRecord,
+    BackupTerm, ClusterConfig, EntryId, Generation, LaneId, NodeConfig, OrderPoint, Position,
+    Restore, Role, Round, Term, WalRecord,
 };
 use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_storage::{
@@ -14,7 +15,7 @@ use lanecast_storage::{
 };
 
 use crate::lane_recovery::replay_directory;
-use crate::{LaneStorage, LogBound, RestoredLog, RestoredLogs, StorageError, StorageOptions};
+use crate::{LaneStorage, RestoredLogs, StorageError, StorageOptions};
 
 /// What a data directory records about the epochs that its order has passed through.
 pub struct StoredEpochs {
@@ -119,15 +120,27 @@ impl BackupDirectory {
 
     /// Returns the restored generation whose order the logs have, if `config` lists it.
     pub fn find_source_generation_id(&self, config: &ClusterConfig) -> Option<u64> {
-        let id = self.epochs.restored_generation_id;
-        id.filter(|_| config.find_restores_through(id).is_some())
+        config.filter_listed_generation(self.epochs.restored_generation_id)
     }
 
-    /// Returns the position below which this backup has the order of the last epoch of `config`.
-    /// Only the directory of a lane node states it.
-    pub fn find_first_lost_position(&self, config: &ClusterConfig) -> Option<Position> {
-        let end = self.find_order_point()?.position;
-        Some(self.epochs.find_first_lost_position(config, end))
+    /// Returns the position, at most `end`, below which this backup has the order of the last epoch of `config`.
+    pub fn find_first_lost_position(&self, config: &ClusterConfig, end: Position) -> Position {
+        self.epochs.find_first_lost_position(config, end)
+    }
+
+    /// Returns the latest [`find_replicated_order_point`] of the logs. Only a lane node has logs.
+    pub fn find_replicated_order_point(
+        &self,
+        has_majority: impl Fn(LaneId, Term) -> bool,
+    ) -> Option<(OrderPoint, BackupTerm)> {
+        let members = self.lanes.as_ref()?.1.iter_members();
+        members.map(|member| find_replicated_order_point(member, &has_majority)).max()
+    }
+
+    /// Returns whether the log of `lane` has an entry of `term` or of a later one.
+    pub fn has_reached_term(&self, lane: LaneId, term: Term) -> bool {
+        let mut members = self.lanes.iter().flat_map(|(_, recovery)| recovery.iter_members());
+        members.any(|member| member.get_lane() == lane && member.get_log().get_last().term >= term)
     }
 
     /// Returns the end of the order that the logs state. Only a lane node has logs.
@@ -170,22 +183,10 @@ impl BackupDirectory {
         members.map(|member| member.get_log().get_last().round).max()
     }
 
-    /// Returns what the node compares with its peers before it takes part in the generation `generation_id`,
-    /// whose epoch keeps the order through `epoch_round`. Only a lane node has logs.
-    pub fn describe_logs(&self, generation_id: u64, epoch_round: Round) -> Option<RestoredLogs> {
-        let lanes = self.lanes.as_ref()?.1.iter_members().map(|member| {
-            let (term, last) = (member.get_term(), member.get_log().get_last());
-            let end = last.to_log_end();
-            let election_bound = LogBound { term, end, round: last.round };
-            (member.get_lane(), RestoredLog { end, election_bound, is_committed: false })
-        });
-        Some(RestoredLogs {
-            generation_id,
-            source_generation_id: self.epochs.restored_generation_id,
-            is_unchecked: true,
-            complete_round: self.find_order_point()?.round.max(epoch_round),
-            lanes: lanes.collect(),
-        })
+    /// Returns what the node compares with its peers after `restore`. Only a lane node has logs.
+    pub fn describe_logs(&self, config: &ClusterConfig, restore: &Restore) -> Option<RestoredLogs> {
+        let members = Vec::from_iter(self.lanes.as_ref()?.1.iter_members());
+        RestoredLogs::new(config, restore, self.epochs.restored_generation_id, &members)
     }
 
     /// Moves the directory to the generation `generation_id`, in which its members vote as they did
@@ -209,6 +210,21 @@ impl BackupDirectory {
         self.generation_file.store_generation(&GenerationRecord { nonce: 0, generation })?;
         Ok(true)
     }
+}
+
+/// Returns the last order point that `member` has logged in a term of which a majority of its lane has an
+/// entry: a term with a commit, or one that `has_majority`.
+pub fn find_replicated_order_point(
+    member: &Member,
+    has_majority: impl Fn(LaneId, Term) -> bool,
+) -> (OrderPoint, BackupTerm) {
+    let (lane, log) = (member.get_lane(), member.get_log());
+    let commit = log.get_point(log.get_commit_index()).expect("commit_index is cached");
+    let (point, term) = (log.iter_after(commit.id.index).rev())
+        .filter_map(|entry| Some((entry.progress.as_ref()?.order_point, entry.term)))
+        .find(|&(_, term)| term == commit.term || has_majority(lane, term))
+        .unwrap_or((log.get_totals().order_point, commit.term));
+    (point, BackupTerm::new(lane, term))
 }
 
 #[cfg(test)]

@@ -9,7 +9,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crc_fast::crc32_iscsi;
-use lanecast_protocol::{LaneId, LogEnd, Round, Term};
+use lanecast_lane::consensus::Member;
+use lanecast_protocol::{BackupTerm, ClusterConfig, LaneId, LogEnd, Restore, Round, Term};
 use lanecast_storage::disk::{SystemDisk, is_media_error, read_file, write_file_atomically};
 use lanecast_storage::{DataDirectoryError, GenerationFile};
 use serde::{Deserialize, Serialize};
@@ -30,14 +31,43 @@ pub struct LogBound {
     pub round: Round,
 }
 
+/// The rounds that a member's own log had closed at the restore.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredRounds {
+    pub committed: Round,
+    pub last: Round,
+}
+
+/// The lowest term and the shortest log that a member has helped to elect in this generation.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LowestVote {
+    pub term: Term,
+    pub candidate_end: LogEnd,
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoredLog {
     /// The end of the member's own log at the restore.
     pub end: LogEnd,
-    /// The member helps to elect only a log that reaches this: its own, or a prefix of a peer's.
+    pub rounds: RestoredRounds,
+    /// Each vote of the member in this generation is in a later term, and for a log that reaches this: its
+    /// own, or a prefix of a peer's.
     pub election_bound: LogBound,
-    /// Whether the lane has committed the end of `election_bound` in this generation.
-    pub is_committed: bool,
+    pub lowest_vote: Option<LowestVote>,
+    /// The longest restored log that the lane is known to have committed in this generation.
+    pub committed_bound: Option<LogBound>,
+}
+
+impl RestoredLog {
+    pub fn new(member: &Member) -> RestoredLog {
+        let (term, log) = (member.get_term(), member.get_log());
+        let last = log.get_last();
+        let end = last.to_log_end();
+        let election_bound = LogBound { term, end, round: last.round };
+        let commit = log.get_point(log.get_commit_index()).expect("commit_index is cached");
+        let rounds = RestoredRounds { committed: commit.round, last: last.round };
+        RestoredLog { end, rounds, election_bound, ..RestoredLog::default() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,10 +79,40 @@ pub struct RestoredLogs {
     pub is_unchecked: bool,
     /// The last round through which the logs or the epoch state positions.
     pub complete_round: Round,
+    /// Whether the logs state more of the order than the epoch does.
+    pub is_after_epoch: bool,
+    /// That of the epoch, if it states one.
+    pub backup_term: Option<BackupTerm>,
     pub lanes: BTreeMap<LaneId, RestoredLog>,
 }
 
 impl RestoredLogs {
+    /// Returns what a node compares with its peers before its `members`, which have the order of
+    /// `source_generation_id`, take part in the generation of `restore`. Returns `None` without members.
+    pub fn new(
+        config: &ClusterConfig,
+        restore: &Restore,
+        source_generation_id: Option<u64>,
+        members: &[&Member],
+    ) -> Option<RestoredLogs> {
+        let point = members.iter().map(|member| member.get_log().find_last_order_point()).max()?;
+        let source_id = config.filter_listed_generation(source_generation_id);
+        let lead = restore.compute_backup_lead(source_id, Round(0)).unwrap_or(0);
+        let epoch_round = Round(u64::try_from(-lead).unwrap_or(0));
+        Some(RestoredLogs {
+            generation_id: restore.generation_id?,
+            source_generation_id,
+            is_unchecked: true,
+            complete_round: point.round.max(epoch_round),
+            is_after_epoch: restore.is_after_backup(source_id, point),
+            backup_term: restore.find_backup_term(source_id, config.lanes.len()),
+            lanes: members
+                .iter()
+                .map(|member| (member.get_lane(), RestoredLog::new(member)))
+                .collect(),
+        })
+    }
+
     /// Returns `None` unless a cold restore has moved the logs in `data_directory` to `generation_id`.
     pub fn load(data_directory: &Path, generation_id: u64) -> Result<Option<Self>, StorageError> {
         let path = data_directory.join(RELATIVE_PATH);

@@ -5,8 +5,8 @@
 //!
 //! Each restored member has a durable *election bound*, and helps to elect no log below it. A node passes
 //! once, in every lane of the cluster, each possible majority has a member whose bound covers what the node
-//! knows, or a member has seen the lane commit that. Until its first vote, a member raises its bound to what
-//! its peers need, so that a majority of one backup passes without the other members.
+//! knows, or a member has seen the lane commit that. A member raises its bound to what its peers need, as far
+//! as its past votes satisfy that, so that a majority of one backup passes without the other members.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -17,22 +17,47 @@ use lanecast_lane::LaneHost;
 use lanecast_lane::consensus::Member;
 use lanecast_node_storage::{LogBound, RestoredLog, RestoredLogs, StorageError};
 use lanecast_protocol::{
-    ClusterConfig, ConsensusMessage, Endpoint, Input, LaneId, LaneMessage, LogPoint, NodeId,
-    NodeMessage, Outbox, Role, Round, Timestamp, VoterStatus,
+    BackupTerm, ClusterConfig, Endpoint, Input, LaneId, LaneMessage, LogEnd, LogPoint, NodeId,
+    NodeMessage, OrderPoint, Outbox, Role, Round, Term, Timestamp, VoterStatus,
 };
 
 use self::report::{LogState, MemberReport, NodeReport, decode_report, encode_report};
-use self::rules::{Verdict, check_lane, find_prefixes, is_term_ahead, raise_bound};
+use self::rules::{
+    Verdict, check_lane, find_prefix, is_commit_ahead, is_possibly_restarted,
+    is_round_possibly_replicated, is_round_replicated, is_term_ahead, raise_bound,
+};
+use self::votes::VoteFilter;
 
+#[cfg(test)]
+mod cluster_tests;
 mod report;
 mod rules;
 #[cfg(test)]
+mod test_cluster;
+#[cfg(test)]
 mod tests;
+mod votes;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The lanes of a peer that has stopped answering may have continued since its last report.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The state of a [`LaneHost`] that the check reads.
+pub trait HostedMembers {
+    fn iter_members(&self) -> impl Iterator<Item = &Member>;
+    fn get_disk_voter_status(&self) -> VoterStatus;
+}
+
+impl HostedMembers for LaneHost {
+    fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        LaneHost::iter_members(self)
+    }
+
+    fn get_disk_voter_status(&self) -> VoterStatus {
+        LaneHost::get_disk_voter_status(self)
+    }
+}
 
 /// Runs the check of this node, and answers those of the others for as long as the generation lasts.
 pub struct BackupCheck {
@@ -40,6 +65,9 @@ pub struct BackupCheck {
     node: NodeId,
     data_directory: PathBuf,
     logs: RestoredLogs,
+    /// Whether `logs` differs from its file.
+    is_dirty: bool,
+    vote_filter: VoteFilter,
     /// Each with the time of its arrival.
     reports: BTreeMap<NodeId, (Timestamp, NodeReport)>,
     next_request: Timestamp,
@@ -63,6 +91,8 @@ impl BackupCheck {
             node,
             data_directory: data_directory.to_owned(),
             logs: logs.unwrap_or(RestoredLogs { generation_id, ..RestoredLogs::default() }),
+            is_dirty: false,
+            vote_filter: VoteFilter::default(),
             reports: BTreeMap::new(),
             next_request: Timestamp::default(),
             next_warning: None,
@@ -79,7 +109,7 @@ impl BackupCheck {
     pub fn filter_inputs(
         &mut self,
         now: Timestamp,
-        host: &LaneHost,
+        host: &impl HostedMembers,
         inputs: &mut Vec<Input>,
         outbox: &mut Outbox,
     ) -> Result<(), StorageError> {
@@ -93,51 +123,59 @@ impl BackupCheck {
             }
             _ => true,
         });
-        if now < self.next_request || (self.logs.lanes.is_empty() && !self.is_pending()) {
-            return Ok(());
+        if now >= self.next_request && (!self.logs.lanes.is_empty() || self.is_pending()) {
+            self.next_request = now + REQUEST_INTERVAL;
+            self.reports.retain(|_, (time, _)| now < *time + REPORT_TIMEOUT);
+            self.reports.insert(self.node, (now, self.build_report(host)));
+            if self.is_pending() || self.has_uncommitted_bound() {
+                let members = self.config.lanes.iter().flat_map(|lane| &lane.members);
+                for &node in BTreeSet::from_iter(members.filter(|&&node| node != self.node)) {
+                    self.request_report(node, outbox);
+                }
+            }
+            // Even the last report may state a longer committed log.
+            self.evaluate_reports(now, host);
         }
-        self.next_request = now + REQUEST_INTERVAL;
-        self.reports.retain(|_, (time, _)| now < *time + REPORT_TIMEOUT);
-        self.reports.insert(self.node, (now, self.build_report(host)));
-        if !self.is_pending() && !self.has_uncommitted_bound() {
-            // The last report may state a longer committed log.
-            return self.evaluate_reports(now, host);
-        }
-        let nodes = BTreeSet::from_iter(self.config.lanes.iter().flat_map(|lane| &lane.members));
-        for &node in nodes.into_iter().filter(|&&node| node != self.node) {
-            let peer = Endpoint { node, role: Role::Lane };
-            outbox.send_recovery_probe(peer, self.logs.generation_id, Default::default());
-        }
-        self.evaluate_reports(now, host)
+        self.store_logs()
     }
 
     /// Removes the `messages` from `first_index` on, which are the host's, or applies the bounds to them.
-    pub fn filter_outputs(&self, messages: &mut Vec<(Endpoint, NodeMessage)>, first_index: usize) {
+    pub fn filter_outputs(
+        &mut self,
+        messages: &mut Vec<(Endpoint, NodeMessage)>,
+        first_index: usize,
+    ) -> Result<(), StorageError> {
         if self.is_pending() {
             messages.truncate(first_index);
         }
         for (_, message) in &mut messages[first_index..] {
-            if let NodeMessage::Lane(message) = message {
-                self.restrict_vote(message);
+            if let NodeMessage::Lane(LaneMessage::Consensus { lane, message, .. }) = message
+                && let Some(log) = self.logs.lanes.get_mut(lane)
+            {
+                self.is_dirty |= self.vote_filter.restrict_output(*lane, log, message);
             }
         }
+        self.store_logs()
     }
 
-    /// Makes a vote from or for this node count only if the candidate's log reaches the election bound.
-    fn restrict_vote(&self, message: &mut LaneMessage) {
-        if let LaneMessage::Consensus { lane, message, .. } = message
-            && let ConsensusMessage::Vote { required, .. } = message
-            && let Some(log) = self.logs.lanes.get(lane)
-        {
-            *required = log.election_bound.end.max(*required);
+    /// Makes changed bounds durable before any report states them, and a pass or a vote before it is sent.
+    fn store_logs(&mut self) -> Result<(), StorageError> {
+        if std::mem::take(&mut self.is_dirty) {
+            self.logs.write_file(&self.data_directory)?;
         }
+        Ok(())
+    }
+
+    fn request_report(&self, node: NodeId, outbox: &mut Outbox) {
+        let peer = Endpoint { node, role: Role::Lane };
+        outbox.send_recovery_probe(peer, self.logs.generation_id, Default::default());
     }
 
     /// Returns whether `host` is to get `message`.
     fn filter_message(
         &mut self,
         now: Timestamp,
-        host: &LaneHost,
+        host: &impl HostedMembers,
         source: Endpoint,
         message: &mut LaneMessage,
         outbox: &mut Outbox,
@@ -148,82 +186,108 @@ impl BackupCheck {
                 let probe_reply = encode_report(&self.build_report(host));
                 let reply = LaneMessage::RecoveryProbeReply { nonce: reply_nonce, probe_reply };
                 outbox.send_message(source, reply);
+                // A late node may need higher bounds of one that has stopped asking.
+                if !self.reports.contains_key(&source.node) {
+                    self.request_report(source.node, outbox);
+                }
                 return false;
             }
             LaneMessage::RecoveryProbeReply { nonce, probe_reply } if *nonce == reply_nonce => {
                 self.reports.insert(source.node, (now, decode_report(probe_reply)));
                 return false;
             }
-            // An election that the bound would invalidate must not raise the term.
-            LaneMessage::Consensus { lane, message, .. } => {
-                let candidate_end = match message {
-                    ConsensusMessage::PreVoteRequest { last, .. } => Some(*last),
-                    ConsensusMessage::PreVote { .. } => (host.iter_members())
-                        .find(|member| member.get_lane() == *lane)
-                        .map(|member| member.get_log().get_last().to_log_end()),
-                    _ => None,
+            LaneMessage::Consensus { lane, message, .. } if !self.is_pending() => {
+                let Some(log) = self.logs.lanes.get_mut(lane) else { return true };
+                let find_own_end = || {
+                    let member = host.iter_members().find(|member| member.get_lane() == *lane);
+                    member
+                        .map(|member| member.get_log().get_last().to_log_end())
+                        .unwrap_or_default()
                 };
-                if let Some(end) = candidate_end
-                    && self.iter_lanes_below_bound(host).any(|other| other == *lane)
-                    && end < self.logs.lanes[lane].election_bound.end
-                {
+                if votes::is_pre_vote_below_bound(log, message, find_own_end) {
                     return false;
                 }
+                self.is_dirty |= self.vote_filter.restrict_input(*lane, log, message, find_own_end);
             }
             _ => {}
         }
-        self.restrict_vote(message);
         !self.is_pending()
     }
 
     fn iter_restored_members<'a>(
         &self,
-        host: &'a LaneHost,
+        host: &'a impl HostedMembers,
     ) -> impl Iterator<Item = (&'a Member, RestoredLog)> {
         let members = host.iter_members().filter(|member| !member.is_retired());
         members.filter_map(|member| Some((member, *self.logs.lanes.get(&member.get_lane())?)))
     }
 
-    fn iter_lanes_below_bound(&self, host: &LaneHost) -> impl Iterator<Item = LaneId> {
+    fn iter_lanes_below_bound(&self, host: &impl HostedMembers) -> impl Iterator<Item = LaneId> {
         self.iter_restored_members(host).filter_map(|(member, log)| {
             let end = member.get_log().get_last().to_log_end();
-            (!log.is_committed && end < log.election_bound.end).then_some(member.get_lane())
+            (log.committed_bound.is_none() && end < log.election_bound.end)
+                .then_some(member.get_lane())
         })
     }
 
-    fn find_complete_round(&self, host: &LaneHost) -> Round {
-        if self.config.restores.last().is_some_and(|restore| restore.generation_id.is_some()) {
-            return self.logs.complete_round;
-        }
-        // A forced recovery has started another epoch, which keeps only the order of the remaining logs.
-        let points = host.iter_members().map(|member| member.get_log().find_last_order_point());
-        points.max().unwrap_or_default().round.min(self.logs.complete_round)
+    /// Returns whether a forced recovery has started another epoch, which keeps only the order of the
+    /// remaining logs.
+    fn is_epoch_superseded(&self) -> bool {
+        self.config.restores.last().is_none_or(|restore| restore.generation_id.is_none())
     }
 
-    fn build_report(&self, host: &LaneHost) -> NodeReport {
+    fn find_complete_round(&self, host: &impl HostedMembers) -> Round {
+        match self.is_epoch_superseded() {
+            true => find_order_point(host).round.min(self.logs.complete_round),
+            false => self.logs.complete_round,
+        }
+    }
+
+    fn get_backup_term(&self) -> Option<BackupTerm> {
+        self.logs.backup_term.filter(|_| !self.is_epoch_superseded())
+    }
+
+    /// Returns the lowest term in which the epoch lets the log of `lane` end. `reference` is a term near it.
+    fn find_term_min(&self, lane: LaneId, reference: Term) -> Term {
+        let backup_term = self.get_backup_term().filter(|term| term.lane == lane);
+        backup_term.map(|term| term.resolve_term(reference)).unwrap_or_default()
+    }
+
+    fn build_report(&self, host: &impl HostedMembers) -> NodeReport {
         let complete_round = self.find_complete_round(host);
         let rounds = self.reports.values().map(|(_, report)| report.complete_round);
         let rounds = Vec::from_iter(rounds.chain([complete_round]));
         let members = self.iter_restored_members(host).map(|(member, restored)| {
             let status = member.build_membership_status(host.get_disk_voter_status());
             let state = match status.voter_status {
-                _ if restored.is_committed => LogState::Committed,
+                _ if restored.committed_bound.is_some() => LogState::Committed,
                 _ if status.last != restored.end => LogState::Continued,
                 VoterStatus::NonVoter => LogState::NonVoter,
                 VoterStatus::UncheckedVoter | VoterStatus::CheckedVoter => LogState::Voter,
             };
             let (log, mut points) = (member.get_log(), Vec::new());
-            if state == LogState::Voter {
+            if matches!(state, LogState::Voter | LogState::Continued) {
                 points.extend(log.get_point(status.commit.index));
                 points.extend(log.iter_after(status.commit.index).map(LogPoint::from));
+                // Later entries may be of this generation, and close the backup's rounds anew.
+                points.retain(|point| point.to_log_end() <= restored.end);
             }
-            let [committed_prefix, term_prefix] =
-                find_prefixes(&points, &rounds).unwrap_or_default();
-            let election_bound = restored.election_bound;
-            let report = MemberReport { state, election_bound, committed_prefix, term_prefix };
-            (member.get_lane(), report)
+            let (lane, term) = (member.get_lane(), restored.end.term);
+            let prefix = find_prefix(&points, &rounds, self.find_term_min(lane, term))
+                .map(|point| LogBound { term, end: point.to_log_end(), round: point.round });
+            let committed_prefix = restored.committed_bound.or(prefix).unwrap_or_default();
+            (
+                lane,
+                MemberReport {
+                    state,
+                    rounds: restored.rounds,
+                    election_bound: restored.election_bound,
+                    committed_prefix,
+                },
+            )
         });
-        NodeReport { complete_round, members: members.collect() }
+        let is_after_epoch = self.logs.is_after_epoch;
+        NodeReport { complete_round, is_after_epoch, members: members.collect() }
     }
 
     /// A silent member is `None`.
@@ -241,17 +305,36 @@ impl BackupCheck {
         })
     }
 
-    /// Raises `bound` for the members of `lane` that are `eligible_nodes`. One that may be from after the backup
-    /// counts only if the lane has no majority without such members.
+    /// Returns whether every lane can continue the order on which the positions of `peer` depend.
+    fn is_order_available(&self, peer: &NodeReport) -> bool {
+        let (round, own_report) = (peer.complete_round, &self.reports[&self.node].1);
+        self.is_round_closed(round)
+            && (!is_possibly_restarted(peer, own_report, self.get_backup_term())
+                || [is_round_replicated, is_round_possibly_replicated].iter().any(|rule| {
+                    let mut lanes = self.config.iter_lanes();
+                    lanes.all(|(lane, _)| {
+                        rule(round, peer.members.get(&lane), &self.list_member_reports(lane))
+                    })
+                }))
+    }
+
+    /// Raises the bound of `log` for the members of `lane` that are `eligible_nodes`. One that may have ordered
+    /// transactions after the backup counts only if the lane has no majority without such members, or if this
+    /// member has voted for logs that hold its entries.
     fn find_raised_bound(
         &self,
         lane: LaneId,
-        bound: LogBound,
+        log: RestoredLog,
         eligible_nodes: &BTreeSet<NodeId>,
     ) -> LogBound {
         let own_report = &self.reports[&self.node].1;
         let is_later = |node: &NodeId| {
-            self.reports.get(node).is_some_and(|(_, report)| is_term_ahead(report, own_report))
+            log.lowest_vote.is_none()
+                && self.reports.get(node).is_some_and(|(_, report)| {
+                    report.is_after_epoch
+                        && is_term_ahead(report, own_report)
+                        && is_commit_ahead(report, own_report)
+                })
         };
         let nodes = &self.config.lanes[lane.to_index()].members;
         let members = nodes.iter().zip(self.list_member_reports(lane));
@@ -262,7 +345,7 @@ impl BackupCheck {
         let has_other_majority = other_voters.count() > nodes.len() / 2;
         (members.filter(|(node, _)| eligible_nodes.contains(node)))
             .filter_map(|(node, member)| member.filter(|_| !(has_other_majority && is_later(node))))
-            .fold(bound, |bound, peer| raise_bound(bound, &peer))
+            .fold(log.election_bound, |bound, peer| raise_bound(bound, log.lowest_vote, &peer))
     }
 
     /// Returns the longest restored log that the lane of `member` is known to have committed in this
@@ -275,7 +358,7 @@ impl BackupCheck {
             false => log.get_point(log.get_commit_index())?,
         };
         if commit.to_log_end() <= bound.end {
-            return None;
+            return restored.committed_bound;
         }
         // This member's own check does not exclude that the generation has used a peer's later term again.
         let own_ends =
@@ -286,13 +369,10 @@ impl BackupCheck {
         });
         let peer_ends = (self.list_member_reports(member.get_lane()).into_iter().flatten())
             .filter(|peer| peer.state == LogState::Committed)
-            .map(|peer| (peer.election_bound.end, peer.election_bound.round));
-        let stored_end = restored.is_committed.then_some((bound.end, bound.round));
-        own_ends.chain(peer_ends).chain(stored_end).max().map(|(end, round)| LogBound {
-            end,
-            round,
-            ..bound
-        })
+            .map(|peer| peer.committed_prefix);
+        let known_ends =
+            peer_ends.chain(restored.committed_bound).map(|known| (known.end, known.round));
+        own_ends.chain(known_ends).max().map(|(end, round)| LogBound { term: end.term, end, round })
     }
 
     /// Returns whether a report about one of this node's restored lanes can still change.
@@ -302,28 +382,26 @@ impl BackupCheck {
         members.any(|member| !matches!(member.state, LogState::Unrestored | LogState::Committed))
     }
 
-    fn update_bounds(&mut self, host: &LaneHost) {
+    fn update_bounds(&mut self, host: &impl HostedMembers) {
         // The other nodes cannot pass, so a lane must not wait for their logs.
         let reports = self.reports.iter();
-        let eligible_nodes = BTreeSet::from_iter(reports.filter_map(|(&node, (_, report))| {
-            self.is_round_closed(report.complete_round).then_some(node)
-        }));
+        let eligible_nodes =
+            BTreeSet::from_iter(reports.filter_map(|(&node, (_, report))| {
+                self.is_order_available(report).then_some(node)
+            }));
         for (member, mut log) in Vec::from_iter(self.iter_restored_members(host)) {
             let lane = member.get_lane();
-            let has_participated = member.get_term() > log.election_bound.term
-                || member.get_log().get_last().to_log_end() != log.end;
-            if let Some(bound) = self.find_committed_bound(member, log) {
-                (log.election_bound, log.is_committed) = (bound, true);
-            } else if !has_participated && !log.is_committed {
-                log.election_bound =
-                    self.find_raised_bound(lane, log.election_bound, &eligible_nodes);
+            // A member that has new entries without a recorded vote may have elected itself alone.
+            if member.get_log().get_last().to_log_end() != log.end {
+                log.lowest_vote.get_or_insert_default();
             }
+            log.committed_bound = self.find_committed_bound(member, log);
+            log.election_bound = self.find_raised_bound(lane, log, &eligible_nodes);
             self.logs.lanes.insert(lane, log);
         }
     }
 
-    /// Makes changed bounds durable before any report states them, and a pass before the first vote.
-    fn evaluate_reports(&mut self, now: Timestamp, host: &LaneHost) -> Result<(), StorageError> {
+    fn evaluate_reports(&mut self, now: Timestamp, host: &impl HostedMembers) {
         let stored_logs = self.logs.clone();
         self.update_bounds(host);
         if self.is_pending() {
@@ -334,14 +412,11 @@ impl BackupCheck {
         } else {
             self.log_missing_entries(now, host);
         }
-        if self.logs != stored_logs {
-            self.logs.write_file(&self.data_directory)?;
-        }
-        Ok(())
+        self.is_dirty |= self.logs != stored_logs;
     }
 
     /// Returns the most severe verdict, and its lane.
-    fn check_lanes(&self, host: &LaneHost) -> (Verdict, LaneId) {
+    fn check_lanes(&self, host: &impl HostedMembers) -> (Verdict, LaneId) {
         let round = self.find_complete_round(host);
         let own_logs =
             BTreeMap::from_iter(self.iter_restored_members(host).map(|(member, log)| {
@@ -350,12 +425,16 @@ impl BackupCheck {
             }));
         let verdicts = self.config.iter_lanes().map(|(lane, _)| {
             let (term, end) = own_logs.get(&lane).copied().unwrap_or_default();
-            (check_lane(LogBound { term, end, round }, &self.list_member_reports(lane)), lane)
+            let members = self.list_member_reports(lane);
+            let terms = members.iter().flatten().map(|member| member.election_bound.end.term);
+            let term_min = self.find_term_min(lane, terms.max().unwrap_or_default());
+            let end = end.max(LogEnd { term: term_min, ..LogEnd::default() });
+            (check_lane(LogBound { term, end, round }, &members), lane)
         });
         verdicts.max().expect("lane_count is positive")
     }
 
-    fn log_missing_entries(&mut self, now: Timestamp, host: &LaneHost) {
+    fn log_missing_entries(&mut self, now: Timestamp, host: &impl HostedMembers) {
         let Some(lane) = self.iter_lanes_below_bound(host).next() else {
             self.next_bound_warning = None;
             return;
@@ -397,4 +476,9 @@ impl BackupCheck {
             ),
         }
     }
+}
+
+fn find_order_point(host: &impl HostedMembers) -> OrderPoint {
+    let points = host.iter_members().map(|member| member.get_log().find_last_order_point());
+    points.max().unwrap_or_default()
 }

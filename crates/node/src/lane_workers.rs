@@ -164,8 +164,8 @@ impl Executor<LaneHost> for LaneWorkers {
         self.completion_queue.move_completions(&mut self.completions);
         host.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let schedule = host.run_step(now, inputs, self.completions.drain(..), &mut self.effects)?;
-        if let Some(check) = &self.backup_check {
-            check.filter_outputs(&mut self.effects.outbox.messages, check_message_count);
+        if let Some(check) = &mut self.backup_check {
+            check.filter_outputs(&mut self.effects.outbox.messages, check_message_count)?;
         }
         self.submit_work();
         bus.send(&mut self.effects.outbox);

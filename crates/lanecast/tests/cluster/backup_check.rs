@@ -135,3 +135,16 @@ async fn late_node_passes_after_the_loss_of_the_member_whose_log_was_continued()
     wait_for_log_line(&cluster, late_name, PASS_LINE).await;
     assert_order_continues(&cluster, &calls).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn member_that_missed_the_last_election_passes_without_the_third() {
+    let topology = Topology { lane_count: 1, ..Topology::build_small() };
+    let mut cluster = TestCluster::start_with_topology(topology).await;
+    cluster.wait_until_backup_is_redundant().await;
+    cluster.kill_node(MEMBERS[0]).unwrap();
+    let calls = cluster.submit_postings(build_transfers(1, "kept", 5)).await;
+    assert_all_acknowledged(&calls);
+    restore_present_data(&mut cluster, &[]).await;
+    start_other_nodes(&mut cluster, &MEMBERS[2..]);
+    assert_order_continues(&cluster, &calls).await;
+}

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use lanecast_client::{ClientError, Tail};
 use lanecast_ledger::{AccountId, StatementQuery};
-use lanecast_protocol::{Epoch, OrderPoint, Position, Restore};
+use lanecast_protocol::{BackupTerm, Epoch, LaneId, OrderPoint, Position, Restore, Term};
 use lanecast_setup::ClusterEditor;
+use lanecast_testbed::workload::Topology;
 use lanecast_transport::load_cluster_config;
 use tokio::process::Command;
 
@@ -29,6 +30,12 @@ async fn start_nodes(cluster: &mut TestCluster) {
 
 async fn back_up_cluster(cluster: &mut TestCluster) {
     wait_until_all_ready(cluster).await;
+    copy_directories(cluster).await;
+    start_nodes(cluster).await;
+}
+
+/// Kills all nodes, and stores their backups.
+async fn copy_directories(cluster: &mut TestCluster) {
     let names = list_node_names(cluster);
     cluster.kill_nodes(&names).unwrap();
     for name in names {
@@ -36,7 +43,6 @@ async fn back_up_cluster(cluster: &mut TestCluster) {
         let backup_path = path.with_extension("backup");
         run_command(Command::new("cp").arg("-r").arg(path).arg(backup_path), 0).await;
     }
-    start_nodes(cluster).await;
 }
 
 /// Kills all nodes, and replaces the data of each one that `is_selected` by name with its backup.
@@ -286,7 +292,12 @@ async fn restore_with_later_directory(cluster: &mut TestCluster, is_epoch_later:
     // The first ID states no round, so the directory passes the age check however slow the machine is.
     let (first_position, id) = match is_epoch_later {
         false => (kept_end, 7),
-        true => (end, Restore::build_backup_generation_id(1, None, point.round, 0)),
+        true => {
+            // Every log reaches this term, so only the round reveals the later directory.
+            let (term, lane_count) =
+                (BackupTerm::new(LaneId(0), Term(0)), cluster.get_config().lanes.len());
+            (end, Restore::build_backup_generation_id(1, None, point.round, term, lane_count, 0))
+        }
     };
     let restore =
         Restore { epoch: 1, first_position, generation_id: Some(id), archive_segment: None };
@@ -331,11 +342,23 @@ async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup
     assert!(!log.contains("backup check finished"), "{LATER_NODE} passes beside empty peers");
     start_backup_nodes(&mut cluster);
     wait_until_refused(&cluster, LATER_NODE).await;
+    check_later_node_after_new_commits(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_gives_no_vote_to_a_later_directory_that_first_starts_after_new_commits() {
+    let mut cluster = TestCluster::start().await;
+    restore_with_later_directory(&mut cluster, false).await;
+    start_backup_nodes(&mut cluster);
+    check_later_node_after_new_commits(&mut cluster).await;
+}
+
+async fn check_later_node_after_new_commits(cluster: &mut TestCluster) {
     let mut calls = cluster.submit_postings(build_transfers(1, "new", 5)).await;
     assert_all_acknowledged(&calls);
 
     cluster.restart_node(LATER_NODE).unwrap();
-    wait_until_refused(&cluster, LATER_NODE).await;
+    wait_until_refused(cluster, LATER_NODE).await;
     cluster.wipe_node(LATER_NODE).unwrap();
     cluster.restart_node(LATER_NODE).unwrap();
     cluster.wait_until_rejoined(LATER_NODE).await;
@@ -351,6 +374,45 @@ async fn backup_does_not_continue_an_epoch_that_a_later_directory_has_started() 
     restore_with_later_directory(&mut cluster, true).await;
     start_backup_nodes(&mut cluster);
     for name in ["lane-east-1", "lane-central-1"] {
+        wait_until_refused(&cluster, name).await;
+    }
+}
+
+/// The backup has a new leader's first entry, which is still in flight. It closes the rounds of the later transfers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_does_not_continue_a_later_epoch_whose_round_it_has_closed() {
+    let topology = Topology { lane_count: 1, ..Topology::build_small() };
+    let mut cluster = TestCluster::start_with_topology(topology).await;
+    let backup_names = ["lane-east-1", "lane-central-1"];
+    let end = submit_transfers(&cluster, "kept").await;
+    cluster.wait_until_backup_is_redundant().await;
+    cluster.kill_nodes(&[backup_names[1], LATER_NODE]).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let round = cluster.fetch_members(backup_names[0]).await[0].closed_round;
+    cluster.restart_node(LATER_NODE).unwrap();
+    let election =
+        async { while cluster.fetch_members(backup_names[0]).await[0].closed_round == round {} };
+    tokio::time::timeout(Duration::from_secs(60), election).await.expect("a leader is elected");
+    // The leader writes the entry within 8 ms, and its voter would receive it after 40 ms.
+    tokio::time::sleep(Duration::from_millis(15)).await;
+    copy_directories(&mut cluster).await;
+    // Unlike an absent member, an empty one delays no election.
+    cluster.wipe_node(backup_names[0]).unwrap();
+    list_node_names(&cluster).iter().for_each(|name| cluster.restart_node(name).unwrap());
+    submit_transfers(&cluster, "lost").await;
+    wait_until("the log states a later position", async || {
+        let members = cluster.fetch_members(LATER_NODE).await;
+        members.iter().any(|member| member.membership.order_point.position > end)
+    })
+    .await;
+    extract_backups(&mut cluster, |name| name != LATER_NODE).await;
+    cluster.run_operation(&format!("restore --new-epoch {LATER_NODE}")).await;
+    for name in list_node_names(&cluster) {
+        cluster.run_operation(&format!("restore {name}")).await;
+    }
+    cluster.wipe_node(LATER_NODE).unwrap();
+    list_node_names(&cluster).iter().for_each(|name| cluster.restart_node(name).unwrap());
+    for name in backup_names {
         wait_until_refused(&cluster, name).await;
     }
 }

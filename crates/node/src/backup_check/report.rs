@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lanecast_node_storage::LogBound;
+use lanecast_node_storage::{LogBound, RestoredRounds};
 use lanecast_protocol::{LaneId, LogEnd, LogIndex, RecoveryProbeReply, Round, Term};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -19,54 +19,61 @@ pub enum LogState {
     Voter,
     /// The log has changed in this generation.
     Continued,
-    /// The lane has committed the end of the member's election bound in this generation.
+    /// The lane has committed the member's `committed_prefix` in this generation.
     Committed,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemberReport {
     pub state: LogState,
+    pub rounds: RestoredRounds,
     /// The default value if the member was not restored.
     pub election_bound: LogBound,
-    /// A voter's shortest log with its committed entries, and the complete rounds that it has closed.
+    /// The shortest prefix of the restored log with its committed entries, the complete rounds that it has
+    /// closed, and the epoch's term. Its `term` is that of the whole restored log.
     pub committed_prefix: LogBound,
-    /// A voter's shortest log with its committed entries, and an entry of its last term.
-    pub term_prefix: LogBound,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeReport {
     /// The round that the node requires of every lane.
     pub complete_round: Round,
+    /// Whether its logs state more of the order than the epoch does.
+    pub is_after_epoch: bool,
     pub members: BTreeMap<LaneId, MemberReport>,
 }
 
-/// A member has seven elements of `frontiers`: its state, and the term, round and end of each bound.
+/// A member has six elements of `frontiers`: its state, its rounds, and the term, round and end of each bound.
+/// The lowest bit of `record_count` is `is_after_epoch`.
 pub fn encode_report(report: &NodeReport) -> RecoveryProbeReply {
     let mut frontiers = Vec::new();
     for (&lane, member) in &report.members {
         frontiers.push((lane, LogEnd { term: Term(member.state as u64), index: LogIndex(0) }));
-        for LogBound { term, end, round } in
-            [member.election_bound, member.committed_prefix, member.term_prefix]
-        {
+        let RestoredRounds { committed, last } = member.rounds;
+        frontiers.push((lane, LogEnd { term: Term(committed.0), index: LogIndex(last.0) }));
+        for LogBound { term, end, round } in [member.election_bound, member.committed_prefix] {
             frontiers.extend([(lane, LogEnd { term, index: LogIndex(round.0) }), (lane, end)]);
         }
     }
-    let record_count = report.complete_round.0;
+    let record_count = report.complete_round.0 << 1 | u64::from(report.is_after_epoch);
     RecoveryProbeReply { record_count, frontiers, member_terms: Vec::new() }
 }
 
 pub fn decode_report(reply: &RecoveryProbeReply) -> NodeReport {
     use LogState::*;
-    let members = reply.frontiers.as_chunks::<7>().0.iter().filter_map(|fields| {
+    let members = reply.frontiers.as_chunks::<6>().0.iter().filter_map(|fields| {
         let (lane, code) = fields[0];
         let state = ([Unrestored, NonVoter, Voter, Continued, Committed].into_iter())
             .find(|&state| state as u64 == code.term.0)?;
-        let [election_bound, committed_prefix, term_prefix] = [1, 3, 5].map(|offset| {
+        let [election_bound, committed_prefix] = [2, 4].map(|offset| {
             let LogEnd { term, index } = fields[offset].1;
             LogBound { term, end: fields[offset + 1].1, round: Round(index.0) }
         });
-        Some((lane, MemberReport { state, election_bound, committed_prefix, term_prefix }))
+        let LogEnd { term, index } = fields[1].1;
+        let rounds = RestoredRounds { committed: Round(term.0), last: Round(index.0) };
+        Some((lane, MemberReport { state, rounds, election_bound, committed_prefix }))
     });
-    NodeReport { complete_round: Round(reply.record_count), members: members.collect() }
+    let (complete_round, is_after_epoch) =
+        (Round(reply.record_count >> 1), reply.record_count & 1 == 1);
+    NodeReport { complete_round, is_after_epoch, members: members.collect() }
 }

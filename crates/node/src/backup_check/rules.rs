@@ -1,7 +1,7 @@
 //! The decisions of a backup check, as functions of the reports. A silent member of a lane is `None`.
 
-use lanecast_node_storage::LogBound;
-use lanecast_protocol::{LogPoint, Round};
+use lanecast_node_storage::{LogBound, LowestVote};
+use lanecast_protocol::{BackupTerm, LogPoint, Round, Term};
 
 use super::report::{LogState, MemberReport, NodeReport};
 
@@ -20,8 +20,11 @@ pub fn check_lane(required: LogBound, members: &[Option<MemberReport>]) -> Verdi
         bound.term >= required.term && bound.end >= required.end && bound.round >= required.round
     };
     let (mut covering_count, mut lower_count) = (0, 0);
-    for &MemberReport { state, election_bound: bound, .. } in members.iter().flatten() {
-        if state == LogState::Committed && is_covering(LogBound { term: bound.end.term, ..bound }) {
+    for &MemberReport { state, election_bound: bound, committed_prefix, .. } in
+        members.iter().flatten()
+    {
+        let committed_bound = LogBound { term: committed_prefix.end.term, ..committed_prefix };
+        if state == LogState::Committed && is_covering(committed_bound) {
             return Verdict::Covered;
         }
         covering_count += usize::from(is_covering(bound));
@@ -36,28 +39,36 @@ pub fn check_lane(required: LogBound, members: &[Option<MemberReport>]) -> Verdi
     }
 }
 
-/// Returns the `committed_prefix` and the `term_prefix` of a log. `points` are those from its commit index on.
-pub fn find_prefixes(points: &[LogPoint], complete_rounds: &[Round]) -> Option<[LogBound; 2]> {
+/// Returns the shortest log that has the first of `points`, and as far as they do, the `complete_rounds` and
+/// an entry of `backup_term` or of a later term.
+pub fn find_prefix(
+    points: &[LogPoint],
+    complete_rounds: &[Round],
+    backup_term: Term,
+) -> Option<LogPoint> {
     let last = points.last()?;
     let rounds = complete_rounds.iter().copied().filter(|&round| round <= last.round);
     let round = rounds.max().unwrap_or_default();
-    let committed_end = points.iter().find(|point| point.round >= round)?;
-    let term_start = points.iter().find(|point| point.term == last.term)?;
-    Some([committed_end, term_start].map(|point| LogBound {
-        term: point.term,
-        end: point.to_log_end(),
-        round: point.round,
-    }))
+    let term = Some(backup_term).filter(|&term| term <= last.term).unwrap_or_default();
+    points.iter().copied().find(|point| point.round >= round && point.term >= term)
 }
 
-/// Returns the lowest bound from `bound` on that lets `peer` pass. A higher one would include entries that
-/// are lost with `peer`.
-pub fn raise_bound(bound: LogBound, peer: &MemberReport) -> LogBound {
-    let term_prefix = Some(peer.term_prefix).filter(|prefix| prefix.term > bound.term);
-    (term_prefix.into_iter().chain([peer.committed_prefix]))
-        .filter(|prefix| peer.state == LogState::Voter && prefix.end > bound.end)
-        .max_by_key(|prefix| prefix.end)
-        .map_or(bound, |prefix| LogBound { term: bound.term.max(prefix.term), ..prefix })
+/// Returns the lowest bound from `bound` on that lets `peer` pass, unless `lowest_vote` has violated that one.
+/// A higher one would include entries that are lost with `peer`.
+pub fn raise_bound(
+    bound: LogBound,
+    lowest_vote: Option<LowestVote>,
+    peer: &MemberReport,
+) -> LogBound {
+    let prefix = peer.committed_prefix;
+    if peer.state == LogState::NonVoter
+        || lowest_vote
+            .is_some_and(|vote| vote.term <= prefix.term || vote.candidate_end < prefix.end)
+    {
+        return bound;
+    }
+    let longer_bound = if prefix.end > bound.end { prefix } else { bound };
+    LogBound { term: bound.term.max(prefix.term), ..longer_bound }
 }
 
 /// Returns whether `peer` is a term ahead of `own` in all common lanes, as it is after a restart of the cluster.
@@ -66,4 +77,57 @@ pub fn is_term_ahead(peer: &NodeReport, own: &NodeReport) -> bool {
         (peer.members.get(lane))
             .is_none_or(|peer| peer.election_bound.end.term > own.election_bound.end.term)
     })
+}
+
+/// Returns whether `peer` requires an entry of a term that `own` has missed.
+pub fn is_commit_ahead(peer: &NodeReport, own: &NodeReport) -> bool {
+    own.members.iter().any(|(lane, own)| {
+        (peer.members.get(lane))
+            .is_some_and(|peer| peer.committed_prefix.end.term > own.election_bound.end.term)
+    })
+}
+
+/// Returns whether `peer` may have positions from a restart after the backup of `own`: the epoch's, or later ones.
+pub fn is_possibly_restarted(
+    peer: &NodeReport,
+    own: &NodeReport,
+    backup_term: Option<BackupTerm>,
+) -> bool {
+    own.members.iter().any(|(&lane, own)| {
+        let own_term = own.election_bound.end.term;
+        let Some(term) = peer.members.get(&lane).map(|peer| peer.election_bound.end.term) else {
+            return false;
+        };
+        let epoch_term =
+            backup_term.filter(|term| term.lane == lane).map(|term| term.resolve_term(own_term));
+        (peer.is_after_epoch && own_term < term)
+            || epoch_term.is_some_and(|epoch_term| own_term < epoch_term && epoch_term <= term)
+    })
+}
+
+/// Returns whether `peer`, a commit or a majority of `members` has closed `round`. Otherwise a restart after the
+/// backup may have replaced the entries that close it.
+pub fn is_round_replicated(
+    round: Round,
+    peer: Option<&MemberReport>,
+    members: &[Option<MemberReport>],
+) -> bool {
+    let holders = members.iter().flatten().filter(|member| member.rounds.last >= round);
+    peer.is_some_and(|peer| peer.rounds.last >= round)
+        || holders.clone().any(|member| member.rounds.committed >= round)
+        || holders.count() > members.len() / 2
+}
+
+/// Returns whether a majority of `members` has `round` and the term that `peer` requires, or has lost its backup.
+pub fn is_round_possibly_replicated(
+    round: Round,
+    peer: Option<&MemberReport>,
+    members: &[Option<MemberReport>],
+) -> bool {
+    let term = peer.map(|peer| peer.committed_prefix.end.term).unwrap_or_default();
+    let holders = members.iter().flatten().filter(|member| {
+        matches!(member.state, LogState::Unrestored | LogState::NonVoter)
+            || (member.rounds.last >= round && member.committed_prefix.term >= term)
+    });
+    holders.count() > members.len() / 2
 }

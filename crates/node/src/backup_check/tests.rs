@@ -1,4 +1,5 @@
-use lanecast_protocol::{EntryId, LogEnd, LogIndex, Round, Term};
+use lanecast_node_storage::{LowestVote, RestoredRounds};
+use lanecast_protocol::{ConsensusMessage, EntryId, LogEnd, LogIndex, Round, Term};
 
 use super::LogState::*;
 use super::Verdict::*;
@@ -12,7 +13,12 @@ const fn build_bound(term: u64, index: u64) -> LogBound {
 const REQUIRED: LogBound = build_bound(5, 100);
 
 fn build_member(state: LogState, election_bound: LogBound) -> Option<MemberReport> {
-    Some(MemberReport { state, election_bound, ..MemberReport::default() })
+    Some(MemberReport {
+        state,
+        election_bound,
+        committed_prefix: election_bound,
+        ..MemberReport::default()
+    })
 }
 
 /// Returns a voter with the entries 100 to 110, of which the first is known to be committed. Those from
@@ -22,8 +28,10 @@ fn build_peer(term_start_index: u64, complete_rounds: &[Round]) -> MemberReport 
     let points = Vec::from_iter((100..=110).map(build_end).map(|LogBound { term, end, round }| {
         LogPoint { term, id: EntryId { index: end.index, ..EntryId::default() }, round }
     }));
-    let [committed_prefix, term_prefix] = find_prefixes(&points, complete_rounds).unwrap();
-    MemberReport { state: Voter, election_bound: build_end(110), committed_prefix, term_prefix }
+    let (prefix, last) = (find_prefix(&points, complete_rounds, Term(0)).unwrap(), build_end(110));
+    let committed_prefix = LogBound { term: last.term, ..build_end(prefix.id.index.0) };
+    let rounds = RestoredRounds { committed: REQUIRED.round, last: last.round };
+    MemberReport { state: Voter, rounds, election_bound: last, committed_prefix }
 }
 
 #[test]
@@ -86,11 +94,11 @@ fn bound_rises_only_to_what_a_voter_requires() {
         (lower, build_peer(111, &[]), REQUIRED),
         (lower, build_peer(111, &[Round(150), Round(205), Round(221)]), build_bound(5, 103)),
         (build_bound(5, 101), build_peer(111, &[]), build_bound(5, 101)),
-        (lower, build_peer(107, &[]), build_bound(6, 107)),
+        (lower, build_peer(107, &[]), with_vote(REQUIRED)),
         (with_vote(lower), build_peer(107, &[]), with_vote(REQUIRED)),
         (lower, MemberReport { state: NonVoter, ..build_peer(107, &[]) }, lower),
     ] {
-        assert_eq!(raise_bound(bound, &peer), expected, "{bound:?} {peer:?}");
+        assert_eq!(raise_bound(bound, None, &peer), expected, "{bound:?} {peer:?}");
     }
 }
 
@@ -109,24 +117,33 @@ fn report_is_decoded_as_it_was_encoded() {
     let members = [Unrestored, NonVoter, Voter, Continued, Committed]
         .map(|state| MemberReport { state, ..build_peer(107, &[]) });
     let members = (0..).map(LaneId).zip(members).collect();
-    let report = NodeReport { complete_round: Round(9), members };
+    let report = NodeReport { complete_round: Round(9), is_after_epoch: true, members };
     assert_eq!(decode_report(&encode_report(&report)), report);
 }
 
-/// An open bug: see `journal/bug-backup-check-refuses-valid-backups.md`. The third member has voted in the
-/// lost peer's last term, and has no entry of it.
 #[test]
-#[should_panic(expected = "no remaining log reaches the election bound")]
-fn backup_from_an_election_survives_the_loss_of_the_elected_member() {
-    let bound = raise_bound(build_bound(5, 90), &build_peer(107, &[]));
-    assert!(build_bound(5, 106).end >= bound.end, "no remaining log reaches the election bound");
+fn bound_rises_only_to_what_all_past_votes_satisfy() {
+    let (bound, peer) = (build_bound(5, 90), build_peer(107, &[]));
+    for (term, index, expected) in
+        [(7, 100, LogBound { term: Term(6), ..REQUIRED }), (6, 100, bound), (7, 99, bound)]
+    {
+        let vote = LowestVote { term: Term(term), candidate_end: build_bound(5, index).end };
+        assert_eq!(raise_bound(bound, Some(vote), &peer), expected, "{vote:?}");
+    }
 }
 
-/// An open bug: see the same file. A later directory beside an earlier one gives the same reports.
 #[test]
-#[should_panic(expected = "the late member waits")]
-fn late_member_passes_after_the_first_leader_is_lost_before_its_first_commit() {
-    let members =
-        [build_member(Voter, REQUIRED), build_member(Continued, build_bound(5, 99)), None];
-    assert_eq!(check_lane(REQUIRED, &members), Covered, "the late member waits");
+fn vote_counts_only_in_a_term_after_the_bound() {
+    let mut log = RestoredLog { election_bound: REQUIRED, ..RestoredLog::default() };
+    for (term, is_valid) in [(Term(5), false), (Term(6), true)] {
+        let mut vote =
+            ConsensusMessage::Vote { term, required: LogEnd::default(), suffix: Vec::new() };
+        VoteFilter::default().restrict_output(LaneId(0), &mut log, &mut vote);
+        let ConsensusMessage::Vote { required, .. } = vote else { panic!("{vote:?}") };
+        assert_eq!((required == REQUIRED.end, required.term > term), (is_valid, !is_valid));
+        assert_eq!(
+            log.lowest_vote,
+            is_valid.then_some(LowestVote { term, candidate_end: required })
+        );
+    }
 }

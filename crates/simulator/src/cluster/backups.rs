@@ -73,7 +73,10 @@ impl Cluster {
         }
         // The operator may run the command on any lane node first.
         let positions: Vec<_> = (directories.iter())
-            .filter_map(|directory| directory.find_first_lost_position(&config))
+            .filter_map(|directory| {
+                let (point, _) = directory.find_replicated_order_point(|_, _| false)?;
+                Some(directory.find_first_lost_position(&config, point.position))
+            })
             .collect();
         let first_position = positions[self.random.random_range(0..positions.len())];
         let (epoch, generation_id) = (config.get_epoch() + 1, self.random.random());

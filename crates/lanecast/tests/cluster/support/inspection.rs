@@ -49,8 +49,7 @@ impl TestCluster {
         .await;
     }
 
-    /// Waits until a cold backup would start without any one lane node: each member has an entry of the
-    /// preferred leader's term, so that no handover is due, and each replica is a witness of each lane.
+    /// Waits until a cold backup would start without any one lane node: each replica is a witness of each lane.
     pub async fn wait_until_backup_is_redundant(&self) {
         let config = self.get_config();
         for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica)) {
@@ -61,17 +60,6 @@ impl TestCluster {
             })
             .await;
         }
-        wait_until("all logs end in the terms of the preferred leaders", async || {
-            let status = self.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
-            config.iter_lanes().all(|(lane, lane_config)| {
-                let members = status.iter_members().filter(|(_, member)| member.lane == lane);
-                let terms = Vec::from_iter(members.map(|(_, member)| member.membership.last.term));
-                terms.len() == lane_config.members.len()
-                    && terms[0].get_owner() == lane_config.members[0]
-                    && terms.iter().all(|&term| term == terms[0])
-            })
-        })
-        .await;
     }
 
     pub fn assert_no_unexpected_exit(&mut self) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use lanecast_node_storage::BackupDirectory;
-use lanecast_protocol::{ClusterConfig, NodeId, Restore, Round};
+use lanecast_protocol::{ClusterConfig, NodeId, Restore};
 
 use super::NodePaths;
 
@@ -21,16 +21,6 @@ const STOP_DIFFERENCE_MAX: Duration = Duration::from_secs(5);
 /// Returns by how many rounds the directories of one backup may differ.
 fn compute_round_count_max(round_duration: Duration) -> u64 {
     RECORDING_ROUND_COUNT + STOP_DIFFERENCE_MAX.div_duration_f64(round_duration) as u64
-}
-
-/// Returns a round that was complete in the directory that started the epoch of `restore`, if that states one.
-pub fn find_epoch_round(
-    config: &ClusterConfig,
-    restore: &Restore,
-    backup: &BackupDirectory,
-) -> Option<Round> {
-    let lead = restore.compute_backup_lead(backup.find_source_generation_id(config), Round(0))?;
-    u64::try_from(-lead).ok().map(Round)
 }
 
 /// Returns `config` with only the epochs through the end of the generation `generation_id`. Later
@@ -82,7 +72,7 @@ pub fn list_outdated_nodes(
         );
         let source_config = exclude_later_generations(config, source_id);
         ensure!(
-            backup.find_first_lost_position(&source_config) == Some(point.position),
+            backup.find_first_lost_position(&source_config, point.position) == point.position,
             "the order in the directory of {name} ends {seconds:.0} s before that of the backup, and \
              is of an earlier epoch; extract the same backup here, or start the node empty"
         );

@@ -6,11 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use lanecast_archive::{Archive, ArchiveError, Segment, list_variables};
 use lanecast_node_storage::BackupDirectory;
-use lanecast_protocol::{ClusterConfig, Restore, Role};
+use lanecast_protocol::{ClusterConfig, LaneId, Restore, Role};
 use lanecast_replica::clear_frontier_terms;
 use lanecast_setup::ClusterEditor;
 
-use super::backup_age::{find_epoch_round, list_outdated_nodes};
+use super::backup_age::list_outdated_nodes;
 use super::voter_markers::VoterMarkers;
 use super::{
     Arguments, NodePaths, QUIET_DURATION, append_first_segment, check_cluster_stopped,
@@ -60,8 +60,7 @@ pub async fn restore_nodes(
         if let Some(&nonce) = nonces.get(&paths.node.id) {
             backup.store_nonce(nonce).with_context(describe_failure)?;
             markers.create_marker(&paths, nonce).await.with_context(describe_failure)?;
-            let epoch_round = find_epoch_round(config, &restore, &backup).unwrap_or_default();
-            if let Some(logs) = backup.describe_logs(generation_id, epoch_round) {
+            if let Some(logs) = backup.describe_logs(config, &restore) {
                 logs.write_file(&paths.data_directory).with_context(describe_failure)?;
             }
         }
@@ -86,15 +85,30 @@ fn plan_restore(
     config: &ClusterConfig,
     backups: &[(NodePaths, BackupDirectory)],
 ) -> Result<Restore> {
+    let has_majority = |lane: LaneId, term| {
+        let members = &config.lanes[lane.to_index()].members;
+        let holders = backups.iter().filter(|(paths, backup)| {
+            members.contains(&paths.node.id) && backup.has_reached_term(lane, term)
+        });
+        holders.count() > members.len() / 2
+    };
     let ends = backups.iter().filter_map(|(_, backup)| {
+        let (replicated_point, term) = backup.find_replicated_order_point(has_majority)?;
+        let first_position = backup.find_first_lost_position(config, replicated_point.position);
         let source_id = backup.find_source_generation_id(config);
-        Some((backup.find_order_point()?, backup.find_first_lost_position(config)?, source_id))
+        Some((backup.find_order_point()?, first_position, source_id, term))
     });
-    let (point, first_position, source_id) =
+    let (point, first_position, source_id, term) =
         ends.max().context("--new-epoch needs the directory of a lane member")?;
-    let epoch = select_epoch(config)?;
-    let generation_id =
-        Restore::build_backup_generation_id(epoch, source_id, point.round, rand::random());
+    let (epoch, lane_count) = (select_epoch(config)?, config.lanes.len());
+    let generation_id = Restore::build_backup_generation_id(
+        epoch,
+        source_id,
+        point.round,
+        term,
+        lane_count,
+        rand::random(),
+    );
     Ok(Restore { epoch, first_position, generation_id: Some(generation_id), archive_segment: None })
 }
 
