@@ -45,3 +45,4 @@ such an aggregator has answered, or a report arrives 1 s later. Without reports,
 
 **Limit.** If it hears no lane node, and the aggregator that answers first was suspended with it, all that it observes equals a step of its wall clock.
 `CLOCK_BOOTTIME` would show a suspension by the kernel, but not one by a hypervisor; it has not been tried.
+`sole_member_that_is_suspended_with_all_aggregators_gives_no_early_commit_time` is expected to fail.

@@ -11,7 +11,8 @@
   `quorum_of_a_joint_configuration_prevents_a_recovery`, and the model's configurations with `joint` in their names.
 - **Cost:** a member's status has one more field.
 - **Open:** if B or C loses its disk or is moved within the window, one more entry returns the lane to 3 of 4 until the move ends. A model testing the fix showed that the region's loss then
-  still stops the order. Restoring the weights afterwards would only shorten that window. `loss_of_a_region_after_a_lost_disk_in_the_same_move_leaves_a_majority` is expected to fail.
+  still stops the order. Restoring the weights afterwards would only shorten that window: `B C'` is disjoint from the joint quorum `A D C`, so no single step can make it a quorum.
+  `loss_of_a_region_after_a_lost_disk_in_the_same_move_leaves_a_majority` is expected to fail.
 
 ## Safety
 

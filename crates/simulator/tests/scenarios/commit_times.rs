@@ -457,3 +457,42 @@ fn suspended_sole_member_waits_for_the_round_clock_of_another_machine() {
     others.into_iter().chain(aggregators).for_each(|node| cluster.pause_node(node));
     check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
 }
+
+/// An open bug: see `journal/bug-early-commit-time.md`.
+#[test]
+#[should_panic(expected = "time_ms=")]
+fn sole_member_that_is_suspended_with_all_aggregators_gives_no_early_commit_time() {
+    let (mut cluster, leader, others) = start_sole_member();
+    others.into_iter().for_each(|node| cluster.pause_node(node));
+    let nodes = [vec![leader], cluster.list_nodes_with_role(Role::Aggregator)].concat();
+    check_calls_during_pause(&mut cluster, &nodes, 0.0, Duration::ZERO);
+}
+
+#[test]
+fn stop_of_both_clocks_of_the_only_peer_during_a_pause_makes_no_commit_time_early() {
+    check_stopped_clocks_during_pause(separate_roles(build_single_lane_topology()));
+}
+
+/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
+#[test]
+#[should_panic(expected = "time_ms=")]
+fn stop_of_both_clocks_of_the_only_other_machine_makes_no_commit_time_early() {
+    check_stopped_clocks_during_pause(build_single_lane_topology());
+}
+
+fn check_stopped_clocks_during_pause(topology: Topology) {
+    let mut cluster = Cluster::start(topology, 1);
+    let [leader, peer, third] = get_members(&cluster);
+    cluster.crash_node(third);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.pause_node(peer);
+    cluster.set_clock_rate(peer, 0.0);
+    cluster.pause_node(leader);
+    cluster.run_for(Duration::from_secs(12));
+    cluster.set_clock_rate(peer, 1.0);
+    cluster.set_wall_clock_origin(peer, WALL_CLOCK_ORIGIN - Duration::from_secs(12));
+    [leader, peer].into_iter().for_each(|node| cluster.resume_node(node));
+    cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+    cluster.run_for(Duration::from_secs(3));
+    assert_times_follow_submissions(&mut cluster, 0);
+}
