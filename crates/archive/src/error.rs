@@ -13,6 +13,9 @@ pub enum ArchiveError {
     /// The segment, or a block that it lists, is missing or is not what the chain requires.
     #[error("{} is invalid: {cause}", crate::names::format_segment_name(*sequence))]
     InvalidSegment { sequence: u64, cause: String },
+    /// An invalid segment or block holds the requested position, and none from `end` on.
+    #[error("{cause}")]
+    InvalidRange { end: Position, cause: Box<ArchiveError> },
     #[error("the archive ends at position={end}, and does not hold position={position}")]
     PositionNotArchived { position: Position, end: Position },
 }

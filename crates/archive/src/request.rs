@@ -129,7 +129,12 @@ impl Archive {
     ) -> Result<BlockContents, ArchiveError> {
         let segment = self.find_segment(position, head, hint).await?;
         let reference = segment.find_block(position).expect("the segment holds the position");
-        let batches = self.read_block(&segment, reference).await?;
+        let batches = self.read_block(&segment, reference).await.map_err(|error| match error {
+            ArchiveError::InvalidSegment { .. } => {
+                ArchiveError::InvalidRange { end: reference.end_position, cause: Box::new(error) }
+            }
+            error => error,
+        })?;
         Ok(BlockContents { segment, batches })
     }
 }

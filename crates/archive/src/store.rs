@@ -30,6 +30,8 @@ use crate::{
     ArchiveError, ArchivedBatch, BlockReference, FormatError, Segment, decode_block, encode_block,
 };
 
+/// The most consecutive invalid segments that a search passes over.
+const SKIPPED_SEGMENT_COUNT_MAX: u64 = 16;
 /// An empty object, with which a writer tests that the store refuses to overwrite.
 #[cfg(feature = "io")]
 const PROBE_NAME: &str = "conditional-write-probe";
@@ -199,23 +201,44 @@ impl Archive {
         hint: Arc<Segment>,
     ) -> Result<Arc<Segment>, ArchiveError> {
         let (mut low, mut high, mut candidate) = (0, head.sequence + 1, hint);
+        let (mut end, mut failure) = (head.get_end_position(), None);
         while candidate.find_block(position).is_none() {
             if position < candidate.first_position {
-                high = candidate.sequence;
+                (high, end) = (high.min(candidate.sequence), candidate.first_position);
             } else {
                 low = candidate.sequence + 1;
             }
             if low >= high {
-                return Err(ArchiveError::PositionNotArchived {
-                    position,
-                    end: head.get_end_position(),
+                return Err(match failure.filter(|_| position < end) {
+                    Some(cause) => ArchiveError::InvalidRange { end, cause },
+                    None => {
+                        ArchiveError::PositionNotArchived { position, end: head.get_end_position() }
+                    }
                 });
             }
             let is_next =
                 position == candidate.get_end_position() && !candidate.contents.blocks.is_empty();
             let sequence = if is_next { low } else { low.midpoint(high) };
-            let segment = self.read_segment(Some(head.cluster_id), sequence).await?;
-            if sequence == candidate.sequence + 1 {
+            // An invalid segment must not hide the others, so the search uses the next valid one.
+            let mut valid_segment = None;
+            for next in sequence..high {
+                match self.read_segment(Some(head.cluster_id), next).await {
+                    Err(error @ ArchiveError::InvalidSegment { .. })
+                        if next - sequence < SKIPPED_SEGMENT_COUNT_MAX =>
+                    {
+                        failure = Some(Box::new(error))
+                    }
+                    outcome => {
+                        valid_segment = Some(outcome?);
+                        break;
+                    }
+                }
+            }
+            if valid_segment.as_ref().is_none_or(|segment| position < segment.first_position) {
+                high = sequence;
+            }
+            let Some(segment) = valid_segment else { continue };
+            if segment.sequence == candidate.sequence + 1 {
                 (segment.check_link(Some(&candidate)))
                     .map_err(|cause| ArchiveError::new_invalid_segment(sequence, cause))?;
             }

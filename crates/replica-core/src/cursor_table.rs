@@ -22,11 +22,18 @@ pub struct CursorTable {
     stream_bytes: u64,
     /// The lanes that are known to have trimmed their logs, with their first retained index.
     first_indexes: BTreeMap<LaneId, LogIndex>,
+    /// Whether a change should be stored before the next periodic write.
+    is_write_due: bool,
 }
 
 impl CursorTable {
     pub fn new(start: StreamCursor) -> CursorTable {
-        CursorTable { cursors: vec![(0, start)], stream_bytes: 0, first_indexes: BTreeMap::new() }
+        CursorTable {
+            cursors: vec![(0, start)],
+            stream_bytes: 0,
+            first_indexes: BTreeMap::new(),
+            is_write_due: false,
+        }
     }
 
     /// Records that `byte_count` more bytes were applied, through `round`, and stores a cursor if
@@ -59,6 +66,44 @@ impl CursorTable {
 
     pub fn remove_cursors_from(&mut self, round: Round) {
         self.cursors.retain(|(_, cursor)| cursor.order_point.round < round);
+        self.is_write_due = true;
+    }
+
+    /// Returns whether cursors were discarded or copied since the last call.
+    pub fn take_write_request(&mut self) -> bool {
+        std::mem::take(&mut self.is_write_due)
+    }
+
+    /// Takes a peer's cursors within the parts of the order that this replica has skipped. Those lie before
+    /// the first cursor, and between two cursors whose offsets differ by 1.
+    pub fn merge_cursors(&mut self, peer_cursors: &CursorList) {
+        let own = std::mem::take(&mut self.cursors);
+        let mut added_bytes = 0;
+        for (index, (offset, cursor)) in own.iter().enumerate() {
+            let first_round = match own[..index].last() {
+                None => Round(0),
+                Some((earlier_offset, earlier)) if earlier_offset + 1 == *offset => {
+                    Round(earlier.order_point.round.0 + 1)
+                }
+                Some(_) => cursor.order_point.round,
+            };
+            let mut previous_offset = None;
+            for &(peer_offset, ref copy) in peer_cursors {
+                if (first_round..cursor.order_point.round).contains(&copy.order_point.round)
+                    && !self.is_trimmed(copy)
+                {
+                    let previous = previous_offset.replace(peer_offset).unwrap_or(peer_offset);
+                    added_bytes += peer_offset.saturating_sub(previous).max(1);
+                    self.cursors.push((offset + added_bytes - 1, copy.clone()));
+                }
+            }
+            self.cursors.push((offset + added_bytes, cursor.clone()));
+        }
+        self.stream_bytes += added_bytes;
+        self.is_write_due |= added_bytes > 0;
+        while self.cursors.len() > CURSOR_COUNT_MAX {
+            self.remove_least_useful_cursor();
+        }
     }
 
     pub fn list_cursors(&self) -> CursorList {
@@ -107,7 +152,8 @@ impl CursorTable {
             let (start, end) = (self.cursors[index - 1].0, self.cursors[index + 1].0);
             (u128::from(end - start) << 32) / u128::from(self.stream_bytes - start)
         };
-        let index = (1..self.cursors.len() - 1).min_by_key(compute_relative_gap);
+        // The first cursor may be the trimmed start of the order, and the second the oldest usable one.
+        let index = (2..self.cursors.len() - 1).min_by_key(compute_relative_gap);
         self.cursors.remove(index.expect("a full table has inner cursors"));
     }
 }
@@ -134,6 +180,21 @@ mod tests {
             let mut table = build_table(own);
             table.restore_cursors(build_table(&[10, 20, 30]).list_cursors());
             assert_eq!(table.cursors, build_table(expected).cursors);
+        }
+    }
+
+    #[test]
+    fn peers_cursors_fill_only_the_skipped_parts() {
+        let mut table = build_table(&[20, 40]);
+        table.cursors.remove(0);
+        let last = build_table(&[200]).cursors.remove(1).1;
+        table.record_progress(9, Round(200), || last);
+        for is_first_merge in [true, false] {
+            table.merge_cursors(&build_table(&[10, 20, 30, 50, 300]).list_cursors());
+            let rounds = table.cursors.iter().map(|(_, cursor)| cursor.order_point.round.0);
+            assert_eq!(Vec::from_iter(rounds), [0, 10, 20, 30, 40, 200]);
+            assert!(table.cursors.is_sorted_by(|first, second| first.0 < second.0));
+            assert_eq!(table.take_write_request(), is_first_merge);
         }
     }
 

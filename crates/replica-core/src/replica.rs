@@ -9,6 +9,7 @@
 
 mod apply;
 mod archive_replay;
+mod cursor_copy;
 mod epoch_check;
 mod fan_out;
 mod history_service;
@@ -43,6 +44,7 @@ use crate::snapshot::catalog::{Catalog, Fallback};
 use crate::standing::Standing;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
+use cursor_copy::CursorCopy;
 use epoch_check::EpochCheck;
 use index_service::IndexService;
 use result_repair::ResultRepair;
@@ -108,6 +110,7 @@ pub struct Replica<S> {
     snapshots: Snapshots,
     result_repair: ResultRepair,
     index_service: IndexService,
+    cursor_copy: CursorCopy,
     /// Whether the last entries that were applied together were small.
     is_lightly_loaded: bool,
     /// A buffer that is reused for each pass.
@@ -159,6 +162,7 @@ impl<S: StateMachine> Replica<S> {
         let forwarder_id = first_stream_id.wrapping_add(FORWARDER_STREAM_ID_OFFSET);
         let mut replica = Replica {
             result_repair: ResultRepair::default(),
+            cursor_copy: CursorCopy::default(),
             index_service: IndexService::new(first_stream_id),
             forwarder: Forwarder::new(now, &config, node, Role::Replica, forwarder_id),
             stream: open_applied_stream(now, &config, node, &start, first_stream_id),
@@ -340,6 +344,7 @@ impl<S: StateMachine> Replica<S> {
         // Only the frontiers and the end of a summary are used, never its slots.
         self.aggregators.poll(now, Round(u64::MAX), outbox);
         self.poll_queries(now, host, outbox);
+        self.poll_cursor_copy(now, outbox);
         let has_history_work = self.poll_history(now, host, outbox)?;
         let has_repair_work = self.poll_repairs(now, outbox)?;
         Ok(has_new_entries || has_repair_work || has_history_work || has_apply_work)

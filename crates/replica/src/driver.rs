@@ -263,6 +263,9 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         }
         bus.send(&mut self.outbox);
         self.frontier_writer.poll_write(now, || replica.build_witnessed_frontiers());
+        if replica.get_cursor_table().take_write_request() {
+            self.cursor_writer.schedule_write();
+        }
         self.cursor_writer.poll_write(now, || replica.get_cursor_table().list_cursors());
         Ok(schedule)
     }

@@ -41,6 +41,11 @@ impl<T: PartialEq + Send + 'static> PeriodicWriter<T> {
         Ok(PeriodicWriter { sender, interval, next_write: Timestamp(0) })
     }
 
+    /// Makes the next poll start a write.
+    pub fn schedule_write(&mut self) {
+        self.next_write = Timestamp(0);
+    }
+
     /// Starts a write if one is due. Never blocks: while the disk is stalled, writes are skipped.
     pub fn poll_write(&mut self, now: Timestamp, build_value: impl FnOnce() -> T) {
         if now >= self.next_write {

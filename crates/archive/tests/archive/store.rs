@@ -74,6 +74,32 @@ async fn every_position_is_found_from_every_hint() {
     }
 }
 
+#[tokio::test]
+async fn invalid_segment_hides_only_its_own_positions() {
+    for sequences in [0..1, 2..3, 3..6, 7..8] {
+        let test = TestArchive::create(CLUSTER_ID, 9).await;
+        sequences
+            .clone()
+            .for_each(|sequence| fs::remove_file(test.get_segment_path(sequence)).unwrap());
+        let head = test.head.clone().unwrap();
+        let segment_length = head.get_end_position().0 / 9;
+        for position in 0..head.get_end_position().0 {
+            let sequence = position / segment_length;
+            let actual =
+                match test.archive.find_segment(Position(position), &head, head.clone()).await {
+                    Err(ArchiveError::InvalidRange { end, .. }) => Err(end.0),
+                    segment => Ok(segment.unwrap().sequence),
+                };
+            let expected = if sequences.contains(&sequence) {
+                Err(sequences.end * segment_length)
+            } else {
+                Ok(sequence)
+            };
+            assert_eq!(actual, expected, "position={position}");
+        }
+    }
+}
+
 /// Opening makes no request, and the only endpoint is on loopback.
 #[test]
 fn url_or_environment_without_proper_credentials_is_refused() {

@@ -310,5 +310,6 @@ impl<S: StateMachine> Replica<S> {
         }
         self.comparator.standing.epoch = self.config.get_epoch();
         self.open_history_index();
+        self.start_cursor_copy();
     }
 }

@@ -311,6 +311,9 @@ impl<S: StateMachine> Replica<S> {
             }
             // An empty reply would say that this replica lacks the history for good.
             SnapshotMessage::IndexRequest { .. } if !is_donor => {}
+            SnapshotMessage::IndexRequest { request_id, request, .. } if request.is_empty() => {
+                self.answer_cursor_request(peer, request_id, outbox);
+            }
             SnapshotMessage::IndexRequest { state_machine, request_id, request } => {
                 let is_served = state_machine == name;
                 let index = self.state.state_machine.get_history_index().filter(|_| is_served);
@@ -322,6 +325,7 @@ impl<S: StateMachine> Replica<S> {
                 );
             }
             SnapshotMessage::IndexReply { request_id, bytes } => {
+                self.handle_cursor_reply(now, peer, request_id, &bytes);
                 self.index_service.handle_reply(peer, request_id, bytes);
             }
             SnapshotMessage::CommitTimeRequest { epoch, position } => {
@@ -391,6 +395,7 @@ impl<S: StateMachine> Replica<S> {
         self.continue_from_cursor(now, StreamCursor::from(&snapshot.manifest), outbox);
         self.snapshots.producer.commit_snapshot(snapshot, &self.state, &mut self.snapshots.tasks);
         self.snapshots.transfer_count += 1;
+        self.start_cursor_copy();
         Ok(Ok(()))
     }
 

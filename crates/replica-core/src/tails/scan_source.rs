@@ -197,6 +197,17 @@ impl ScanSource {
                 let end = context.get_archive_end().min(context.recent_start);
                 match reader.failure.take() {
                     Some(error) => {
+                        let end = match error {
+                            ArchiveError::InvalidRange { end: range_end, .. } => end.min(range_end),
+                            _ => end,
+                        };
+                        let oldest = context
+                            .cursor_table
+                            .get_oldest_cursor()
+                            .map(|cursor| cursor.order_point.position);
+                        let end = oldest
+                            .filter(|&oldest| oldest > position)
+                            .map_or(end, |oldest| oldest.min(end));
                         Err(describe_missing_history(position..position, end, error.to_string()))
                     }
                     None => Ok(position >= end),

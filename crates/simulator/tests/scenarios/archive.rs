@@ -192,6 +192,45 @@ fn tail_of_discarded_history_fails_with_a_position_that_works() {
 }
 
 #[test]
+fn tail_of_a_damaged_block_fails_with_the_end_of_that_block() {
+    let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
+    cluster.run_for(HISTORY_DURATION);
+    cluster.restart_node(replicas[0]);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.damage_archived_block(Position(0), Some(vec![0; 100]));
+    let error = run_tail(&mut cluster, replicas[0], 0, Position(0)).error;
+    let Some(ErrorKind::HistoryUnavailable { earliest_position }) = error else {
+        panic!("{error:?}");
+    };
+    assert_eq!(
+        run_tail(&mut cluster, replicas[0], 0, Position(earliest_position.0 - 1)).error,
+        error
+    );
+    assert_eq!(run_tail(&mut cluster, replicas[0], 0, earliest_position).error, None);
+}
+
+#[test]
+fn retained_history_is_readable_after_each_replica_was_emptied_in_turn() {
+    let mut topology = build_trimming_topology(HistoryPolicy::Discard, 3);
+    topology.retention.log_retention_s = 15.0;
+    let mut cluster = Cluster::start(topology, 1);
+    cluster.start_load(Load::default());
+    cluster.run_for(2 * HISTORY_DURATION);
+    let (position, replicas) = (get_end(&cluster), cluster.list_nodes_with_role(Role::Replica));
+    cluster.run_for(Duration::from_secs(1));
+    for &replica in &replicas {
+        cluster.crash_node(replica);
+        cluster.wipe_disk(replica);
+        cluster.start_node(replica);
+        cluster.run_for(Duration::from_secs(3));
+    }
+    for &replica in &replicas {
+        assert_ne!(run_tail(&mut cluster, replica, 0, Position(0)).error, None);
+        assert_eq!(run_tail(&mut cluster, replica, 0, position).error, None);
+    }
+}
+
+#[test]
 fn tail_of_a_restored_replica_reads_the_log_before_its_snapshot() {
     let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Keep);
     cluster.run_for(HISTORY_DURATION);
