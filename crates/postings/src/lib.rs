@@ -25,6 +25,7 @@ mod id_conflicts;
 mod json_input;
 mod line_reader;
 mod posting;
+mod recent_keys;
 mod record;
 mod row_reader;
 mod schedule;

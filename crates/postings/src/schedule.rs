@@ -14,9 +14,11 @@
 //!
 //! In a sequential schedule, every posting is a barrier.
 //!
-//! A repetition of a failed posting waits like any other, but the postings between the two that have
-//! already failed do not withhold it, and neither do those that such a failure withholds. Failed postings
-//! can thus be repeated in their original order.
+//! A repetition of a failed posting waits like any other, with one exception. A posting after its first
+//! copy does not withhold it if the submission that made that posting fail had already failed when the
+//! previous copy was answered. Failed postings can thus be repeated in their original order: once submissions
+//! succeed, later postings withhold each of them at most once. Time is measured in tags, so the statuses
+//! between two additions are simultaneous.
 //!
 //! Invariant: if no posting exceeds an overdraft limit in input order, none does in any order that
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
@@ -29,10 +31,14 @@ use hashbrown::hash_map::Entry as MapEntry;
 use lanecast_ledger::Operation;
 
 use crate::Posting;
+use crate::recent_keys::RecentKeys;
 
 /// The most claims that are retained for failed postings, and the most accounts of
 /// `Schedule::discarded_claims`.
 const FAILED_CLAIM_COUNT_MAX: usize = 1 << 19;
+/// The most failed postings after a repetition that are skipped in the search for one before it, per claim.
+/// The next one withholds it, whatever its tag.
+const SKIPPED_FAILURE_COUNT_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
@@ -62,8 +68,9 @@ struct Entry {
     label: u64,
     operation: Operation,
     is_barrier: bool,
-    /// The label of a posting that failed while this repetition waited for it.
-    failed_blocker_label: Option<u64>,
+    /// `Schedule::last_tag` when the latest copy failed or was withheld. In a pending entry, only the
+    /// copies that had a status at its addition count.
+    last_tag_at_status: Option<u64>,
     /// If this posting has failed or is withheld: `Schedule::last_tag` when the submission that caused it failed.
     last_tag_at_failure: Option<u64>,
     /// The tags of the entries to evaluate again when this one has a status.
@@ -105,13 +112,11 @@ impl Entry {
         });
     }
 
-    /// Calls `visit` with the keys of this entry in `Schedule::repetition_conflicts`, if it is a repetition.
-    fn visit_repetition_conflicts(&self, tag: u64, mut visit: impl FnMut((Conflict, u64))) {
-        match self.is_barrier {
-            _ if self.original_tag == tag => {}
-            true => visit((None, tag)),
-            false => self.visit_conflicts(|access, account| visit((Some((access, account)), tag))),
-        }
+    /// Calls `visit` with the keys of this failed entry in `Schedule::failure_times`.
+    fn visit_failure_keys(&self, tag: u64, mut visit: impl FnMut((Conflict, u64, u64))) {
+        let time = self.last_tag_at_failure.expect("the entry has failed");
+        visit((None, time, tag));
+        self.visit_claims(|access, account| visit((Some((access, account)), time, tag)));
     }
 
     fn count_claims(&self) -> usize {
@@ -123,7 +128,10 @@ impl Entry {
 
 /// Returns a key that is equal for a posting and its repetitions.
 fn build_repetition_key(id: &[u8], operation: &Operation) -> Vec<u8> {
-    let mut key = [&id.len().to_le_bytes(), id].concat();
+    // The capacity suffices for a transfer.
+    let mut key = Vec::with_capacity(id.len() + 48);
+    key.extend_from_slice(&id.len().to_le_bytes());
+    key.extend_from_slice(id);
     operation.encode(b"", &mut key);
     key
 }
@@ -183,10 +191,12 @@ pub struct Schedule {
     credit_counts: HashMap<u64, u32>,
     /// The indexed postings without a status.
     pending: EntryIndex,
-    /// The conflicts and tags of the pending repetitions. A failure removes those that it withholds.
-    repetition_conflicts: BTreeSet<(Conflict, u64)>,
     /// The earliest copy of each failed posting, until a copy is acknowledged.
     failed: EntryIndex,
+    /// The `(claim, last_tag_at_failure, tag)` of the entries in `failed`.
+    failure_times: BTreeSet<(Conflict, u64, u64)>,
+    /// The `build_repetition_key` of the latest acknowledged postings.
+    acknowledged_keys: RecentKeys,
     /// By first account, the last account and the number of the entries with `Access::Open`, which are
     /// copies of one posting. The ranges are disjoint.
     open_ranges: BTreeMap<u64, (u64, usize)>,
@@ -245,7 +255,8 @@ impl Schedule {
             label,
             operation,
             is_barrier,
-            failed_blocker_label: None,
+            last_tag_at_status: failed_tag
+                .and_then(|tag| self.failed.entries[&tag].last_tag_at_status),
             last_tag_at_failure: None,
             waiting_tags: Vec::new(),
         };
@@ -293,9 +304,6 @@ impl Schedule {
     fn index_entries(&mut self) {
         for (tag, entry) in (self.first_unindexed_tag..).zip(self.unindexed_entries.drain(..)) {
             if let Some(entry) = entry {
-                entry.visit_repetition_conflicts(tag, |key| {
-                    self.repetition_conflicts.insert(key);
-                });
                 self.pending.insert_entry(tag, entry);
             }
         }
@@ -340,20 +348,36 @@ impl Schedule {
         let pending_tag = self.pending.find_latest_blocker(tag, entry);
         let failed_tag = self.failed.find_latest_blocker(entry.original_tag, entry);
         // A later pending blocker may be the repetition of the failed one.
-        let failed_tag = failed_tag.filter(|_| failed_tag > pending_tag);
-        let failed_entry = failed_tag.map(|failed_tag| &self.failed.entries[&failed_tag]);
-        if let Some(blocker_label) =
-            entry.failed_blocker_label.or(failed_entry.map(|failed| failed.label))
-        {
-            let entry = self.pending.entries.get_mut(&tag).expect("a candidate is pending");
-            let inherited_tag = failed_entry.and_then(|failed| failed.last_tag_at_failure);
-            entry.last_tag_at_failure = entry.last_tag_at_failure.max(inherited_tag);
-            return Some((tag, Decision::Withhold { blocker_label }));
+        if let Some(pending_tag) = pending_tag.filter(|_| pending_tag > failed_tag) {
+            let blocker =
+                self.pending.entries.get_mut(&pending_tag).expect("each claim has an entry");
+            blocker.waiting_tags.push(tag);
+            return None;
         }
-        let Some(pending_tag) = pending_tag else { return Some((tag, Decision::Submit)) };
-        let blocker = self.pending.entries.get_mut(&pending_tag).expect("each claim has an entry");
-        blocker.waiting_tags.push(tag);
-        None
+        let Some(failed_tag) = failed_tag.or_else(|| self.find_new_failure(tag, entry)) else {
+            return Some((tag, Decision::Submit));
+        };
+        let blocker = &self.failed.entries[&failed_tag];
+        let entry = self.pending.entries.get_mut(&tag).expect("a candidate is pending");
+        entry.last_tag_at_failure = blocker.last_tag_at_failure;
+        Some((tag, Decision::Withhold { blocker_label: blocker.label }))
+    }
+
+    /// If `entry` is a repetition, returns the tag of a failed entry below `end_tag` that it depends on, and
+    /// whose `last_tag_at_failure` is after the status of the previous copy.
+    fn find_new_failure(&self, end_tag: u64, entry: &Entry) -> Option<u64> {
+        let start_time = entry.last_tag_at_status?;
+        let find_failure = |conflict: Conflict| {
+            let range = (conflict, start_time + 1, 0)..=(conflict, u64::MAX, u64::MAX);
+            (self.failure_times.range(range).rev().enumerate())
+                .find(|&(index, &(.., tag))| tag < end_tag || index == SKIPPED_FAILURE_COUNT_MAX)
+                .map(|(_, &(_, time, tag))| (time, tag))
+        };
+        let mut failure = entry.is_barrier.then(|| find_failure(None)).flatten();
+        entry.visit_conflicts(|access, account| {
+            failure = failure.max(find_failure(Some((access, account))));
+        });
+        failure.map(|(_, tag)| tag)
     }
 
     /// Returns the label of a discarded posting below `tag` that `entry` depends on.
@@ -368,9 +392,19 @@ impl Schedule {
         blocker.map(|(_, label)| label)
     }
 
-    /// Records the final status of the posting with `tag` and `id`. Unless `is_acknowledged`, its
-    /// dependents are withheld until a later posting repeats its ID and operation.
-    pub fn record_status(&mut self, tag: u64, id: &[u8], is_acknowledged: bool) {
+    /// Records the final status of the posting with `tag` and `id`. Unless it or a recent copy is
+    /// acknowledged, its dependents are withheld until a later posting repeats its ID and operation.
+    pub fn record_status(&mut self, tag: u64, id: &[u8], mut is_acknowledged: bool) {
+        let entry = match self.is_unindexed(tag) {
+            true => self.unindexed_entries[(tag - self.first_unindexed_tag) as usize].as_ref(),
+            false => self.pending.entries.get(&tag),
+        };
+        let Some(entry) = entry else { return };
+        let key = build_repetition_key(id, &entry.operation);
+        match is_acknowledged {
+            true => self.acknowledged_keys.insert_key(&key),
+            false => is_acknowledged = self.acknowledged_keys.contains_key(&key),
+        }
         if !is_acknowledged || !self.failed_tags.is_empty() {
             self.index_entries();
         }
@@ -381,21 +415,15 @@ impl Schedule {
             }
             return self.release_credits(&entry.expect("a posting has one status"));
         }
-        let Some(mut entry) = self.pending.remove_entry(tag) else { return };
-        entry.visit_repetition_conflicts(tag, |key| {
-            self.repetition_conflicts.remove(&key);
-        });
-        if !is_acknowledged {
-            let last_tag = *entry.last_tag_at_failure.get_or_insert(self.last_tag);
-            self.withhold_repetitions(tag, last_tag.max(tag), &entry);
-        }
+        let mut entry = self.pending.remove_entry(tag).expect("a posting has one status");
+        entry.last_tag_at_failure.get_or_insert(self.last_tag);
         self.candidate_tags.extend(std::mem::take(&mut entry.waiting_tags));
         // The earliest copy represents all.
         let mut first_tag = tag;
-        if let Some(copy_tag) = self.find_failed_tag(id, &entry.operation) {
-            self.failed_tags.remove(&build_repetition_key(id, &entry.operation));
+        if let Some(copy_tag) = self.failed_tags.remove(&key) {
             let mut copy = self.failed.remove_entry(copy_tag).expect("a failed tag has an entry");
             self.failed_claim_count -= copy.count_claims();
+            copy.visit_failure_keys(copy_tag, |key| _ = self.failure_times.remove(&key));
             if copy_tag < tag {
                 if entry.original_tag == copy_tag {
                     copy.label = entry.label;
@@ -413,22 +441,10 @@ impl Schedule {
             return self.discard_entry(first_tag, entry);
         }
         self.failed_claim_count = failed_claim_count;
-        self.failed_tags.insert(build_repetition_key(id, &entry.operation), first_tag);
+        entry.last_tag_at_status = Some(self.last_tag);
+        entry.visit_failure_keys(first_tag, |key| _ = self.failure_times.insert(key));
+        self.failed_tags.insert(key, first_tag);
         self.failed.insert_entry(first_tag, entry);
-    }
-
-    /// Marks each pending repetition from `failed_tag` to `last_tag` that depends on `failed_entry`.
-    fn withhold_repetitions(&mut self, failed_tag: u64, last_tag: u64, failed_entry: &Entry) {
-        let mut mark_dependents = |conflict: Conflict| {
-            let range = (conflict, failed_tag)..=(conflict, last_tag);
-            for (_, tag) in self.repetition_conflicts.extract_if(range, |_| true) {
-                let entry = self.pending.entries.get_mut(&tag).expect("each conflict has an entry");
-                entry.failed_blocker_label = Some(failed_entry.label);
-                entry.last_tag_at_failure = entry.last_tag_at_failure.max(Some(last_tag));
-            }
-        };
-        mark_dependents(None);
-        failed_entry.visit_claims(|access, account| mark_dependents(Some((access, account))));
     }
 
     /// Replaces a failed entry by its claims, or by a barrier if there are too many of those.

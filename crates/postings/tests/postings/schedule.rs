@@ -282,15 +282,95 @@ fn a_repetition_is_withheld_by_a_later_failure_that_withholds_its_funding() {
     }
 }
 
-/// An open bug: see `journal/bug-repeated-debit-overtakes-funding.md`.
 #[test]
-#[should_panic(expected = "the debit is sent without its funding")]
 fn a_repetition_is_withheld_by_a_posting_that_failed_after_its_first_copy() {
     let (mut schedule, debit) = (Schedule::new(false), build_payment(0, 2, 3));
     assert_eq!(run_posting(&mut schedule, 0, &debit, false), Decision::Submit);
     assert_eq!(run_posting(&mut schedule, 1, &build_payment(1, 1, 2), false), Decision::Submit);
     let decision = run_posting(&mut schedule, 2, &debit, true);
     assert_ne!(decision, Decision::Submit, "the debit is sent without its funding");
+}
+
+/// Runs each `(posting, is_served, expected blocker)` after the status of the previous one.
+fn check_steps(steps: &[(&Posting, bool, Option<u64>)]) {
+    let mut schedule = Schedule::new(false);
+    for (tag, &(posting, is_served, blocker)) in (0..).zip(steps) {
+        let expected =
+            blocker.map_or(Decision::Submit, |blocker_label| Decision::Withhold { blocker_label });
+        assert_eq!(run_posting(&mut schedule, tag, posting, is_served), expected, "tag={tag}");
+    }
+}
+
+#[test]
+fn each_new_failure_of_its_direct_or_indirect_funding_withholds_a_repetition() {
+    let [source, funding, debit] = [1, 2, 3].map(|id| build_payment(id, id, id + 1));
+    check_steps(&[
+        (&debit, false, None),
+        (&source, false, None),
+        (&funding, true, Some(1)),
+        (&debit, true, Some(2)),
+        (&source, true, None),
+        (&funding, false, None),
+        (&debit, true, Some(5)),
+        (&funding, true, None),
+        (&debit, true, None),
+    ]);
+}
+
+/// An open bug: `journal/bug-repeated-debit-overtakes-funding.md` shows that it excludes the next test.
+#[test]
+#[should_panic(expected = "tag=3")]
+fn a_second_repetition_is_withheld_by_a_funding_that_was_never_repeated() {
+    let (debit, funding) = (build_payment(0, 2, 3), build_payment(1, 1, 2));
+    check_steps(&[
+        (&debit, false, None),
+        (&funding, false, None),
+        (&debit, true, Some(1)),
+        (&debit, true, Some(1)),
+    ]);
+}
+
+#[test]
+fn postings_from_an_outage_post_in_their_order_with_at_most_two_repetitions() {
+    for seed in 0..200 {
+        let (mut rng, mut expected, mut actual) =
+            (StdRng::seed_from_u64(seed), Ledger::default(), Ledger::default());
+        let mut unposted: Vec<_> = (0..200)
+            .map(|index| build_posting(index.into(), &generate_operation(&mut rng, index)))
+            .filter(|posting| is_posted(&mut expected, posting))
+            .collect();
+        let (mut schedule, mut tags) = (Schedule::new(false), 0..);
+        let mut try_posting = |posting: &Posting, is_served: bool| {
+            let decision = run_posting(&mut schedule, tags.next().unwrap(), posting, is_served);
+            let is_acknowledged = is_served && decision == Decision::Submit;
+            assert!(!is_acknowledged || is_posted(&mut actual, posting), "seed={seed}");
+            is_acknowledged
+        };
+        let mut served_rows = 0..rng.random_range(0..unposted.len());
+        unposted.retain(|posting| !try_posting(posting, served_rows.next().is_some()));
+        // The client repeats either all failed postings, or the oldest one until it is acknowledged.
+        let (pass_count, attempt_count) = if seed % 2 == 0 { (2, 1) } else { (1, 2) };
+        for _ in 0..pass_count {
+            unposted.retain(|posting| !(0..attempt_count).any(|_| try_posting(posting, true)));
+        }
+        assert!(unposted.is_empty(), "seed={seed}");
+    }
+}
+
+#[test]
+fn a_failed_copy_of_an_acknowledged_posting_withholds_nothing() {
+    let (funding, debit) = (build_payment(0, 1, 2), build_payment(1, 2, 3));
+    check_steps(&[(&funding, true, None), (&funding, false, None), (&debit, true, None)]);
+    for other in [build_payment(0, 4, 2), build_payment(2, 1, 2)] {
+        check_steps(&[(&funding, true, None), (&other, false, None), (&debit, true, Some(1))]);
+    }
+
+    let mut schedule = Schedule::new(false);
+    (0..2).for_each(|tag| schedule.add_posting(tag, tag, &funding));
+    assert_eq!(take_decisions(&mut schedule).len(), 2);
+    schedule.record_status(1, &funding.id, true);
+    schedule.record_status(0, &funding.id, false);
+    assert_eq!(run_posting(&mut schedule, 2, &debit, true), Decision::Submit);
 }
 
 /// Runs the input three times. In the first two runs, submissions fail at random.
