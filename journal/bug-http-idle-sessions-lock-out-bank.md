@@ -11,5 +11,13 @@
 - **Rejected:** closing the latest reader after 2 s too. It holds the ranking of failed nodes, so a bank that polls every 3 s with a short
   `timeout_ms` would ask the same partitioned replica every time.
 - **Cost:** concurrent reads after a pause of 2 s, and any call after 60 s, need new handshakes, and try a failed node again.
-- **Still open:** sessions in use count too. If the bank sends 16 reads to each of the 9 nodes every second, `submit` fails meanwhile. An `http` node
-  does not know what the others hold, so that needs a change in the admission of gateways and replicas, such as a separate count for each `http` node.
+
+## Sessions in use
+
+- **How it showed:** while the bank sent 16 reads to each of the 9 nodes every second, `submit` still failed.
+- **Cause:** one limit covered the bank's own sessions and those of all `http` nodes, which do not know what the others hold.
+- **Fix:** the hello of an `http` node says whether the session is for submissions. Native sessions, HTTP reads and HTTP submissions have separate limits per client, and the HTTP
+  reads of all clients leave a quarter of a node's sessions free.
+- **Tests:** `delegated_reads_exclude_no_submission` and `reproductions/clients/http_read_bursts_lock_out_bank.py`.
+- **Rejected:** 64 sessions per `http` node. The reads of four certificates would fill those too, and a bank's share would grow with the fleet.
+- **Cost:** the hello differs from that of 0.2.0. A client can hold 2,112 sessions on a node instead of 64.

@@ -1,8 +1,8 @@
 """A bank that reads within every HTTP limit must be able to pay after one gateway has crashed.
 
 There are 3 gateways and 9 `http` nodes. One gateway is killed. Once a second, the bank sends
-8 balance reads and 8 lookups to each `http` node, and meanwhile pays through `submit`.
-The control sends 2 of each.
+8 balance reads and 8 lookups to each `http` node, and meanwhile pays through `submit` and over HTTP.
+The gateways' open-file limit allows it only 64 sessions for those reads. The control sends 2 of each.
 """
 
 import json
@@ -26,7 +26,10 @@ def pay_during_reads(binary, is_control):
     stop_event = threading.Event()
     with Cluster(binary, lane_count=3, fleet=fleet) as cluster:
         cluster.http_ports = [23100 + index for index in range(HTTP_NODE_COUNT)]
-        cluster.start_all()
+        for node in cluster.nodes:
+            prefix = ["prlimit", "--nofile=2048"] if "gateway" in node["roles"] else []
+            cluster.start_node(node["name"], prefix)
+        cluster.wait_until_ready()
         cluster.open_accounts(1, 2, 1, 10**9)
         cluster.stop_node(cluster.list_names("gateway")[0])
 
@@ -45,13 +48,15 @@ def pay_during_reads(binary, is_control):
                 time.sleep(6)
                 row = json.dumps(build_transfer("native", 1, 2, 1)) + "\n"
                 result = cluster.run_command("submit", "--client", "bank-1", input=row)
+                connection = cluster.connect_http("bank-1")
+                code, _ = call_api(connection, "transactions", build_transfer("http", 1, 2, 1))
             finally:
                 stop_event.set()
             for reader in readers:
                 reader.result()
         return (
-            result.returncode != 0,
-            f"submit_exit_code={result.returncode} {result.stderr.strip()}",
+            result.returncode != 0 or code != 200,
+            f"http_code={code} submit_exit_code={result.returncode} {result.stderr.strip()}",
         )
 
 

@@ -16,7 +16,7 @@ use crate::submitter::BatchSubmitter;
 
 /// The deadline of a submission or read. It is below the usual timeouts of HTTP clients.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each reader is one of the 64 sessions that a client may have on a node.
+/// Each reader is a session on a gateway or replica.
 const POOL_READER_COUNT: usize = 8;
 /// It is well below [`CALL_TIMEOUT`], so a call on another node that needs the session still succeeds.
 const READER_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,7 +47,11 @@ impl Backend {
             gateway_region: Some(region.to_owned()),
             ..ClientOptions::default()
         };
-        let submitter = BatchSubmitter::spawn(config.clone(), credentials.clone(), options.clone());
+        let submitter = BatchSubmitter::spawn(
+            config.clone(),
+            credentials.clone().with_submission_limit(),
+            options.clone(),
+        );
         let factory: ReaderFactory =
             Arc::new(move || Reader::new(config.clone(), &credentials, options.clone()));
         let [lookup_readers, head_readers, query_readers] = std::array::from_fn(|_| ReaderPool {

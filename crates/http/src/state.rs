@@ -80,7 +80,7 @@ impl Server {
     }
 
     /// Closes the sessions whose idle timeout has expired. They count against the client's limit on each
-    /// gateway and replica, which it shares with other `http` nodes and with its native sessions.
+    /// gateway and replica, which it shares with other `http` nodes.
     pub fn close_expired_sessions(&self, now: Instant) {
         let clients = self.clients.lock().expect("the table does not panic");
         clients

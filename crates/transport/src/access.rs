@@ -107,7 +107,7 @@ impl PeerClaim {
                 let source = self.authorize_role(role, config)?;
                 return Ok(Peer::Node { source, channel: Channel::Control });
             }
-            (Source::Delegate { client_id, home_region, serial }, _) => {
+            (Source::Delegate { client_id, home_region, serial, .. }, _) => {
                 self.authorize_role(Role::Http, config)?;
                 ClientCertificate {
                     identity: ClientIdentity { client_id, home_region },

@@ -10,6 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::{self, JoinSet};
 
 use crate::access::Peer;
+use crate::hello::Source;
 
 const SESSION_COUNT_MAX: usize = 16_384;
 const CLIENT_SESSION_COUNT_MAX: usize = 64;
@@ -20,28 +21,39 @@ const HANDSHAKE_COUNT_MAX: usize = 4096;
 /// Counts one connection against its limits until it is dropped.
 pub(crate) struct Permit {
     _peer: OwnedSemaphorePermit,
+    _delegated_reads: Option<OwnedSemaphorePermit>,
     _total: Option<OwnedSemaphorePermit>,
+}
+
+/// A client has a separate limit for each class, because it does not control the sessions of `http` nodes.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum SessionClass {
+    Native,
+    DelegatedRead,
+    DelegatedSubmission,
 }
 
 /// The limits on authenticated connections. Sessions never count against those of nodes.
 pub(crate) struct ConnectionLimits {
     session_count_max: usize,
     sessions: Arc<Semaphore>,
-    clients: HashMap<ClientId, Arc<Semaphore>>,
+    delegated_reads: Arc<Semaphore>,
+    clients: HashMap<(ClientId, SessionClass), Arc<Semaphore>>,
     nodes: HashMap<NodeId, Arc<Semaphore>>,
 }
 
 impl ConnectionLimits {
-    /// Allows sessions to use half of `open_file_limit`.
+    /// Allows sessions to use half of `open_file_limit`, and the reads of `http` nodes three quarters of that.
     pub fn new(open_file_limit: usize) -> ConnectionLimits {
         let session_count_max = SESSION_COUNT_MAX.min(open_file_limit / 2);
         let sessions = Arc::new(Semaphore::new(session_count_max));
+        let delegated_reads = Arc::new(Semaphore::new(session_count_max - session_count_max / 4));
         let (clients, nodes) = Default::default();
-        ConnectionLimits { session_count_max, sessions, clients, nodes }
+        ConnectionLimits { session_count_max, sessions, delegated_reads, clients, nodes }
     }
 
     /// Returns a permit, or the limit that `peer` has reached.
-    pub fn acquire_permit(&mut self, peer: &Peer) -> Result<Permit, String> {
+    pub fn acquire_permit(&mut self, peer: &Peer, source: &Source) -> Result<Permit, String> {
         match peer {
             Peer::Node { source, .. } => {
                 let (id, limit) = (source.node, NODE_CONNECTION_COUNT_MAX);
@@ -49,20 +61,42 @@ impl ConnectionLimits {
                     self.nodes.entry(id).or_insert_with(|| Semaphore::new(limit).into());
                 let permit = (semaphore.clone().try_acquire_owned())
                     .map_err(|_| format!("node_id={id} has the limit of {limit} connections"))?;
-                Ok(Permit { _peer: permit, _total: None })
+                Ok(Permit { _peer: permit, _delegated_reads: None, _total: None })
             }
-            Peer::Client(client) => {
-                let (id, limit) = (client.client_id, CLIENT_SESSION_COUNT_MAX);
-                let semaphore =
-                    self.clients.entry(id).or_insert_with(|| Semaphore::new(limit).into());
-                let permit = (semaphore.clone().try_acquire_owned())
-                    .map_err(|_| format!("client_id={id} has the limit of {limit} sessions"))?;
-                let total = (self.sessions.clone().try_acquire_owned()).map_err(|_| {
-                    format!("the node has the limit of {} sessions", self.session_count_max)
-                })?;
-                Ok(Permit { _peer: permit, _total: Some(total) })
-            }
+            Peer::Client(client) => self.acquire_session_permit(client.client_id, source),
         }
+    }
+
+    fn acquire_session_permit(&mut self, id: ClientId, source: &Source) -> Result<Permit, String> {
+        let delegated_limit = CLIENT_SESSION_COUNT_MAX.max(self.session_count_max / 16);
+        let (class, limit, unit) = match source {
+            Source::Delegate { is_for_submissions: false, .. } => {
+                (SessionClass::DelegatedRead, delegated_limit, "sessions for HTTP reads")
+            }
+            Source::Delegate { is_for_submissions: true, .. } => (
+                SessionClass::DelegatedSubmission,
+                delegated_limit,
+                "sessions for HTTP submissions",
+            ),
+            _ => (SessionClass::Native, CLIENT_SESSION_COUNT_MAX, "sessions"),
+        };
+        let semaphore =
+            self.clients.entry((id, class)).or_insert_with(|| Semaphore::new(limit).into());
+        let permit = (semaphore.clone().try_acquire_owned())
+            .map_err(|_| format!("client_id={id} has the limit of {limit} {unit}"))?;
+        let delegated_reads = (class == SessionClass::DelegatedRead)
+            .then(|| self.delegated_reads.clone().try_acquire_owned())
+            .transpose()
+            .map_err(|_| {
+                format!(
+                    "HTTP reads use three quarters of the node's {} sessions",
+                    self.session_count_max
+                )
+            })?;
+        let total = (self.sessions.clone().try_acquire_owned()).map_err(|_| {
+            format!("the node has the limit of {} sessions", self.session_count_max)
+        })?;
+        Ok(Permit { _peer: permit, _delegated_reads: delegated_reads, _total: Some(total) })
     }
 }
 
@@ -120,7 +154,7 @@ impl<T: Send + 'static> Handshakes<T> {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{Channel, ClientIdentity, Endpoint, Role};
+    use lanecast_protocol::{CertificateSerial, Channel, ClientIdentity, Endpoint, Role};
 
     use super::*;
 
@@ -139,17 +173,46 @@ mod tests {
         assert!(handshakes.addresses.is_empty() && handshakes.by_address.is_empty());
     }
 
+    fn build_client(id: u32) -> Peer {
+        Peer::Client(ClientIdentity { client_id: ClientId(id), home_region: "a".into() })
+    }
+
+    #[test]
+    fn delegated_reads_exclude_no_submission() {
+        let build_delegate = |id, is_for_submissions| Source::Delegate {
+            client_id: ClientId(id),
+            home_region: "a".into(),
+            serial: CertificateSerial([1; 16]),
+            is_for_submissions,
+        };
+        for (open_file_limit, client_count_max, total_count_max) in
+            [(1024, 64, 384), (1 << 20, 1024, 12_288)]
+        {
+            let (mut limits, mut reads) = (ConnectionLimits::new(open_file_limit), Vec::new());
+            for id in 1..20 {
+                let (peer, read_source) = (build_client(id), build_delegate(id, false));
+                reads
+                    .extend(std::iter::from_fn(|| limits.acquire_permit(&peer, &read_source).ok()));
+                assert_eq!(reads.len(), total_count_max.min(id as usize * client_count_max));
+                for source in [Source::Client, build_delegate(id, true)] {
+                    assert_eq!(limits.acquire_permit(&peer, &source).err(), None);
+                }
+            }
+        }
+    }
+
     #[test]
     fn admits_nodes_when_sessions_are_exhausted() {
-        let build_client =
-            |id| Peer::Client(ClientIdentity { client_id: ClientId(id), home_region: "a".into() });
         let mut limits = ConnectionLimits::new(2);
-        let permit = limits.acquire_permit(&build_client(1)).unwrap();
-        let cause = limits.acquire_permit(&build_client(2)).err().unwrap();
+        let permit = limits.acquire_permit(&build_client(1), &Source::Client).unwrap();
+        let cause = limits.acquire_permit(&build_client(2), &Source::Client).err().unwrap();
         assert_eq!(cause, "the node has the limit of 1 sessions");
         let source = Endpoint { node: NodeId(1), role: Role::Lane };
-        assert!(limits.acquire_permit(&Peer::Node { source, channel: Channel::Bulk }).is_ok());
+        let link = Source::Node(Role::Lane, Channel::Bulk, None, None);
+        assert!(
+            limits.acquire_permit(&Peer::Node { source, channel: Channel::Bulk }, &link).is_ok()
+        );
         drop(permit);
-        assert!(limits.acquire_permit(&build_client(2)).is_ok());
+        assert!(limits.acquire_permit(&build_client(2), &Source::Client).is_ok());
     }
 }

@@ -113,9 +113,10 @@ impl Connector {
         let ClientIdentity { client_id, home_region } = credentials.get_identity().clone();
         let directory = match &credentials.key {
             ClientKey::Own(directory) => directory,
-            ClientKey::Delegated { node, serial } => {
+            &ClientKey::Delegated { ref node, serial, is_for_submissions } => {
                 let view = node.borrow().clone();
-                let source = Source::Delegate { client_id, home_region, serial: *serial };
+                let source =
+                    Source::Delegate { client_id, home_region, serial, is_for_submissions };
                 return match view.build_dialer().dial_endpoint(endpoint, source).await {
                     // Only `Revoked` and `Suspended` concern the client; another node may serve it.
                     Err(error)

@@ -84,6 +84,7 @@ pub fn build_hello_seeds(config: &ClusterConfig) -> Vec<Vec<u8>> {
         client_id: ClientId::OPERATOR,
         home_region: config.regions[0].clone(),
         serial: CertificateSerial([1; 16]),
+        is_for_submissions: false,
     };
     assert!(!check_hello(config, &encode_to_vec(build_hello(delegate))));
     [Source::Client, Source::Node(Role::Lane, Channel::Bulk, None, None)]

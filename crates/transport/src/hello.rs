@@ -36,6 +36,8 @@ pub(crate) enum Source {
         client_id: ClientId,
         home_region: String,
         serial: CertificateSerial,
+        /// Selects the session's limit.
+        is_for_submissions: bool,
     },
     /// The operator, which asks for [`HelloReply::Report`] and opens no session.
     Probe,

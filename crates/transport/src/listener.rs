@@ -280,7 +280,7 @@ impl Acceptor {
                 .map_err(|cause| build_generation_error(cause, config))?;
         }
         let permit = (self.limits.lock().expect("a handshake task panicked"))
-            .acquire_permit(&peer)
+            .acquire_permit(&peer, &claim.source)
             .map_err(ConnectError::Busy)?;
         if matches!(peer, Peer::Node { .. }) {
             connection.set_frame_bytes_max(FRAME_BYTES_MAX);

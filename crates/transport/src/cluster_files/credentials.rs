@@ -118,6 +118,7 @@ pub(crate) enum ClientKey {
     Delegated {
         node: NodeWatch,
         serial: CertificateSerial,
+        is_for_submissions: bool,
     },
 }
 
@@ -147,8 +148,16 @@ impl ClientCredentials {
     /// node with the role `http`, and only while they would accept `client` itself.
     pub fn delegate(node: NodeWatch, client: ClientCertificate) -> ClientCredentials {
         let cluster_id = node.borrow().config.cluster_id;
-        let key = ClientKey::Delegated { node, serial: client.serial };
+        let key = ClientKey::Delegated { node, serial: client.serial, is_for_submissions: false };
         ClientCredentials { identity: client.identity, cluster_id, key, session_permits: None }
+    }
+
+    /// Counts the sessions of delegated credentials against the limit for submissions, which reads cannot exhaust.
+    pub fn with_submission_limit(mut self) -> ClientCredentials {
+        if let ClientKey::Delegated { is_for_submissions, .. } = &mut self.key {
+            *is_for_submissions = true;
+        }
+        self
     }
 
     /// Makes each session and dial with these credentials hold one of `permits`, and wait for it.
