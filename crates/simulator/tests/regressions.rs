@@ -177,7 +177,6 @@ fn held_call_resumes_after_a_crash_of_the_only_gateway() {
 }
 
 #[test]
-#[should_panic(expected = "timeout=2s waiting until the call is delivered")]
 fn held_call_resumes_after_a_power_loss_of_the_only_gateway() {
     check_held_call_resumes(Cluster::cut_power);
 }

@@ -36,6 +36,9 @@ const PROGRESS_TIMEOUT_MAX: Duration = Duration::from_secs(16);
 /// After this long without any result, positions no longer count as progress: the gateway may reach no
 /// replica. It is long, because a resend delays the results of replicas that merely lag.
 const RESULT_TIMEOUT: Duration = Duration::from_secs(6);
+/// The interval between status requests while calls wait and the active gateway has no attempt. It then owes
+/// no frame, and if its machine has restarted, only new bytes make it reset the connection.
+const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A call of this age that gets `unknown` or `unavailable` is resent through the other gateway: the
 /// first may be unable to reach the lane's leader. An ordinary failover ends sooner.
 const OVERDUE_AGE: Duration = Duration::from_millis(250);
@@ -113,6 +116,8 @@ pub struct PipelineCore {
     progress_timeout: Duration,
     /// The time since which acknowledged calls have waited without any result.
     result_wait_start: Option<Timestamp>,
+    /// The time of the next status requests for `IDLE_PROBE_INTERVAL`.
+    idle_probe_time: Option<Timestamp>,
     random: Xoshiro256PlusPlus,
     actions: Vec<Action>,
 }
@@ -142,6 +147,7 @@ impl PipelineCore {
             stall_start: None,
             progress_timeout: PROGRESS_TIMEOUT_INITIAL,
             result_wait_start: None,
+            idle_probe_time: None,
             random,
             actions: Vec::new(),
         }
@@ -312,6 +318,7 @@ impl PipelineCore {
         let timeouts = [
             self.flush_timer.get_flush_time().filter(|_| self.calls.has_open_calls()),
             self.stall_start.map(|start| start + self.progress_timeout),
+            self.idle_probe_time,
             self.calls.get_next_timeout(),
             self.pool.get_next_timeout(),
         ];
@@ -331,6 +338,12 @@ impl PipelineCore {
             self.close_connection(now, gateway);
             self.progress_timeout = (2 * self.progress_timeout).min(PROGRESS_TIMEOUT_MAX);
             self.pool.avoid_gateway(gateway);
+        }
+        if self.idle_probe_time.take_if(|time| *time <= now).is_some() {
+            let gateways =
+                self.pool.iter_responsive().filter(|&gateway| !self.pool.is_write_blocked(gateway));
+            self.actions
+                .extend(gateways.map(|gateway| Action::Send { gateway, request: Request::Status }));
         }
     }
 
@@ -367,6 +380,9 @@ impl PipelineCore {
         let has_calls = self.has_unfinished_calls();
         self.stall_start = (has_calls && active.is_some()).then(|| self.stall_start.unwrap_or(now));
         let in_flight_counts = self.calls.get_in_flight_counts();
+        let is_idle = active.is_some_and(|gateway| in_flight_counts[gateway.to_index()] == 0);
+        self.idle_probe_time = (has_calls && is_idle)
+            .then(|| self.idle_probe_time.unwrap_or(now + IDLE_PROBE_INTERVAL));
         self.pool.update_timers(now, in_flight_counts);
         let is_needed = has_calls || now < self.connect_deadline;
         self.pool.update_connections(now, is_needed, in_flight_counts, actions);
