@@ -1,6 +1,7 @@
 """After SIGTERM, an export to a terminal that is read at 1 kB/s must end with its failure line.
 
-The control reads 30 times as fast.
+It must also add no row to its buffer of 64 KiB. The reader is slow until 12 s after the signal,
+which is four times the export's timeout. The control reads 30 times as fast.
 """
 
 import contextlib
@@ -25,13 +26,17 @@ def interrupt_export(binary, is_control):
         with contextlib.suppress(OSError):
             while chunk := os.read(reader, bytes_per_s // 10):
                 output += chunk
-                if export.poll() is None:
+                if export.poll() is None and len(output) < 16 * bytes_per_s:
                     time.sleep(len(chunk) / bytes_per_s)
                 if len(output) > 4 * bytes_per_s and not is_signalled:
                     export.terminate()
                     is_signalled = True
         has_failure_line = b"INCOMPLETE" in output[-50:]
-        return not has_failure_line, f"exit_code={export.wait()} {has_failure_line=}"
+        has_later_rows = len(output) > 4 * bytes_per_s + 100_000
+        return (
+            not has_failure_line or has_later_rows,
+            f"exit_code={export.wait()} {has_failure_line=} byte_count={len(output)}",
+        )
 
 
 run_scenario(interrupt_export)

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -13,6 +14,9 @@ use indicatif::ProgressBar;
 use lanecast_postings::TRANSACTION_COLUMNS;
 use lanecast_protocol::{Epoch, Position};
 use lanecast_testbed::interrupt::{Completion, run_until_interrupted};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
+use rustix::net::AddressFamily;
 
 use super::client_flags::ClientFlags;
 use super::row_output::{RowFormat, RowWriter, start_progress_bar};
@@ -25,21 +29,71 @@ const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// The most bytes of one write to a stream. A pipe frees its space in pages of this size.
 const WRITE_BYTES_MAX: usize = 4096;
+/// The same for a terminal or Unix socket, which shows a reader's progress only in whole writes.
+const SMALL_WRITE_BYTES_MAX: usize = 256;
 
-/// Whether a `ProgressWriter` has written since the last check.
-static HAS_PROGRESS: AtomicBool = AtomicBool::new(false);
+/// The signal that has interrupted an export to a stream.
+static SIGNAL_NUMBER: OnceLock<u8> = OnceLock::new();
 
-/// Splits writes, so that `HAS_PROGRESS` distinguishes a slow reader from a blocked one.
-struct ProgressWriter<W>(W);
+/// Splits writes, so that `has_progress` distinguishes a slow reader from a blocked one.
+struct ProgressWriter {
+    stream: File,
+    is_terminal: bool,
+    write_bytes_max: usize,
+    /// Whether a write has ended since the last check.
+    has_progress: AtomicBool,
+}
 
-impl<W: Write> Write for ProgressWriter<W> {
+impl ProgressWriter {
+    fn new(stream: File) -> ProgressWriter {
+        let is_terminal = stream.is_terminal();
+        let is_unix_socket =
+            rustix::net::sockopt::socket_domain(&stream) == Ok(AddressFamily::UNIX);
+        let write_bytes_max =
+            if is_terminal || is_unix_socket { SMALL_WRITE_BYTES_MAX } else { WRITE_BYTES_MAX };
+        ProgressWriter {
+            stream,
+            is_terminal,
+            write_bytes_max,
+            has_progress: AtomicBool::new(false),
+        }
+    }
+
+    /// Returns whether the stream has accepted or delivered bytes since the call that set `queued_bytes`.
+    fn check_progress(&self, queued_bytes: &mut Option<u64>) -> bool {
+        let previous_bytes =
+            std::mem::replace(queued_bytes, count_queued_bytes(self.stream.as_fd()));
+        self.has_progress.swap(false, Relaxed) || *queued_bytes != previous_bytes
+    }
+
+    /// Returns once the stream has made no progress for `timeout`.
+    fn wait_until_blocked(&self, timeout: Duration) {
+        let (mut progress_time, mut queued_bytes) = (Instant::now(), None);
+        while progress_time.elapsed() < timeout {
+            std::thread::sleep(PROGRESS_CHECK_INTERVAL);
+            if self.check_progress(&mut queued_bytes) {
+                progress_time = Instant::now();
+            }
+        }
+    }
+}
+
+impl Write for &ProgressWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let result = self.0.write(&bytes[..bytes.len().min(WRITE_BYTES_MAX)]);
-        result.inspect(|_| HAS_PROGRESS.store(true, Relaxed))
+        // A pseudo-terminal reports no queue, and wakes its writer only after 4 KiB have been read. The timeout
+        // of a poll finds free space sooner.
+        let timeout = PROGRESS_CHECK_INTERVAL.try_into().expect("the interval fits a timespec");
+        while self.is_terminal
+            && retry_on_intr(|| {
+                poll(&mut [PollFd::new(&self.stream, PollFlags::OUT)], Some(&timeout))
+            })? == 0
+        {}
+        let result = (&self.stream).write(&bytes[..bytes.len().min(self.write_bytes_max)]);
+        result.inspect(|_| self.has_progress.store(true, Relaxed))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
+        Ok(())
     }
 }
 
@@ -100,7 +154,7 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         .as_deref()
         .filter(|&path| path != "-" && !is_standard_output(path))
     {
-        None => export_to_stream(&arguments, io::stdout().lock()),
+        None => export_to_stream(&arguments, io::stdout()),
         Some(path) => {
             export_to_path(&arguments, path).with_context(|| format!("cannot export to {path:?}"))
         }
@@ -138,24 +192,16 @@ fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd
     Ok(end)
 }
 
-fn export_to_stream(arguments: &Arguments, output: impl Write + AsFd) -> anyhow::Result<RangeEnd> {
-    let descriptor = output.as_fd().try_clone_to_owned()?;
-    let mut output = ProgressWriter(output);
+fn export_to_stream(arguments: &Arguments, output: impl AsFd) -> anyhow::Result<RangeEnd> {
+    let writer = Arc::new(ProgressWriter::new(output.as_fd().try_clone_to_owned()?.into()));
+    let (mut output, monitored_writer) = (&*writer, writer.clone());
     // A write to a full pipe blocks this thread, and with it the handling of signals.
     std::thread::spawn(move || {
-        if let Ok(Completion::<()>::Interrupted { .. }) =
+        if let Ok(Completion::<()>::Interrupted { signal_number }) =
             run_until_interrupted(std::future::pending())
         {
-            let mut progress_time = Instant::now();
-            let mut byte_count = count_queued_bytes(descriptor.as_fd());
-            while progress_time.elapsed() < INTERRUPT_TIMEOUT {
-                std::thread::sleep(PROGRESS_CHECK_INTERVAL);
-                let previous_byte_count =
-                    std::mem::replace(&mut byte_count, count_queued_bytes(descriptor.as_fd()));
-                if HAS_PROGRESS.swap(false, Relaxed) || byte_count != previous_byte_count {
-                    progress_time = Instant::now();
-                }
-            }
+            SIGNAL_NUMBER.get_or_init(|| signal_number);
+            monitored_writer.wait_until_blocked(INTERRUPT_TIMEOUT);
             // Standard error may be the same pipe, so there is no message.
             std::process::exit(2);
         }
@@ -172,10 +218,12 @@ fn export_until_interrupted(
 ) -> anyhow::Result<RangeEnd> {
     match run_until_interrupted(write_range(arguments, output))? {
         Completion::Finished(end) => Ok(end),
-        Completion::Interrupted { signal_number } => {
-            anyhow::bail!("interrupted by signal {signal_number}")
-        }
+        Completion::Interrupted { signal_number } => Err(build_signal_error(signal_number)),
     }
+}
+
+fn build_signal_error(signal_number: u8) -> anyhow::Error {
+    anyhow::anyhow!("interrupted by signal {signal_number}")
 }
 
 async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::Result<RangeEnd> {
@@ -198,6 +246,53 @@ async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::R
     } else {
         start_progress_bar(end.0 - start.0)
     };
-    write_transactions(&mut tail, end, u64::MAX, &mut writer, &progress).await?;
+    let check_signal =
+        || SIGNAL_NUMBER.get().map_or(Ok(()), |&number| Err(build_signal_error(number)));
+    write_transactions(&mut tail, end, u64::MAX, &mut writer, &progress, check_signal).await?;
     Ok(RangeEnd { position: end, epoch: tail.get_epoch() })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
+
+    use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+
+    use super::*;
+
+    /// Fills `stream`, and requires progress after each read of 1,200 bytes.
+    fn check_small_reads_are_progress(reader: OwnedFd, stream: OwnedFd) {
+        let (mut reader, writer) =
+            (File::from(reader), Arc::new(ProgressWriter::new(stream.into())));
+        let output = writer.clone();
+        // The write fails once `reader` is dropped.
+        std::thread::spawn(move || (&*output).write_all(&vec![b'a'; 64 << 20]));
+        for read_index in 0..3 {
+            writer.wait_until_blocked(4 * PROGRESS_CHECK_INTERVAL);
+            let mut queued_bytes = count_queued_bytes(writer.stream.as_fd());
+            reader.read_exact(&mut [0; 1200]).unwrap();
+            let deadline = Instant::now() + Duration::from_secs(20);
+            while !writer.check_progress(&mut queued_bytes) {
+                assert!(Instant::now() < deadline, "read_index={read_index} was not detected");
+                std::thread::sleep(PROGRESS_CHECK_INTERVAL);
+            }
+        }
+    }
+
+    #[test]
+    fn small_reads_of_a_terminal_are_progress() {
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let reader = openpt(flags).unwrap();
+        unlockpt(&reader).unwrap();
+        let stream = ioctl_tiocgptpeer(&reader, flags).unwrap();
+        check_small_reads_are_progress(reader, stream);
+    }
+
+    #[test]
+    fn small_reads_of_a_unix_socket_are_progress() {
+        let (reader, stream) = UnixStream::pair().unwrap();
+        check_small_reads_are_progress(reader.into(), stream.into());
+    }
 }

@@ -63,7 +63,8 @@ async fn print_transactions(arguments: Arguments) -> anyhow::Result<ExitCode> {
     }
     let mut writer = RowWriter::new(io::stdout().lock(), format, TRANSACTION_COLUMNS)?;
     let (mut tail, count) = (start.open_tail(&reader), count.unwrap_or(u64::MAX));
-    write_transactions(&mut tail, end, count, &mut writer, &ProgressBar::hidden()).await?;
+    write_transactions(&mut tail, end, count, &mut writer, &ProgressBar::hidden(), || Ok(()))
+        .await?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -75,6 +76,7 @@ pub async fn write_transactions(
     mut remaining_count: u64,
     writer: &mut RowWriter<impl Write>,
     progress: &ProgressBar,
+    check_interruption: impl Fn() -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let start = tail.get_next_position();
     writer.flush()?;
@@ -90,6 +92,7 @@ pub async fn write_transactions(
             let payload = transaction.payload;
             writer.write_row(record, |output, record| write_text_line(output, record, payload))?;
             // A slow reader can take many seconds for one batch, and the caller must notice signals meanwhile.
+            check_interruption()?;
             tokio::task::coop::consume_budget().await;
         }
         writer.flush()?;
