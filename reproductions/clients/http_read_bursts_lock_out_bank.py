@@ -1,8 +1,9 @@
 """A bank that reads within every HTTP limit must be able to pay after one gateway has crashed.
 
 There are 3 gateways and 9 `http` nodes. One gateway is killed. Once a second, the bank sends
-8 balance reads and 8 lookups to each `http` node, and meanwhile pays through `submit` and over HTTP.
-The gateways' open-file limit allows it only 64 sessions for those reads. The control sends 2 of each.
+8 balance reads and 8 lookups to each `http` node, and meanwhile pays through `submit` and over
+HTTP. The gateways' open-file limit allows it only 64 sessions for those reads.
+The control sends 2 of each.
 """
 
 import json
