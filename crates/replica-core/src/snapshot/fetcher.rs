@@ -433,6 +433,10 @@ impl Fetcher {
         let is_fresh = |manifest: &SnapshotManifest| {
             search.fresh.as_ref().is_some_and(|fresh| manifest.get_round() >= fresh.round)
         };
+        let is_order_stalled = search
+            .fresh
+            .as_ref()
+            .is_some_and(|fresh| fresh.attempt_count > 1 && lag.head.round < fresh.round);
         let needs_fresh = can_request && self.is_trimmed && self.restored_lag.is_some();
         let candidates = offers.iter_manifests().filter(|&(_, manifest)| {
             manifest.get_round() > lag.applied.round
@@ -446,7 +450,9 @@ impl Fetcher {
         });
         let (cost, choice) = match (costs.min_by(|a, b| a.0.total_cmp(&b.0)), fresh_cost) {
             (Some((cost, donor, manifest)), _)
-                if is_fresh(manifest) || fresh_cost.is_none_or(|fresh_cost| cost <= fresh_cost) =>
+                if is_fresh(manifest)
+                    || is_order_stalled
+                    || fresh_cost.is_none_or(|fresh_cost| cost <= fresh_cost) =>
             {
                 (cost, CatchUpMethod::Download(donor, Box::new(manifest.clone())))
             }

@@ -79,3 +79,21 @@ fn lost_block_costs_no_later_one_and_an_empty_replica_gets_no_snapshot_without_i
     assert_eq!(count_offered_snapshots(&mut replicas.clusters[1]), 0);
     assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(check_results)), [1, 1]);
 }
+
+/// An open bug: see `journal/bug-lost-result-block-blocks-readiness.md`.
+#[test]
+#[should_panic(expected = "the replica lacks 1 blocks of results")]
+fn replica_is_ready_without_a_result_block_that_no_source_has() {
+    let mut replicas = Replicas::new(2);
+    replicas.run_rounds(5 * SECOND);
+    for cluster in &mut replicas.clusters {
+        cluster.update_config(|config| config.retention.history = HistoryPolicy::Discard);
+        cluster.counter.faults.lock().unwrap().lacks_initial_state = true;
+        damage_blocks(cluster, &[1]);
+        assert_eq!(check_results(cluster), 1);
+    }
+    replicas.run_rounds(15 * SECOND);
+    let status = RoleStatus::Replica(replicas.clusters[0].replica.build_status());
+    let round_duration = std::time::Duration::from_millis(crate::cluster::ROUND_MS);
+    check_readiness(&status, &ProcessStatus::default(), round_duration).unwrap();
+}

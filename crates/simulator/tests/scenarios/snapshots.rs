@@ -328,3 +328,19 @@ fn transfer_that_outlasts_log_retention_needs_one_snapshot() {
     assert!(cluster.list_wal_files(get_members(&cluster)[0]).len() < 10);
     assert_recovery(&mut cluster);
 }
+
+#[test]
+fn replica_behind_the_trimmed_log_takes_a_stored_snapshot_while_the_order_is_stalled() {
+    let mut topology = build_trimming_topology(HistoryPolicy::Discard, 1);
+    topology.retention.snapshot_interval_s = 6.0;
+    let (mut cluster, lagging_replica) = start_with_lagging_replica(topology, 11.0);
+    let expected = cluster.get_applied_position(cluster.list_nodes_with_role(Role::Replica)[1]);
+    cluster.run_for(Duration::from_millis(200));
+    get_members(&cluster)[1..].iter().for_each(|&member| cluster.crash_node(member));
+    cluster.start_node(lagging_replica);
+    cluster.wait_until(Duration::from_secs(20), "the catch-up", |cluster| {
+        cluster.get_applied_position(lagging_replica) >= expected
+    });
+    assert_eq!(cluster.get_snapshot_status(lagging_replica).transfer_count, 1);
+    assert_recovery(&mut cluster);
+}

@@ -836,3 +836,14 @@ fn damaged_file_of_an_idle_peers_open_segment_is_written_again() {
     Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut replica);
     replica.check_all_statements(&order);
 }
+
+/// An open bug: see journal/bug-unopened-index-keeps-discarded-order.md.
+#[test]
+#[should_panic(expected = "diverged statements are served")]
+fn diverged_statements_do_not_survive_a_snapshot_that_was_fetched_without_the_index() {
+    let order = Order::generate(45, BATCH_COUNT);
+    let mut replica = TestReplica::open(&store_discarded_order(45, &order, 153), OPTIONS);
+    restore_snapshot(&mut replica, &build_peer(&order, 350, 60).1);
+    let end = replica.read_page(0, &build_query(Position(0))).unwrap().end;
+    assert!(end <= Order::get_position(153), "diverged statements are served");
+}

@@ -1,0 +1,7 @@
+# One lost block of results keeps all replicas not ready (open)
+
+- **Found by** a model testing the operator's procedures.
+- **Symptom.** With `history = "discard"`, the only copy of a result block is damaged. No replica is ready, and `status` says that no result is served, although all others are.
+- **Cause.** Readiness counts every missing block, also [one that is lost for good](bug-lost-result-blocks.md).
+- **No fix was tried.** Omitting such blocks from the count would hide the loss from `status`. They need a field of their own, which the clients of 0.2.0 cannot decode.
+- **Test.** `replica_is_ready_without_a_result_block_that_no_source_has`, an expected failure.
