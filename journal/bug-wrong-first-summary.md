@@ -22,4 +22,10 @@ stays unused, and its subscribers use that root. The link probe has a new field.
 **What remains.** A cluster file with a single aggregator has no such check. A summary that starts at the receiver's own end is still taken from its first copy, so a
 root whose memory is damaged within those new rounds gives wrong positions (`view_accepts_no_wrong_count_in_a_summary_that_starts_at_its_end`, an expected failure).
 The lanes cannot confirm those rounds, because they learn their positions from the same summaries. Only a second root can, and waiting for it would stop the order
-while one aggregator is reachable. That has not been built.
+while one aggregator is reachable.
+
+**Failed attempt.** Every summary with new positions required a second source. That failed 8 of the 17 scenarios of `aggregators` and `latency`. With one aggregator running, delivery exceeded 2 s.
+The median time to an acknowledgement was 80 to 87 ms, against limits of 40 to 60 ms.
+
+**Why no check of a summary suffices.** The receiver's inputs in that test are those of a correct run in which the batch has 8 transactions and the other roots have just died. Any rule thus accepts both
+or stalls in both. A fix needs new evidence from the lanes, such as a checksum of its counts that each leader computes and the roots only pass on. That changes marks, summaries and entries, and was not built.

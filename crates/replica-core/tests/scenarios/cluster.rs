@@ -579,6 +579,7 @@ impl Cluster {
                 ) => {
                     self.sources[index].handle_request(stream_id, &cursors);
                 }
+                Delivery::ToSource(_, NodeMessage::Lane(LaneMessage::RetentionReport { .. })) => {}
                 Delivery::ToSource(_, message) => panic!("unexpected message {message:?}"),
                 Delivery::ToReplica(source, message) => {
                     self.deliver_input(Input::Message { source, message });
