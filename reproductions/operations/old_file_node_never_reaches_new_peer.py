@@ -1,6 +1,6 @@
 """A node misses a `node replace`, and returns empty with its old cluster file. Another crashes.
 
-With --move, it misses a move to a new node and keeps its disk, which passes.
+With --move, it misses a move to a new node and keeps its disk.
 The control gives it the current file.
 """
 

@@ -1,10 +1,11 @@
-//! Completes a starting node's cluster file with the revocations, suspensions and moves of its peers, so
-//! that an empty or old data directory and an old file undo none.
+//! Completes a starting node's cluster file with the revocations, suspensions, moves and addresses of its
+//! peers, so that an empty or old data directory and an old file undo none.
 //!
 //! A process takes these from the answers to its discovery, and from its first link to each peer. It
 //! takes nothing later and no other key, so a stolen key cannot change the nodes that already run.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::{Mutex, MutexGuard};
 
 use lanecast_protocol::{AccessConfig, ClusterConfig, MemberMove, NodeConfig, NodeId, Role};
@@ -13,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::NodeView;
 
-/// The parts of a peer's cluster file that no later file undoes.
+/// The parts of a peer's cluster file that an older file must not undo.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct PeerChanges {
     revision: u64,
@@ -23,6 +24,7 @@ pub(crate) struct PeerChanges {
     moves: Vec<Vec<MemberMove>>,
     /// The ID, name, region, address and roles of each node that a member has moved to.
     move_targets: Vec<(NodeId, String, String, String, Vec<Role>)>,
+    addresses: BTreeMap<NodeId, String>,
 }
 
 impl PeerChanges {
@@ -39,19 +41,35 @@ impl PeerChanges {
             access: config.access.clone(),
             moves,
             move_targets,
+            addresses: config.nodes.iter().map(|node| (node.id, node.address.clone())).collect(),
         }
     }
 
     /// Returns a value that differs between two files if one has changes that the other lacks.
     pub fn compute_hash(config: &ClusterConfig) -> u64 {
         let move_count = config.lanes.iter().map(|lane| lane.moves.len() as u64).sum::<u64>();
-        config.access.compute_hash() ^ move_count
+        // Builds whose hashers differ only exchange their changes needlessly.
+        let mut hasher = DefaultHasher::new();
+        config.nodes.iter().for_each(|node| (node.id, &node.address).hash(&mut hasher));
+        config.access.compute_hash() ^ move_count ^ hasher.finish()
     }
 
     /// Returns `config` with these changes. It keeps its revision, so the complete file replaces it.
     pub fn complete_config(&self, config: &ClusterConfig) -> ClusterConfig {
-        let config = self.complete_moves(config).unwrap_or_else(|| config.clone());
+        let config = self.complete_addresses(config).unwrap_or_else(|| config.clone());
+        let config = self.complete_moves(&config).unwrap_or(config);
         ClusterConfig { access: config.access.merge_with(&self.access), ..config }
+    }
+
+    /// Returns `None` if the result would not be valid.
+    fn complete_addresses(&self, config: &ClusterConfig) -> Option<ClusterConfig> {
+        let mut next = config.clone();
+        for node in &mut next.nodes {
+            if let Some(address) = self.addresses.get(&node.id) {
+                node.address.clone_from(address);
+            }
+        }
+        next.validate().is_ok().then_some(next)
     }
 
     /// Returns `None` if the result would not be valid.
@@ -92,6 +110,8 @@ pub(crate) struct ExchangeState {
     pub is_emptied: bool,
     /// Whether the process has adopted a cluster file after the one that it has started with.
     pub has_reloaded: bool,
+    /// The highest revision from which the process has taken addresses.
+    address_revision: u64,
     /// What the reloader has yet to adopt, one element per waiting dial. It then drops the sender.
     pub pending_changes: Vec<(PeerChanges, oneshot::Sender<()>)>,
     /// The peers whose changes the node has.
@@ -121,16 +141,26 @@ impl NodeView {
         if has_reloaded || is_peer_older || changes.epoch < self.config.get_epoch() {
             changes.moves.clear();
             changes.move_targets.clear();
+            changes.addresses.clear();
         }
         if is_peer_older {
             // Version 0.2.0 recorded no resumption, so one of these may have ended.
             changes.access.suspended_clients.clear();
         }
-        if changes.complete_config(&self.config) == *self.config {
-            return false;
-        }
+        changes.addresses.remove(&self.node.id);
         let (sender, receiver) = oneshot::channel();
-        self.change_exchange.lock_state().pending_changes.push((changes, sender));
+        {
+            let mut state = self.change_exchange.lock_state();
+            if changes.revision <= self.config.revision.max(state.address_revision) {
+                changes.addresses.clear();
+            } else if !changes.addresses.is_empty() {
+                state.address_revision = changes.revision;
+            }
+            if changes.complete_config(&self.config) == *self.config {
+                return false;
+            }
+            state.pending_changes.push((changes, sender));
+        }
         // The only outcome is that the sender is dropped.
         let _ = receiver.await;
         true

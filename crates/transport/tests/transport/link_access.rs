@@ -75,6 +75,24 @@ async fn starting_node_takes_moves_and_their_new_members_from_a_peer() {
 }
 
 #[tokio::test]
+async fn starting_node_takes_addresses_only_from_a_peer_with_a_higher_revision() {
+    for (revision, is_adopted) in [(0, true), (1, false), (9, false)] {
+        let mut cluster = create_cluster_with_movable_members();
+        let mut own = ClusterConfig { revision, ..ClusterConfig::clone(&cluster.config) };
+        own.nodes.last_mut().unwrap().address = "127.0.0.1:1".to_owned();
+        cluster.revoke_first_certificate("bank-1");
+        let (current, mut peer) = (cluster.config.clone(), cluster.start_role(WEST_LANE));
+        let (gateway, _reloader) = join_peer(&mut cluster, own.clone(), true, &mut peer).await;
+        let expected = if is_adopted { &current.nodes } else { &own.nodes };
+        assert_eq!(
+            &gateway.network.watch_view().borrow().config.nodes,
+            expected,
+            "revision={revision}"
+        );
+    }
+}
+
+#[tokio::test]
 async fn node_takes_no_move_from_an_older_peer_or_after_a_reload() {
     for cause in ["revision", "epoch", "reload"] {
         let mut cluster = create_cluster_with_movable_members();
