@@ -49,7 +49,8 @@ pub struct QueuedRequest {
 pub struct Quota {
     limits: ClientLimits,
     transaction_tokens: TokenBucket,
-    pub lookup_tokens: TokenBucket,
+    lookup_tokens: TokenBucket,
+    head_tokens: TokenBucket,
     pub queue: VecDeque<QueuedRequest>,
     pub queued_bytes: usize,
     /// The sessions that had unanswered attempts at the last flush. They share the client's credit.
@@ -84,6 +85,12 @@ impl Quota {
     pub fn refill_tokens(&mut self, now: Timestamp) {
         self.transaction_tokens.refill_tokens(now, self.limits.transactions_per_s);
         self.lookup_tokens.refill_tokens(now, self.limits.look_ups_per_s);
+        self.head_tokens.refill_tokens(now, self.limits.look_ups_per_s);
+    }
+
+    /// Every read starts with a request for the head, which must not wait for the debt of a large lookup.
+    pub fn get_lookup_tokens(&mut self, is_head_request: bool) -> &mut TokenBucket {
+        if is_head_request { &mut self.head_tokens } else { &mut self.lookup_tokens }
     }
 
     /// Call it before `check_admission`. A client that has met a full window waits until half of a

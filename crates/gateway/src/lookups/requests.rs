@@ -79,7 +79,7 @@ impl Gateway {
         batch: &Batch,
         outbox: &mut Outbox,
     ) {
-        let admission = self.check_lookup_limits(now, session, batch.get_count());
+        let admission = self.check_lookup_limits(now, session, Some(batch.get_count()));
         match admission.and_then(|()| self.select_routers(session, batch)) {
             Ok(routers) => {
                 // Each ID has a query, whose answer or timeout replaces this status.
@@ -100,7 +100,7 @@ impl Gateway {
         session: SessionId,
         outbox: &mut Outbox,
     ) {
-        if let Err(failure) = self.check_lookup_limits(now, session, 0) {
+        if let Err(failure) = self.check_lookup_limits(now, session, None) {
             return self.refuse_lookup(now, session, 0, failure, outbox);
         }
         let lanes = self.config.iter_lanes().filter_map(|(lane, _)| {
@@ -111,19 +111,21 @@ impl Gateway {
         self.start_lookup(now, session, Answer::Head(None), parts.into_iter().collect(), outbox);
     }
 
+    /// `id_count` is `None` for a request for the head.
     fn check_lookup_limits(
         &mut self,
         now: Timestamp,
         session: SessionId,
-        id_count: u32,
+        id_count: Option<u32>,
     ) -> Result<(), Failure> {
         let (lookups, (_, quota)) =
             (&mut self.lookups, self.sessions.get_session_and_quota(session));
         quota.refill_tokens(now);
         lookups.tokens.refill_tokens(now, self.config.limits.node_look_ups_per_s);
-        let (tokens, key) = if !quota.lookup_tokens.has_token() {
-            (quota.lookup_tokens, "look_ups_per_s")
-        } else if id_count > SMALL_ID_COUNT_MAX && !lookups.tokens.has_token() {
+        let client_tokens = *quota.get_lookup_tokens(id_count.is_none());
+        let (tokens, key) = if !client_tokens.has_token() {
+            (client_tokens, "look_ups_per_s")
+        } else if id_count > Some(SMALL_ID_COUNT_MAX) && !lookups.tokens.has_token() {
             (lookups.tokens, "node_look_ups_per_s")
         } else if lookups.unfinished.len() >= UNFINISHED_COUNT_MAX
             || lookups.unfinished_cost >= UNFINISHED_COST_MAX
@@ -190,7 +192,8 @@ impl Gateway {
             }
         }
         let cost = cost.max(QUERY_COST_MIN);
-        self.sessions.get_session_and_quota(session).1.lookup_tokens.take_tokens(cost);
+        let (_, quota) = self.sessions.get_session_and_quota(session);
+        quota.get_lookup_tokens(matches!(answer, Answer::Head(_))).take_tokens(cost);
         self.lookups.tokens.take_tokens(cost);
         self.lookups.unfinished_cost += cost;
         let (deadline, initial_end) = (now + LOOKUP_TIMEOUT, self.order.get_end().position);

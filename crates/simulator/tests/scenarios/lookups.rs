@@ -175,3 +175,30 @@ fn flood_of_lookups_is_limited_per_client_and_per_lane_node() {
         assert!((11_000..=13_000).contains(&count), "count={count} node_limit={node_limit}");
     }
 }
+
+#[test]
+fn large_lookup_delays_no_request_for_the_head() {
+    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    cluster.revise_config(|config| config.limits.look_ups_per_s = 10);
+    cluster.distribute_config();
+    let session = cluster.open_raw_session(cluster.get_bank(LANE), cluster.get_leader(LANE));
+    let is_limited = |cluster: &mut Cluster| {
+        let response = cluster.wait_for_response(session, TIMEOUT);
+        matches!(response, Response::Error { kind: ErrorKind::RateLimited { .. }, .. })
+    };
+    let ids: Vec<_> = (0..1000).map(|_| cluster.generate_id()).collect();
+    for expected in [false, true] {
+        cluster.send_lookup(session, BANK, &ids);
+        assert_eq!(is_limited(&mut cluster), expected);
+    }
+    cluster.send_raw_request(session, Request::Head);
+    let response = cluster.wait_for_response(session, TIMEOUT);
+    assert!(matches!(response, Response::Head { .. }), "response={response:?}");
+
+    // Requests for the head have a limit of their own.
+    let mut outcomes = (0..100).map(|_| {
+        cluster.send_raw_request(session, Request::Head);
+        is_limited(&mut cluster)
+    });
+    assert!(outcomes.any(|is_limited| is_limited));
+}
