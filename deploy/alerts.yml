@@ -31,7 +31,7 @@ groups:
           summary: "No root aggregator answers scrapes; without one, nothing is acknowledged."
 
       - alert: LanecastLaneHasNoSpareVoter
-        expr: sum by (lane) (lanecast_lane_voter) <= floor(max_over_time(sum by (lane) (lanecast_lane_voter)[1d:1m]) / 2) + 1
+        expr: sum by (lane) (lanecast_lane_voter) <= floor(max by (lane) (lanecast_lane_members) / 2) + 1
         for: 2m
         labels: { severity: warning }
         annotations:

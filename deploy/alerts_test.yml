@@ -51,6 +51,9 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_lane_members{node="a",lane="7"}', values: 3+0x31 }
+      # One scrape sees both nodes of a move as voters.
+      - { series: 'lanecast_lane_voter{node="moved",lane="7"}', values: 1 0+0x30 }
       - { series: 'lanecast_lane_voter{node="a",lane="7"}', values: 1+0x15 1+0x15 }
       - { series: 'lanecast_lane_voter{node="b",lane="7"}', values: 1+0x15 1+0x15 }
       - { series: 'lanecast_lane_voter{node="c",lane="7"}', values: 1+0x15 0+0x15 }

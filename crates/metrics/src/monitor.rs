@@ -21,6 +21,8 @@ const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Monitor {
     pub(crate) node: NodeConfig,
+    /// Indexed by lane. A move does not change a lane's count.
+    pub(crate) member_counts: Vec<u64>,
     data_directory: PathBuf,
     round_duration: Duration,
     /// Unset while the node recovers its data.
@@ -40,6 +42,7 @@ impl Monitor {
     ) -> io::Result<Arc<Monitor>> {
         let monitor = Arc::new(Monitor {
             node: node.clone(),
+            member_counts: config.lanes.iter().map(|lane| lane.members.len() as u64).collect(),
             data_directory: data_directory.to_owned(),
             round_duration: config.get_round_duration(),
             probes: OnceLock::new(),

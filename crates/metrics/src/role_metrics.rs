@@ -13,7 +13,8 @@ use lanecast_storage::IdIndexStatistics;
 use crate::exposition::{MetricSet, Value};
 use crate::sample::NodeSample;
 
-pub fn collect_metrics(node: &NodeConfig, sample: &NodeSample) -> MetricSet {
+/// `member_counts` is indexed by lane.
+pub fn collect_metrics(node: &NodeConfig, member_counts: &[u64], sample: &NodeSample) -> MetricSet {
     let mut set = MetricSet::default();
     set.add_labeled("node", &node.name, |set| {
         set.add_labeled("region", &node.region, |set| {
@@ -25,10 +26,16 @@ pub fn collect_metrics(node: &NodeConfig, sample: &NodeSample) -> MetricSet {
         if let Some(process) = processes.min_by_key(|process| process.revision) {
             add_process_metrics(set, process);
         }
+        // While the node recovers its data, no role has an event loop.
+        if sample.roles.is_empty() {
+            for role in &node.roles {
+                set.add_labeled("role", role, |set| add_readiness_metric(set, false));
+            }
+        }
         for (role, answer) in &sample.roles {
             set.add_labeled("role", role, |set| add_common_metrics(set, sample, answer.as_ref()));
             if let Some((status, _)) = answer {
-                add_status_metrics(set, node, sample, status);
+                add_status_metrics(set, node, member_counts, sample, status);
             }
         }
         // A node may be both a replica and a relay.
@@ -64,10 +71,14 @@ fn add_common_metrics(
         check_readiness(status, process, sample.round_duration).is_ok()
     });
     set.add_gauge("role_live", "Whether the role's event loop answers.", answer.is_some());
-    set.add_gauge("role_ready", "Whether the role is caught up.", is_ready);
+    add_readiness_metric(set, is_ready);
     if let Some((_, process)) = answer {
         add_load_metrics(set, &process.load);
     }
+}
+
+fn add_readiness_metric(set: &mut MetricSet, is_ready: bool) {
+    set.add_gauge("role_ready", "Whether the role is caught up.", is_ready);
 }
 
 fn add_load_metrics(set: &mut MetricSet, load: &RoleLoad) {
@@ -96,6 +107,7 @@ fn add_id_index_metrics(set: &mut MetricSet, index: &IdIndexStatistics) {
 fn add_status_metrics(
     set: &mut MetricSet,
     node: &NodeConfig,
+    member_counts: &[u64],
     sample: &NodeSample,
     status: &RoleStatus,
 ) {
@@ -110,6 +122,8 @@ fn add_status_metrics(
                 set.add_labeled("lane", member.lane, |set| {
                     let is_leader = member.leader == Some(node.id);
                     set.add_gauge("lane_leader", "Whether this member leads.", is_leader);
+                    let member_count = member_counts[member.lane.to_index()];
+                    set.add_gauge("lane_members", "Members in the cluster file.", member_count);
                     add_member_metrics(set, member, round_duration);
                 });
             }
@@ -309,6 +323,30 @@ mod tests {
 
     use super::*;
 
+    fn encode_metrics(
+        node: &NodeConfig,
+        roles: Vec<(Role, Option<(RoleStatus, ProcessStatus)>)>,
+    ) -> String {
+        let (round_duration, sync_durations, id_index) = Default::default();
+        let sample = NodeSample { roles, round_duration, sync_durations, id_index };
+        collect_metrics(node, &[5], &sample).encode_text()
+    }
+
+    #[test]
+    fn recovering_node_exports_that_its_roles_are_not_ready() {
+        let node = NodeConfig { roles: vec![Role::Replica], ..Default::default() };
+        let text = encode_metrics(&node, Vec::new());
+        assert!(text.contains("lanecast_role_ready{node=\"\",role=\"replica\"} 0"), "{text}");
+    }
+
+    #[test]
+    fn member_exports_the_member_count_of_its_lane() {
+        let status = RoleStatus::Lane(vec![MemberStatus::default()]);
+        let roles = vec![(Role::Lane, Some((status, ProcessStatus::default())))];
+        let text = encode_metrics(&NodeConfig::default(), roles);
+        assert!(text.contains("lanecast_lane_members{node=\"\",lane=\"0\"} 5"), "{text}");
+    }
+
     #[test]
     fn node_that_is_a_replica_and_a_relay_exports_the_sum_of_their_feeds_once() {
         let mut feeds = FeedCounters::default();
@@ -318,9 +356,7 @@ mod tests {
         let relay = RoleStatus::Relay(ForwarderStatus { feeds, ..Default::default() });
         let roles = [(Role::Replica, replica), (Role::Relay, relay)]
             .map(|(role, status)| (role, Some((status, ProcessStatus::default()))));
-        let (round_duration, sync_durations, id_index) = Default::default();
-        let sample = NodeSample { roles: roles.into(), round_duration, sync_durations, id_index };
-        let text = collect_metrics(&NodeConfig::default(), &sample).encode_text();
+        let text = encode_metrics(&NodeConfig::default(), roles.into());
         let series =
             text.lines().filter(|line| line.starts_with("lanecast_feed_received_bytes_total"));
         assert_eq!(Vec::from_iter(series), ["lanecast_feed_received_bytes_total{node=\"\"} 6"]);

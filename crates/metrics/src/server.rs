@@ -68,7 +68,8 @@ async fn bind_listener(address: &str) -> TcpListener {
 }
 
 async fn answer_metrics(State(monitor): State<Arc<Monitor>>) -> impl IntoResponse {
-    let metrics = collect_metrics(&monitor.node, &*monitor.take_sample().await);
+    let metrics =
+        collect_metrics(&monitor.node, &monitor.member_counts, &*monitor.take_sample().await);
     ([(CONTENT_TYPE, OPENMETRICS_TYPE)], metrics.encode_text())
 }
 
