@@ -8,3 +8,4 @@
 |---|---|
 | No extension of the timeout | The paused source is left in time, but `replicas_apply_what_their_links_carry_if_that_is_half_of_the_stream` fails |
 | A lane stays with an exhausted source while all subscribed sources have a backlog | Lanes still move, and `slow_source_of_a_replay_is_left_although_all_lanes_wait_for_it` fails |
+| No extension for a member that has sent all its entries | The paused source is left in time, and the scenarios of `failover` pass. The simulator's `sources` and `fan_out` did not finish within 110 s on 4 cores, so it is unverified. |

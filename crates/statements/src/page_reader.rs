@@ -179,7 +179,15 @@ impl AccountView {
 
     fn read_listed_segments(&self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
         let find_position = |time: Option<_>| time.map(|time| self.find_position(time)).transpose();
-        let start = query.from.max(find_position(query.since)?).unwrap_or_default();
+        let start = match find_position(query.since) {
+            Err(QueryError::HistoryUnavailable { earliest_position, .. })
+                if query.from >= Some(earliest_position) =>
+            {
+                None
+            }
+            position => position?,
+        };
+        let start = query.from.max(start).unwrap_or_default();
         let ends = [query.to.map(|to| Position(to.0 + 1)), find_position(query.until)?];
         let statement_end =
             ends.into_iter().flatten().fold(self.head.extent.end_position, Position::min);

@@ -847,3 +847,17 @@ fn diverged_statements_do_not_survive_a_snapshot_that_was_fetched_without_the_in
     let end = replica.read_page(0, &build_query(Position(0))).unwrap().end;
     assert!(end <= Order::get_position(153), "diverged statements are served");
 }
+
+#[test]
+fn time_in_a_missing_range_does_not_refuse_a_later_position() {
+    let order = Order::generate(46, BATCH_COUNT);
+    let mut replica = TestReplica::open(&MemoryDisk::default(), OPTIONS);
+    replica.restore_snapshot(&build_peer(&order, 250, 60).1);
+    replica.apply_until(&order, BATCH_COUNT);
+    let [missing, kept] = [249, 250].map(|batch_count| {
+        let query = build_query(Order::get_position(batch_count));
+        replica.check_statement(&order, StatementQuery { since: Order::get_time(200), ..query })
+    });
+    assert_eq!(get_earliest_position(missing), Order::get_position(250));
+    kept.unwrap();
+}
