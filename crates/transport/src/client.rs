@@ -136,6 +136,7 @@ impl Connector {
             tls_config,
             source_name: &format!("client-{client_id}"),
             source_region: &home_region,
+            change_exchange: None,
         };
         match dialer.dial_endpoint(endpoint, source.clone()).await {
             Err(error) if error.is_permanent() => {

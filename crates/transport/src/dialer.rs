@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use lanecast_protocol::limits::{FRAME_BYTES_MAX, WIRE_VERSION};
 use lanecast_protocol::{ClusterConfig, Endpoint, NodeConfig, ProxyScope, decode_message};
 use rustls::ClientConfig;
@@ -14,6 +15,8 @@ use tokio::net::TcpStream;
 use crate::access::check_revocation;
 use crate::cluster_files::{Identity, format_server_name};
 use crate::hello::{Hello, HelloReply, Source};
+use crate::listener::build_refusal;
+use crate::peer_changes::ChangeExchange;
 use crate::wire::{
     Connection, FrameQueue, TlsSession, connect_socket, resolve_address, set_user_timeout,
 };
@@ -23,6 +26,7 @@ use crate::{Certificate, ConnectError, ReadError};
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const NODE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
+const FIRST_ADDRESS_REDIAL_DELAY: Duration = Duration::from_millis(100);
 const PROXY_REPLY_BYTES_MAX: usize = 4096;
 
 /// Dials on behalf of one node or client.
@@ -33,6 +37,8 @@ pub(crate) struct Dialer<'a> {
     pub tls_config: Arc<ClientConfig>,
     pub source_name: &'a str,
     pub source_region: &'a str,
+    /// `None` for a client.
+    pub change_exchange: Option<&'a ChangeExchange>,
 }
 
 /// A connection whose hello was not refused.
@@ -61,10 +67,20 @@ impl Dialer<'_> {
             source,
             generation_id: self.generation_id,
         };
-        let timeout = self.extend_timeout(HANDSHAKE_TIMEOUT, node);
-        let dialed = tokio::time::timeout(timeout, self.establish_connection(node, hello))
-            .await
-            .map_err(|_| ConnectError::Timeout(timeout))??;
+        let hints = self.change_exchange.and_then(|exchange| {
+            let state = exchange.lock_state();
+            let addresses = state.address_hints.list_addresses(node.id)?;
+            (!state.has_reloaded).then_some((exchange, addresses))
+        });
+        let dialed = match hints {
+            Some((exchange, addresses)) => {
+                let (dialed, address) =
+                    Box::pin(self.dial_any_address(node, &addresses, &hello)).await?;
+                exchange.lock_state().address_hints.record_success(node.id, address);
+                dialed
+            }
+            None => self.dial_address(node, &node.address, &hello).await?,
+        };
         if is_link {
             let timeout = self.extend_timeout(NODE_WRITE_TIMEOUT, node);
             set_user_timeout(dialed.connection.get_stream(), timeout)?;
@@ -77,15 +93,58 @@ impl Dialer<'_> {
         timeout + TIMEOUT_ROUND_TRIP_COUNT * round_trip
     }
 
+    /// Dials the other `addresses` if the node does not answer at the first, whose error it returns.
+    async fn dial_any_address<'a>(
+        &self,
+        node: &NodeConfig,
+        addresses: &'a [String],
+        hello: &Hello,
+    ) -> Result<(DialedConnection, &'a str), ConnectError> {
+        let dial = |address: &'a str| async move {
+            Ok::<_, ConnectError>((self.dial_address(node, address, hello).await?, address))
+        };
+        let error = match dial(&addresses[0]).await {
+            Err(error) if build_refusal(&error).is_none() => error,
+            result => return result,
+        };
+        let repeat_first_dial = async {
+            loop {
+                tokio::time::sleep(FIRST_ADDRESS_REDIAL_DELAY).await;
+                if let Ok(dialed) = dial(&addresses[0]).await {
+                    return dialed;
+                }
+            }
+        };
+        let other_dials =
+            Vec::from_iter(addresses[1..].iter().map(|address| Box::pin(dial(address))));
+        tokio::select! {
+            result = select_ok(other_dials) => result.map(|(dialed, _)| dialed).or(Err(error)),
+            dialed = repeat_first_dial => Ok(dialed),
+        }
+    }
+
+    async fn dial_address(
+        &self,
+        node: &NodeConfig,
+        address: &str,
+        hello: &Hello,
+    ) -> Result<DialedConnection, ConnectError> {
+        let timeout = self.extend_timeout(HANDSHAKE_TIMEOUT, node);
+        tokio::time::timeout(timeout, self.establish_connection(node, address, hello))
+            .await
+            .map_err(|_| ConnectError::Timeout(timeout))?
+    }
+
     async fn establish_connection(
         &self,
         node: &NodeConfig,
-        hello: Hello,
+        node_address: &str,
+        hello: &Hello,
     ) -> Result<DialedConnection, ConnectError> {
         let stream = match self.select_proxy(node) {
-            Some(address) => (self.open_tunnel(address, &node.address).await)
+            Some(address) => (self.open_tunnel(address, node_address).await)
                 .map_err(|cause| ConnectError::Proxy { address: address.to_owned(), cause })?,
-            None => connect_stream(&node.address).await?,
+            None => connect_stream(node_address).await?,
         };
         let tls = TlsSession::start_client(self.tls_config.clone(), format_server_name(node.id))?;
         let mut connection = Connection::new(stream, tls, FRAME_BYTES_MAX);
@@ -108,7 +167,7 @@ impl Dialer<'_> {
             check_revocation(&self.config.access, certificate.serial)
                 .map_err(|error| ConnectError::InvalidPeerCertificate(error.to_string()))?;
         }
-        queue.push_message(hello);
+        queue.push_message(hello.clone());
         connection.flush_queue(&mut queue).await?;
         let frame = poll_fn(|context| connection.poll_frame(context)).await?;
         match decode_message(&frame.ok_or(ReadError::Truncated)?).map_err(ReadError::from)? {

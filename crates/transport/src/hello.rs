@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::peer_changes::PeerChanges;
 use crate::{ClusterFileState, ConnectError, Identity};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The first field in every version.
     pub wire_version: u16,

@@ -4,6 +4,7 @@
 //! [`Bus`]. A client dials with a [`Connector`]. `docs/wire-protocol.md` specifies the bytes.
 
 mod access;
+mod address_hints;
 mod admission;
 mod bus;
 mod client;

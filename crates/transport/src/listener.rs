@@ -299,7 +299,7 @@ impl Acceptor {
     }
 }
 
-fn build_refusal(error: &ConnectError) -> Option<HelloReply> {
+pub(crate) fn build_refusal(error: &ConnectError) -> Option<HelloReply> {
     match error {
         ConnectError::Rejected(cause) => Some(HelloReply::Rejected(cause.clone())),
         ConnectError::Revoked(cause) => Some(HelloReply::Revoked(cause.clone())),

@@ -1,5 +1,5 @@
-//! Completes a starting node's cluster file with the revocations, suspensions, moves and addresses of its
-//! peers, so that an empty or old data directory and an old file undo none.
+//! Completes a starting node's cluster file with the revocations, suspensions and moves of its peers, so
+//! that an empty or old data directory and an old file undo none. Their addresses become hints.
 //!
 //! A process takes these from the answers to its discovery, and from its first link to each peer. It
 //! takes nothing later and no other key, so a stolen key cannot change the nodes that already run.
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::NodeView;
+use crate::address_hints::AddressHints;
 
 /// The parts of a peer's cluster file that an older file must not undo.
 #[derive(Debug, Serialize, Deserialize)]
@@ -56,20 +57,8 @@ impl PeerChanges {
 
     /// Returns `config` with these changes. It keeps its revision, so the complete file replaces it.
     pub fn complete_config(&self, config: &ClusterConfig) -> ClusterConfig {
-        let config = self.complete_addresses(config).unwrap_or_else(|| config.clone());
-        let config = self.complete_moves(&config).unwrap_or(config);
+        let config = self.complete_moves(config).unwrap_or_else(|| config.clone());
         ClusterConfig { access: config.access.merge_with(&self.access), ..config }
-    }
-
-    /// Returns `None` if the result would not be valid.
-    fn complete_addresses(&self, config: &ClusterConfig) -> Option<ClusterConfig> {
-        let mut next = config.clone();
-        for node in &mut next.nodes {
-            if let Some(address) = self.addresses.get(&node.id) {
-                node.address.clone_from(address);
-            }
-        }
-        next.validate().is_ok().then_some(next)
     }
 
     /// Returns `None` if the result would not be valid.
@@ -110,8 +99,8 @@ pub(crate) struct ExchangeState {
     pub is_emptied: bool,
     /// Whether the process has adopted a cluster file after the one that it has started with.
     pub has_reloaded: bool,
-    /// The highest revision from which the process has taken addresses.
-    address_revision: u64,
+    /// They are not used after a reload.
+    pub address_hints: AddressHints,
     /// What the reloader has yet to adopt, one element per waiting dial. It then drops the sender.
     pub pending_changes: Vec<(PeerChanges, oneshot::Sender<()>)>,
     /// The peers whose changes the node has.
@@ -147,20 +136,19 @@ impl NodeView {
             // Version 0.2.0 recorded no resumption, so one of these may have ended.
             changes.access.suspended_clients.clear();
         }
-        changes.addresses.remove(&self.node.id);
-        let (sender, receiver) = oneshot::channel();
-        {
-            let mut state = self.change_exchange.lock_state();
-            if changes.revision <= self.config.revision.max(state.address_revision) {
-                changes.addresses.clear();
-            } else if !changes.addresses.is_empty() {
-                state.address_revision = changes.revision;
+        if changes.revision > self.config.revision {
+            let hints = &mut self.change_exchange.lock_state().address_hints;
+            for node in self.config.nodes.iter().filter(|node| node.id != self.node.id) {
+                if let Some(address) = changes.addresses.remove(&node.id) {
+                    hints.add_hint(node, address);
+                }
             }
-            if changes.complete_config(&self.config) == *self.config {
-                return false;
-            }
-            state.pending_changes.push((changes, sender));
         }
+        if changes.complete_config(&self.config) == *self.config {
+            return false;
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.change_exchange.lock_state().pending_changes.push((changes, sender));
         // The only outcome is that the sender is dropped.
         let _ = receiver.await;
         true

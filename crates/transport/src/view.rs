@@ -202,6 +202,7 @@ impl NodeView {
             tls_config: self.credentials.client_config.clone(),
             source_name: &self.node.name,
             source_region: &self.node.region,
+            change_exchange: Some(&self.change_exchange),
         }
     }
 }

@@ -14,6 +14,8 @@ use crate::cluster::*;
 use crate::handshake::serve_tunnel;
 use crate::reload::{create_cluster_with_movable_members, is_link_working};
 
+const DEAD_ADDRESS: &str = "127.0.0.1:1";
+
 /// Starts the eastern gateway with `config`, and waits until it has a link to `peer`.
 async fn join_peer(
     cluster: &mut TestCluster,
@@ -77,19 +79,66 @@ async fn starting_node_takes_moves_and_their_new_members_from_a_peer() {
 #[tokio::test]
 async fn starting_node_takes_addresses_only_from_a_peer_with_a_higher_revision() {
     for (revision, is_adopted) in [(0, true), (1, false), (9, false)] {
-        let mut cluster = create_cluster_with_movable_members();
-        let mut own = ClusterConfig { revision, ..ClusterConfig::clone(&cluster.config) };
-        own.nodes.last_mut().unwrap().address = "127.0.0.1:1".to_owned();
-        cluster.revoke_first_certificate("bank-1");
-        let (current, mut peer) = (cluster.config.clone(), cluster.start_role(WEST_LANE));
-        let (gateway, _reloader) = join_peer(&mut cluster, own.clone(), true, &mut peer).await;
-        let expected = if is_adopted { &current.nodes } else { &own.nodes };
-        assert_eq!(
-            &gateway.network.watch_view().borrow().config.nodes,
-            expected,
-            "revision={revision}"
-        );
+        let is_reached = reaches_west_after_a_hint(is_adopted, |own, _| {
+            own.revision = revision;
+            own.nodes[1].address = DEAD_ADDRESS.to_owned();
+        });
+        assert_eq!(is_reached.await, is_adopted, "revision={revision}");
     }
+}
+
+#[tokio::test]
+async fn dead_address_from_a_peer_with_a_higher_revision_cuts_no_link() {
+    let edit_files = |_: &mut ClusterConfig, peer: &mut ClusterConfig| {
+        peer.nodes[1].address = DEAD_ADDRESS.to_owned();
+    };
+    assert!(reaches_west_after_a_hint(true, edit_files).await);
+}
+
+#[tokio::test]
+async fn starting_node_reaches_a_node_at_the_address_of_a_removed_one() {
+    let edit_files = |own: &mut ClusterConfig, _: &mut ClusterConfig| {
+        let address = std::mem::replace(&mut own.nodes[1].address, DEAD_ADDRESS.to_owned());
+        let (id, name) = (NodeId(9), "removed".to_owned());
+        let replica = own.nodes[2].clone();
+        own.nodes.push(NodeConfig { id, name, address, metrics_address: None, ..replica });
+    };
+    assert!(reaches_west_after_a_hint(true, edit_files).await);
+}
+
+/// Returns whether the eastern gateway reaches the western node after it has met a third node with
+/// revision 1. `edit_files` gets the cluster files of the gateway and of that third node.
+async fn reaches_west_after_a_hint(
+    is_expected: bool,
+    edit_files: impl FnOnce(&mut ClusterConfig, &mut ClusterConfig),
+) -> bool {
+    let mut cluster = TestCluster::create();
+    let original = cluster.config.clone();
+    let [mut own, mut peer_config] =
+        [0, 1].map(|revision| ClusterConfig { revision, ..ClusterConfig::clone(&original) });
+    edit_files(&mut own, &mut peer_config);
+    let third = Endpoint { node: peer_config.nodes[2].id, role: peer_config.nodes[2].roles[0] };
+    cluster.config = Arc::new(peer_config);
+    let mut peer = cluster.start_role(third);
+    fs::write(cluster.directory.get_config_path(), own.to_toml()).unwrap();
+    cluster.config = Arc::new(own);
+    let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    let meet_peer = async {
+        loop {
+            gateway.send_messages(third, [build_control(0)]);
+            if tokio::time::timeout(Duration::from_millis(20), peer.receive_messages(1))
+                .await
+                .is_ok()
+            {
+                return;
+            }
+            assert!(reloader.poll_files());
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, meet_peer).await.unwrap();
+    cluster.config = original;
+    let timeout = if is_expected { TEST_TIMEOUT } else { Duration::from_millis(500) };
+    is_link_working(&mut gateway, &mut cluster.start_role(WEST_LANE), timeout).await
 }
 
 #[tokio::test]
