@@ -7,6 +7,7 @@ mod backend;
 mod body;
 mod connection;
 mod error;
+mod incomplete_batches;
 mod quota;
 mod routes;
 mod schemas;

@@ -4,6 +4,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Instant;
 
 use lanecast_client::{
     ClientError, ClientOptions, Event, Outcome, Submitter, TrySubmitError, open_pipeline,
@@ -14,6 +15,7 @@ use lanecast_transport::ClientCredentials;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::body::ELEMENT_COUNT_MAX;
+use crate::incomplete_batches::{IncompleteBatches, KnownOutcomes, compute_digest};
 use crate::quota::Permit;
 
 /// A call's tag is its batch's number times this, plus its index in the batch.
@@ -28,6 +30,8 @@ pub(crate) struct SubmittedBatch {
 
 struct PendingBatch {
     batch: SubmittedBatch,
+    digest: blake3::Hash,
+    known_outcomes: KnownOutcomes,
     unfinished_count: usize,
     reply: oneshot::Sender<SubmittedBatch>,
 }
@@ -56,7 +60,12 @@ impl BatchSubmitter {
                     first_batch.reply.send(first_batch.batch).ok();
                     continue;
                 };
-                let mut table = BatchTable { submitter, next_number: 0, pending: HashMap::new() };
+                let mut table = BatchTable {
+                    submitter,
+                    next_number: 0,
+                    pending: HashMap::new(),
+                    incomplete_batches: IncompleteBatches::default(),
+                };
                 table.start_batch(first_batch);
                 let (mut events, mut is_open) = (Vec::new(), true);
                 while is_open || !table.pending.is_empty() {
@@ -85,8 +94,11 @@ impl BatchSubmitter {
         let outcomes =
             vec![Outcome { status: SubmitStatus::Unknown, result: None }; unfinished_count];
         let (reply, answer) = oneshot::channel();
+        let (digest, known_outcomes) = (compute_digest(&postings), KnownOutcomes::default());
         let batch = SubmittedBatch { postings, outcomes, memory };
-        self.batches.send(PendingBatch { batch, unfinished_count, reply }).ok();
+        self.batches
+            .send(PendingBatch { batch, digest, known_outcomes, unfinished_count, reply })
+            .ok();
         answer.await.expect("the task answers every batch")
     }
 }
@@ -95,26 +107,35 @@ struct BatchTable {
     submitter: Submitter,
     next_number: u64,
     pending: HashMap<u64, PendingBatch>,
+    incomplete_batches: IncompleteBatches,
 }
 
 impl BatchTable {
     fn start_batch(&mut self, mut pending: PendingBatch) {
         let number = self.next_number;
         self.next_number += 1;
+        pending.known_outcomes =
+            self.incomplete_batches.find_outcomes(Instant::now(), &pending.digest);
         let calls = pending.batch.postings.iter_mut().zip(&mut pending.batch.outcomes);
-        for ((posting, outcome), tag) in calls.zip(number * TAGS_PER_BATCH..) {
+        for (index, (posting, outcome)) in calls.enumerate() {
+            let tag = number * TAGS_PER_BATCH + index as u64;
             let payload = std::mem::take(&mut posting.payload);
-            let refusal = match self.submitter.try_submit(tag, &posting.id, &payload) {
-                Ok(()) => continue,
-                Err(TrySubmitError::Full) => Refusal::Busy,
-                Err(TrySubmitError::Failed(ClientError::Rejected(_))) => Refusal::Unauthorized,
-                Err(TrySubmitError::Failed(_)) => Refusal::Unavailable,
+            let refusal = if pending.known_outcomes.has_outcome(index) {
+                // `merge_outcomes` replaces it.
+                Refusal::Busy
+            } else {
+                match self.submitter.try_submit(tag, &posting.id, &payload) {
+                    Ok(()) => continue,
+                    Err(TrySubmitError::Full) => Refusal::Busy,
+                    Err(TrySubmitError::Failed(ClientError::Rejected(_))) => Refusal::Unauthorized,
+                    Err(TrySubmitError::Failed(_)) => Refusal::Unavailable,
+                }
             };
             outcome.status = SubmitStatus::Refused(refusal);
             pending.unfinished_count -= 1;
         }
         if pending.unfinished_count == 0 {
-            pending.reply.send(pending.batch).ok();
+            self.finish_batch(pending);
         } else {
             self.pending.insert(number, pending);
         }
@@ -136,9 +157,16 @@ impl BatchTable {
             }
         }
         if pending.unfinished_count == 0
-            && let Some(PendingBatch { batch, reply, .. }) = self.pending.remove(&number)
+            && let Some(pending) = self.pending.remove(&number)
         {
-            reply.send(batch).ok();
+            self.finish_batch(pending);
         }
+    }
+
+    fn finish_batch(&mut self, pending: PendingBatch) {
+        let PendingBatch { mut batch, digest, known_outcomes, reply, .. } = pending;
+        let now = Instant::now();
+        self.incomplete_batches.merge_outcomes(now, digest, known_outcomes, &mut batch.outcomes);
+        reply.send(batch).ok();
     }
 }

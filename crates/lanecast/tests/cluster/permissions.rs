@@ -230,13 +230,12 @@ async fn measure_refused_input(cluster: &TestCluster) -> Duration {
     start.elapsed()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reloaded_limits_pace_a_bank_and_a_bulk_lookup_finds_its_postings_after_a_restart() {
-    let mut cluster = TestCluster::start().await;
+/// Sets the rate limit of bank 1, and waits until every node has loaded it.
+pub async fn limit_transaction_rate(cluster: &TestCluster, transactions_per_s: u32) {
     let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
     let limit = LimitOverride {
         client_id: ClientId(1),
-        transactions_per_s: Some(2000),
+        transactions_per_s: Some(transactions_per_s),
         ..LimitOverride::default()
     };
     editor.config.limits.clients.push(limit);
@@ -251,6 +250,12 @@ async fn reloaded_limits_pace_a_bank_and_a_bulk_lookup_finds_its_postings_after_
         };
         wait_until("the node has the new limits", has_reloaded).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reloaded_limits_pace_a_bank_and_a_bulk_lookup_finds_its_postings_after_a_restart() {
+    let mut cluster = TestCluster::start().await;
+    limit_transaction_rate(&cluster, 2000).await;
 
     let start = Instant::now();
     let calls = cluster.submit_postings(build_transfers(1, "paced", 5000)).await;

@@ -50,6 +50,22 @@ async fn idle_readers_release_their_sessions() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_batch_completes_under_a_rate_limit() {
+    let cluster = start_cluster().await;
+    crate::permissions::limit_transaction_rate(&cluster, 500).await;
+    let bank = Api::open(&cluster, "bank-1");
+    // One request has time for about 5,000.
+    let transfers = (0..6000).map(|index| build_transfer(&format!("pay-{index}"), 10, 11, 1));
+    let body = json!({"transactions": Vec::from_iter(transfers)}).to_string();
+    let mut codes = Vec::new();
+    while codes.last() != Some(&200) {
+        assert!(codes.len() < 6, "the batch is incomplete after codes={codes:?}");
+        let request = bank.build_post("batches", "application/json", body.clone());
+        codes.push(request.send().await.unwrap().status().as_u16());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "streams 500 MB"]
 async fn slow_subscribers_hold_bounded_memory_and_miss_nothing() {
     limits::check_slow_subscribers(&start_cluster().await).await;
