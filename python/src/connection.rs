@@ -36,6 +36,10 @@ const INITIAL_CALL_COUNT: usize = 1 << 12;
 /// The most queries and lookups that run at the same time. Each has its own connection.
 const READER_COUNT_MAX: usize = 4;
 
+/// An unused session counts against the limit that all clients of a bank share on a node.
+const SESSION_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
 /// Lets the error of a reader's own deadline, which names the last failure, arrive first.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(20);
 
@@ -54,7 +58,8 @@ impl ReaderLease<'_> {
 
 impl Drop for ReaderLease<'_> {
     fn drop(&mut self) {
-        lock_mutex(&self.session.idle_readers).extend(self.reader.take());
+        let idle_reader = self.reader.take().map(|reader| (reader, Instant::now()));
+        lock_mutex(&self.session.idle_readers).extend(idle_reader);
     }
 }
 
@@ -65,7 +70,10 @@ struct Session {
     /// Connected by the first submission, so that reads need no pipeline, and again after it has
     /// stopped, so that replaced credentials are read.
     client: tokio::sync::Mutex<Option<Client>>,
-    idle_readers: Mutex<Vec<Reader>>,
+    /// The time of the latest submission or outcome.
+    client_used_at: Mutex<Instant>,
+    /// Each with the time of its last use.
+    idle_readers: Mutex<Vec<(Reader, Instant)>>,
     reader_permits: Semaphore,
 }
 
@@ -74,11 +82,28 @@ impl Session {
         Reader::new(self.config.clone(), &self.credentials, self.options.clone())
     }
 
+    /// Closes each session after `SESSION_IDLE_TIMEOUT` without use, until the runtime shuts down.
+    async fn release_idle_connections(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(IDLE_CHECK_INTERVAL).await;
+            for (reader, used_at) in lock_mutex(&self.idle_readers).iter_mut() {
+                if used_at.elapsed() >= SESSION_IDLE_TIMEOUT {
+                    reader.release_connections();
+                }
+            }
+            if lock_mutex(&self.client_used_at).elapsed() >= SESSION_IDLE_TIMEOUT
+                && let Ok(Some(client)) = self.client.try_lock().as_deref()
+            {
+                client.release_connections();
+            }
+        }
+    }
+
     /// Waits for a reader for at most the deadline.
     async fn lease_reader(&self) -> Result<ReaderLease<'_>, ClientError> {
         let permit = self.limit_duration(async { Ok(self.reader_permits.acquire().await) }).await?;
         let permit = permit.expect("the semaphore is never closed");
-        let reader = lock_mutex(&self.idle_readers).pop();
+        let reader = lock_mutex(&self.idle_readers).pop().map(|(reader, _)| reader);
         let reader = Some(reader.map_or_else(|| self.open_reader(), Ok)?);
         Ok(ReaderLease { session: self, reader, _permit: permit })
     }
@@ -117,6 +142,7 @@ impl Session {
 
     async fn submit_postings(&self, postings: Vec<Posting>) -> Result<Vec<Outcome>, ClientError> {
         let client = self.connect_client().await?;
+        *lock_mutex(&self.client_used_at) = Instant::now();
         let mut stall_detector = StallDetector::new(Instant::now(), self.options.deadline);
         let mut outcomes: Vec<Option<Outcome>> = vec![None; postings.len()];
         let mut unsent_indexes = VecDeque::from_iter(0..postings.len());
@@ -144,6 +170,7 @@ impl Session {
             }
             let Some((index, outcome)) = submissions.next().await else { break };
             let (now, status) = (Instant::now(), outcome.status);
+            *lock_mutex(&self.client_used_at) = now;
             outcome_count += 1;
             stall_detector.record_status(now, status);
             // A refusal does not undo the `unknown` of an earlier call.
@@ -216,6 +243,7 @@ impl Connection {
             credentials,
             options: ClientOptions { deadline, gateway_region: region, ..ClientOptions::default() },
             client: tokio::sync::Mutex::default(),
+            client_used_at: Mutex::new(Instant::now()),
             idle_readers: Mutex::default(),
             reader_permits: Semaphore::new(READER_COUNT_MAX),
         };
@@ -223,7 +251,9 @@ impl Connection {
         session.open_reader().map_err(convert_error)?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(2).thread_name("lanecast").enable_all().build()?;
-        let state = Mutex::new(Some((runtime, Arc::new(session))));
+        let session = Arc::new(session);
+        runtime.spawn(session.clone().release_idle_connections());
+        let state = Mutex::new(Some((runtime, session)));
         Ok(Connection { state, process_id: std::process::id(), client_id })
     }
 

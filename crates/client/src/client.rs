@@ -116,7 +116,12 @@ impl Client {
 
     /// Returns whether the pipeline has stopped, as after a rejection. Only a new client can submit.
     pub fn is_stopped(&self) -> bool {
-        self.submitter.get_pipeline().lock_state().stop_reason.is_some()
+        self.submitter.get_stop_reason().is_some()
+    }
+
+    /// Closes the sessions with gateways, unless a call is unfinished. The next call reconnects.
+    pub fn release_connections(&self) {
+        self.submitter.get_pipeline().release_connections();
     }
 
     /// See [`Submitter::has_credit`].

@@ -41,6 +41,8 @@ pub(crate) struct Connection {
     confirmation_time: Option<Instant>,
     /// The segment counter at some time after the latest input, if it has been read since.
     segment_count: Option<u32>,
+    /// The bytes that had been received when `read_unless_silent` last completed a frame.
+    frame_end_bytes: u64,
 }
 
 impl Connection {
@@ -49,8 +51,15 @@ impl Connection {
         endpoint: Endpoint,
     ) -> Result<Connection, ConnectError> {
         let (reader, writer) = connector.connect(endpoint).await?;
-        let activity = (Instant::now(), 0);
-        Ok(Connection { reader, writer, activity, confirmation_time: None, segment_count: None })
+        let (activity, frame_end_bytes) = ((Instant::now(), 0), reader.get_received_bytes());
+        Ok(Connection {
+            reader,
+            writer,
+            activity,
+            confirmation_time: None,
+            segment_count: None,
+            frame_end_bytes,
+        })
     }
 
     /// Opens a connection on which a frame that takes long to upload is not met with silence.
@@ -89,6 +98,7 @@ impl Connection {
             let expiry = self.confirmation_time.unwrap_or(self.activity.0 + delay);
             if let Ok(response) = timeout_at(expiry, self.flush_and_read()).await {
                 self.record_activity();
+                self.frame_end_bytes = self.reader.get_received_bytes();
                 if matches!(response, Ok(Response::Receipt(_))) {
                     continue;
                 }
@@ -109,6 +119,11 @@ impl Connection {
                 self.confirmation_time = Some(Instant::now() + SILENCE_CONFIRMATION_DELAY);
             }
         }
+    }
+
+    /// Returns whether `read_unless_silent` has received bytes since its last frame.
+    pub fn has_partial_frame(&self) -> bool {
+        self.reader.get_received_bytes() > self.frame_end_bytes
     }
 
     /// Returns the next frame, or the cause of the connection's end. Cancel-safe.

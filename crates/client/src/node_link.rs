@@ -129,6 +129,15 @@ impl NodeLink {
         }
     }
 
+    /// Closes the connection and the dials. A node that owes an answer is ranked last.
+    pub fn release_connections(&mut self) {
+        if self.has_unanswered_request {
+            self.prefer_other_node();
+        }
+        self.connection = None;
+        self.dialer.end_round();
+    }
+
     /// Forgets which replicas lack history. Call it when the request changes.
     pub fn clear_misses(&mut self) {
         if std::mem::take(&mut self.misses).earliest.is_some() {
@@ -157,7 +166,7 @@ impl NodeLink {
 
     /// Returns the next frame that `parse_response` accepts. Each new connection is first sent
     /// `request`. Fails over, and waits for rate limits to end, until the deadline, of which
-    /// `spent_duration` has already passed. Cancel-safe.
+    /// `spent_duration` has already passed. A tail's frame that is arriving then may finish. Cancel-safe.
     ///
     /// Fails with [`ErrorKind::HistoryUnavailable`] only if every node that runs the selected state
     /// machine has answered so since `clear_misses`.
@@ -178,7 +187,15 @@ impl NodeLink {
             }
             self.repeat_attempts(request, &parse_response, deadline).await
         };
-        let result = timeout_at(deadline, attempts).await.unwrap_or_else(|_| {
+        let mut result = timeout_at(deadline, attempts).await.ok();
+        if result.is_none() && matches!(request, Request::Tail { .. }) {
+            result = self
+                .finish_partial_frame()
+                .await
+                .and_then(|frame| parse_response(frame).ok())
+                .map(Ok);
+        }
+        let result = result.unwrap_or_else(|| {
             self.prefer_other_node();
             let mut cause = self.dialer.latest_failure.clone();
             if let Some((earliest_position, _)) = self.misses.earliest {
@@ -195,6 +212,13 @@ impl NodeLink {
             self.clear_misses();
         }
         result
+    }
+
+    /// Returns the frame that has started to arrive, if any, unless the connection fails or falls silent.
+    async fn finish_partial_frame(&mut self) -> Option<Response> {
+        let (_, connection) =
+            self.connection.as_mut().filter(|(_, connection)| connection.has_partial_frame())?;
+        connection.read_unless_silent(SILENCE_TIMEOUT_MAX.min(self.deadline)).await?.ok()
     }
 
     async fn repeat_attempts<T>(

@@ -72,6 +72,13 @@ impl SharedPipeline {
         wake_driver(state);
     }
 
+    /// See [`PipelineCore::release_connections`].
+    pub fn release_connections(&self) {
+        let mut state = self.lock_state();
+        state.core.release_connections();
+        wake_driver(state);
+    }
+
     /// Waits until `check` returns a value.
     async fn wait_until<T>(&self, mut check: impl FnMut(MutexGuard<'_, State>) -> Option<T>) -> T {
         loop {
@@ -146,6 +153,11 @@ impl Submitter {
     /// be read meanwhile. If the future is dropped before it completes, no call has started.
     pub async fn submit(&self, tag: u64, id: &[u8], payload: &[u8]) -> Result<(), ClientError> {
         self.submit_call(tag, id, payload).await.map(drop)
+    }
+
+    /// Returns why the pipeline has stopped, if it has.
+    pub fn get_stop_reason(&self) -> Option<ClientError> {
+        self.guard.0.lock_state().stop_reason.clone()
     }
 
     pub(crate) fn get_pipeline(&self) -> Arc<SharedPipeline> {

@@ -68,6 +68,14 @@ impl Reader {
         })
     }
 
+    /// Closes this reader's sessions, which count against the client's limit on each node. The next call
+    /// reconnects, with the same ranking of nodes and the same observed position.
+    pub fn release_connections(&mut self) {
+        for link in [&mut self.replica_link, &mut self.statement_link, &mut self.gateway_link] {
+            link.release_connections();
+        }
+    }
+
     /// Returns the status of each of `ids`, in order. They are this client's, or those of `owner`,
     /// which only the operator and an auditor may name. Cancel-safe.
     ///

@@ -151,8 +151,16 @@ async fn start_slow_replica(
     config: &mut ClusterConfig,
     forwarded_bytes_max: u64,
 ) -> (MockNode, tokio::task::JoinHandle<std::io::Result<Duration>>) {
-    let response = Response::Query { position: Position(0), response: vec![7; 150_000] };
-    let replica = cluster.start_node(Role::Replica, 0, move |_, _| vec![response.clone()]);
+    let replica = cluster.start_node(Role::Replica, 0, |_, request| match request {
+        Request::Tail { .. } => {
+            let transaction =
+                Transaction { client_id: ClientId(1), id: b"a", payload: &[7; 30_000] };
+            let outcomes = (0..5).map(|index| (Position(index), ResultCode::SUCCESS)).collect();
+            let (times, batch) = (Vec::new(), Batch::from_iter([transaction; 5]));
+            vec![Response::Transactions { outcomes, times, end: Position(5), batch }]
+        }
+        _ => vec![Response::Query { position: Position(0), response: vec![7; 150_000] }],
+    });
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let node = find_node_mut(config, Role::Replica, 0);
     let address = std::mem::replace(&mut node.address, proxy.local_addr().unwrap().to_string());
@@ -184,6 +192,20 @@ async fn silence_within_a_frame_is_measured_from_its_last_byte() {
     // The timeout is 2.5 s, and the first check of the connection follows the request by 1.25 s.
     let silence = proxy.await.unwrap().unwrap();
     assert!(silence < Duration::from_millis(3300), "silence={silence:?}");
+}
+
+#[tokio::test]
+async fn a_tail_frame_that_takes_longer_than_the_deadline_arrives_unless_it_stops() {
+    let count_transactions = async |forwarded_bytes_max| {
+        let (cluster, mut config) = create_cluster();
+        let _replica = start_slow_replica(&cluster, &mut config, forwarded_bytes_max).await;
+        let batch = open_reader(&cluster, config, 2).tail(Position(0)).receive().await;
+        batch.map(|batch| batch.iter().count())
+    };
+    let (complete, truncated) =
+        tokio::join!(count_transactions(u64::MAX), count_transactions(110_000));
+    assert_eq!(complete, Ok(5));
+    assert!(matches!(truncated, Err(ClientError::DeadlineExceeded { .. })), "{truncated:?}");
 }
 
 #[tokio::test]

@@ -117,6 +117,12 @@ impl Gateway {
         self.state = State::Responsive { hold_off_end: now + duration };
     }
 
+    /// Records that the client has closed a connection that it did not need.
+    fn record_release(&mut self, now: Timestamp) {
+        self.state = State::Disconnected { redial_time: now };
+        self.is_write_blocked = false;
+    }
+
     fn is_responsive(&self) -> bool {
         matches!(self.state, State::Responsive { .. })
     }
@@ -465,8 +471,7 @@ impl GatewayPool {
                     let is_unused =
                         active != Some(index) && in_flight_counts[index.to_index()] == 0;
                     if responsive_count >= CONNECTION_COUNT && is_unused {
-                        gateway.state = State::Disconnected { redial_time: now };
-                        gateway.is_write_blocked = false;
+                        gateway.record_release(now);
                         actions.push(Action::Close { gateway: index });
                     }
                     responsive_count += 1;
@@ -479,6 +484,17 @@ impl GatewayPool {
             }
         }
         self.update_time = update_time.filter(|_| is_needed);
+    }
+
+    /// Closes all connections and dials, and counts that as no failure.
+    pub fn close_connections(&mut self, now: Timestamp, actions: &mut Vec<Action>) {
+        for (index, gateway) in (0..=u16::MAX).map(GatewayIndex).zip(&mut self.gateways) {
+            if !matches!(gateway.state, State::Disconnected { .. }) {
+                gateway.record_release(now);
+                actions.push(Action::Close { gateway: index });
+            }
+        }
+        self.update_time = None;
     }
 
     pub fn get_next_timeout(&self) -> Option<Timestamp> {

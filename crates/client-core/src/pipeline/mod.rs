@@ -110,6 +110,8 @@ pub struct PipelineCore {
     rate_meter: RateMeter,
     /// Until this time, failed gateways are redialed even without calls.
     connect_deadline: Timestamp,
+    /// Whether `release_connections` was called, and no connection has been needed since.
+    is_released: bool,
     /// The time since which calls have waited on a connected gateway without a position or a
     /// result.
     stall_start: Option<Timestamp>,
@@ -144,6 +146,7 @@ impl PipelineCore {
             window_bytes: CreditBalance::default().get_window_bytes(),
             rate_meter: RateMeter::default(),
             connect_deadline: Timestamp(0),
+            is_released: false,
             stall_start: None,
             progress_timeout: PROGRESS_TIMEOUT_INITIAL,
             result_wait_start: None,
@@ -206,6 +209,11 @@ impl PipelineCore {
     /// Keeps dialing until a gateway is connected or `deadline` passes, even without calls.
     pub fn request_connection(&mut self, deadline: Timestamp) {
         self.connect_deadline = self.connect_deadline.max(deadline);
+    }
+
+    /// Makes `poll_actions` close all connections, unless a call is unfinished. The next call redials.
+    pub fn release_connections(&mut self) {
+        self.is_released = true;
     }
 
     /// Returns whether the cluster permanently rejects this client. The driver then calls
@@ -385,7 +393,12 @@ impl PipelineCore {
             .then(|| self.idle_probe_time.unwrap_or(now + IDLE_PROBE_INTERVAL));
         self.pool.update_timers(now, in_flight_counts);
         let is_needed = has_calls || now < self.connect_deadline;
-        self.pool.update_connections(now, is_needed, in_flight_counts, actions);
+        self.is_released &= !is_needed;
+        if self.is_released {
+            self.pool.close_connections(now, actions);
+        } else {
+            self.pool.update_connections(now, is_needed, in_flight_counts, actions);
+        }
     }
 
     /// Starts as many attempts as the credit allows, resends first. A probe follows the new calls of

@@ -305,3 +305,18 @@ fn silent_gateway_is_left_within_600_ms_of_a_large_upload_and_50_ms_of_a_status(
         assert_eq!(harness.get_latest_gateway(), SECOND, "has_status={has_status}");
     }
 }
+
+#[test]
+fn only_an_idle_pipeline_releases_its_connections_and_the_next_call_redials() {
+    let mut harness = Harness::connect_default();
+    for tag in 0..2 {
+        harness.submit_call(tag);
+        harness.core.release_connections();
+        harness.finish_attempt(tag as usize);
+        assert_eq!(harness.connections, [FIRST, SECOND].into());
+        harness.core.release_connections();
+        harness.execute_actions();
+        assert_eq!((harness.connections.len(), harness.core.get_next_timeout()), (0, None));
+    }
+    assert_eq!(harness.get_routes(), [(0, FIRST); 2]);
+}
