@@ -14,7 +14,8 @@ pub(crate) struct Cells {
     /// The end of each finished cell in `text`.
     ends: Vec<usize>,
     is_quote_open: bool,
-    is_last_cell_quoted: bool,
+    /// The indexes of the finished cells that were quoted, in ascending order.
+    quoted_indexes: Vec<usize>,
 }
 
 impl Cells {
@@ -22,6 +23,7 @@ impl Cells {
     pub fn start_row(&mut self, line: &str, separator: char) -> Result<(), QuotingError> {
         self.text.clear();
         self.ends.clear();
+        self.quoted_indexes.clear();
         self.is_quote_open = false;
         self.split_line(line, separator)
     }
@@ -44,7 +46,6 @@ impl Cells {
             let length = memchr::memchr(terminator, line.as_bytes()).unwrap_or(line.len());
             let (text, mut rest) = line.split_at(length);
             self.text.push_str(text);
-            self.is_last_cell_quoted = self.is_quote_open;
             if self.is_quote_open {
                 if let Some(rest) = rest.strip_prefix("\"\"") {
                     self.text.push('"');
@@ -53,6 +54,7 @@ impl Cells {
                 }
                 let Some(after_quote) = rest.strip_prefix('"') else { return Ok(()) };
                 (rest, self.is_quote_open) = (after_quote.trim_start_matches(' '), false);
+                self.quoted_indexes.push(self.ends.len());
             }
             self.ends.push(self.text.len());
             match rest.bytes().next() {
@@ -68,7 +70,11 @@ impl Cells {
     }
 
     pub fn is_last_cell_quoted(&self) -> bool {
-        self.is_last_cell_quoted
+        self.is_cell_quoted(self.get_count().saturating_sub(1))
+    }
+
+    pub fn is_cell_quoted(&self, index: usize) -> bool {
+        self.quoted_indexes.binary_search(&index).is_ok()
     }
 
     /// Returns the concatenation of all cells.

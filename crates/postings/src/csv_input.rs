@@ -173,10 +173,16 @@ impl Header {
         self.check_client_id(cells, options)?;
         self.check_unnamed_cells(cells, options)?;
         let has_apostrophe = self.has_apostrophe(cells, Field::TransactionId);
+        // An export quotes only its long numbers. A program that saves it quotes all numbers or none.
+        let has_export_quoting =
+            self.client_id_index.is_some_and(|index| !cells.is_cell_quoted(index));
         let mut outcome = Ok(());
         for column in self.columns.iter_mut().filter(|_| !options.trusts_ids) {
             let text = cells.get_cell(column.index).trim();
-            if !(has_apostrophe && text.starts_with('\'')) {
+            let is_exported_account = has_export_quoting
+                && column.field != Field::TransactionId
+                && cells.is_cell_quoted(column.index);
+            if !(is_exported_account || (has_apostrophe && text.starts_with('\''))) {
                 outcome = outcome.and(column.check_unaltered(text));
             }
         }

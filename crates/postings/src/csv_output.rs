@@ -5,7 +5,9 @@ use std::io::{self, Write};
 
 use crate::field::Field;
 use crate::record::convert_legs_to_json;
-use crate::spreadsheet::{APOSTROPHE_ENCODING, has_inner_formula, requires_apostrophe};
+use crate::spreadsheet::{
+    APOSTROPHE_ENCODING, get_excess_digits, has_inner_formula, requires_apostrophe,
+};
 use crate::text::requires_escape;
 use crate::{IntegerStyle, Record, Value, escape_message};
 
@@ -36,6 +38,7 @@ pub const TRANSACTION_COLUMNS: &[&str] = &[
 ];
 
 pub struct CsvWriter<W: Write> {
+    /// It cannot quote one cell on request, so `quote_cell` does all quoting.
     writer: csv::Writer<W>,
     columns: &'static [&'static str],
     /// One buffer per column.
@@ -46,7 +49,10 @@ impl<W: Write> CsvWriter<W> {
     /// Writes the header. `columns` must name every value of the records, and `NAME_encoding` for
     /// each [`Value::Bytes`].
     pub fn new(output: W, columns: &'static [&'static str]) -> io::Result<CsvWriter<W>> {
-        let mut writer = csv::WriterBuilder::new().buffer_capacity(64 << 10).from_writer(output);
+        let mut writer = csv::WriterBuilder::new()
+            .quote_style(csv::QuoteStyle::Never)
+            .buffer_capacity(64 << 10)
+            .from_writer(output);
         writer.write_record(columns).map_err(convert_error)?;
         Ok(CsvWriter { writer, columns, cells: vec![Vec::new(); columns.len()] })
     }
@@ -54,7 +60,10 @@ impl<W: Write> CsvWriter<W> {
     pub fn write_record(&mut self, record: &Record<'_>) -> io::Result<()> {
         self.cells.iter_mut().for_each(Vec::clear);
         for (name, value) in &record.0 {
-            if let Some(encoding) = write_value(self.get_cell(name, ""), name, value)? {
+            let cell = self.get_cell(name, "");
+            let encoding = write_value(cell, name, value)?;
+            quote_cell(cell, value);
+            if let Some(encoding) = encoding {
                 self.get_cell(name, "_encoding").extend(encoding.as_bytes());
             }
         }
@@ -78,6 +87,20 @@ fn convert_error(error: csv::Error) -> io::Error {
     match error.into_kind() {
         csv::ErrorKind::Io(error) => error,
         kind => io::Error::other(format!("{kind:?}")),
+    }
+}
+
+/// Quotes `cell` if RFC 4180 requires it, or if `value` is a number that the reader would otherwise
+/// take for a rounded one.
+fn quote_cell(cell: &mut Vec<u8>, value: &Value<'_>) {
+    let requires_quotes = match value {
+        Value::Integer64(_) => (str::from_utf8(cell).ok().and_then(get_excess_digits))
+            .is_some_and(|digits| digits.bytes().all(|digit| digit == b'0')),
+        _ => cell.iter().any(|byte| matches!(byte, b',' | b'"' | b'\n' | b'\r')),
+    };
+    if requires_quotes {
+        let parts: Vec<_> = cell.split(|&byte| byte == b'"').collect();
+        *cell = [b"\"", &parts.join(&b"\"\""[..])[..], b"\""].concat();
     }
 }
 

@@ -106,3 +106,22 @@ fn the_string_style_quotes_only_64_bit_integers() {
         "time": "2026-03-31T17:00:00.250Z"});
     assert_eq!(actual, expected);
 }
+
+#[test]
+fn an_exported_account_that_looks_rounded_is_valid_until_another_program_saves_it() {
+    let (debit, credit) = (AccountId(4_000_000_000_000_010), AccountId(10_u64.pow(19)));
+    let operation = Operation::Transfer { debit, credit, amount: 5 };
+    let posting = Posting::new(b"a".into(), &operation, b"").unwrap();
+    let output = write_csv(&posting);
+    assert_eq!(read_postings(&output, ReadOptions::default()), [posting]);
+    for style in [csv::QuoteStyle::Necessary, csv::QuoteStyle::NonNumeric, csv::QuoteStyle::Always]
+    {
+        let mut writer = csv::WriterBuilder::new().quote_style(style).from_writer(Vec::new());
+        for cells in csv::ReaderBuilder::new().has_headers(false).from_reader(&output[..]).records()
+        {
+            writer.write_record(&cells.unwrap()).unwrap();
+        }
+        let rows = read_rows(writer.into_inner().unwrap());
+        assert_invalid(&rows[0], 2, "\"4000000000000010\" looks like a number rounded");
+    }
+}
