@@ -1,6 +1,6 @@
 //! Splits a stream into lines of limited length. LF, CRLF and CR each end a line.
 
-use std::io::{self, BufRead};
+use std::io::{self, BufRead, BufReader};
 
 /// Enough for the largest memo with every byte escaped.
 pub(crate) const LINE_BYTES_MAX: usize = 256 << 10;
@@ -26,6 +26,15 @@ pub(crate) struct LineReader<R> {
     input: R,
     line_count: u64,
     is_after_carriage_return: bool,
+}
+
+impl<R> LineReader<BufReader<R>> {
+    /// Returns whether `read_line` needs no further input.
+    pub fn has_buffered_line(&self) -> bool {
+        let buffer = self.input.buffer();
+        let start = usize::from(self.is_after_carriage_return && buffer.starts_with(b"\n"));
+        memchr::memchr2(b'\n', b'\r', &buffer[start..]).is_some()
+    }
 }
 
 impl<R: BufRead> LineReader<R> {

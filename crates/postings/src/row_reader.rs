@@ -69,11 +69,18 @@ pub struct Row<T> {
 }
 
 type ConvertFields<T> = fn(Fields<'_>) -> Result<T, InvalidPosting>;
+/// Waits briefly, and returns whether a read of the input would still block.
+type PauseDetector = Box<dyn Fn() -> bool + Send + Sync>;
 
 pub struct RowReader<R, T> {
     lines: LineReader<BufReader<DecodeReaderBytes<R, Vec<u8>>>>,
     /// Lines that were read before the format was known.
     unread_lines: VecDeque<Line>,
+    /// The lines that `detect_format` has searched, blank ones aside.
+    preamble_line_count: usize,
+    pause_detector: Option<PauseDetector>,
+    /// Whether a pause has interrupted `detect_format`, which resumes after `unread_lines`.
+    is_format_provisional: bool,
     options: ReadOptions,
     convert_fields: ConvertFields<T>,
     is_id_only: bool,
@@ -87,16 +94,26 @@ pub struct RowReader<R, T> {
 impl<R: Read> RowReader<R, Posting> {
     /// Reads `input` up to its CSV header or first JSON object.
     pub fn open_postings(input: R, options: ReadOptions) -> Result<Self, InputError> {
-        RowReader::open(input, options, false, |fields| fields.into_posting())
+        RowReader::open(input, options, false, None, |fields| fields.into_posting())
     }
 }
 
 impl<R: Read> RowReader<R, Vec<u8>> {
     /// Like `open_postings`, but reads only IDs, and also accepts a list with one ID per line.
     pub fn open_ids(input: R, options: ReadOptions) -> Result<Self, InputError> {
+        RowReader::open_id_stream(input, options, || false)
+    }
+
+    /// Like `open_ids`, for a writer that may wait for answers. If `is_paused` returns true, the lines
+    /// so far are IDs, although a later header could have made them titles.
+    pub fn open_id_stream(
+        input: R,
+        options: ReadOptions,
+        is_paused: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Result<Self, InputError> {
         let options =
             ReadOptions { ignores_unknown_fields: true, trusts_last_row: true, ..options };
-        RowReader::open(input, options, true, |fields| fields.into_id())
+        RowReader::open(input, options, true, Some(Box::new(is_paused)), |fields| fields.into_id())
     }
 }
 
@@ -105,6 +122,7 @@ impl<R: Read, T> RowReader<R, T> {
         input: R,
         options: ReadOptions,
         is_id_only: bool,
+        pause_detector: Option<PauseDetector>,
         convert_fields: ConvertFields<T>,
     ) -> Result<Self, InputError> {
         // UTF-8 is passed through, so that invalid bytes are reported instead of replaced.
@@ -117,6 +135,9 @@ impl<R: Read, T> RowReader<R, T> {
         let mut reader = RowReader {
             lines: LineReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, decoder)),
             unread_lines: VecDeque::new(),
+            preamble_line_count: 0,
+            pause_detector,
+            is_format_provisional: false,
             options,
             convert_fields,
             is_id_only,
@@ -130,8 +151,8 @@ impl<R: Read, T> RowReader<R, T> {
     }
 
     /// Describes the lines above the header and the columns that are ignored.
-    pub fn get_notices(&self) -> &[String] {
-        &self.notices
+    pub fn take_notices(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.notices)
     }
 
     pub fn is_csv(&self) -> bool {
@@ -149,6 +170,7 @@ impl<R: Read, T> RowReader<R, T> {
         RowReader {
             lines: LineReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, decoder)),
             unread_lines: VecDeque::new(),
+            pause_detector: None,
             options: self.options.clone(),
             header: self.header.clone(),
             cells: Cells::default(),
@@ -158,7 +180,8 @@ impl<R: Read, T> RowReader<R, T> {
     }
 
     fn detect_format(&mut self) -> Result<(), InputError> {
-        while self.unread_lines.len() < PREAMBLE_LINE_COUNT_MAX
+        (self.header, self.is_format_provisional) = (None, false);
+        while self.preamble_line_count < PREAMBLE_LINE_COUNT_MAX
             && let Some(line) = self.lines.read_line()?
         {
             let text = line.text.trim();
@@ -175,10 +198,17 @@ impl<R: Read, T> RowReader<R, T> {
             }
             if !text.is_empty() {
                 self.unread_lines.push_back(line);
+                self.preamble_line_count += 1;
+            }
+            self.is_format_provisional = self.is_id_list()
+                && !self.lines.has_buffered_line()
+                && self.pause_detector.as_ref().is_some_and(|is_paused| is_paused());
+            if self.is_format_provisional {
+                break;
             }
         }
         let Some(first_line) = self.unread_lines.front() else { return Ok(()) };
-        if self.is_id_only && !self.unread_lines.iter().any(|line| line.text.contains(SEPARATORS)) {
+        if self.is_id_list() {
             self.header = Some(Header::for_id_list());
             return Ok(());
         }
@@ -187,6 +217,13 @@ impl<R: Read, T> RowReader<R, T> {
             "expected a JSON object, or a CSV header with the column transaction_id, but found {text}"
         );
         Err(build_error(first_line, message))
+    }
+
+    /// Returns whether `unread_lines` has lines, and each may be an ID.
+    fn is_id_list(&self) -> bool {
+        self.is_id_only
+            && !self.unread_lines.is_empty()
+            && !self.unread_lines.iter().any(|line| line.text.contains(SEPARATORS))
     }
 
     /// Returns the separator that splits `line` into the header with the most columns.
@@ -247,7 +284,11 @@ impl<R: Read, T> RowReader<R, T> {
 
     /// Returns the next row, or `None` at the end of the input. Do not call it after an error.
     pub fn read_row(&mut self) -> Result<Option<Row<T>>, InputError> {
-        while let Some(line) = self.read_line()? {
+        loop {
+            if self.is_format_provisional && self.unread_lines.is_empty() {
+                self.detect_format()?;
+            }
+            let Some(line) = self.read_line()? else { return Ok(None) };
             let content = match self.header.as_ref().map(|header| header.separator) {
                 _ if line.error.is_none() && line.text.trim().is_empty() => None,
                 Some(separator) => self.read_csv_row(&line, separator)?,
@@ -257,7 +298,6 @@ impl<R: Read, T> RowReader<R, T> {
                 return Ok(Some(Row { line_number: line.number, content }));
             }
         }
-        Ok(None)
     }
 
     fn read_line(&mut self) -> io::Result<Option<Line>> {

@@ -9,7 +9,7 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::get_result_name;
-use lanecast_postings::{QuotedBytes, Record, Row, RowReader, parse_id};
+use lanecast_postings::{QuotedBytes, Record, Row, parse_id};
 use lanecast_protocol::{ClientId, ErrorKind, IdStatus};
 
 use super::client_flags::{ClientFlags, build_runtime};
@@ -67,9 +67,7 @@ async fn print_statuses(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let input = Input::open(arguments.file.as_deref())?;
         lookup.progress = input.progress.clone();
         let options = arguments.input.build_options(lookup.owner);
-        lookup
-            .answer_input(input.spawn_parser(RowReader::open_ids, options, CALL_ROW_COUNT_MAX))
-            .await?;
+        lookup.answer_input(input.spawn_id_parser(options, CALL_ROW_COUNT_MAX)).await?;
     } else {
         let parse_argument =
             |(line_number, id): (_, &String)| Row { line_number, content: parse_id(id, None) };

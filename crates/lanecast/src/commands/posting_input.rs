@@ -12,9 +12,14 @@ use anyhow::Context;
 use indicatif::ProgressBar;
 use lanecast_postings::{Encoding, InputError, ReadOptions, Row, RowReader, escape_message};
 use lanecast_protocol::ClientId;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use tokio::sync::mpsc;
 
 use super::row_output::{print_message, start_progress_bar};
+
+/// After this time without input, the writer of a stream of IDs may be waiting for their answers.
+const PAUSE_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
@@ -52,7 +57,7 @@ pub struct InputRow<T> {
 /// The rows of an input. An error is the last item.
 pub type RowReceiver<T> = mpsc::Receiver<Result<InputRow<T>, InputError>>;
 type ByteStream = Box<dyn Read + Send>;
-type OpenReader<T> = fn(ByteStream, ReadOptions) -> Result<RowReader<ByteStream, T>, InputError>;
+type OpenResult<T> = Result<RowReader<ByteStream, T>, InputError>;
 
 /// Reads a regular file, and fails if it has changed since it was opened. Each clone has its own
 /// offset.
@@ -109,6 +114,8 @@ pub struct Input {
     pub progress: ProgressBar,
     /// The same bytes as `stream`, if they are in a regular file.
     pub regular_file: Option<StableFile>,
+    /// The source of `stream` otherwise.
+    pipe: Option<Arc<File>>,
 }
 
 impl Input {
@@ -121,17 +128,31 @@ impl Input {
         let metadata = file.metadata()?;
         anyhow::ensure!(!metadata.is_dir(), "{:?} is a directory", path.unwrap_or("-".as_ref()));
         if !metadata.is_file() {
-            let (stream, progress) = (Box::new(file), ProgressBar::hidden());
-            return Ok(Input { stream, progress, regular_file: None });
+            let pipe = Arc::new(file);
+            let (stream, progress) = (Box::new(pipe.clone()), ProgressBar::hidden());
+            return Ok(Input { stream, progress, regular_file: None, pipe: Some(pipe) });
         }
         let file = StableFile::new(file)?;
         let (stream, progress) = (Box::new(file.clone()), start_progress_bar(metadata.len()));
-        Ok(Input { stream, progress, regular_file: Some(file) })
+        Ok(Input { stream, progress, regular_file: Some(file), pipe: None })
+    }
+
+    pub fn spawn_id_parser(
+        mut self,
+        options: ReadOptions,
+        queued_row_count_max: usize,
+    ) -> RowReceiver<Vec<u8>> {
+        let pipe = self.pipe.take();
+        let open_reader = |stream, options| match pipe {
+            Some(pipe) => open_id_pipe(stream, pipe, options),
+            None => RowReader::open_ids(stream, options),
+        };
+        self.spawn_parser(open_reader, options, queued_row_count_max)
     }
 
     pub fn spawn_parser<T: Send + 'static>(
         self,
-        open_reader: OpenReader<T>,
+        open_reader: impl FnOnce(ByteStream, ReadOptions) -> OpenResult<T> + Send + 'static,
         options: ReadOptions,
         queued_row_count_max: usize,
     ) -> RowReceiver<T> {
@@ -141,8 +162,11 @@ impl Input {
                 let byte_counter = ProgressBar::hidden();
                 let mut reader =
                     open_reader(Box::new(byte_counter.wrap_read(self.stream)), options)?;
-                print_notices(&reader, &self.progress);
-                while let Some(row) = reader.read_row()? {
+                print_notices(&mut reader, &self.progress);
+                loop {
+                    let row = reader.read_row();
+                    print_notices(&mut reader, &self.progress);
+                    let Some(row) = row? else { break };
                     let (read_bytes, is_csv) = (byte_counter.position(), reader.is_csv());
                     let row = InputRow { row, read_bytes, is_csv };
                     if sender.blocking_send(Ok(row)).is_err() {
@@ -160,8 +184,29 @@ impl Input {
     }
 }
 
-pub fn print_notices<T>(reader: &RowReader<impl Read, T>, progress: &ProgressBar) {
-    for notice in reader.get_notices() {
-        print_message(progress, &format!("note: {}", escape_message(notice)));
+fn open_id_pipe(
+    mut stream: ByteStream,
+    pipe: Arc<File>,
+    options: ReadOptions,
+) -> OpenResult<Vec<u8>> {
+    let mut prefix = Vec::new();
+    stream.by_ref().take(2).read_to_end(&mut prefix)?;
+    // The decoder waits for the 3 bytes of a byte-order mark, and the first line may have only 2.
+    if prefix.ends_with(b"\n")
+        && prefix[0] != b'\r'
+        && options.encoding.is_none_or(Encoding::is_ascii_compatible)
+    {
+        prefix.insert(prefix.len() - 1, b'\r');
+    }
+    let is_paused = move || {
+        retry_on_intr(|| poll(&mut [PollFd::new(&pipe, PollFlags::IN)], Some(&PAUSE_TIMEOUT)))
+            == Ok(0)
+    };
+    RowReader::open_id_stream(Box::new(io::Cursor::new(prefix).chain(stream)), options, is_paused)
+}
+
+pub fn print_notices<T>(reader: &mut RowReader<impl Read, T>, progress: &ProgressBar) {
+    for notice in reader.take_notices() {
+        print_message(progress, &format!("note: {}", escape_message(&notice)));
     }
 }

@@ -75,6 +75,41 @@ async fn files_are_submitted_once_looked_up_and_exported() {
     check_failed_export(&mut fixture).await;
 }
 
+/// Runs a command of bank 1. The returned function writes a line to it and reads the answer.
+fn start_piped_command(cluster: &TestCluster, arguments: &str) -> impl AsyncFnMut(&str) -> String {
+    let mut command = cluster.build_command(&format!("{arguments} --client bank-1"));
+    let mut child =
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    async move |line: &str| {
+        let child = &mut child;
+        child.stdin.as_mut().unwrap().write_all(format!("{line}\n").as_bytes()).await.unwrap();
+        let answer = tokio::time::timeout(WAIT_TIMEOUT, lines.next_line()).await;
+        answer.expect("the line has no answer").unwrap().unwrap()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lookup_answers_each_id_while_its_pipe_is_open() {
+    let cluster = TestCluster::start().await;
+    let mut exchange_lines = start_piped_command(&cluster, "lookup");
+    for id in ["a", "pay-2", "pay 3"] {
+        let answer = exchange_lines(id).await;
+        assert!(answer.starts_with(&format!("{id:?} not_seen")), "{answer}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn row_of_a_rejected_client_names_its_certificate() {
+    let cluster = TestCluster::start().await;
+    let mut exchange_lines = start_piped_command(&cluster, "submit");
+    exchange_lines(&format!("{HEADER}a,10,11,1")).await;
+    cluster.run_operation("certificate revoke --client bank-1").await;
+    cluster.run_operation("node wait").await;
+    let answer = exchange_lines("b,10,11,1").await;
+    assert!(answer.contains("not recorded") && answer.contains("is revoked"), "{answer}");
+}
+
 async fn check_spreadsheet_file(fixture: &Fixture) {
     fixture.write_file(
         "march.csv",

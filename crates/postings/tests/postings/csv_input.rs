@@ -244,3 +244,13 @@ fn a_currency_symbol_is_part_of_a_column_name() {
         assert!(error.expect(name).to_string().contains("no column amount"), "name={name}");
     }
 }
+
+#[test]
+fn a_header_after_a_pause_still_sets_the_format() {
+    for rest in ["b\n", "memo;transaction_id\nx;b\n", "{\"transaction_id\":\"b\"}\n"] {
+        let input = std::io::Read::chain(&b"first\r\n"[..], rest.as_bytes());
+        let mut reader = RowReader::open_id_stream(input, ReadOptions::default(), || true).unwrap();
+        let ids = std::iter::from_fn(|| reader.read_row().unwrap()).map(|row| row.content.unwrap());
+        assert_eq!(ids.collect::<Vec<_>>(), [&b"first"[..], b"b"], "rest={rest:?}");
+    }
+}

@@ -66,7 +66,7 @@ impl FileCheck {
         let (progress, mut printer) = (&self.progress, AnswerPrinter::new(format, COLUMNS)?);
         let file = progress.wrap_read(self.file.clone());
         let mut reader = RowReader::open_postings(file, self.options.clone())?;
-        print_notices(&reader, progress);
+        print_notices(&mut reader, progress);
         let (mut row_count, mut invalid_count, mut has_invalid_amount) = (0u64, 0u64, false);
         while let Some(Row { line_number, content }) = reader.read_row()? {
             row_count += 1;

@@ -8,7 +8,7 @@ use anyhow::{Context, anyhow};
 use indicatif::ProgressBar;
 use lanecast_client::{Event, EventReceiver, Outcome, StallDetector, Submitter, TrySubmitError};
 use lanecast_ledger::get_result_name;
-use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value};
+use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
 
 use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
@@ -340,7 +340,13 @@ impl Submission {
             Err(error) => return self.printer.print_invalid_row(line_number, error),
         };
         let mut record = Record::from_outcome(id, status, result);
-        let message = row.withholding.map(SkipReason::format_message);
+        let message = row.withholding.map(SkipReason::format_message).or_else(|| match status {
+            // A pipeline that stops gives these refusals itself, so their own causes do not apply.
+            SubmitStatus::Refused(Refusal::Unauthorized | Refusal::Unavailable) => {
+                self.submitter.get_stop_reason().map(|reason| escape_message(&reason.to_string()))
+            }
+            _ => None,
+        });
         record.0.extend(message.as_deref().map(|message| ("error", Value::Text(message.into()))));
         self.printer.print_answer(line_number, status.get_name(), record, |output| match &message {
             Some(message) => {
