@@ -17,8 +17,8 @@
 //! A repetition of a failed posting waits like any other, with one exception. A posting after its first
 //! copy does not withhold it if the submission that made that posting fail had already failed when the
 //! previous copy was answered. Failed postings can thus be repeated in their original order: once submissions
-//! succeed, later postings withhold each of them at most once. Time is measured in tags, so the statuses
-//! between two additions are simultaneous.
+//! succeed, later postings withhold each of them at most once. A later failure is exempt too
+//! if no posting was added between the two failures, and both postings are being repeated in their order.
 //!
 //! Invariant: if no posting exceeds an overdraft limit in input order, none does in any order that
 //! these rules allow. Among the debits of an account that have been applied, take the last in input
@@ -61,18 +61,23 @@ enum Access {
 /// The claim that a posting depends on, or `None` for all claims.
 type Conflict = Option<(Access, u64)>;
 
+/// The tag of the latest posting, and the number of statuses of indexed postings.
+type LogicalTime = (u64, u64);
+
 /// A posting that has not been acknowledged.
 struct Entry {
     /// The tag of the failed posting that this one repeats, otherwise its own.
     original_tag: u64,
+    /// In a failed entry, the tag of its latest repetition, if it has one.
+    repetition_tag: Option<u64>,
     label: u64,
     operation: Operation,
     is_barrier: bool,
-    /// `Schedule::last_tag` when the latest copy failed or was withheld. In a pending entry, only the
+    /// `Schedule::time` when the latest copy failed or was withheld. In a pending entry, only the
     /// copies that had a status at its addition count.
-    last_tag_at_status: Option<u64>,
-    /// If this posting has failed or is withheld: `Schedule::last_tag` when the submission that caused it failed.
-    last_tag_at_failure: Option<u64>,
+    status_time: Option<LogicalTime>,
+    /// If this posting has failed or is withheld: `Schedule::time` when the submission that caused it failed.
+    failure_time: Option<LogicalTime>,
     /// The tags of the entries to evaluate again when this one has a status.
     waiting_tags: Vec<u64>,
 }
@@ -113,8 +118,8 @@ impl Entry {
     }
 
     /// Calls `visit` with the keys of this failed entry in `Schedule::failure_times`.
-    fn visit_failure_keys(&self, tag: u64, mut visit: impl FnMut((Conflict, u64, u64))) {
-        let time = self.last_tag_at_failure.expect("the entry has failed");
+    fn visit_failure_keys(&self, tag: u64, mut visit: impl FnMut((Conflict, LogicalTime, u64))) {
+        let time = self.failure_time.expect("the entry has failed");
         visit((None, time, tag));
         self.visit_claims(|access, account| visit((Some((access, account)), time, tag)));
     }
@@ -181,8 +186,7 @@ impl EntryIndex {
 pub struct Schedule {
     ignores_dependencies: bool,
     is_sequential: bool,
-    /// The tag of the latest posting.
-    last_tag: u64,
+    time: LogicalTime,
     /// The latest postings, by tag from `first_unindexed_tag`, while none of them has had to wait.
     /// Independent transfers thus never enter the trees, which would double the cost of a row.
     unindexed_entries: VecDeque<Option<Entry>>,
@@ -193,8 +197,8 @@ pub struct Schedule {
     pending: EntryIndex,
     /// The earliest copy of each failed posting, until a copy is acknowledged.
     failed: EntryIndex,
-    /// The `(claim, last_tag_at_failure, tag)` of the entries in `failed`.
-    failure_times: BTreeSet<(Conflict, u64, u64)>,
+    /// The `(claim, failure_time, tag)` of the entries in `failed`.
+    failure_times: BTreeSet<(Conflict, LogicalTime, u64)>,
     /// The `build_repetition_key` of the latest acknowledged postings.
     acknowledged_keys: RecentKeys,
     /// By first account, the last account and the number of the entries with `Access::Open`, which are
@@ -235,7 +239,7 @@ impl Schedule {
         if self.ignores_dependencies {
             return self.candidate_tags.push_back(tag);
         }
-        self.last_tag = tag;
+        self.time.0 = tag;
         let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
         let failed_tag = self.find_failed_tag(&posting.id, &operation);
         let is_barrier = match operation {
@@ -250,14 +254,17 @@ impl Schedule {
             },
             _ => matches!(operation, Operation::InterestRun { .. }),
         };
+        if let Some(copy) = failed_tag.and_then(|tag| self.failed.entries.get_mut(&tag)) {
+            copy.repetition_tag = Some(tag);
+        }
         let entry = Entry {
             original_tag: failed_tag.unwrap_or(tag),
+            repetition_tag: None,
             label,
             operation,
             is_barrier,
-            last_tag_at_status: failed_tag
-                .and_then(|tag| self.failed.entries[&tag].last_tag_at_status),
-            last_tag_at_failure: None,
+            status_time: failed_tag.and_then(|tag| self.failed.entries[&tag].status_time),
+            failure_time: None,
             waiting_tags: Vec::new(),
         };
         let is_independent = self.first_discarded.is_none() && self.is_independent(&entry);
@@ -359,18 +366,25 @@ impl Schedule {
         };
         let blocker = &self.failed.entries[&failed_tag];
         let entry = self.pending.entries.get_mut(&tag).expect("a candidate is pending");
-        entry.last_tag_at_failure = blocker.last_tag_at_failure;
+        entry.failure_time = blocker.failure_time;
         Some((tag, Decision::Withhold { blocker_label: blocker.label }))
     }
 
     /// If `entry` is a repetition, returns the tag of a failed entry below `end_tag` that it depends on, and
-    /// whose `last_tag_at_failure` is after the status of the previous copy.
+    /// whose `failure_time` is after the status of the previous copy.
     fn find_new_failure(&self, end_tag: u64, entry: &Entry) -> Option<u64> {
-        let start_time = entry.last_tag_at_status?;
+        let start_time = entry.status_time?;
+        let is_blocker = |time: LogicalTime, tag: u64| {
+            let is_repeated_later = self.failed.entries[&tag].repetition_tag > Some(end_tag);
+            tag < end_tag && !(time.0 == start_time.0 && is_repeated_later)
+        };
         let find_failure = |conflict: Conflict| {
-            let range = (conflict, start_time + 1, 0)..=(conflict, u64::MAX, u64::MAX);
+            let range = (conflict, (start_time.0, start_time.1 + 1), 0)
+                ..=(conflict, (u64::MAX, u64::MAX), u64::MAX);
             (self.failure_times.range(range).rev().enumerate())
-                .find(|&(index, &(.., tag))| tag < end_tag || index == SKIPPED_FAILURE_COUNT_MAX)
+                .find(|&(index, &(_, time, tag))| {
+                    is_blocker(time, tag) || index == SKIPPED_FAILURE_COUNT_MAX
+                })
                 .map(|(_, &(_, time, tag))| (time, tag))
         };
         let mut failure = entry.is_barrier.then(|| find_failure(None)).flatten();
@@ -416,7 +430,8 @@ impl Schedule {
             return self.release_credits(&entry.expect("a posting has one status"));
         }
         let mut entry = self.pending.remove_entry(tag).expect("a posting has one status");
-        entry.last_tag_at_failure.get_or_insert(self.last_tag);
+        self.time.1 += 1;
+        entry.failure_time.get_or_insert(self.time);
         self.candidate_tags.extend(std::mem::take(&mut entry.waiting_tags));
         // The earliest copy represents all.
         let mut first_tag = tag;
@@ -424,10 +439,11 @@ impl Schedule {
             let mut copy = self.failed.remove_entry(copy_tag).expect("a failed tag has an entry");
             self.failed_claim_count -= copy.count_claims();
             copy.visit_failure_keys(copy_tag, |key| _ = self.failure_times.remove(&key));
+            let failure_time = copy.failure_time.max(entry.failure_time);
+            (copy.failure_time, entry.failure_time) = (failure_time, failure_time);
             if copy_tag < tag {
                 if entry.original_tag == copy_tag {
                     copy.label = entry.label;
-                    copy.last_tag_at_failure = entry.last_tag_at_failure;
                 }
                 (first_tag, entry, copy) = (copy_tag, copy, entry);
             }
@@ -441,7 +457,7 @@ impl Schedule {
             return self.discard_entry(first_tag, entry);
         }
         self.failed_claim_count = failed_claim_count;
-        entry.last_tag_at_status = Some(self.last_tag);
+        entry.status_time = Some(self.time);
         entry.visit_failure_keys(first_tag, |key| _ = self.failure_times.insert(key));
         self.failed_tags.insert(key, first_tag);
         self.failed.insert_entry(first_tag, entry);

@@ -409,3 +409,34 @@ fn a_repeated_input_posts_completely_in_every_scheduled_order() {
         assert!(unposted.is_empty(), "seed={seed}");
     }
 }
+
+#[test]
+fn a_failure_after_the_status_of_a_posting_withholds_its_repetition_without_a_row_in_between() {
+    let (mut schedule, rows) =
+        (Schedule::new(false), [build_payment(0, 2, 3), build_payment(1, 1, 2)]);
+    (0..).zip(&rows).for_each(|(tag, posting)| schedule.add_posting(tag, tag, posting));
+    assert_eq!(take_decisions(&mut schedule).len(), 2);
+    (0..).zip(&rows).for_each(|(tag, posting)| schedule.record_status(tag, &posting.id, false));
+    assert_eq!(
+        run_posting(&mut schedule, 2, &rows[0], true),
+        Decision::Withhold { blocker_label: 1 }
+    );
+}
+
+#[test]
+fn the_last_failure_among_concurrent_copies_of_a_funding_withholds_a_repetition() {
+    let (debit, funding) = (build_payment(0, 2, 3), build_payment(1, 1, 2));
+    for [first_tag, last_tag] in [[1, 2], [2, 1]] {
+        let mut schedule = Schedule::new(false);
+        for (tag, posting) in (0..).zip([&debit, &funding, &funding]) {
+            schedule.add_posting(tag, tag, posting);
+        }
+        assert_eq!(take_decisions(&mut schedule).len(), 3);
+        schedule.record_status(first_tag, &funding.id, false);
+        schedule.record_status(0, &debit.id, false);
+        schedule.add_posting(3, 3, &debit);
+        assert_eq!(take_decisions(&mut schedule), []);
+        schedule.record_status(last_tag, &funding.id, false);
+        assert_eq!(take_decisions(&mut schedule), [(3, Decision::Withhold { blocker_label: 1 })]);
+    }
+}
