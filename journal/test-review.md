@@ -3,7 +3,34 @@
 The reviewer was a model that wrote none of the changes. It read the removed lines of all tests, oracles, fuzz checks, planted bugs and CI
 steps from `f292438` to `da20e2a`, also in tests that are newer than `f292438`. No workload or audit rule changed.
 
-## Changes since `0544846`
+## Changes from `4cd0bdd` to `21d7ff35`
+
+A model that wrote none of the changes read them, and ran no test. The fixtures 0.1.0 and 0.2.0 are unchanged since `f292438`.
+
+| Change | Verdict |
+|---|---|
+| `1490cfd0`: the simulator's restore takes no term as one of a majority | Slightly **weaker**: the command can state a higher `first_position` than the simulator checks. It needs the command's `has_majority` in some runs. |
+| `1490cfd0`: backups during elections, and a later directory that first starts after new commits | Restored: the audit is as before `fac1823`. `late_node_passes_after_another_lane_...` still accepts a waiting lane, and then misses its subject. |
+| `1490cfd0`: two expected failures of single rules become cluster tests; a bound rises to a term instead of its entry | Stricter: the lanes must commit. The changed expectation is the fix. |
+| `f25df96`: the model has its own CI stage | As strict: both ignored tests that `root_tests` skips run there, and CI waits for its exit code |
+| Expected failures become tests; two reproductions gain checks; the flood's factor is 1,000 | Stricter. The slow terminal's reader speeds up only after four times the export's timeout. |
+| The planted bug, the alert's series, and the helpers of the replica, statement and admission tests | As strict |
+| `wal/restored` has more fields | Accepted: version 1 is unreleased, and the fixture has them |
+| The new file `replica/statements/missing` | It has version 1 and a test of its layout, but **no fixture**. The fixture tests fail if a replica writes it. |
+| The `Delegate` hello, reply 8 and the statement chunk request have more fields | The wire version stays 2. Only nodes send them, and the upgrade stops all nodes. |
+| Earlier: `reader_failover.rs`, `commit_times.rs`, `backfill.rs` and `regressions.rs` since `0544846` | As strict or stricter: every earlier case and assertion remains |
+| Earlier: the two checks of `a2e9923` | Accepted. The oracle still checks the earlier snapshot's state. An ID that expired before its retry must still be refused. |
+| Earlier: `check_majority` against `f292438` | Equal without repeated voters. Stricter in a move in a lane of three or five: it requires half of the weights, which implies half of the voters. |
+
+These tests depend on real time:
+
+| Test | Risk |
+|---|---|
+| The audit's cold restore, and the tests of `backup_check.rs` that leave a member out | A backup during an election can meet the [open waits](bug-backup-check-refuses-valid-backups.md#what-stays-open) |
+| `backup_does_not_continue_a_later_epoch_whose_round_it_has_closed` | It indexes a status that is empty after a timeout. Its sleep of 15 ms must end within 40 ms to reach its subject. |
+| `silence_within_a_frame_is_measured_from_its_last_byte` | A scheduling delay of 800 ms fails it |
+
+## Changes from `0544846` to `4cd0bdd`
 
 Each was read by a model that did not write it.
 
