@@ -41,8 +41,9 @@ such an aggregator has answered, or a report arrives 1 s later. Without reports,
 
 **Tests.** The three that start with `suspended_`.
 
-**Cost.** A forward step of over 2 s stalls a leader's lanes for a round trip and a report, or for 1 s without reports. A leader that then hears no other node waits until it does.
+**Cost.** A forward step of over 2 s stalls a leader's lanes for a round trip and a report, or for 1 s without reports. A leader that then hears no other node waits until it does;
+see `bug-forward-step-stops-sole-member.md`.
 
-**Limit.** If it hears no lane node, and the aggregator that answers first was suspended with it, all that it observes equals a step of its wall clock.
+**Limit.** If it hears no lane node, and the aggregator that answers first was suspended with it or has started since, all that it observes equals a step of its wall clock.
 `CLOCK_BOOTTIME` would show a suspension by the kernel, but not one by a hypervisor; it has not been tried.
 `sole_member_that_is_suspended_with_all_aggregators_gives_no_early_commit_time` is expected to fail.

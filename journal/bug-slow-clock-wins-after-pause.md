@@ -49,5 +49,5 @@ On processes under libfaketime, with a pause and a step of 6 s in four arrangeme
 **Cost.** After a step of its monotonic clock, a leader closes no round for one round trip.
 
 **Limit.** If no gateway or aggregator on a third machine probes a paused node, two cases give it exactly the readings of a step of its own clocks: its only peer has stopped both
-clocks, as a frozen virtual machine does; or it hears no lane node, and its wall clock has stepped back.
-`stop_of_both_clocks_of_the_only_other_machine_makes_no_commit_time_early` is expected to fail.
+clocks, as a frozen virtual machine does; or it hears no lane node, and its wall clock has stepped back during the pause, by at most its length.
+`stop_of_both_clocks_of_the_only_other_machine_makes_no_commit_time_early` and `isolated_member_follows_no_backward_step_within_its_pause` are expected to fail.

@@ -25,6 +25,8 @@ const REPORT_DELAY_MAX: Duration = Duration::from_secs(60);
 /// After a gap this long on the round clock, the delay of a report proves nothing for as long: the process
 /// may have been paused, or its clocks may have jumped.
 const SETTLING_TIME: Duration = GAP_MIN;
+/// After a forward jump, a wall clock that is this near to the continued median counts as corrected.
+const CORRECTION_ERROR_MAX_MS: u64 = 100;
 /// With so few peers, the loss of one leaves two clocks, and their monotonic clocks must break a tie.
 const PROBED_PEER_COUNT_MAX: usize = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -49,6 +51,7 @@ impl Reading {
 /// The wall clock has jumped ahead of the monotonic clock. It was stepped, or the machine was suspended.
 #[derive(Clone, Copy)]
 struct ForwardJump {
+    /// When the wait for reports started: at the jump, and again at the sync of the round clock.
     time: Timestamp,
     /// Whether the round clock has since followed that of another machine, and so includes a suspension.
     is_round_clock_synced: bool,
@@ -61,6 +64,8 @@ pub struct WallClock {
     forward_jump: Option<ForwardJump>,
     /// `local_unix_ms` at the last `update_estimate`.
     previous_local_unix_ms: u64,
+    /// The part of the monotonic clock's gaps since the last median that the wall clock has not confirmed.
+    monotonic_step_ms: u64,
     next_probe: Timestamp,
     /// This machine's clock, which the driver sets before each step.
     pub local_unix_ms: u64,
@@ -123,7 +128,8 @@ impl WallClock {
             && sent_at >= jump.time
             && !jump.is_round_clock_synced
         {
-            jump.is_round_clock_synced = true;
+            // The machine may have started after the suspension, so its report gets time to arrive too.
+            *jump = ForwardJump { time: sent_at, is_round_clock_synced: true };
             self.peer_readings.clear();
         }
     }
@@ -151,7 +157,7 @@ impl WallClock {
         if Duration::from_micros(elapsed_us) >= SETTLING_TIME {
             self.gap_end_us = clock_us;
         }
-        self.detect_forward_jump(now);
+        self.detect_jumps(now);
         if self.has_gap_since_median() && self.may_have_paused(now) {
             self.discard_late_readings();
         }
@@ -160,7 +166,10 @@ impl WallClock {
             unix_ms = has_single_holder(config).then_some(self.local_unix_ms);
         }
         match unix_ms {
-            Some(unix_ms) => self.record_median(Reading { time: now, unix_ms }),
+            Some(median_ms) => {
+                self.record_median(Reading { time: now, unix_ms: median_ms });
+                unix_ms = unix_ms.max(self.find_only_peer_unix_ms(now, median_ms));
+            }
             None if self.can_extrapolate(now) => unix_ms = self.extrapolate_median(now),
             None => {}
         }
@@ -168,11 +177,27 @@ impl WallClock {
         self.estimate = unix_ms.map(|unix_ms| Reading { time: now, unix_ms });
     }
 
+    /// Returns the clock of the only peer that is heard, unless it is over `LOCAL_LEAD_MAX_MS` ahead of
+    /// `median_ms`. It is not recorded as the median, so repeated small steps do not accumulate.
+    fn find_only_peer_unix_ms(&self, now: Timestamp, median_ms: u64) -> Option<u64> {
+        let mut peers = self.iter_current_peers(now);
+        let peer = peers.next().filter(|_| peers.next().is_none())?;
+        let (reading, delay) = self.peer_readings[&peer];
+        (reading.add_age(now + delay) <= median_ms.saturating_add(LOCAL_LEAD_MAX_MS))
+            .then(|| reading.add_age(now))
+    }
+
     /// After a suspension, neither the age of a reading nor its delay includes the suspended time. Readings
     /// are therefore discarded until the round clock is correct, or the queued reports have been read.
-    fn detect_forward_jump(&mut self, now: Timestamp) {
+    fn detect_jumps(&mut self, now: Timestamp) {
         let elapsed_ms = self.gaps.record_tick(now).as_millis() as u64;
         let previous_ms = std::mem::replace(&mut self.previous_local_unix_ms, self.local_unix_ms);
+        // A wall clock that has decreased is wrong itself, and so shows no step of the monotonic clock.
+        if Duration::from_millis(elapsed_ms) >= GAP_MIN
+            && let Some(wall_elapsed_ms) = self.local_unix_ms.checked_sub(previous_ms)
+        {
+            self.monotonic_step_ms += elapsed_ms.saturating_sub(wall_elapsed_ms);
+        }
         if self.is_initialized()
             && self.local_unix_ms.saturating_sub(previous_ms) > elapsed_ms + LOCAL_LEAD_MAX_MS
         {
@@ -189,8 +214,7 @@ impl WallClock {
     fn can_extrapolate(&self, now: Timestamp) -> bool {
         !self.is_settling()
             && self.iter_current_peers(now).next().is_none()
-            && (self.forward_jump)
-                .is_none_or(|jump| jump.is_round_clock_synced && now >= jump.time + SETTLING_TIME)
+            && self.forward_jump.is_none_or(|jump| now >= jump.time + SETTLING_TIME)
     }
 
     fn has_gap_since_median(&self) -> bool {
@@ -218,6 +242,7 @@ impl WallClock {
     fn record_median(&mut self, median: Reading) {
         self.last_median = Some((median, self.clock_us));
         self.gaps.reset_baselines(median.time);
+        self.monotonic_step_ms = 0;
         let compute_error_ms = |unix_ms| i128::from(unix_ms) - i128::from(median.unix_ms);
         self.local_error_ms = compute_error_ms(self.local_unix_ms);
         for (&peer, (reading, _)) in &self.peer_readings {
@@ -247,30 +272,57 @@ impl WallClock {
         u64::try_from(corrected_ms).ok().filter(|_| has_wrong_clock)
     }
 
-    /// Continues the last median on the monotonic clock. The wall clock limits the result after a gap that may
-    /// have been a step of that clock. It raises the result if the round clock confirms a suspension.
-    fn extrapolate_median(&self, now: Timestamp) -> Option<u64> {
+    /// Continues the last median on the monotonic clock, less its steps. The wall clock raises the result as
+    /// far as the round clock confirms. Returns `None` while a forward jump may have been a suspension.
+    fn extrapolate_median(&mut self, now: Timestamp) -> Option<u64> {
         let (median, clock_us) = self.last_median?;
-        let unix_ms = median.add_age(now);
         let round_unix_ms = median.unix_ms.saturating_add((self.clock_us - clock_us) / 1000);
-        // The wall clock either has its error at the last median, or has been corrected since.
-        let corrected_ms = u64::try_from(i128::from(self.local_unix_ms) - self.local_error_ms);
-        let local_times = [self.local_unix_ms].into_iter().chain(corrected_ms);
-        let local_unix_ms = local_times.min_by_key(|time| time.abs_diff(round_unix_ms))?;
-        Some(if local_unix_ms > round_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
-            unix_ms
-        } else if self.gaps.has_gap() && self.gaps.find_cause() != Some(GapCause::Pause) {
-            local_unix_ms
-        } else {
-            unix_ms.max(local_unix_ms)
+        if self.gaps.find_cause() == Some(GapCause::Pause) || self.is_local_time(round_unix_ms) {
+            self.monotonic_step_ms = 0;
+        }
+        let [unix_ms, round_unix_ms] = [median.add_age(now), round_unix_ms]
+            .map(|time| time.saturating_sub(self.monotonic_step_ms));
+        if self.forward_jump.is_some_and(|jump| !jump.is_round_clock_synced)
+            && !self.is_local_time(unix_ms)
+        {
+            return None;
+        }
+        let local_unix_ms = self.select_local_unix_ms(round_unix_ms);
+        let is_confirmed = local_unix_ms <= round_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS);
+        Some(if is_confirmed { unix_ms.max(local_unix_ms) } else { unix_ms })
+    }
+
+    /// Returns the local clock less its error at the last median.
+    fn subtract_local_error(&self) -> u64 {
+        u64::try_from(i128::from(self.local_unix_ms) - self.local_error_ms).unwrap_or(0)
+    }
+
+    /// The wall clock either has its error at the last median, or has been corrected since. Returns the
+    /// resulting time that is nearer to `expected_ms`.
+    fn select_local_unix_ms(&self, expected_ms: u64) -> u64 {
+        let compute_distance = |time: &u64| time.abs_diff(expected_ms);
+        std::cmp::min_by_key(self.local_unix_ms, self.subtract_local_error(), compute_distance)
+    }
+
+    fn is_local_time(&self, unix_ms: u64) -> bool {
+        self.select_local_unix_ms(unix_ms).abs_diff(unix_ms) <= CORRECTION_ERROR_MAX_MS
+    }
+
+    /// Returns the current readings. A report's delay of up to `LOCAL_LEAD_MAX_MS` is added, as far as
+    /// both local clocks have advanced since the last median.
+    fn iter_peer_times(&self, now: Timestamp) -> impl Iterator<Item = u64> {
+        let continued_ms = self.last_median.map_or(0, |(median, _)| median.add_age(now));
+        let expected_ms = continued_ms.min(self.subtract_local_error());
+        self.peer_readings.values().filter_map(move |(reading, delay)| {
+            let unix_ms = reading.extrapolate_unix_ms(now)?;
+            let delay_ms = Some(delay.as_millis() as u64).filter(|&ms| ms <= LOCAL_LEAD_MAX_MS);
+            Some(expected_ms.clamp(unix_ms, unix_ms.saturating_add(delay_ms.unwrap_or(0))))
         })
     }
 
     /// Of two middle clocks, it takes the one nearer to the last estimate, or else the earlier one.
     fn compute_estimate(&self, now: Timestamp, config: &ClusterConfig) -> Option<u64> {
-        let peer_times =
-            self.peer_readings.values().filter_map(|(reading, _)| reading.extrapolate_unix_ms(now));
-        let mut times: Vec<u64> = peer_times.chain([self.local_unix_ms]).collect();
+        let mut times: Vec<u64> = self.iter_peer_times(now).chain([self.local_unix_ms]).collect();
         let mut lane_nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
         if times.len() == 1 && lane_nodes.nth(1).is_some() {
             return None;
@@ -290,6 +342,8 @@ impl WallClock {
                 && self.find_corrected_unix_ms(now, Duration::MAX).is_some()
             {
                 return None;
+            } else if upper - lower <= LOCAL_LEAD_MAX_MS {
+                previous = self.last_median.map(|(median, _)| median.add_age(now));
             } else if self.is_gap_a_pause(now, lower, upper)? {
                 previous = Some(upper);
             }
@@ -328,7 +382,7 @@ impl WallClock {
             return Some(true);
         }
         match self.gaps.find_cause() {
-            _ if is_near(lower_unix_ms, upper_unix_ms) || !self.gaps.has_gap() => Some(false),
+            _ if !self.gaps.has_gap() => Some(false),
             _ if self.local_unix_ms <= lower_unix_ms => Some(true),
             None if self.iter_current_peers(now).any(|peer| self.gaps.has_baseline(peer)) => None,
             cause => Some(cause == Some(GapCause::Pause)),
@@ -381,6 +435,39 @@ mod tests {
                 expected,
                 "local_step_ms={local_step_ms} peer_step_ms={peer_step_ms}"
             );
+        }
+    }
+
+    /// One of two clocks steps back by less than `LOCAL_LEAD_MAX_MS` at `step_time_ms`. The node is paused from
+    /// second 2 to `end_ms`, and then ticks after every tenth queued report.
+    #[test]
+    fn queued_reports_select_no_slightly_slow_clock() {
+        const ORIGIN_MS: u64 = 1_800_000_000_000;
+        let node = NodeConfig { roles: vec![Role::Lane], ..Default::default() };
+        let config = ClusterConfig { nodes: vec![node; 3], ..Default::default() };
+        let schedules = [2900, 3300, 5000, 14_000].map(|end_ms| [(1000, end_ms), (2100, end_ms)]);
+        for (local_step_ms, peer_step_ms) in [(500, 0), (1500, 0), (0, 500), (0, 1500)] {
+            for &(step_time_ms, end_ms) in schedules.as_flattened() {
+                println!("local_step_ms={local_step_ms} peer_step_ms={peer_step_ms}");
+                println!("step_time_ms={step_time_ms} end_ms={end_ms}");
+                let mut clock = WallClock::default();
+                for report_ms in (0..=end_ms).step_by(100) {
+                    let now_ms = if report_ms > 2000 { end_ms } else { report_ms };
+                    let now = Timestamp::default() + Duration::from_millis(now_ms);
+                    let step_count = u64::from(report_ms >= step_time_ms);
+                    clock.local_unix_ms = ORIGIN_MS + now_ms - step_count * local_step_ms;
+                    let peer_ms = ORIGIN_MS + report_ms - step_count * peer_step_ms;
+                    let delay = Duration::from_millis(now_ms - report_ms);
+                    clock.record_reading(now, NodeId(1), peer_ms, Duration::ZERO, delay);
+                    if !delay.is_zero() && report_ms % 1000 != 200 {
+                        continue;
+                    }
+                    clock.update_estimate(now, now_ms * 1000, &config);
+                    if delay.is_zero() || step_time_ms < 2000 && !clock.is_waiting() {
+                        assert_eq!(clock.get_time(), CommitTime::from_unix_ms(ORIGIN_MS + now_ms));
+                    }
+                }
+            }
         }
     }
 }

@@ -496,3 +496,110 @@ fn check_stopped_clocks_during_pause(topology: Topology) {
     cluster.run_for(Duration::from_secs(3));
     assert_times_follow_submissions(&mut cluster, 0);
 }
+
+/// Submits new transactions for 3 s, and checks the times of all calls from `first_call_index` on.
+fn check_new_calls(cluster: &mut Cluster, first_call_index: usize) {
+    cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+    cluster.run_for(Duration::from_secs(3));
+    assert_times_follow_submissions(cluster, first_call_index);
+}
+
+#[test]
+fn pause_beside_a_slightly_slow_wall_clock_makes_no_commit_time_early() {
+    for (error_ms, pause_ms) in [(500, 2300), (1500, 1300), (1500, 3000), (1900, 6000)] {
+        for (slow_index, paused_index) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            println!("error_ms={error_ms} slow_index={slow_index} paused_index={paused_index}");
+            let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+            let members = get_members(&cluster);
+            let origin = WALL_CLOCK_ORIGIN - Duration::from_millis(error_ms);
+            cluster.set_wall_clock_origin(members[slow_index], origin);
+            cluster.crash_node(members[2]);
+            cluster.run_for(Duration::from_secs(3));
+            cluster.pause_node(members[paused_index]);
+            cluster.run_for(Duration::from_millis(pause_ms));
+            cluster.resume_node(members[paused_index]);
+            check_new_calls(&mut cluster, 0);
+        }
+    }
+}
+
+/// Returns a cluster in which the sole member of its lane hears no other machine's clock, and that member.
+fn start_isolated_member() -> (Cluster, NodeId) {
+    let mut cluster =
+        Cluster::start(Topology { member_count: 1, ..build_single_lane_topology() }, 1);
+    cluster.run_for(Duration::from_secs(1));
+    let leader = cluster.get_leader(LANE);
+    let others = cluster.list_nodes_with_role(Role::Lane).into_iter();
+    others.filter(|&node| node != leader).for_each(|node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(3));
+    (cluster, leader)
+}
+
+#[test]
+fn isolated_member_follows_no_backward_step_after_a_gap() {
+    let gaps: [fn(&mut Cluster, NodeId); 2] = [
+        |cluster, node| {
+            cluster.pause_node(node);
+            cluster.run_for(Duration::from_millis(1300));
+            cluster.resume_node(node);
+        },
+        |cluster, node| cluster.step_clock(node, Duration::from_hours(24)),
+    ];
+    for (inject_gap, delay_ms) in gaps.into_iter().flat_map(|gap| [(gap, 50), (gap, 3000)]) {
+        let (mut cluster, leader) = start_isolated_member();
+        inject_gap(&mut cluster, leader);
+        cluster.run_for(Duration::from_millis(delay_ms));
+        cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(3));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.start_load(Load::default());
+        assert_correct_times(&mut cluster);
+    }
+}
+
+/// Pauses an isolated member for `pause_duration` once per element of `origins`, to which its wall clock steps.
+fn check_steps_of_isolated_member(origins: &[Duration], pause_duration: Duration) {
+    let (mut cluster, leader) = start_isolated_member();
+    for &origin in origins {
+        cluster.pause_node(leader);
+        cluster.set_wall_clock_origin(leader, origin);
+        cluster.run_for(pause_duration);
+        cluster.resume_node(leader);
+        cluster.run_for(Duration::from_secs(2));
+    }
+    cluster.start_load(Load::default());
+    assert_correct_times(&mut cluster);
+}
+
+#[test]
+fn isolated_member_follows_no_backward_step_that_exceeds_its_pause() {
+    check_steps_of_isolated_member(&[WRONG_ORIGINS[1]], Duration::from_secs(4));
+}
+
+/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
+#[test]
+#[should_panic(expected = "Some(CommitTime(")]
+fn isolated_member_follows_no_backward_step_within_its_pause() {
+    let origin = WALL_CLOCK_ORIGIN - Duration::from_secs(3);
+    check_steps_of_isolated_member(&[origin], Duration::from_secs(4));
+}
+
+#[test]
+fn isolated_member_orders_once_its_wall_clock_is_corrected() {
+    for origin in WRONG_ORIGINS {
+        check_steps_of_isolated_member(&[origin, WALL_CLOCK_ORIGIN], Duration::ZERO);
+    }
+}
+
+/// An open bug: see `journal/bug-forward-step-stops-sole-member.md`.
+#[test]
+#[should_panic(expected = "the order has not advanced")]
+fn isolated_member_orders_while_its_wall_clock_is_ahead() {
+    check_steps_of_isolated_member(&[WALL_CLOCK_ORIGIN + Duration::from_secs(12)], Duration::ZERO);
+}
+
+/// The member's clocks show the same as in `isolated_member_orders_while_its_wall_clock_is_ahead`.
+#[test]
+fn suspended_isolated_member_gives_no_early_commit_time() {
+    let (mut cluster, leader) = start_isolated_member();
+    check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
+}
