@@ -3,7 +3,7 @@
 The reviewer was a model that wrote none of the changes. It read the removed lines of all tests, oracles, fuzz checks, planted bugs and CI
 steps from `f292438` to `da20e2a`, also in tests that are newer than `f292438`. No workload or audit rule changed.
 
-## Changes from `4cd0bdd` to `21d7ff35`
+## Changes from `4cd0bdd` to `7f2b0673`
 
 A model that wrote none of the changes read them, and ran no test. The fixtures 0.1.0 and 0.2.0 are unchanged since `f292438`.
 
@@ -15,6 +15,7 @@ A model that wrote none of the changes read them, and ran no test. The fixtures 
 | `f25df96`: the model has its own CI stage | As strict: both ignored tests that `root_tests` skips run there, and CI waits for its exit code |
 | Expected failures become tests; two reproductions gain checks; the flood's factor is 1,000 | Stricter. The slow terminal's reader speeds up only after four times the export's timeout. |
 | The planted bug, the alert's series, and the helpers of the replica, statement and admission tests | As strict |
+| `755bf6f3`: `starting_node_takes_addresses_...` checks the link instead of the file; two helpers serve new tests | As strict: the same cases and limits |
 | `wal/restored` has more fields | Accepted: version 1 is unreleased, and the fixture has them |
 | The new file `replica/statements/missing` | It has version 1 and a test of its layout, but **no fixture**. The fixture tests fail if a replica writes it. |
 | The `Delegate` hello, reply 8 and the statement chunk request have more fields | The wire version stays 2. Only nodes send them, and the upgrade stops all nodes. |
@@ -29,6 +30,7 @@ These tests depend on real time:
 | The audit's cold restore, and the tests of `backup_check.rs` that leave a member out | A backup during an election can meet the [open waits](bug-backup-check-refuses-valid-backups.md#what-stays-open) |
 | `backup_does_not_continue_a_later_epoch_whose_round_it_has_closed` | It indexes a status that is empty after a timeout. Its sleep of 15 ms must end within 40 ms to reach its subject. |
 | `silence_within_a_frame_is_measured_from_its_last_byte` | A scheduling delay of 800 ms fails it |
+| `a_tail_frame_that_takes_longer_than_the_deadline_...` | Its handshake and first bytes must arrive within the deadline of 2 s |
 
 ## Changes from `0544846` to `4cd0bdd`
 
