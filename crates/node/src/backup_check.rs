@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use lanecast_lane::LaneHost;
 use lanecast_lane::consensus::Member;
-use lanecast_node_storage::{LogBound, RestoredLog, RestoredLogs, StorageError};
+use lanecast_node_storage::{LogBound, LowestVote, RestoredLog, RestoredLogs, StorageError};
 use lanecast_protocol::{
     BackupTerm, ClusterConfig, Endpoint, Input, LaneId, LaneMessage, LogEnd, LogPoint, NodeId,
     NodeMessage, OrderPoint, Outbox, Role, Round, Term, Timestamp, VoterStatus,
@@ -23,8 +23,9 @@ use lanecast_protocol::{
 
 use self::report::{LogState, MemberReport, NodeReport, decode_report, encode_report};
 use self::rules::{
-    Verdict, check_lane, find_prefix, is_commit_ahead, is_possibly_restarted,
-    is_round_possibly_replicated, is_round_replicated, is_term_ahead, raise_bound,
+    Verdict, check_lane, find_closing_term, find_prefix, is_commit_ahead, is_possibly_restarted,
+    is_round_after_backup, is_round_possibly_replicated, is_round_replicated, is_term_ahead,
+    raise_bound,
 };
 use self::votes::VoteFilter;
 
@@ -136,7 +137,20 @@ impl BackupCheck {
             // Even the last report may state a longer committed log.
             self.evaluate_reports(now, host);
         }
+        if !self.is_pending() {
+            self.record_sole_votes(host);
+        }
         self.store_logs()
+    }
+
+    /// Freezes the bound of a lane's only voter, which elects itself without a message.
+    fn record_sole_votes(&mut self, host: &impl HostedMembers) {
+        for member in host.iter_members().filter(|member| is_sole_voter(member)) {
+            if let Some(log) = self.logs.lanes.get_mut(&member.get_lane()) {
+                let vote = LowestVote::default();
+                self.is_dirty |= log.lowest_vote.replace(vote) != Some(vote);
+            }
+        }
     }
 
     /// Removes the `messages` from `first_index` on, which are the host's, or applies the bounds to them.
@@ -281,6 +295,7 @@ impl BackupCheck {
                 MemberReport {
                     state,
                     rounds: restored.rounds,
+                    last_term: term,
                     election_bound: restored.election_bound,
                     committed_prefix,
                 },
@@ -339,8 +354,7 @@ impl BackupCheck {
         let nodes = &self.config.lanes[lane.to_index()].members;
         let members = nodes.iter().zip(self.list_member_reports(lane));
         let other_voters = members.clone().filter(|(node, member)| {
-            let state = member.map(|member| member.state);
-            !is_later(node) && !matches!(state, Some(LogState::Unrestored | LogState::NonVoter))
+            !is_later(node) && !member.is_some_and(|member| member.is_backup_lost())
         });
         let has_other_majority = other_voters.count() > nodes.len() / 2;
         (members.filter(|(node, _)| eligible_nodes.contains(node)))
@@ -353,7 +367,7 @@ impl BackupCheck {
     fn find_committed_bound(&self, member: &Member, restored: RestoredLog) -> Option<LogBound> {
         let (log, bound) = (member.get_log(), restored.election_bound);
         // The only voter, as after a forced recovery, commits its whole log.
-        let commit = match log.get_voters() == [member.get_id()] {
+        let commit = match is_sole_voter(member) {
             true => log.get_last(),
             false => log.get_point(log.get_commit_index())?,
         };
@@ -391,12 +405,13 @@ impl BackupCheck {
             }));
         for (member, mut log) in Vec::from_iter(self.iter_restored_members(host)) {
             let lane = member.get_lane();
-            // A member that has new entries without a recorded vote may have elected itself alone.
-            if member.get_log().get_last().to_log_end() != log.end {
-                log.lowest_vote.get_or_insert_default();
-            }
+            // A member that follows without a vote promises no more than a voter of its leader could.
+            let end = member.get_log().get_last().to_log_end();
+            let implied_vote = LowestVote { term: member.get_term(), candidate_end: end };
+            let lowest_vote = log.lowest_vote.or((end != log.end).then_some(implied_vote));
             log.committed_bound = self.find_committed_bound(member, log);
-            log.election_bound = self.find_raised_bound(lane, log, &eligible_nodes);
+            log.election_bound =
+                self.find_raised_bound(lane, RestoredLog { lowest_vote, ..log }, &eligible_nodes);
             self.logs.lanes.insert(lane, log);
         }
     }
@@ -415,6 +430,48 @@ impl BackupCheck {
         self.is_dirty |= self.logs != stored_logs;
     }
 
+    fn find_epoch_term(&self, lane: LaneId) -> Term {
+        let members = self.list_member_reports(lane).into_iter().flatten();
+        let terms = members.map(|member| member.election_bound.end.term);
+        self.find_term_min(lane, terms.max().unwrap_or_default())
+    }
+
+    /// Iterates over the terms in which this node's logs and the epoch state their positions.
+    fn iter_stated_terms(&self) -> impl Iterator<Item = (LaneId, Term)> {
+        let own_terms = self.logs.lanes.iter().map(|(&lane, log)| (lane, log.end.term));
+        let own_terms =
+            own_terms.filter(|(lane, _)| self.reports[&self.node].1.members.contains_key(lane));
+        own_terms
+            .chain(self.get_backup_term().map(|term| (term.lane, self.find_epoch_term(term.lane))))
+    }
+
+    /// Returns whether `round` of `lane` is closed on this node, or on one that has reached all stated terms,
+    /// and so is of no earlier backup.
+    fn is_round_in_backup(&self, lane: LaneId, round: Round) -> bool {
+        self.reports.iter().any(|(&node, (_, NodeReport { members, .. }))| {
+            let has_term =
+                |(lane, term)| members.get(&lane).is_some_and(|member| member.last_term >= term);
+            members.get(&lane).is_some_and(|member| member.rounds.last >= round)
+                && (node == self.node || self.iter_stated_terms().all(has_term))
+        })
+    }
+
+    /// Returns the reports of `lane`, with an empty one for each member that has no log of this node's backup:
+    /// its directory is certainly later, or it is silent after a forced recovery.
+    fn list_backup_reports(&self, lane: LaneId) -> Vec<Option<MemberReport>> {
+        let is_later = |peer: &NodeReport| {
+            self.iter_stated_terms().all(|(lane, term)| {
+                is_round_after_backup(peer.complete_round, term, &self.list_member_reports(lane))
+            })
+        };
+        let nodes = self.config.lanes[lane.to_index()].members.iter();
+        Vec::from_iter(nodes.zip(self.list_member_reports(lane)).map(|(node, member)| {
+            let report = self.reports.get(node);
+            let is_lost = report.map_or(self.is_epoch_superseded(), |(_, peer)| is_later(peer));
+            if is_lost { Some(MemberReport::default()) } else { member }
+        }))
+    }
+
     /// Returns the most severe verdict, and its lane.
     fn check_lanes(&self, host: &impl HostedMembers) -> (Verdict, LaneId) {
         let round = self.find_complete_round(host);
@@ -426,10 +483,17 @@ impl BackupCheck {
         let verdicts = self.config.iter_lanes().map(|(lane, _)| {
             let (term, end) = own_logs.get(&lane).copied().unwrap_or_default();
             let members = self.list_member_reports(lane);
-            let terms = members.iter().flatten().map(|member| member.election_bound.end.term);
-            let term_min = self.find_term_min(lane, terms.max().unwrap_or_default());
+            let is_in_backup = self.is_round_in_backup(lane, round);
+            let closing_term =
+                find_closing_term(round, is_in_backup, &self.list_backup_reports(lane));
+            let term_min = self.find_epoch_term(lane).max(closing_term.unwrap_or_default());
             let end = end.max(LogEnd { term: term_min, ..LogEnd::default() });
-            (check_lane(LogBound { term, end, round }, &members), lane)
+            let verdict = check_lane(LogBound { term, end, round }, &members);
+            match closing_term {
+                Some(_) => (verdict, lane),
+                None if members.contains(&None) => (verdict.max(Verdict::Undecided), lane),
+                None => (Verdict::Uncovered, lane),
+            }
         });
         verdicts.max().expect("lane_count is positive")
     }
@@ -476,6 +540,10 @@ impl BackupCheck {
             ),
         }
     }
+}
+
+fn is_sole_voter(member: &Member) -> bool {
+    member.get_log().get_voters() == [member.get_id()]
 }
 
 fn find_order_point(host: &impl HostedMembers) -> OrderPoint {

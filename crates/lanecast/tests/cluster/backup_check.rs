@@ -85,7 +85,7 @@ async fn late_node_passes_after_another_lane_has_continued_with_an_empty_member(
     // An election during the backup can make the second lane wait for its third member.
     wait_until("the first lane continues, or the second one waits", async || {
         cluster.fetch_members(MEMBERS[1]).await.iter().any(|member| member.is_voter)
-            || cluster.read_log(MEMBERS[0]).contains("waiting to compare")
+            || MEMBERS.iter().any(|name| cluster.read_log(name).contains("waiting to compare"))
     })
     .await;
     cluster.restart_node(late_name).unwrap();

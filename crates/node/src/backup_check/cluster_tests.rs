@@ -105,6 +105,30 @@ fn late_elected_member_passes_after_the_loss_of_its_voter() {
 }
 
 #[test]
+fn late_elected_member_passes_with_a_follower_that_has_not_voted() {
+    let mut cluster = TestCluster::new(0, TOPOLOGIES[4]);
+    elect_leader(&mut cluster, 0);
+    cluster.assert_lanes_commit();
+    cluster.kill_nodes(&[0, 1]);
+    let mut nodes = [2, 3, 4];
+    nodes.sort_by_key(|&node| cluster.get_members(node)[0].get_log().get_last().to_log_end());
+    let [first_voter, second_voter, elected_node] = nodes;
+    elect_leader(&mut cluster, elected_node);
+    let backup = cluster.take_backup();
+    cluster.restore_backup(backup, elected_node);
+    cluster.candidate = None;
+    for nodes in [&[0, first_voter, second_voter][..], &[1]] {
+        cluster.start_nodes(nodes);
+        cluster.assert_lanes_commit();
+        cluster.run_ticks(100);
+    }
+    cluster.kill_nodes(&[first_voter, second_voter]);
+    cluster.run_ticks(200);
+    cluster.start_nodes(&[elected_node]);
+    cluster.assert_lanes_commit();
+}
+
+#[test]
 fn member_that_missed_the_last_election_passes_without_the_third() {
     restore_without_third_member(1);
 }
@@ -192,6 +216,45 @@ fn later_epoch_is_refused_if_another_lane_has_replaced_entries() {
     }
 }
 
+/// Returns two restored lanes whose `later_nodes` are from after the backup. In the backup, node 0 has closed
+/// their rounds with entries that its lane then replaced.
+fn restore_with_later_nodes(seed: u64, later_nodes: &[usize], first_node: usize) -> TestCluster {
+    let mut cluster = TestCluster::new(seed, TOPOLOGIES[2]);
+    [0, 3].into_iter().for_each(|node| elect_leader(&mut cluster, node));
+    cluster.assert_lanes_commit();
+    cluster.kill_nodes(&[1, 2, 3, 4, 5]);
+    cluster.run_ticks(300);
+    let mut backup = cluster.take_backup();
+    cluster.candidate = None;
+    cluster.start_nodes(&[1, 2, 3, 4, 5]);
+    cluster.assert_lanes_commit();
+    cluster.run_ticks(40);
+    let later_backup = cluster.take_backup();
+    later_nodes.iter().for_each(|&node| backup[node] = later_backup[node].clone());
+    cluster.restore_backup(backup, first_node);
+    cluster
+}
+
+fn assert_no_position_is_reassigned(later_nodes: &[usize]) {
+    for seed in 0..20 {
+        let mut cluster = restore_with_later_nodes(seed, later_nodes, [0, 3][seed as usize % 2]);
+        apply_in_turn(&mut cluster, TestCluster::start_nodes);
+        cluster.run_ticks(200);
+    }
+}
+
+#[test]
+fn later_majority_of_a_lane_causes_no_wrong_position() {
+    assert_no_position_is_reassigned(&[3, 4]);
+    assert_no_position_is_reassigned(&[3, 4, 5]);
+}
+
+#[test]
+fn later_directory_in_each_lane_causes_no_wrong_position() {
+    assert_no_position_is_reassigned(&[2, 3]);
+    assert_no_position_is_reassigned(&[2, 3, 4]);
+}
+
 /// An open bug: see `journal/bug-later-directory-starts-epoch.md`.
 #[test]
 #[should_panic(expected = "states was reassigned")]
@@ -207,6 +270,50 @@ fn later_epoch_is_refused_beside_an_empty_member_of_each_lane() {
 #[should_panic(expected = "timeout until all running members commit")]
 fn epoch_of_a_member_that_missed_the_last_election_starts_without_the_third() {
     restore_without_third_member(0);
+}
+
+/// An open bug: see `journal/bug-later-majority-passes-backup-check.md`.
+#[test]
+#[should_panic(expected = "states was reassigned")]
+fn later_majority_is_refused_beside_an_empty_member_of_another_lane() {
+    let mut cluster = restore_with_later_nodes(0, &[3, 4], 3);
+    cluster.wipe_node(1);
+    cluster.start_nodes(&cluster.list_nodes());
+    cluster.run_ticks(300);
+}
+
+/// Starts two restored lanes without node 0, which alone may have recorded the last commit with node 1.
+fn restore_without_commit_record(seed: u64) -> TestCluster {
+    let mut cluster = TestCluster::new(seed, TOPOLOGIES[2]);
+    [0, 3].into_iter().for_each(|node| elect_leader(&mut cluster, node));
+    cluster.assert_lanes_commit();
+    for node in [2, 1] {
+        cluster.kill_nodes(&[node]);
+        cluster.run_ticks(100);
+    }
+    let backup = cluster.take_backup();
+    cluster.restore_backup(backup, 3);
+    cluster.candidate = None;
+    cluster.start_nodes(&[1, 2, 3, 4, 5]);
+    cluster
+}
+
+/// An open bug: see `journal/bug-later-majority-passes-backup-check.md`.
+#[test]
+#[should_panic(expected = "timeout until all running members commit")]
+fn valid_backup_starts_without_the_only_record_of_a_commit() {
+    (0..10).for_each(|seed| restore_without_commit_record(seed).assert_lanes_commit());
+}
+
+#[test]
+fn valid_backup_starts_once_the_only_record_of_a_commit_is_known_to_be_lost() {
+    for seed in 0..10 {
+        let mut cluster = restore_without_commit_record(seed);
+        cluster.run_ticks(300);
+        cluster.wipe_node(0);
+        cluster.start_nodes(&[0]);
+        cluster.assert_lanes_commit();
+    }
 }
 
 /// Only the report of node 2 tells node 0 which restored log the lane has committed.
@@ -240,6 +347,14 @@ fn apply_in_turn(cluster: &mut TestCluster, action: impl Fn(&mut TestCluster, &[
         action(cluster, &[node]);
         run_random_ticks(cluster);
     }
+}
+
+fn start_random_nodes(cluster: &mut TestCluster) {
+    apply_in_turn(cluster, |cluster, nodes| {
+        if cluster.rng.random_bool(0.8) {
+            cluster.start_nodes(nodes);
+        }
+    });
 }
 
 fn run_random_ticks(cluster: &mut TestCluster) {
@@ -293,14 +408,27 @@ fn valid_backup_survives_the_loss_of_any_node_at_any_time() {
 fn later_directory_causes_no_wrong_position() {
     run_seeds(|seed| {
         let (mut cluster, mut backup) = take_random_backup(seed);
-        apply_in_turn(&mut cluster, |cluster, nodes| {
-            if cluster.rng.random_bool(0.8) {
-                cluster.start_nodes(nodes);
-            }
-        });
+        start_random_nodes(&mut cluster);
         let [later_node, other_node] = [(); 2].map(|()| cluster.rng.random_range(0..backup.len()));
         backup[later_node] = cluster.take_backup().remove(later_node);
         let first_node = if cluster.rng.random() { later_node } else { other_node };
+        cluster.restore_backup(backup, first_node);
+        apply_in_turn(&mut cluster, TestCluster::start_nodes);
+        cluster.run_ticks(200);
+    });
+}
+
+#[test]
+fn several_later_directories_cause_no_wrong_position() {
+    run_seeds(|seed| {
+        let (mut cluster, mut backup) = take_random_backup(seed);
+        start_random_nodes(&mut cluster);
+        for (node, directory) in cluster.take_backup().into_iter().enumerate() {
+            if cluster.rng.random() {
+                backup[node] = directory;
+            }
+        }
+        let first_node = cluster.rng.random_range(0..backup.len());
         cluster.restore_backup(backup, first_node);
         apply_in_turn(&mut cluster, TestCluster::start_nodes);
         cluster.run_ticks(200);

@@ -27,11 +27,20 @@ pub enum LogState {
 pub struct MemberReport {
     pub state: LogState,
     pub rounds: RestoredRounds,
+    /// The term in which the member's own log ended at the restore.
+    pub last_term: Term,
     /// The default value if the member was not restored.
     pub election_bound: LogBound,
     /// The shortest prefix of the restored log with its committed entries, the complete rounds that it has
     /// closed, and the epoch's term. Its `term` is that of the whole restored log.
     pub committed_prefix: LogBound,
+}
+
+impl MemberReport {
+    /// Returns whether nothing is known of the log that this member's vote depended on at the backup.
+    pub fn is_backup_lost(&self) -> bool {
+        matches!(self.state, LogState::Unrestored | LogState::NonVoter)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,12 +52,13 @@ pub struct NodeReport {
     pub members: BTreeMap<LaneId, MemberReport>,
 }
 
-/// A member has six elements of `frontiers`: its state, its rounds, and the term, round and end of each bound.
+/// A member has six elements of `frontiers`: its state and `last_term`, its rounds, and the term, round and end of each bound.
 /// The lowest bit of `record_count` is `is_after_epoch`.
 pub fn encode_report(report: &NodeReport) -> RecoveryProbeReply {
     let mut frontiers = Vec::new();
     for (&lane, member) in &report.members {
-        frontiers.push((lane, LogEnd { term: Term(member.state as u64), index: LogIndex(0) }));
+        let index = LogIndex(member.last_term.0);
+        frontiers.push((lane, LogEnd { term: Term(member.state as u64), index }));
         let RestoredRounds { committed, last } = member.rounds;
         frontiers.push((lane, LogEnd { term: Term(committed.0), index: LogIndex(last.0) }));
         for LogBound { term, end, round } in [member.election_bound, member.committed_prefix] {
@@ -71,7 +81,8 @@ pub fn decode_report(reply: &RecoveryProbeReply) -> NodeReport {
         });
         let LogEnd { term, index } = fields[1].1;
         let rounds = RestoredRounds { committed: Round(term.0), last: Round(index.0) };
-        Some((lane, MemberReport { state, rounds, election_bound, committed_prefix }))
+        let last_term = Term(code.index.0);
+        Some((lane, MemberReport { state, rounds, last_term, election_bound, committed_prefix }))
     });
     let (complete_round, is_after_epoch) =
         (Round(reply.record_count >> 1), reply.record_count & 1 == 1);

@@ -39,6 +39,45 @@ pub fn check_lane(required: LogBound, members: &[Option<MemberReport>]) -> Verdi
     }
 }
 
+/// Returns a term from which on every log that has closed `round` has the committed entries through it. A log of
+/// an earlier term may have closed it with entries that a restart after the backup replaced. Returns `None`
+/// unless a commit or a possible majority has closed `round`, or `is_in_backup` states that no restart followed.
+pub fn find_closing_term(
+    round: Round,
+    is_in_backup: bool,
+    members: &[Option<MemberReport>],
+) -> Option<Term> {
+    let (lost_members, mut holders): (Vec<&MemberReport>, Vec<_>) =
+        members.iter().flatten().partition(|member| member.is_backup_lost());
+    holders.retain(|member| member.rounds.last >= round);
+    let find_term = |member: &&MemberReport| {
+        let prefix = member.committed_prefix;
+        // This generation may have replaced the uncommitted entries of a changed log.
+        let has_own_entries = member.state == LogState::Voter || member.rounds.committed >= round;
+        match has_own_entries && prefix.round >= round {
+            true => prefix.end.term.min(member.last_term),
+            false => member.last_term,
+        }
+    };
+    holders.sort_by_key(find_term);
+    let minority_count = members.len() / 2;
+    let committer = holders.iter().find(|member| member.rounds.committed >= round);
+    committer.into_iter().chain(holders.get(minority_count)).map(find_term).min().or_else(|| {
+        let is_possibly_committed =
+            holders.len() + lost_members.len() > minority_count || is_in_backup;
+        is_possibly_committed.then(|| holders.last().map(find_term).unwrap_or_default())
+    })
+}
+
+/// Returns whether a majority of `members` has reached `term` without closing `round`. A directory that states
+/// `round` is then later than one whose log ends in `term`.
+pub fn is_round_after_backup(round: Round, term: Term, members: &[Option<MemberReport>]) -> bool {
+    let earlier_members = members.iter().flatten().filter(|member| {
+        !member.is_backup_lost() && member.last_term >= term && member.rounds.last < round
+    });
+    earlier_members.count() > members.len() / 2
+}
+
 /// Returns the shortest log that has the first of `points`, and as far as they do, the `complete_rounds` and
 /// an entry of `backup_term` or of a later term.
 pub fn find_prefix(
@@ -126,7 +165,7 @@ pub fn is_round_possibly_replicated(
 ) -> bool {
     let term = peer.map(|peer| peer.committed_prefix.end.term).unwrap_or_default();
     let holders = members.iter().flatten().filter(|member| {
-        matches!(member.state, LogState::Unrestored | LogState::NonVoter)
+        member.is_backup_lost()
             || (member.rounds.last >= round && member.committed_prefix.term >= term)
     });
     holders.count() > members.len() / 2

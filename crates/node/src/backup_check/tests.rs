@@ -31,7 +31,13 @@ fn build_peer(term_start_index: u64, complete_rounds: &[Round]) -> MemberReport 
     let (prefix, last) = (find_prefix(&points, complete_rounds, Term(0)).unwrap(), build_end(110));
     let committed_prefix = LogBound { term: last.term, ..build_end(prefix.id.index.0) };
     let rounds = RestoredRounds { committed: REQUIRED.round, last: last.round };
-    MemberReport { state: Voter, rounds, election_bound: last, committed_prefix }
+    MemberReport {
+        state: Voter,
+        rounds,
+        last_term: last.term,
+        election_bound: last,
+        committed_prefix,
+    }
 }
 
 #[test]
