@@ -6,4 +6,4 @@
 - **Fix.** After such a failure the replica is not ready, and refuses pages beyond the stored end, which `node remove` reads. It repeats the write every second, and when it stops.
 - **Test.** `statements_that_are_only_in_memory_after_a_snapshot_are_pending_until_they_are_stored`.
 - **Cost.** The newest statements are unavailable while no statement replica can write.
-- **Limit.** Trimming does not wait for statements. With `history = "discard"`, those that no replica stores before its segment ends or its process stops are missing.
+- **Missed.** [Trimming did not wait for statements](bug-trim-loses-unstored-statements.md).

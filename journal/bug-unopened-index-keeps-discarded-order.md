@@ -9,6 +9,4 @@
 - **Tests.** `snapshot_of_a_later_epoch_keeps_no_statements_of_the_discarded_order`, `snapshot_that_has_survived_a_restore_keeps_its_statements_beyond_the_first_position` and
   `index_learns_whether_the_snapshot_is_from_before_the_last_restore`.
 - **Cost.** A crash between the first writes of the two files quarantines valid statements beyond the first reassigned position.
-- **Open.** No epoch marks a divergence. If a diverged replica fetches its new snapshot without `statements = true`, and gets the key back later, it serves its unconfirmed statements
-  (`diverged_statements_do_not_survive_a_snapshot_that_was_fetched_without_the_index`, an expected failure). Not built: quarantining them whenever the segments end below the snapshot. That would
-  take all statements of a sole replica after one failed write, and undo an operator's rename. The replica would have to record each replaced state until an index has seen it.
+- **Missed.** [A divergence, and the directories of 0.2.0](bug-detached-index-keeps-diverged-statements.md).

@@ -24,6 +24,8 @@ pub struct CursorTable {
     first_indexes: BTreeMap<LaneId, LogIndex>,
     /// Whether a change should be stored before the next periodic write.
     is_write_due: bool,
+    /// The last cursor at or before this position is never removed for a newer one.
+    pub(crate) pinned_position: Option<Position>,
 }
 
 impl CursorTable {
@@ -33,6 +35,7 @@ impl CursorTable {
             stream_bytes: 0,
             first_indexes: BTreeMap::new(),
             is_write_due: false,
+            pinned_position: None,
         }
     }
 
@@ -152,8 +155,15 @@ impl CursorTable {
             let (start, end) = (self.cursors[index - 1].0, self.cursors[index + 1].0);
             (u128::from(end - start) << 32) / u128::from(self.stream_bytes - start)
         };
+        let is_pinned = |index: usize| {
+            let [start, end] =
+                [index, index + 1].map(|index| self.cursors[index].1.order_point.position);
+            self.pinned_position.is_some_and(|position| (start..end).contains(&position))
+        };
         // The first cursor may be the trimmed start of the order, and the second the oldest usable one.
-        let index = (2..self.cursors.len() - 1).min_by_key(compute_relative_gap);
+        let index = (2..self.cursors.len() - 1)
+            .filter(|&index| !is_pinned(index))
+            .min_by_key(compute_relative_gap);
         self.cursors.remove(index.expect("a full table has inner cursors"));
     }
 }

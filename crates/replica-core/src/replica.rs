@@ -13,6 +13,7 @@ mod cursor_copy;
 mod epoch_check;
 mod fan_out;
 mod history_service;
+mod index_retention;
 mod index_service;
 mod messages;
 mod result_repair;
@@ -46,6 +47,7 @@ use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, Strea
 use crate::tails::TailSet;
 use cursor_copy::CursorCopy;
 use epoch_check::EpochCheck;
+use index_retention::IndexRetention;
 use index_service::IndexService;
 use result_repair::ResultRepair;
 use sessions::Session;
@@ -110,6 +112,7 @@ pub struct Replica<S> {
     snapshots: Snapshots,
     result_repair: ResultRepair,
     index_service: IndexService,
+    index_retention: IndexRetention,
     cursor_copy: CursorCopy,
     /// Whether the last entries that were applied together were small.
     is_lightly_loaded: bool,
@@ -164,6 +167,7 @@ impl<S: StateMachine> Replica<S> {
             result_repair: ResultRepair::default(),
             cursor_copy: CursorCopy::default(),
             index_service: IndexService::new(first_stream_id),
+            index_retention: IndexRetention::new(first_stream_id),
             forwarder: Forwarder::new(now, &config, node, Role::Replica, forwarder_id),
             stream: open_applied_stream(now, &config, node, &start, first_stream_id),
             snapshots: Snapshots::new(&config, node, name, catalog, store.options),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! field = epoch, confirmed_position, origin.node + 1 or 0, origin.position, is_unvouched,
-//!         dispute.position, opponent...
+//!         index_detach_position + 1 or 0, stored_index_end, dispute.position, opponent...
 //! ```
 
 use std::io;
@@ -18,7 +18,7 @@ const FILE_NAME: &str = "standing";
 const MAGIC: [u8; 8] = *b"LCSTANDG";
 const FORMAT_VERSION: u32 = 1;
 /// The fixed fields, and one for each possible node ID.
-const FIELD_COUNT_MAX: usize = 6 + (1 << u16::BITS);
+const FIELD_COUNT_MAX: usize = 8 + (1 << u16::BITS);
 
 /// A tie between the replicas that agree with this one and those that differ.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +39,11 @@ pub struct Standing {
     pub(crate) origin: Option<StateOrigin>,
     /// Whether no serving peer has agreed with that copy yet.
     pub(crate) is_unvouched: bool,
+    /// Present from a peer's snapshot, or a run without the history index, until an index has been opened. What
+    /// was indexed before from this position on may be of another state than the snapshots.
+    pub(crate) index_detach_position: Option<Position>,
+    /// The position of the last snapshot at which the history index had nothing left to store or rebuild.
+    pub(crate) stored_index_end: Position,
     pub(crate) dispute: Option<Dispute>,
 }
 
@@ -53,6 +58,7 @@ impl Standing {
         let mut standing =
             stored.unwrap_or(Standing { confirmed_position: position, ..Standing::default() });
         standing.confirmed_position = standing.confirmed_position.min(position);
+        standing.stored_index_end = standing.stored_index_end.min(position);
         if standing.origin.take_if(|origin| origin.position > position).is_some() {
             standing.is_unvouched = false;
         }
@@ -83,7 +89,9 @@ impl StandingFile {
     pub fn load_standing(&self) -> Option<Standing> {
         let fields = self.file.read_fields(FIELD_COUNT_MAX);
         let fields = fields.inspect_err(|error| self.file.log_read_error(error)).ok()?;
-        let (&[epoch, confirmed, origin_node, origin_position, is_unvouched, disputed], opponents) =
+        let (&[epoch, confirmed, origin_node, origin_position, is_unvouched], fields) =
+            fields.split_first_chunk()?;
+        let (&[index_detach_position, stored_index_end, disputed], opponents) =
             fields.split_first_chunk()?;
         let opponents = Vec::from_iter(opponents.iter().map(|&id| NodeId(id as u16)));
         Some(Standing {
@@ -94,6 +102,8 @@ impl StandingFile {
                 position: Position(origin_position),
             }),
             is_unvouched: is_unvouched != 0,
+            index_detach_position: index_detach_position.checked_sub(1).map(Position),
+            stored_index_end: Position(stored_index_end),
             dispute: (!opponents.is_empty())
                 .then_some(Dispute { position: Position(disputed), opponents }),
         })
@@ -108,8 +118,15 @@ impl StandingFile {
     }
 
     pub fn flush_standing(&mut self) -> io::Result<()> {
-        let Some(Standing { epoch, confirmed_position, origin, is_unvouched, dispute }) =
-            &self.unwritten
+        let Some(Standing {
+            epoch,
+            confirmed_position,
+            origin,
+            is_unvouched,
+            index_detach_position,
+            stored_index_end,
+            dispute,
+        }) = &self.unwritten
         else {
             return Ok(());
         };
@@ -119,6 +136,8 @@ impl StandingFile {
             origin.map_or(0, |origin| u64::from(origin.node.0) + 1),
             origin.map_or(0, |origin| origin.position.0),
             u64::from(*is_unvouched),
+            index_detach_position.map_or(0, |position| position.0 + 1),
+            stored_index_end.0,
             dispute.as_ref().map_or(0, |dispute| dispute.position.0),
         ];
         let opponents = dispute.iter().flat_map(|dispute| &dispute.opponents);
@@ -145,13 +164,15 @@ mod tests {
             confirmed_position: Position(50),
             origin: Some(StateOrigin { node: NodeId(0), position: Position(40) }),
             is_unvouched: true,
+            index_detach_position: Some(Position(30)),
+            stored_index_end: Position(20),
             dispute: Some(Dispute {
                 position: Position(60),
                 opponents: vec![NodeId(3), NodeId(7)],
             }),
         };
         file.store_standing(standing.clone());
-        assert_eq!(file.file.read_fields(8).unwrap(), [9, 50, 1, 40, 1, 60, 3, 7]);
+        assert_eq!(file.file.read_fields(10).unwrap(), [9, 50, 1, 40, 1, 31, 20, 60, 3, 7]);
         assert_eq!(file.load_standing(), Some(standing));
     }
 }

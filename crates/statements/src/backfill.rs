@@ -63,7 +63,10 @@ impl Backfill {
                 thread::park_timeout(POLL_INTERVAL);
                 continue;
             };
-            let outcome = self.reduce_gap(gap);
+            if retry_time.is_none() {
+                self.catalog.verify_damaged_segments(gap);
+            }
+            let outcome = if self.is_unchanged(gap) { self.reduce_gap(gap) } else { Ok(()) };
             if self.is_unchanged(gap) {
                 retry_times.insert(gap.clone(), Instant::now() + RETRY_INTERVAL);
                 let has_no_source = outcome.as_ref().is_err_and(|error| match error.kind() {

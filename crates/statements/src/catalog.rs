@@ -383,6 +383,24 @@ impl Catalog {
         }
     }
 
+    /// Marks the damaged segments in `gap` as intact if all their blocks can be read, as after a transient error.
+    pub fn verify_damaged_segments(&self, gap: &Range<Position>) {
+        for segment in self.list_segments().iter() {
+            if segment.state == FileState::Damaged
+                && segment.name.first_position < gap.end
+                && gap.start < segment.end_position
+                && let Ok(file) = self.open_segment(segment.name)
+                && file.verify_blocks().is_ok()
+                && let mut state = self.lock_state()
+                && let Some(segment) = state.find_segment(segment.file_id)
+            {
+                (segment.state, segment.end_position) =
+                    (FileState::Intact, file.footer.extent.end_position);
+                self.update_coverage(&mut state);
+            }
+        }
+    }
+
     pub fn check_free_space(&self) -> io::Result<()> {
         let free_bytes = self.disk.get_free_bytes(&self.directory)?;
         if free_bytes < FREE_BYTES_MIN {
@@ -393,7 +411,7 @@ impl Catalog {
     }
 
     /// Adds the segment that `write` writes and syncs, unless the others cover it. An intact one replaces a
-    /// shorter or damaged one of that `name`.
+    /// file of that `name`, unless that would lose readable positions.
     pub fn store_segment(
         &self,
         temporary_name: &str,
@@ -406,7 +424,8 @@ impl Catalog {
                     other.name == name
                         && (file_state == FileState::Damaged
                             || (other.state == FileState::Intact
-                                && other.end_position >= end_position))
+                                && other.end_position >= end_position)
+                            || self.has_only_copy(state, other, end_position))
                 })
         };
         if is_stored(&self.lock_state()) {
@@ -436,6 +455,25 @@ impl Catalog {
         self.trim_segments(&mut state);
         self.store_confirmation(&mut state);
         Ok(())
+    }
+
+    /// Returns whether `segment` has a footer, and positions from `start` on that no intact segment has.
+    fn has_only_copy(
+        &self,
+        state: &CatalogState,
+        segment: &StoredSegment,
+        start: Position,
+    ) -> bool {
+        segment.state != FileState::Intact
+            && match self.open_segment(segment.name) {
+                Ok(file) => {
+                    let end = file.footer.extent.end_position;
+                    // An unchecked segment is part of the coverage.
+                    (segment.state == FileState::Unchecked && start < end)
+                        || !state.coverage.list_gaps(start..end).is_empty()
+                }
+                Err(error) => !is_damage(&error) && start < segment.end_position,
+            }
     }
 
     fn lock_state(&self) -> MutexGuard<'_, CatalogState> {

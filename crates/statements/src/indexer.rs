@@ -84,6 +84,8 @@ impl Indexer {
     pub fn open_index(&mut self, position: Position, config: &ClusterConfig) -> io::Result<()> {
         self.load_directory(position, Some(config))?;
         self.catalog.update_epoch(position, config)?;
+        // The replica may have skipped positions since the last call.
+        self.head.take_if(|head| head.is_empty() && head.extent.end_position < position);
         // The open segment's file may be gone.
         self.head.iter().for_each(|head| self.stored_end = head.name.first_position);
         self.head = Some(self.take_head(position));

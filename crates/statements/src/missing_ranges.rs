@@ -38,5 +38,9 @@ mod tests {
         let expected =
             [&b"LCSTMISS\x01\x20"[..], &b"03".repeat(16), &[9, 2, 0, 5, 7, 0xac, 2]].concat();
         assert_eq!(bytes[..bytes.len() - 8], expected);
+        let fixture = include_bytes!(
+            "../../lanecast/tests/restored-files/cluster/nodes/replica-east-1/data/replica/statements/missing"
+        );
+        assert_eq!(bytes, fixture);
     }
 }

@@ -101,9 +101,8 @@ impl HistoryIndex for StatementLedger {
     }
 
     fn discard_unconfirmed_positions(&mut self) {
-        let (sender, receiver) = channel();
-        self.workers.get_mut().submit_task(Task::DiscardUnconfirmedPositions(sender));
-        receiver.recv().ok();
+        // If the process stops before this task, the replica's next `open_index` has the same effect.
+        self.workers.get_mut().submit_task(Task::DiscardUnconfirmedPositions);
     }
 
     fn is_backfill_pending(&self) -> bool {

@@ -57,8 +57,7 @@ pub(crate) enum Task {
     OpenIndex(Position, Arc<ClusterConfig>, Arc<AtomicBool>),
     IndexBatch(HistoryBatch),
     ConfirmPositions(Position),
-    /// Drops the sender once it is done.
-    DiscardUnconfirmedPositions(Sender<()>),
+    DiscardUnconfirmedPositions,
     ReplaceBalances(Balances),
     /// Drops the sender once all earlier batches are durable, or their write has failed.
     StoreOpenSegment(Sender<()>),
@@ -219,7 +218,7 @@ fn run_task(
             indexer.index_transactions(first_position, time, batch.iter().zip(&results));
         }
         Task::ConfirmPositions(end) => indexer.confirm_positions(end),
-        Task::DiscardUnconfirmedPositions(_completion) => {
+        Task::DiscardUnconfirmedPositions => {
             retry_loop.run_operation(|| indexer.discard_unconfirmed_positions())?;
         }
         Task::ReplaceBalances(balances) => indexer.replace_balances(balances),

@@ -93,8 +93,8 @@ impl<S: StateMachine> Replica<S> {
         // A restart must not restore the diverged state.
         self.comparator.poll_comparison(now, name, outbox).inspect_err(|_| {
             self.snapshots.tasks.push(DiskTask::RejectAfter(Round(0)));
-            let epoch = self.comparator.standing.epoch;
-            self.store_standing(Standing { epoch, ..Standing::default() });
+            let Standing { epoch, index_detach_position, .. } = self.comparator.standing;
+            self.store_standing(Standing { epoch, index_detach_position, ..Standing::default() });
         })
     }
 

@@ -306,9 +306,12 @@ impl<S: StateMachine> Replica<S> {
         if !self.index_service.is_open && self.comparator.standing.epoch != self.config.get_epoch()
         {
             // The snapshot has survived the last restore, and so have the positions that were indexed with it.
-            self.confirm_indexed_positions(self.state.get_position());
+            self.confirm_indexed_positions(self.get_index_start());
         }
         self.comparator.standing.epoch = self.config.get_epoch();
+        if self.state.state_machine.get_history_index().is_none() {
+            self.record_detached_index(self.state.get_position());
+        }
         self.open_history_index();
         self.start_cursor_copy();
     }

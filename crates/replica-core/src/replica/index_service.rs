@@ -110,10 +110,33 @@ impl<S: StateMachine> Replica<S> {
     /// Tells the index the position of the next batch, and the epoch.
     pub(super) fn open_history_index(&mut self) {
         let position = self.state.get_position();
+        let start = if self.index_service.is_open { position } else { self.get_index_start() };
         (self.index_service.is_open, self.index_service.confirmed_end) = (true, Position(0));
         if let Some(index) = self.state.state_machine.get_history_index() {
+            if start < position {
+                // The index drops its unconfirmed positions from `start` on, as after a restart there.
+                index.open_index(start, self.config.clone());
+            }
             index.open_index(position, self.config.clone());
             self.index_service.is_backfill_pending = index.is_backfill_pending();
+        }
+    }
+
+    /// Returns the position below which the files of an unopened index are of the present state.
+    pub(super) fn get_index_start(&self) -> Position {
+        let position = self.state.get_position();
+        self.comparator.standing.index_detach_position.map_or(position, |start| start.min(position))
+    }
+
+    /// Records that the state from `position` on is computed again or replaced, until an index has followed that.
+    pub(super) fn record_detached_index(&mut self, position: Position) {
+        self.comparator.standing.index_detach_position = Some(position.min(self.get_index_start()));
+    }
+
+    /// Requires that the index, if there is one, has completed `open_index`.
+    pub(super) fn record_attached_index(&mut self) {
+        if self.state.state_machine.get_history_index().is_some() {
+            self.comparator.standing.index_detach_position = None;
         }
     }
 
@@ -129,6 +152,9 @@ impl<S: StateMachine> Replica<S> {
     /// Rebuilds results and serves the index. Returns whether work remains.
     pub(super) fn poll_repairs(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<bool> {
         self.poll_index_requests(outbox);
+        if !self.index_service.is_backfill_pending {
+            self.record_attached_index();
+        }
         // Apply has priority.
         if !self.measure_lag().is_current() {
             return Ok(false);

@@ -78,12 +78,14 @@ impl<S: StateMachine> Replica<S> {
             let interval = REPORT_INTERVAL.min(self.config.retention.get_snapshot_interval());
             self.snapshots.reports.next_report = now + interval;
             // The snapshots of another state machine cannot restore the cluster's results.
-            let snapshot = (self.snapshots.producer.catalog.find_latest_complete())
+            let snapshot = self
+                .find_snapshot_with_results()
                 .filter(|_| is_reporter && self.is_primary && !self.comparator.is_suspended());
+            let mut snapshot_indexes =
+                snapshot.map(|manifest| list_indexes(&manifest.entries)).unwrap_or_default();
+            self.limit_to_stored_indexes(&mut snapshot_indexes, outbox);
             let report = LaneMessage::RetentionReport {
-                snapshot_indexes: snapshot
-                    .map(|manifest| list_indexes(&manifest.entries))
-                    .unwrap_or_default(),
+                snapshot_indexes,
                 archived_indexes: self
                     .archiver
                     .iter()

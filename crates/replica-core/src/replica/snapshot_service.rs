@@ -9,6 +9,7 @@ use lanecast_protocol::{
     StateMachine, Timestamp, TransferStatus,
 };
 
+use super::index_retention::STORED_END_REQUEST;
 use super::retention_reports::ReportSchedule;
 use super::{Replica, ReplicaHost, open_applied_stream};
 use crate::sample_log::find_sample_round;
@@ -100,6 +101,10 @@ impl<S: StateMachine> Replica<S> {
             DiskCompletion::Committed(snapshot) => {
                 producer.handle_commit(*snapshot, outbox);
                 reports.next_report = now;
+                if self.standing_service.pending_install.is_none() {
+                    // A snapshot that this replica takes itself waits for the index.
+                    self.record_attached_index();
+                }
             }
             DiskCompletion::WriteFailed(round, error) => {
                 producer.handle_write_failure(now, round, &error, outbox);
@@ -143,7 +148,7 @@ impl<S: StateMachine> Replica<S> {
             latest: producer.catalog.get_latest().map(|manifest| manifest.order_point),
             transfer,
             transfer_count: *transfer_count,
-            missing_result_block_count: self.state.result_log.count_missing_blocks(),
+            missing_result_block_count: self.count_pending_result_blocks(),
             is_rebuilding_statements: self.index_service.is_backfill_pending,
         }
     }
@@ -193,6 +198,8 @@ impl<S: StateMachine> Replica<S> {
         {
             return Ok(Err(reason));
         }
+        self.record_unrecoverable_blocks();
+        self.update_stored_index_end();
         self.poll_standing();
         self.snapshots.poll_retention(now);
         if self.config.retention.history != HistoryPolicy::Keep {
@@ -301,6 +308,13 @@ impl<S: StateMachine> Replica<S> {
             {
                 donor.queue_result_blocks(peer, first_block, &self.state.result_log);
             }
+            SnapshotMessage::ResultBlockRequest { state_machine, first_block }
+                if state_machine != name =>
+            {
+                let reply =
+                    SnapshotMessage::ResultBlocks { first_block, bytes: Default::default() };
+                send_to_peer(peer, reply, outbox);
+            }
             SnapshotMessage::ResultBlocks { first_block, bytes } => {
                 backfill.handle_blocks(
                     now,
@@ -314,6 +328,11 @@ impl<S: StateMachine> Replica<S> {
             SnapshotMessage::IndexRequest { request_id, request, .. } if request.is_empty() => {
                 self.answer_cursor_request(peer, request_id, outbox);
             }
+            SnapshotMessage::IndexRequest { request_id, request, .. }
+                if request == STORED_END_REQUEST =>
+            {
+                self.answer_stored_end_request(peer, request_id, outbox);
+            }
             SnapshotMessage::IndexRequest { state_machine, request_id, request } => {
                 let is_served = state_machine == name;
                 let index = self.state.state_machine.get_history_index().filter(|_| is_served);
@@ -326,6 +345,7 @@ impl<S: StateMachine> Replica<S> {
             }
             SnapshotMessage::IndexReply { request_id, bytes } => {
                 self.handle_cursor_reply(now, peer, request_id, &bytes);
+                self.index_retention.handle_reply(peer, request_id, &bytes);
                 self.index_service.handle_reply(peer, request_id, bytes);
             }
             SnapshotMessage::CommitTimeRequest { epoch, position } => {

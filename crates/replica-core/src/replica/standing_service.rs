@@ -130,12 +130,13 @@ impl<S: StateMachine> Replica<S> {
         if let Some(index) = self.state.state_machine.get_history_index() {
             index.discard_unconfirmed_positions();
         }
+        self.record_detached_index(position);
         self.comparator.replace_state(position, origin);
         self.comparator.update_peers(&self.config, self.node.id);
         // A tie stays in the file until the replaced state is gone from the disk.
-        let Standing { origin, is_unvouched, .. } = self.comparator.standing;
+        let Standing { origin, is_unvouched, index_detach_position, .. } = self.comparator.standing;
         let stored = self.standing_service.stored.clone().unwrap_or_default();
-        self.store_standing(Standing { origin, is_unvouched, ..stored });
+        self.store_standing(Standing { origin, is_unvouched, index_detach_position, ..stored });
         let earlier = self.standing_service.pending_install.map(|(_, position)| position);
         self.standing_service.pending_install =
             Some((manifest.get_round(), earlier.unwrap_or(position)));

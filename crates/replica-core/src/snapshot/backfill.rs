@@ -46,6 +46,9 @@ struct BlockSearch {
     is_cycle_inconclusive: bool,
     /// Whether all peers have answered in a whole cycle, and no block has arrived since its start.
     is_refused: bool,
+    /// The number of missing blocks at the start of this cycle, and of the last one that has set `is_refused`.
+    cycle_block_count: u64,
+    refused_block_count: u64,
 }
 
 impl BlockSearch {
@@ -66,6 +69,13 @@ impl Backfill {
         })
     }
 
+    /// Returns whether blocks of `log` are missing, and every peer has answered that it lacks all of them.
+    pub fn is_refused_by_all_peers(&self, log: &ResultLog) -> bool {
+        (self.search.as_ref()).is_some_and(|search| {
+            search.is_refused && search.refused_block_count == log.count_missing_blocks()
+        })
+    }
+
     pub fn poll_blocks(
         &mut self,
         now: Timestamp,
@@ -78,9 +88,11 @@ impl Backfill {
             self.search = None;
             return;
         };
-        let search = self
-            .search
-            .get_or_insert_with(|| BlockSearch { progress_time: now, ..BlockSearch::default() });
+        let search = self.search.get_or_insert_with(|| BlockSearch {
+            progress_time: now,
+            cycle_block_count: log.count_missing_blocks(),
+            ..BlockSearch::default()
+        });
         if self.pending_task_count > 0 {
             return;
         }
@@ -109,7 +121,11 @@ impl Backfill {
                 }
                 (Some(_), None) => search.select_next_peer(),
                 (None, _) => {
-                    search.is_refused |= !std::mem::take(&mut search.is_cycle_inconclusive);
+                    if !std::mem::take(&mut search.is_cycle_inconclusive) {
+                        (search.is_refused, search.refused_block_count) =
+                            (true, search.cycle_block_count);
+                    }
+                    search.cycle_block_count = log.count_missing_blocks();
                     (search.peer_index, search.next_request) = (0, now + REPLY_TIMEOUT);
                 }
             }

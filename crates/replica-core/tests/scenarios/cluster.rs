@@ -52,6 +52,10 @@ pub struct Faults {
     /// The confirmed end of the history index when it was last opened.
     pub opened_index_end: Position,
     pub backfill_request: Option<BackfillRequest>,
+    pub lacks_index: bool,
+    pub is_backfill_pending: bool,
+    /// The argument of each call of `open_index`.
+    pub opened_positions: Vec<Position>,
 }
 
 /// Rejects every third position, and echoes queries. Clones share their faults.
@@ -73,8 +77,9 @@ pub fn compute_expected_result(position: Position) -> ResultCode {
 }
 
 impl HistoryIndex for Counter {
-    fn open_index(&mut self, _: Position, config: Arc<ClusterConfig>) {
+    fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
         let mut faults = self.faults.lock().unwrap();
+        faults.opened_positions.push(position);
         (faults.index_epoch, faults.opened_index_end) =
             (config.get_epoch(), faults.confirmed_index_end);
     }
@@ -90,7 +95,7 @@ impl HistoryIndex for Counter {
     }
 
     fn is_backfill_pending(&self) -> bool {
-        false
+        self.faults.lock().unwrap().is_backfill_pending
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
@@ -107,7 +112,8 @@ impl HistoryIndex for Counter {
 
 impl StateMachine for Counter {
     fn get_history_index(&mut self) -> Option<&mut dyn HistoryIndex> {
-        Some(self)
+        let lacks_index = self.faults.lock().unwrap().lacks_index;
+        if lacks_index { None } else { Some(self) }
     }
 
     fn get_name(&self) -> &str {
@@ -236,6 +242,8 @@ pub struct Cluster {
     /// The end of each session's last read pause.
     pub read_pause_ends_ms: BTreeMap<SessionId, u64>,
     pub gateway_messages: Vec<NodeMessage>,
+    /// The `snapshot_indexes` of the last retention report.
+    pub reported_indexes: Vec<LogIndex>,
     pub probe_replies: Vec<NodeMessage>,
     pub peer_messages: Vec<(NodeId, ReplicaMessage)>,
 }
@@ -328,6 +336,7 @@ impl Cluster {
             closed_sessions: Vec::new(),
             read_pause_ends_ms: BTreeMap::new(),
             gateway_messages: Vec::new(),
+            reported_indexes: Vec::new(),
             probe_replies: Vec::new(),
             peer_messages: Vec::new(),
         }
@@ -579,7 +588,10 @@ impl Cluster {
                 ) => {
                     self.sources[index].handle_request(stream_id, &cursors);
                 }
-                Delivery::ToSource(_, NodeMessage::Lane(LaneMessage::RetentionReport { .. })) => {}
+                Delivery::ToSource(
+                    _,
+                    NodeMessage::Lane(LaneMessage::RetentionReport { snapshot_indexes, .. }),
+                ) => self.reported_indexes = snapshot_indexes,
                 Delivery::ToSource(_, message) => panic!("unexpected message {message:?}"),
                 Delivery::ToReplica(source, message) => {
                     self.deliver_input(Input::Message { source, message });

@@ -4,6 +4,7 @@ mod cluster;
 mod divergence;
 mod failover;
 mod index_requests;
+mod index_retention;
 mod ordering;
 mod query_limits;
 mod recovery_probe;

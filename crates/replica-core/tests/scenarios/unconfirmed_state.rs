@@ -527,3 +527,61 @@ fn copies_serve_once_their_dead_donor_is_emptied_or_removed() {
         assert!(are_serving, "copy_count={copy_count} is_removed={is_removed}");
     }
 }
+
+/// Restarts the replica with an index, and returns the positions at which it opens that.
+fn restart_with_index(cluster: &mut Cluster) -> Vec<Position> {
+    *cluster.counter.faults.lock().unwrap() = Default::default();
+    cluster.restart_replica();
+    cluster.counter.faults.lock().unwrap().opened_positions.clone()
+}
+
+#[test]
+fn index_learns_from_which_position_the_state_was_replaced_without_it() {
+    let mut replicas = start_replicas(3);
+    replicas.run_rounds(3 * SECOND + 10);
+    pause_all_except(&mut replicas, &[0]);
+    let diverged_position = replicas.clusters[0].get_applied();
+    inject_wrong_result(&replicas.clusters[0]);
+    replicas.run_rounds(3 * SECOND);
+    pause_all_except(&mut replicas, &[1, 2]);
+    replicas.run_rounds(3 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    replicas.clusters[0].counter.faults.lock().unwrap().lacks_index = true;
+    restart_after_trim(&mut replicas, 0);
+    replicas.clusters[0].restart_replica();
+    replicas.run_rounds(3 * SECOND);
+
+    let positions = restart_with_index(&mut replicas.clusters[0]);
+    assert!(
+        (diverged_position.0 / 2..=diverged_position.0).contains(&positions[0].0),
+        "{positions:?}"
+    );
+    assert_eq!(positions[1..], [replicas.clusters[0].get_applied()]);
+    replicas.run_rounds(10);
+    assert_eq!(restart_with_index(&mut replicas.clusters[0]).len(), 1);
+}
+
+#[test]
+fn index_learns_from_which_position_the_state_was_computed_again_without_it() {
+    let mut cluster = start_replicas(1).clusters.remove(0);
+    cluster.run_rounds(SECOND + 50);
+    cluster.counter.faults.lock().unwrap().lacks_index = true;
+    cluster.restart_replica();
+    let start = cluster.get_applied();
+    cluster.run_rounds(2 * SECOND);
+    assert_eq!(restart_with_index(&mut cluster), [start, cluster.get_applied()]);
+}
+
+#[test]
+fn index_that_has_not_followed_a_peers_snapshot_does_so_after_a_restart() {
+    let mut replicas = start_replicas(3);
+    replicas.run_rounds(3 * SECOND + 10);
+    pause_all_except(&mut replicas, &[1, 2]);
+    let replaced_position = replicas.clusters[0].get_applied();
+    replicas.run_rounds(3 * SECOND);
+    pause_all_except(&mut replicas, &[0, 1, 2]);
+    replicas.clusters[0].counter.faults.lock().unwrap().is_backfill_pending = true;
+    restart_after_trim(&mut replicas, 0);
+    let positions = restart_with_index(&mut replicas.clusters[0]);
+    assert!(positions[0] <= replaced_position && replaced_position < positions[1], "{positions:?}");
+}

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use lanecast_ledger::{AccountId, StatementQuery};
 use lanecast_protocol::*;
 use lanecast_statements::StatementOptions;
-use lanecast_storage::disk::{Disk, MemoryDisk};
+use lanecast_storage::disk::{Disk, MemoryDisk, read_file};
 
 use crate::support::*;
 use crate::{BATCH_COUNT, build_query, count_refused_statements, get_earliest_position};
@@ -788,6 +788,13 @@ fn statements_that_are_only_in_memory_after_a_snapshot_are_pending_until_they_ar
     replica.check_all_statements(&order);
 }
 
+/// The last transaction block ends before the footer, whose length starts the trailer of 24 bytes.
+fn damage_last_block(bytes: &mut [u8]) {
+    let footer_end = bytes.len() - 24;
+    let footer_bytes = u32::from_le_bytes(*bytes[footer_end..].first_chunk().unwrap());
+    bytes[footer_end - footer_bytes as usize - 1] ^= 1;
+}
+
 #[test]
 fn intact_blocks_of_a_peers_damaged_segment_are_copied_and_later_replaced() {
     let order = Order::generate(43, BATCH_COUNT);
@@ -799,13 +806,7 @@ fn intact_blocks_of_a_peers_damaged_segment_are_copied_and_later_replaced() {
         Vec::from_iter(queries.map(|query| replica.check_statement(&order, query).is_ok()))
     };
     let path = peer.list_files()[0].clone();
-    // The last transaction block ends before the footer, whose length starts the trailer of 24 bytes.
-    let damage_file = |bytes: &mut Vec<u8>| {
-        let footer_end = bytes.len() - 24;
-        let footer_bytes = u32::from_le_bytes(*bytes[footer_end..].first_chunk().unwrap());
-        bytes[footer_end - footer_bytes as usize - 1] ^= 1;
-    };
-    peer.disk.modify_file(&path, damage_file).unwrap();
+    peer.disk.modify_file(&path, |bytes| damage_last_block(bytes)).unwrap();
     let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
     restore_snapshot(&mut replica, &snapshot);
     Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut replica);
@@ -837,15 +838,23 @@ fn damaged_file_of_an_idle_peers_open_segment_is_written_again() {
     replica.check_all_statements(&order);
 }
 
-/// An open bug: see journal/bug-unopened-index-keeps-discarded-order.md.
+/// The replica first opens the index at the position up to which it has confirmed the replaced state.
 #[test]
-#[should_panic(expected = "diverged statements are served")]
 fn diverged_statements_do_not_survive_a_snapshot_that_was_fetched_without_the_index() {
     let order = Order::generate(45, BATCH_COUNT);
-    let mut replica = TestReplica::open(&store_discarded_order(45, &order, 153), OPTIONS);
-    restore_snapshot(&mut replica, &build_peer(&order, 350, 60).1);
-    let end = replica.read_page(0, &build_query(Position(0))).unwrap().end;
-    assert!(end <= Order::get_position(153), "diverged statements are served");
+    for has_confirmation in [true, false] {
+        let disk = store_discarded_order(45, &order, 153);
+        if !has_confirmation {
+            disk.remove_file(&PathBuf::from(DIRECTORY).join("confirmed")).unwrap();
+        }
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        replica.restore_snapshot(&build_peer(&order, 350, 60).1);
+        replica.ledger.open_index(Order::get_position(153), build_config(Vec::new()));
+        open_index(&mut replica);
+        let end = replica.read_page(0, &build_query(Position(0))).unwrap().end;
+        assert!(end <= Order::get_position(153), "diverged statements are served");
+        Sources { order: &order, has_log: true, peer: None }.wait_until_complete(&mut replica);
+    }
 }
 
 #[test]
@@ -860,4 +869,87 @@ fn time_in_a_missing_range_does_not_refuse_a_later_position() {
     });
     assert_eq!(get_earliest_position(missing), Order::get_position(250));
     kept.unwrap();
+}
+
+fn read_first_file(replica: &TestReplica) -> Vec<u8> {
+    read_file(&replica.disk, &replica.list_files()[0], 1 << 20).unwrap()
+}
+
+/// Returns a replica that has found damage in its first segment, and a peer with a shorter file of that name.
+fn build_damaged_holder(order: &Order) -> (TestReplica, TestReplica) {
+    let (holder, snapshot) = build_peer(order, BATCH_COUNT, 200);
+    let mut peer = build_peer(order, 2, 200).0;
+    restore_snapshot(&mut peer, &snapshot);
+    peer.take_snapshot();
+    holder.disk.modify_file(&holder.list_files()[0], |bytes| damage_last_block(bytes)).unwrap();
+    assert!(count_refused_statements(&holder, order) > 0);
+    (holder, peer)
+}
+
+#[test]
+fn shorter_segment_does_not_replace_the_only_copy_of_a_damaged_one() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let (mut holder, mut peer) = build_damaged_holder(&order);
+    let expected = read_first_file(&holder);
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut holder);
+    assert!(read_first_file(&holder) == expected, "the damaged segment is replaced");
+}
+
+/// An open bug: see journal/bug-shorter-segment-replaces-damaged.md.
+#[test]
+#[should_panic(expected = "the damaged segment is not copied")]
+fn damaged_segment_is_copied_by_a_replica_with_a_shorter_one() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let (mut holder, mut peer) = build_damaged_holder(&order);
+    Sources { order: &order, has_log: false, peer: Some(&mut holder) }.wait_until_ready(&mut peer);
+    let count_readable_positions = |replica: &TestReplica| {
+        let queries = (10..50)
+            .map(Position)
+            .map(|from| StatementQuery { to: Some(from), ..build_query(from) });
+        queries.filter(|&query| replica.check_statement(&order, query).is_ok()).count()
+    };
+    let [actual, expected] = [&peer, &holder].map(count_readable_positions);
+    assert_eq!(actual, expected, "the damaged segment is not copied");
+}
+
+#[test]
+fn segment_is_intact_again_after_a_transient_read_error() {
+    let order = Order::generate(48, BATCH_COUNT);
+    let mut holder = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut holder, &build_peer(&order, 100, 60).1);
+    holder.apply_until(&order, BATCH_COUNT);
+    holder.take_snapshot();
+    // The backfill waits for the answer to this request, so it does not read during the fault.
+    let request = std::iter::repeat_with(|| holder.ledger.take_backfill_request()).flatten().next();
+    let path = holder.list_files()[0].clone();
+    let invert_bytes = |bytes: &mut Vec<u8>| bytes.iter_mut().for_each(|byte| *byte = !*byte);
+    holder.disk.modify_file(&path, invert_bytes).unwrap();
+    holder.check_statement(&order, build_query(Order::get_position(100))).unwrap_err();
+    holder.disk.modify_file(&path, invert_bytes).unwrap();
+    let mut sources = Sources { order: &order, has_log: false, peer: None };
+    sources.serve_request(request.unwrap());
+    sources.wait_until_ready(&mut holder);
+
+    holder.ledger.confirm_positions(Order::get_position(BATCH_COUNT));
+    let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replica, &build_peer(&order, 100, 60).1);
+    replica.apply_until(&order, 101);
+    restore_snapshot(&mut replica, &holder.take_snapshot());
+    Sources { order: &order, has_log: false, peer: Some(&mut holder) }
+        .wait_until_ready(&mut replica);
+    replica.check_statement(&order, build_query(Order::get_position(100))).unwrap();
+}
+
+#[test]
+fn peers_snapshot_does_not_wait_for_a_directory_that_cannot_be_opened() {
+    let (order, disk) = (Order::generate(49, BATCH_COUNT), MemoryDisk::default());
+    disk.inject_failure(0, ErrorKind::PermissionDenied);
+    let mut replica = start_replica(&disk, OPTIONS);
+    replica.restore_snapshot(&build_peer(&order, 100, 60).1);
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        replica.ledger.discard_unconfirmed_positions();
+        sender.send(()).ok();
+    });
+    receiver.recv_timeout(TIMEOUT).expect("the replica's thread is blocked");
 }
