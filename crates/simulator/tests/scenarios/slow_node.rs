@@ -440,3 +440,40 @@ fn follower_whose_degradation_ends_starts_no_failover_from_a_loaded_leader() {
     let first_voter = voters.borrow().first().copied();
     assert!(first_voter.is_none_or(|voter| voter == leader), "first_voter={first_voter:?}");
 }
+
+/// Runs for `duration`, and returns the longest time in which nothing was ordered.
+fn measure_order_gap(cluster: &mut Cluster, duration: Duration) -> Duration {
+    let (mut count, mut advance_time) = (cluster.get_order().len(), cluster.get_time());
+    let mut gap = Duration::ZERO;
+    cluster.run_until(duration, |cluster| {
+        gap = gap.max(cluster.get_time() - advance_time);
+        if cluster.get_order().len() > count {
+            (count, advance_time) = (cluster.get_order().len(), cluster.get_time());
+        }
+        false
+    });
+    gap
+}
+
+/// An open bug: see `journal/bug-restart-behind-saturated-link.md`.
+#[test]
+#[should_panic(expected = "restart_gap=")]
+fn restart_of_the_only_follower_behind_a_saturated_link_causes_no_long_gap() {
+    let mut cluster =
+        MeasuredRun::start(Topology { lane_count: 12, ..Topology::default() }, 4000, 1).cluster;
+    let [crashed_node, restarted_node, other_node] = get_members(&cluster);
+    cluster.crash_node(crashed_node);
+    cluster.run_for(SECOND);
+    let limits = NodeLimits { egress_bytes_per_s: Some(2_000_000), ..NodeLimits::default() };
+    for node in [restarted_node, other_node] {
+        cluster.set_node_limits(node, limits);
+    }
+    let initial_gap = measure_order_gap(&mut cluster, 5 * SECOND);
+    assert!(initial_gap < 2 * SECOND, "initial_gap={initial_gap:?}");
+    for _ in 0..4 {
+        cluster.crash_node(restarted_node);
+        cluster.start_node(restarted_node);
+        let restart_gap = measure_order_gap(&mut cluster, 11 * SECOND);
+        assert!(restart_gap < 2 * SECOND, "restart_gap={restart_gap:?}");
+    }
+}
