@@ -53,7 +53,7 @@ impl Cluster {
         self.stop_all_nodes();
         self.oracle.roll_back(backup.oracle);
         self.revise_config(|config| config.lanes = backup.lanes);
-        let (mut directories, config) = (Vec::new(), self.config.clone());
+        let (mut directories, mut nodes, config) = (Vec::new(), Vec::new(), self.config.clone());
         for node in self.list_nodes() {
             let Some((disk, frontiers)) = backup.disks.get(&node) else {
                 self.wipe_disk(node);
@@ -69,12 +69,23 @@ impl Cluster {
             if lanes.is_some() || machine.roles.contains(&Role::Replica) {
                 let directory = BackupDirectory::new(machine.open_generation_file(), lanes);
                 directories.push(directory.expect("the backup is intact"));
+                nodes.push(node);
             }
         }
-        // The operator may run the command on any lane node first.
+        let has_majority = |lane: lanecast_protocol::LaneId, term| {
+            let members = &config.lanes[lane.to_index()].members;
+            let holders = nodes.iter().zip(&directories).filter(|(node, directory)| {
+                members.contains(node) && directory.has_reached_term(lane, term)
+            });
+            holders.count() > members.len() / 2
+        };
+        // The operator may run the command on any lane node first, with or without the other directories.
         let positions: Vec<_> = (directories.iter())
-            .filter_map(|directory| {
-                let (point, _) = directory.find_replicated_order_point(|_, _| false)?;
+            .flat_map(|directory| [(directory, false), (directory, true)])
+            .filter_map(|(directory, has_all_directories)| {
+                let (point, _) = directory.find_replicated_order_point(|lane, term| {
+                    has_all_directories && has_majority(lane, term)
+                })?;
                 Some(directory.find_first_lost_position(&config, point.position))
             })
             .collect();
