@@ -953,3 +953,21 @@ fn peers_snapshot_does_not_wait_for_a_directory_that_cannot_be_opened() {
     });
     receiver.recv_timeout(TIMEOUT).expect("the replica's thread is blocked");
 }
+
+/// An open bug: see journal/bug-removal-accepts-damaged-statements.md.
+#[test]
+#[should_panic(expected = "the damage is not detected")]
+fn damage_that_no_query_reads_is_detected() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let (holder, snapshot) = build_peer(&order, BATCH_COUNT, 200);
+    let (disk, path) = (holder.disk.clone(), holder.list_files()[0].clone());
+    drop(holder);
+    disk.modify_file(&path, |bytes| damage_last_block(bytes)).unwrap();
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    let deadline = Instant::now() + Duration::from_secs(2);
+    while replica.ledger.take_backfill_request().is_none() {
+        assert!(Instant::now() < deadline, "the damage is not detected");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
