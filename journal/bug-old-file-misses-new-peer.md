@@ -10,5 +10,6 @@
   gave a dead address to a node with the current file; a restart reverted a stored address; and the reuse of a removed node's address made the result invalid.
 - **Rejected:** requiring most peers to agree. A member of three nodes reaches only one. TLS verifies the dialed node's identity, so a false hint only costs a dial.
 - **Cost:** the reply with a peer's changes has every address. A dial to a stopped node that has a hint of a dead machine fails only after 5 s.
+  If the old address is silent, a member with an old file needs 10 s after its start to reach the new one.
 - **Tests:** `starting_node_takes_addresses_only_from_a_peer_with_a_higher_revision`, `dead_address_from_a_peer_with_a_higher_revision_cuts_no_link`,
   `starting_node_reaches_a_node_at_the_address_of_a_removed_one`, and `reproductions/operations/old_file_node_never_reaches_new_peer.py`.

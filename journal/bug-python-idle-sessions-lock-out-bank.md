@@ -9,3 +9,5 @@
   during an outage or a suspension, where an established one gives each posting an outcome.
 - **Elsewhere:** the Rust library has no pool; its caller owns each `Reader` and `Client`, and can call `release_connections`.
 - **Cost:** the first call after a pause of 5 s needs new handshakes.
+- **Regression:** a model testing this fix found that forked workers kept each released session open, until the bank had none left. A client's session now ends with `shutdown`,
+  in the process that opened it. Test: `test_sessions_end_although_a_child_process_has_their_sockets`.

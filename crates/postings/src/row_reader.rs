@@ -201,6 +201,7 @@ impl<R: Read, T> RowReader<R, T> {
                 self.preamble_line_count += 1;
             }
             self.is_format_provisional = self.is_id_list()
+                && self.preamble_line_count < PREAMBLE_LINE_COUNT_MAX
                 && !self.lines.has_buffered_line()
                 && self.pause_detector.as_ref().is_some_and(|is_paused| is_paused());
             if self.is_format_provisional {

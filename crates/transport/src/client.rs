@@ -3,11 +3,13 @@
 use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
+use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{
     ClientIdentity, ClusterConfig, Endpoint, Message, NodeConfig, Request, Response, decode_message,
 };
+use socket2::SockRef;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::cluster_files::ClientKey;
@@ -67,7 +69,10 @@ impl Connector {
         let mut peer = self.0.revocations.watch_certificate(dialed.certificate.serial);
         (peer.check_revocation())
             .map_err(|error| ConnectError::InvalidPeerCertificate(error.to_string()))?;
-        let connection = Arc::new(Mutex::new(dialed.connection));
+        let connection = Arc::new(SessionConnection {
+            connection: Mutex::new(dialed.connection),
+            process_id: std::process::id(),
+        });
         let reader = MessageReader {
             connection: connection.clone(),
             peer: peer.clone(),
@@ -150,7 +155,7 @@ impl Connector {
 
 /// The receiving half of a session.
 pub struct MessageReader<M> {
-    connection: Arc<Mutex<Connection>>,
+    connection: Arc<SessionConnection>,
     peer: CertificateWatch,
     _permit: Option<Arc<OwnedSemaphorePermit>>,
     message_type: PhantomData<fn() -> M>,
@@ -183,7 +188,7 @@ impl<M: Message> MessageReader<M> {
 
 /// The sending half of a session. The caller bounds its queue with `get_queued_bytes`.
 pub struct MessageWriter<M> {
-    connection: Arc<Mutex<Connection>>,
+    connection: Arc<SessionConnection>,
     peer: CertificateWatch,
     _permit: Option<Arc<OwnedSemaphorePermit>>,
     queue: FrameQueue,
@@ -208,6 +213,24 @@ impl<M: Message> MessageWriter<M> {
     }
 }
 
-fn lock_connection(connection: &Mutex<Connection>) -> MutexGuard<'_, Connection> {
-    connection.lock().expect("the other half of the session panicked")
+struct SessionConnection {
+    connection: Mutex<Connection>,
+    /// The process that has opened the session.
+    process_id: u32,
+}
+
+impl Drop for SessionConnection {
+    /// Closing the descriptor ends no session while a forked child has a copy of it.
+    fn drop(&mut self) {
+        if self.process_id == std::process::id()
+            && let Ok(connection) = self.connection.get_mut()
+        {
+            // It fails only if the connection has already ended.
+            let _ = SockRef::from(connection.get_stream()).shutdown(Shutdown::Both);
+        }
+    }
+}
+
+fn lock_connection(session: &SessionConnection) -> MutexGuard<'_, Connection> {
+    session.connection.lock().expect("the other half of the session panicked")
 }

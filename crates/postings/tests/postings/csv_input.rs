@@ -254,3 +254,15 @@ fn a_header_after_a_pause_still_sets_the_format() {
         assert_eq!(ids.collect::<Vec<_>>(), [&b"first"[..], b"b"], "rest={rest:?}");
     }
 }
+
+#[test]
+fn a_pause_after_every_id_keeps_the_list_format() {
+    let ids = Vec::from_iter((0..40).map(|index| format!("id-{index}").into_bytes()));
+    let input =
+        ids.iter().fold(Box::new(std::io::empty()) as Box<dyn std::io::Read>, |input, id| {
+            Box::new(std::io::Read::chain(input, std::io::Cursor::new([id, &b"\n"[..]].concat())))
+        });
+    let mut reader = RowReader::open_id_stream(input, ReadOptions::default(), || true).unwrap();
+    let rows = std::iter::from_fn(|| reader.read_row().unwrap());
+    assert_eq!(Vec::from_iter(rows.map(|row| row.content.unwrap())), ids);
+}
