@@ -216,9 +216,11 @@ impl NodeLink {
 
     /// Returns the frame that has started to arrive, if any, unless the connection fails or falls silent.
     async fn finish_partial_frame(&mut self) -> Option<Response> {
-        let (_, connection) =
+        let (endpoint, connection) =
             self.connection.as_mut().filter(|(_, connection)| connection.has_partial_frame())?;
-        connection.read_unless_silent(SILENCE_TIMEOUT_MAX.min(self.deadline)).await?.ok()
+        let result = connection.read_unless_silent(SILENCE_TIMEOUT_MAX.min(self.deadline)).await;
+        let result = result.unwrap_or_else(|| Err("it fell silent within a frame".to_owned()));
+        result.inspect_err(|cause| self.dialer.record_failure(*endpoint, cause)).ok()
     }
 
     async fn repeat_attempts<T>(

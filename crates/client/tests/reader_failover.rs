@@ -206,6 +206,7 @@ async fn a_tail_frame_that_takes_longer_than_the_deadline_arrives_unless_it_stop
         tokio::join!(count_transactions(u64::MAX), count_transactions(110_000));
     assert_eq!(complete, Ok(5));
     assert!(matches!(truncated, Err(ClientError::DeadlineExceeded { .. })), "{truncated:?}");
+    assert!(format!("{truncated:?}").contains("silent within a frame"), "{truncated:?}");
 }
 
 #[tokio::test]
