@@ -390,8 +390,14 @@ async fn backup_does_not_continue_a_later_epoch_whose_round_it_has_closed() {
     tokio::time::sleep(Duration::from_secs(3)).await;
     let round = cluster.fetch_members(backup_names[0]).await[0].closed_round;
     cluster.restart_node(LATER_NODE).unwrap();
-    let election =
-        async { while cluster.fetch_members(backup_names[0]).await[0].closed_round == round {} };
+    let election = async {
+        while cluster
+            .fetch_members(backup_names[0])
+            .await
+            .iter()
+            .all(|member| member.closed_round == round)
+        {}
+    };
     tokio::time::timeout(Duration::from_secs(60), election).await.expect("a leader is elected");
     // The leader writes the entry within 8 ms, and its voter would receive it after 40 ms.
     tokio::time::sleep(Duration::from_millis(15)).await;
