@@ -28,18 +28,18 @@ pub enum BackfillRequest {
     ReadHistory { positions: Range<Position>, groups: SyncSender<Vec<HistoryBatch>> },
 }
 
-/// An index of applied positions, such as the ledger's statements. Only
-/// `discard_unconfirmed_positions` waits for I/O.
+/// An index of applied positions, such as the ledger's statements. No method waits for I/O.
 pub trait HistoryIndex {
-    /// Gives the position of the next batch, at the replica's start, after each peer's snapshot and in a new epoch.
+    /// Gives the position of the next batch, once or twice at the replica's start, after each
+    /// peer's snapshot and in a new epoch.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
 
     /// Reports that another replica has this one's hashes at `end`. Before the first `open_index`, it reports
     /// that the positions below `end` of a rejected snapshot are valid.
     fn confirm_positions(&mut self, end: Position);
 
-    /// Reports that a peer's snapshot has just replaced a state, which may have diverged. Returns once a
-    /// restart would not bring the unconfirmed positions back.
+    /// Reports that a peer's snapshot has just replaced a state, which may have diverged. After a restart,
+    /// the replica's calls of `open_index` have the same effect.
     fn discard_unconfirmed_positions(&mut self);
 
     /// Returns whether the index may lack positions that a source can still give it.
