@@ -26,6 +26,9 @@ entries in each order point, which changes the log and the wire.
 | One lags, and one is absent | The nodes of other lanes wait until the absent one starts, even empty | `valid_backup_starts_without_the_only_record_of_a_commit` |
 | One lags, and one is empty | A later majority of another lane passes, and positions are wrong | `later_majority_is_refused_beside_an_empty_member_of_another_lane` |
 
+The wait is common. With six lane nodes that stopped 0.5 s apart and a restore without one region, a model testing this fix met it in 8 of 8 runs, against 0 of 4 on `4cd0bdd`.
+The fix stays, because the earlier check gave wrong positions and starting the absent nodes empty ends the wait.
+
 Two attempts prevent the wrong positions, but stop valid backups although all nodes run:
 
 - Never counting an empty member, unless most are empty: 3 of 300 seeds.
