@@ -3,9 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use lanecast_protocol::{
-    HistoryPolicy, Outbox, Position, Round, SnapshotManifest, StateMachine, Timestamp,
-};
+use lanecast_protocol::{Outbox, Position, StateMachine, Timestamp};
 
 use super::Replica;
 use crate::applied_state::apply_and_log_batch;
@@ -21,52 +19,12 @@ pub(super) struct ResultRepair {
     next_attempt: Timestamp,
     /// Whether the last attempt has failed, or the state machine has no second state.
     has_failed: bool,
-    /// The applied round since which `has_only_unrecoverable_blocks` holds.
-    unrecoverable_since: Option<Round>,
 }
 
 impl<S: StateMachine> Replica<S> {
     /// Returns whether results are missing that neither a peer nor a replay has given.
     pub(super) fn has_lost_results(&self, now: Timestamp) -> bool {
         self.result_repair.has_failed && self.snapshots.backfill.is_exhausted(now)
-    }
-
-    /// Returns whether blocks are missing, and no source has any of them.
-    fn has_only_unrecoverable_blocks(&self) -> bool {
-        self.config.retention.history == HistoryPolicy::Discard
-            && self.result_repair.has_failed
-            && self.snapshots.backfill.is_refused_by_all_peers(&self.state.result_log)
-    }
-
-    /// Returns the number of blocks that are still to be copied or recomputed.
-    pub(super) fn count_pending_result_blocks(&self) -> u64 {
-        if self.has_only_unrecoverable_blocks() {
-            0
-        } else {
-            self.state.result_log.count_missing_blocks()
-        }
-    }
-
-    /// Returns the newest snapshot with which all results are durable that any source has.
-    pub(super) fn find_snapshot_with_results(&self) -> Option<&SnapshotManifest> {
-        let (catalog, since) =
-            (&self.snapshots.producer.catalog, self.result_repair.unrecoverable_since);
-        (catalog.get_latest())
-            .filter(|manifest| since.is_some_and(|round| round < manifest.get_round()))
-            .or_else(|| catalog.find_latest_complete())
-    }
-
-    pub(super) fn record_unrecoverable_blocks(&mut self) {
-        if !self.has_only_unrecoverable_blocks() {
-            self.result_repair.unrecoverable_since = None;
-        } else if self.result_repair.unrecoverable_since.is_none() {
-            self.result_repair.unrecoverable_since = Some(self.get_applied_order_point().round);
-            let block_count = self.state.result_log.count_missing_blocks();
-            tracing::error!(
-                block_count,
-                "results are lost: no replica has them, and they cannot be recomputed"
-            );
-        }
     }
 
     /// Starts, continues or ends the replay.

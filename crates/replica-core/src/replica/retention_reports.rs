@@ -78,8 +78,7 @@ impl<S: StateMachine> Replica<S> {
             let interval = REPORT_INTERVAL.min(self.config.retention.get_snapshot_interval());
             self.snapshots.reports.next_report = now + interval;
             // The snapshots of another state machine cannot restore the cluster's results.
-            let snapshot = self
-                .find_snapshot_with_results()
+            let snapshot = (self.snapshots.producer.catalog.find_latest_complete())
                 .filter(|_| is_reporter && self.is_primary && !self.comparator.is_suspended());
             let mut snapshot_indexes =
                 snapshot.map(|manifest| list_indexes(&manifest.entries)).unwrap_or_default();

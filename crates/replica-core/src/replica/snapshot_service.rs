@@ -148,7 +148,7 @@ impl<S: StateMachine> Replica<S> {
             latest: producer.catalog.get_latest().map(|manifest| manifest.order_point),
             transfer,
             transfer_count: *transfer_count,
-            missing_result_block_count: self.count_pending_result_blocks(),
+            missing_result_block_count: self.state.result_log.count_missing_blocks(),
             is_rebuilding_statements: self.index_service.is_backfill_pending,
         }
     }
@@ -198,7 +198,6 @@ impl<S: StateMachine> Replica<S> {
         {
             return Ok(Err(reason));
         }
-        self.record_unrecoverable_blocks();
         self.update_stored_index_end();
         self.poll_standing();
         self.snapshots.poll_retention(now);
@@ -307,13 +306,6 @@ impl<S: StateMachine> Replica<S> {
                 if is_donor && state_machine == name =>
             {
                 donor.queue_result_blocks(peer, first_block, &self.state.result_log);
-            }
-            SnapshotMessage::ResultBlockRequest { state_machine, first_block }
-                if state_machine != name =>
-            {
-                let reply =
-                    SnapshotMessage::ResultBlocks { first_block, bytes: Default::default() };
-                send_to_peer(peer, reply, outbox);
             }
             SnapshotMessage::ResultBlocks { first_block, bytes } => {
                 backfill.handle_blocks(

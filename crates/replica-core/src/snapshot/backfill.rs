@@ -46,9 +46,6 @@ struct BlockSearch {
     is_cycle_inconclusive: bool,
     /// Whether all peers have answered in a whole cycle, and no block has arrived since its start.
     is_refused: bool,
-    /// The number of missing blocks at the start of this cycle, and of the last one that has set `is_refused`.
-    cycle_block_count: u64,
-    refused_block_count: u64,
 }
 
 impl BlockSearch {
@@ -69,13 +66,6 @@ impl Backfill {
         })
     }
 
-    /// Returns whether blocks of `log` are missing, and every peer has answered that it lacks all of them.
-    pub fn is_refused_by_all_peers(&self, log: &ResultLog) -> bool {
-        (self.search.as_ref()).is_some_and(|search| {
-            search.is_refused && search.refused_block_count == log.count_missing_blocks()
-        })
-    }
-
     pub fn poll_blocks(
         &mut self,
         now: Timestamp,
@@ -88,11 +78,9 @@ impl Backfill {
             self.search = None;
             return;
         };
-        let search = self.search.get_or_insert_with(|| BlockSearch {
-            progress_time: now,
-            cycle_block_count: log.count_missing_blocks(),
-            ..BlockSearch::default()
-        });
+        let search = self
+            .search
+            .get_or_insert_with(|| BlockSearch { progress_time: now, ..BlockSearch::default() });
         if self.pending_task_count > 0 {
             return;
         }
@@ -121,11 +109,7 @@ impl Backfill {
                 }
                 (Some(_), None) => search.select_next_peer(),
                 (None, _) => {
-                    if !std::mem::take(&mut search.is_cycle_inconclusive) {
-                        (search.is_refused, search.refused_block_count) =
-                            (true, search.cycle_block_count);
-                    }
-                    search.cycle_block_count = log.count_missing_blocks();
+                    search.is_refused |= !std::mem::take(&mut search.is_cycle_inconclusive);
                     (search.peer_index, search.next_request) = (0, now + REPLY_TIMEOUT);
                 }
             }
