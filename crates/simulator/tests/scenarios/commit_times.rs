@@ -603,3 +603,32 @@ fn suspended_isolated_member_gives_no_early_commit_time() {
     let (mut cluster, leader) = start_isolated_member();
     check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
 }
+
+/// An open bug: see `journal/bug-median-stays-on-slow-clock.md`.
+#[test]
+#[should_panic(expected = "the commit time is early: clock_error_ms=2500")]
+fn restart_with_a_slightly_slow_wall_clock_makes_no_later_commit_time_early() {
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    measure_delivery(&mut cluster);
+    let leader = cluster.get_leader(LANE);
+    let compute_origin = |error_ms| WALL_CLOCK_ORIGIN - Duration::from_millis(error_ms);
+    cluster.set_wall_clock_origin(leader, compute_origin(1500));
+    cluster.crash_node(get_members(&cluster)[2]);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.crash_node(leader);
+    cluster.start_node(leader);
+    for clock_error_ms in [1500, 2500] {
+        cluster.set_wall_clock_origin(leader, compute_origin(clock_error_ms));
+        cluster.run_for(Duration::from_secs(5));
+        let submitted_ms = read_true_unix_ms(&cluster);
+        let call = cluster.submit_to_lane(LANE);
+        cluster.wait_until_delivered(call, TIMEOUT);
+        let position = cluster.find_position(call).unwrap();
+        let time_ms = cluster.get_order()[position.0 as usize].time.unwrap().to_unix_ms();
+        let error_ms = submitted_ms.saturating_sub(time_ms);
+        assert!(
+            error_ms <= ERROR_MAX_MS,
+            "the commit time is early: clock_error_ms={clock_error_ms} error_ms={error_ms}"
+        );
+    }
+}
