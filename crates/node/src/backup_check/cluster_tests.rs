@@ -216,9 +216,9 @@ fn later_epoch_is_refused_if_another_lane_has_replaced_entries() {
     }
 }
 
-/// Returns two restored lanes whose `later_nodes` are from after the backup. In the backup, node 0 has closed
-/// their rounds with entries that its lane then replaced.
-fn restore_with_later_nodes(seed: u64, later_nodes: &[usize], first_node: usize) -> TestCluster {
+/// Returns two lanes and their directories, of which `later_nodes` are from after the backup. In the backup,
+/// node 0 has closed their rounds with entries that its lane then replaced.
+fn take_backup_with_later_nodes(seed: u64, later_nodes: &[usize]) -> (TestCluster, Vec<Directory>) {
     let mut cluster = TestCluster::new(seed, TOPOLOGIES[2]);
     [0, 3].into_iter().for_each(|node| elect_leader(&mut cluster, node));
     cluster.assert_lanes_commit();
@@ -231,6 +231,11 @@ fn restore_with_later_nodes(seed: u64, later_nodes: &[usize], first_node: usize)
     cluster.run_ticks(40);
     let later_backup = cluster.take_backup();
     later_nodes.iter().for_each(|&node| backup[node] = later_backup[node].clone());
+    (cluster, backup)
+}
+
+fn restore_with_later_nodes(seed: u64, later_nodes: &[usize], first_node: usize) -> TestCluster {
+    let (mut cluster, backup) = take_backup_with_later_nodes(seed, later_nodes);
     cluster.restore_backup(backup, first_node);
     cluster
 }
@@ -278,6 +283,21 @@ fn epoch_of_a_member_that_missed_the_last_election_starts_without_the_third() {
 fn later_majority_is_refused_beside_an_empty_member_of_another_lane() {
     let mut cluster = restore_with_later_nodes(0, &[3, 4], 3);
     cluster.wipe_node(1);
+    cluster.start_nodes(&cluster.list_nodes());
+    cluster.run_ticks(300);
+}
+
+/// An open bug: see `journal/bug-later-directory-counts-as-empty.md`.
+#[test]
+#[should_panic(expected = "states was reassigned")]
+fn directories_from_three_backups_cause_no_wrong_position() {
+    let (mut cluster, mut backup) = take_backup_with_later_nodes(0, &[3, 4]);
+    cluster.start_nodes(&[1, 2, 3, 4, 5]);
+    cluster.assert_lanes_commit();
+    // The complete round of node 2 must exceed the last round that node 0 has closed.
+    cluster.run_ticks(400);
+    backup[2] = cluster.take_backup().remove(2);
+    cluster.restore_backup(backup, 3);
     cluster.start_nodes(&cluster.list_nodes());
     cluster.run_ticks(300);
 }
