@@ -17,7 +17,9 @@ A model that wrote none of the changes read them, and ran no test. The fixtures 
 | The planted bug, the alert's series, and the helpers of the replica, statement and admission tests | As strict |
 | `755bf6f3`: `starting_node_takes_addresses_...` checks the link instead of the file; two helpers serve new tests | As strict: the same cases and limits |
 | `wal/restored` has more fields | Accepted: version 1 is unreleased, and the fixture has them |
-| The new file `replica/statements/missing` | It has version 1 and a test of its layout, but **no fixture**. The fixture tests fail if a replica writes it. |
+| The new file `replica/statements/missing` | It has version 1, a test of its layout, and since `db0edef7` a fixture |
+| `8bdd4d9d`: `late_node_passes_after_another_lane_...` accepts that any member of the first lane waits (read by a further model) | **Weaker**, and not repaired: such a run misses the test's subject |
+| `db0edef7`: `diverged_statements_do_not_survive_...` supplies the position of the divergence (the same model) | Weaker alone, and as strict with the three new tests of `replica-core`. No test joins both halves. |
 | The `Delegate` hello, reply 8 and the statement chunk request have more fields | The wire version stays 2. Only nodes send them, and the upgrade stops all nodes. |
 | Earlier: `reader_failover.rs`, `commit_times.rs`, `backfill.rs` and `regressions.rs` since `0544846` | As strict or stricter: every earlier case and assertion remains |
 | Earlier: the two checks of `a2e9923` | Accepted. The oracle still checks the earlier snapshot's state. An ID that expired before its retry must still be refused. |
