@@ -1,6 +1,6 @@
 # Checks of 0.3.0 outside CI
 
-All ran on a machine that was busy with other tests.
+All but the benchmarks ran on a machine that was busy with other tests.
 
 | Check | Commit | Result |
 |---|---|---|
@@ -21,3 +21,13 @@ All ran on a machine that was busy with other tests.
 
 The audit failed twice with EIO after a power loss, while other tests ran. A mount namespace that is created meanwhile keeps the shut-down file system, so the remount
 returns it. A bare ext4 image shows that with such a namespace, and not without. On a shared machine, run the audit under `unshare -m`.
+
+## Capacity benchmarks
+
+They ran once on an idle machine, with the nodes of `708e53c`. Four of seven pass. No fix was tried for the others.
+
+| Benchmark | Failure |
+|---|---|
+| `flood_beyond_the_capacity_...` | The others' p99 rose from 61 to 77 ms; the limit is 20%. [Open](bug-flood-raises-latency.md). |
+| `tenfold_overload_...` | 4 elections instead of none, and 7,690 of 3.4 million calls `unavailable`. The throughput held. Open. |
+| `overload_is_refused_as_busy_...` | 44% of the calls were `busy` instead of over half. The cluster carried 1.5 to 1.8 times its calibrated capacity, so the calibration was too low. The recovery was not checked. |

@@ -9,7 +9,7 @@ A model that wrote none of the changes read them, and ran no test. The fixtures 
 
 | Change | Verdict |
 |---|---|
-| `1490cfd0`: the simulator's restore takes no term as one of a majority | Slightly **weaker**: the command can state a higher `first_position` than the simulator checks. It needs the command's `has_majority` in some runs. |
+| `1490cfd0`: the simulator's restore takes no term as one of a majority | Repaired in `f3d9673`. It was slightly weaker: the command can state a higher `first_position` than the simulator checks. It needs the command's `has_majority` in some runs. |
 | `1490cfd0`: backups during elections, and a later directory that first starts after new commits | Restored: the audit is as before `fac1823`. `late_node_passes_after_another_lane_...` still accepts a waiting lane, and then misses its subject. |
 | `1490cfd0`: two expected failures of single rules become cluster tests; a bound rises to a term instead of its entry | Stricter: the lanes must commit. The changed expectation is the fix. |
 | `f25df96`: the model has its own CI stage | As strict: both ignored tests that `root_tests` skips run there, and CI waits for its exit code |
