@@ -75,17 +75,22 @@ def check_completion(history: History) -> Iterator[Violation]:
             yield Violation(Rule.COMPLETION, f"{procedure.name}: {procedure.error}")
 
 
-def check_coverage(history: History) -> Iterator[Violation]:
-    record = history.record
+def find_missing_answers(record: Record) -> Iterator[str]:
+    """Describe each kind of answer that the load must produce, and that `record` lacks."""
     statuses = {call.status for call in record.submissions}
     statuses |= {call.status for call in record.look_ups}
     for status in sorted({"ordered", "duplicate", "conflict", "final", "not_seen"} - statuses):
-        yield Violation(Rule.COVERAGE, f"no answer has {status=}")
+        yield f"no answer has {status=}"
     if not record.balance_reads:
-        yield Violation(Rule.COVERAGE, "no balance was read")
+        yield "no balance was read"
     if not any(page.entries for read in record.statement_reads for page in read.pages):
-        yield Violation(Rule.COVERAGE, "no statement has an entry")
+        yield "no statement has an entry"
     if not any(subscription.rows for subscription in record.subscriptions):
-        yield Violation(Rule.COVERAGE, "no subscription has a row")
-    if not record.order:
+        yield "no subscription has a row"
+
+
+def check_coverage(history: History) -> Iterator[Violation]:
+    for description in find_missing_answers(history.record):
+        yield Violation(Rule.COVERAGE, description)
+    if not history.record.order:
         yield Violation(Rule.COVERAGE, "the final order is missing, so nothing is compared with it")

@@ -42,6 +42,7 @@ def restore_from_archive(context: Context, rate: float) -> Recorder:
         context.wait_for_new_commit()
         context.wait_until_ready()
         resume_old_subscriptions(context.recorder, old_epoch, old_end_position)
+        context.wait_for_coverage()
     read_whole_statements(context.recorder, context.rng)
     return context.recorder
 

@@ -6,6 +6,7 @@ import time
 from dataclasses import dataclass
 from random import Random
 
+from audit.checking.availability import find_missing_answers
 from audit.checking.rules import Rule
 from audit.faults.local_cluster import LocalCluster
 from audit.record import Fault
@@ -71,3 +72,12 @@ class Context:
                 raise ProcedureError("nothing is ordered although every lane has a majority")
 
         retry_until_success(require_commit)
+
+    def wait_for_coverage(self) -> None:
+        """Wait until the running load has recorded an answer of every kind."""
+
+        def require_coverage() -> None:
+            if descriptions := list(find_missing_answers(self.recorder.record)):
+                raise ProcedureError("; ".join(descriptions))
+
+        retry_until_success(require_coverage)

@@ -57,6 +57,7 @@ def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:
         local.start_empty_nodes(stale_names)
         context.wait_until_ready()
         resume_old_subscriptions(context.recorder, old_epoch, old_record.order[-1].position + 1)
+        context.wait_for_coverage()
     return context.recorder
 
 

@@ -88,6 +88,8 @@ def record_local_run(
         future.result()
         with record_procedure(record, "leaders compress batches"):
             retry_until_success(lambda: require_compressed_batches(cluster))
+        with record_procedure(record, "clients get answers of every kind"):
+            context.wait_for_coverage()
         if is_healthy and RESTORE_STEP in step_names:
             with record_procedure(record, "the cluster continues after a cold backup"):
                 backup_s = restore.take_cold_backup(context)
