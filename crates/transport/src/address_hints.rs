@@ -24,9 +24,9 @@ impl AddressHints {
         }
     }
 
-    /// Returns `None` if `node` has no hint.
-    pub fn list_addresses(&self, node: NodeId) -> Option<Vec<String>> {
-        self.0.get(&node).cloned()
+    /// Returns at least one address.
+    pub fn list_addresses(&self, node: &NodeConfig) -> Vec<String> {
+        self.0.get(&node.id).cloned().unwrap_or_else(|| vec![node.address.clone()])
     }
 
     /// Makes later dials start with `address`, because one to a dead machine lasts for seconds.

@@ -27,6 +27,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const NODE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 const TIMEOUT_ROUND_TRIP_COUNT: u32 = 4;
 const FIRST_ADDRESS_REDIAL_DELAY: Duration = Duration::from_millis(100);
+const HINT_DIAL_DELAY: Duration = Duration::from_millis(250);
 const PROXY_REPLY_BYTES_MAX: usize = 4096;
 
 /// Dials on behalf of one node or client.
@@ -67,19 +68,14 @@ impl Dialer<'_> {
             source,
             generation_id: self.generation_id,
         };
-        let hints = self.change_exchange.and_then(|exchange| {
-            let state = exchange.lock_state();
-            let addresses = state.address_hints.list_addresses(node.id)?;
-            (!state.has_reloaded).then_some((exchange, addresses))
-        });
-        let dialed = match hints {
-            Some((exchange, addresses)) => {
+        let dialed = match self.change_exchange {
+            Some(exchange) if !exchange.lock_state().has_reloaded => {
                 let (dialed, address) =
-                    Box::pin(self.dial_any_address(node, &addresses, &hello)).await?;
-                exchange.lock_state().address_hints.record_success(node.id, address);
+                    Box::pin(self.dial_any_address(node, exchange, &hello)).await?;
+                exchange.lock_state().address_hints.record_success(node.id, &address);
                 dialed
             }
-            None => self.dial_address(node, &node.address, &hello).await?,
+            _ => self.dial_address(node, &node.address, &hello).await?,
         };
         if is_link {
             let timeout = self.extend_timeout(NODE_WRITE_TIMEOUT, node);
@@ -93,33 +89,40 @@ impl Dialer<'_> {
         timeout + TIMEOUT_ROUND_TRIP_COUNT * round_trip
     }
 
-    /// Dials the other `addresses` if the node does not answer at the first, whose error it returns.
-    async fn dial_any_address<'a>(
+    /// Dials the node's other addresses if the first fails or is silent. Returns the first's error.
+    async fn dial_any_address(
         &self,
         node: &NodeConfig,
-        addresses: &'a [String],
+        exchange: &ChangeExchange,
         hello: &Hello,
-    ) -> Result<(DialedConnection, &'a str), ConnectError> {
-        let dial = |address: &'a str| async move {
-            Ok::<_, ConnectError>((self.dial_address(node, address, hello).await?, address))
+    ) -> Result<(DialedConnection, String), ConnectError> {
+        // Hints can arrive during the dial.
+        let list_addresses = || exchange.lock_state().address_hints.list_addresses(node);
+        let first_address = &list_addresses().swap_remove(0);
+        let dial = |address: String| async move {
+            Ok::<_, ConnectError>((self.dial_address(node, &address, hello).await?, address))
         };
-        let error = match dial(&addresses[0]).await {
-            Err(error) if build_refusal(&error).is_none() => error,
-            result => return result,
+        let dial_first = || async { dial(first_address.clone()).await.ok() };
+        let dial_others = || async {
+            let addresses = list_addresses().into_iter().filter(|other| other != first_address);
+            let dials = Vec::from_iter(addresses.map(|address| Box::pin(dial(address))));
+            if dials.is_empty() {
+                return None;
+            }
+            select_ok(dials).await.ok().map(|(dialed, _)| dialed)
         };
-        let repeat_first_dial = async {
-            loop {
-                tokio::time::sleep(FIRST_ADDRESS_REDIAL_DELAY).await;
-                if let Ok(dialed) = dial(&addresses[0]).await {
-                    return dialed;
-                }
+        let error = tokio::select! {
+            result = dial(first_address.clone()) => match result {
+                Err(error) if build_refusal(&error).is_none() => error,
+                result => return result,
+            },
+            dialed = repeat_dial(self.extend_timeout(HINT_DIAL_DELAY, node), dial_others) => {
+                return Ok(dialed);
             }
         };
-        let other_dials =
-            Vec::from_iter(addresses[1..].iter().map(|address| Box::pin(dial(address))));
         tokio::select! {
-            result = select_ok(other_dials) => result.map(|(dialed, _)| dialed).or(Err(error)),
-            dialed = repeat_first_dial => Ok(dialed),
+            dialed = dial_others() => dialed.ok_or(error),
+            dialed = repeat_dial(FIRST_ADDRESS_REDIAL_DELAY, dial_first) => Ok(dialed),
         }
     }
 
@@ -214,6 +217,16 @@ impl Dialer<'_> {
             return Err(io::Error::other(format!("CONNECT {address} returned {status_line:?}")));
         }
         Ok(stream)
+    }
+}
+
+/// Calls `dial` until it succeeds, each time after `delay`.
+async fn repeat_dial<T, F: Future<Output = Option<T>>>(delay: Duration, dial: impl Fn() -> F) -> T {
+    loop {
+        tokio::time::sleep(delay).await;
+        if let Some(dialed) = dial().await {
+            return dialed;
+        }
     }
 }
 

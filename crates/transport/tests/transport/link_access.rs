@@ -79,7 +79,8 @@ async fn starting_node_takes_moves_and_their_new_members_from_a_peer() {
 #[tokio::test]
 async fn starting_node_takes_addresses_only_from_a_peer_with_a_higher_revision() {
     for (revision, is_adopted) in [(0, true), (1, false), (9, false)] {
-        let is_reached = reaches_west_after_a_hint(is_adopted, |own, _| {
+        let timeout = if is_adopted { TEST_TIMEOUT } else { Duration::from_millis(500) };
+        let is_reached = reaches_west_after_a_hint(timeout, |own, _| {
             own.revision = revision;
             own.nodes[1].address = DEAD_ADDRESS.to_owned();
         });
@@ -92,7 +93,7 @@ async fn dead_address_from_a_peer_with_a_higher_revision_cuts_no_link() {
     let edit_files = |_: &mut ClusterConfig, peer: &mut ClusterConfig| {
         peer.nodes[1].address = DEAD_ADDRESS.to_owned();
     };
-    assert!(reaches_west_after_a_hint(true, edit_files).await);
+    assert!(reaches_west_after_a_hint(TEST_TIMEOUT, edit_files).await);
 }
 
 #[tokio::test]
@@ -103,13 +104,23 @@ async fn starting_node_reaches_a_node_at_the_address_of_a_removed_one() {
         let replica = own.nodes[2].clone();
         own.nodes.push(NodeConfig { id, name, address, metrics_address: None, ..replica });
     };
-    assert!(reaches_west_after_a_hint(true, edit_files).await);
+    assert!(reaches_west_after_a_hint(TEST_TIMEOUT, edit_files).await);
 }
 
-/// Returns whether the eastern gateway reaches the western node after it has met a third node with
-/// revision 1. `edit_files` gets the cluster files of the gateway and of that third node.
+/// A handshake times out after 5 s, and the first one begins before the hint arrives.
+#[tokio::test]
+async fn hint_is_dialed_before_a_silent_address_times_out() {
+    let silent_listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let edit_files = |own: &mut ClusterConfig, _: &mut ClusterConfig| {
+        own.nodes[1].address = silent_listener.local_addr().unwrap().to_string();
+    };
+    assert!(reaches_west_after_a_hint(Duration::from_secs(4), edit_files).await);
+}
+
+/// Returns whether the eastern gateway reaches the western node within `timeout` of meeting a third
+/// node with revision 1. `edit_files` gets the cluster files of the gateway and of that third node.
 async fn reaches_west_after_a_hint(
-    is_expected: bool,
+    timeout: Duration,
     edit_files: impl FnOnce(&mut ClusterConfig, &mut ClusterConfig),
 ) -> bool {
     let mut cluster = TestCluster::create();
@@ -123,6 +134,7 @@ async fn reaches_west_after_a_hint(
     fs::write(cluster.directory.get_config_path(), own.to_toml()).unwrap();
     cluster.config = Arc::new(own);
     let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+    gateway.send_messages(WEST_LANE, [build_control(0)]);
     let meet_peer = async {
         loop {
             gateway.send_messages(third, [build_control(0)]);
@@ -137,7 +149,6 @@ async fn reaches_west_after_a_hint(
     };
     tokio::time::timeout(TEST_TIMEOUT, meet_peer).await.unwrap();
     cluster.config = original;
-    let timeout = if is_expected { TEST_TIMEOUT } else { Duration::from_millis(500) };
     is_link_working(&mut gateway, &mut cluster.start_role(WEST_LANE), timeout).await
 }
 
