@@ -44,6 +44,23 @@ such an aggregator has answered, or a report arrives 1 s later. Without reports,
 **Cost.** A forward step of over 2 s stalls a leader's lanes for a round trip and a report, or for 1 s without reports. A leader that then hears no other node waits until it does;
 see `bug-forward-step-stops-sole-member.md`.
 
-**Limit.** If it hears no lane node, and the aggregator that answers first was suspended with it or has started since, all that it observes equals a step of its wall clock.
-`CLOCK_BOOTTIME` would show a suspension by the kernel, but not one by a hypervisor; it has not been tried.
-`sole_member_that_is_suspended_with_all_aggregators_gives_no_early_commit_time` is expected to fail.
+## Aggregators that were suspended too
+
+If the leader heard no lane node, and the aggregators were suspended with it or had started since, their round clock lacked the suspension. It took the jump for a step.
+
+**Fix.** A clock reply carries the aggregator's wall clock. The jump counts as a step only if one of those is within half the jump of the last median, continued on the round
+clock. Otherwise the leader waits for a lane node.
+
+**Rejected on paper.** Taking a wall clock that an aggregator confirms: both may be the same machine's, and one step would freeze the commit time. `CLOCK_BOOTTIME`
+shows a suspension by the kernel, but not one by a hypervisor.
+
+**Tests.** `sole_member_that_is_suspended_with_all_aggregators_gives_no_early_commit_time`, `aggregator_that_starts_after_a_suspension_makes_no_commit_time_early`, and
+`one_correct_aggregator_refutes_a_forward_step_of_a_sole_member` for availability. On processes, a suspension of 12 s was emulated by advancing all wall clocks, including
+the checker's: 81 of 239 times were early before the fix, and none in two runs after it.
+
+**Cost.** A clock reply has one more field. A sole member that hears no lane node now also waits if its wall clock steps forward together with those of all
+aggregators that it hears.
+
+**Limit.** No fix exists if both clocks of every machine that it hears have stopped, and only its own wall clock is then corrected. All readings equal those after a
+wrong step of that clock, where it must continue: `wrong_clock_of_a_sole_member_that_hears_no_lane_node_changes_no_commit_time`. The probes of a gateway whose clock ran could show
+the suspension, but are not used for that. `stop_of_both_clocks_of_all_aggregators_makes_no_commit_time_early` is expected to fail.

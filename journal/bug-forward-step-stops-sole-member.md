@@ -14,9 +14,17 @@ the reversal of a wrong step, therefore ends the wait.
 
 **Cost.** Such a member takes a wall clock that is behind by the length of a suspension, within 100 ms.
 
-**Still open.** It waits while its wall clock stays ahead: `isolated_member_orders_while_its_wall_clock_is_ahead` is expected to fail. Its two clocks then show the same as
-after a suspension, and a timeout would bring back the early commit times of `bug-early-commit-time.md`. A replica's monotonic clock could decide the case, but no message
-carries it to a lane node. That has not been tried.
+**Still open.** It waits while its wall clock stays ahead: `isolated_member_orders_while_its_wall_clock_is_ahead` is expected to fail. It cannot distinguish two executions:
+
+1. Its wall clock steps 12 s ahead. The monotonic clock is right.
+2. A hypervisor stops its machine for 12 s, and the wall clock is corrected at the resumption. The wall clock is right.
+
+`CLOCK_BOOTTIME` exceeds the monotonic clock only by suspensions that the kernel performs, so it is the same in both. Any time that the member writes is 12 s wrong in one of them.
+
+**Failed attempt.** Treating the jump as a step, which is what an unchanged `CLOCK_BOOTTIME` would conclude. In the simulator the test above passed, and
+`suspended_isolated_member_gives_no_early_commit_time` got a time that was 10.9 s early.
+
+**Not tried.** A replica's clock would decide only if its machine was not stopped too. If it was, that clock would turn this wait into early commit times.
 
 ## A peer that starts ends the wait too early
 

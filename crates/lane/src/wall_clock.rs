@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, CommitTime, NodeId, Role, Timestamp};
+use lanecast_protocol::{ClockReply, ClusterConfig, CommitTime, NodeId, Role, Timestamp};
 
 use crate::gap_detector::{GAP_MIN, GapCause, GapDetector};
 
@@ -27,6 +27,8 @@ const REPORT_DELAY_MAX: Duration = Duration::from_secs(60);
 const SETTLING_TIME: Duration = GAP_MIN;
 /// After a forward jump, a wall clock that is this near to the continued median counts as corrected.
 const CORRECTION_ERROR_MAX_MS: u64 = 100;
+/// Exceeds the jitter of two clocks that are equally far from their midpoint.
+const MIDPOINT_MARGIN_MS: u64 = 20;
 /// With so few peers, the loss of one leaves two clocks, and their monotonic clocks must break a tie.
 const PROBED_PEER_COUNT_MAX: usize = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -55,6 +57,9 @@ struct ForwardJump {
     time: Timestamp,
     /// Whether the round clock has since followed that of another machine, and so includes a suspension.
     is_round_clock_synced: bool,
+    /// The least distance since then of an aggregator's wall clock from the last median, continued on the
+    /// round clock. It includes a suspension that the round clock lacks.
+    aggregator_error_ms: u64,
 }
 
 #[derive(Default)]
@@ -77,6 +82,11 @@ pub struct WallClock {
     estimate: Option<Reading>,
     /// The last estimate from current readings, and the round clock at that time.
     last_median: Option<(Reading, u64)>,
+    /// How far the estimate was ahead of the last median.
+    estimate_lead_ms: u64,
+    /// The time halfway between the median and the only peer's later clock. It continues on the monotonic
+    /// clock while it lies between them, and so shows which of the two has moved away.
+    midpoint: Option<Reading>,
     /// How far each clock was ahead of the last median for which it had a reading.
     local_error_ms: i128,
     peer_errors_ms: BTreeMap<NodeId, i128>,
@@ -122,15 +132,23 @@ impl WallClock {
         self.peer_readings.insert(peer, (Reading { time: now, unix_ms }, extra_delay));
     }
 
-    /// Records that the round clock has followed another machine's reply to a request from `sent_at`.
-    pub fn record_round_clock_sync(&mut self, sent_at: Timestamp) {
-        if let Some(jump) = &mut self.forward_jump
-            && sent_at >= jump.time
-            && !jump.is_round_clock_synced
-        {
+    /// Records that the round clock has followed `reply`, which is from another node.
+    pub fn record_round_clock_sync(&mut self, reply: &ClockReply) {
+        let Some(jump) = self.forward_jump.as_mut().filter(|jump| reply.sent_at >= jump.time)
+        else {
+            return;
+        };
+        if !jump.is_round_clock_synced {
             // The machine may have started after the suspension, so its report gets time to arrive too.
-            *jump = ForwardJump { time: sent_at, is_round_clock_synced: true };
+            (jump.time, jump.is_round_clock_synced) = (reply.sent_at, true);
             self.peer_readings.clear();
+        }
+        if let Some((median, clock_us)) = self.last_median {
+            let elapsed_ms = reply.clock_us.saturating_sub(clock_us) / 1000;
+            let expected_ms =
+                median.unix_ms.saturating_add(elapsed_ms).saturating_sub(self.monotonic_step_ms);
+            jump.aggregator_error_ms =
+                jump.aggregator_error_ms.min(reply.unix_ms.abs_diff(expected_ms));
         }
     }
 
@@ -167,8 +185,10 @@ impl WallClock {
         }
         match unix_ms {
             Some(median_ms) => {
+                let (median_ms, estimate_ms) = self.compare_only_peer(now, median_ms);
                 self.record_median(Reading { time: now, unix_ms: median_ms });
-                unix_ms = unix_ms.max(self.find_only_peer_unix_ms(now, median_ms));
+                self.estimate_lead_ms = estimate_ms - median_ms;
+                unix_ms = Some(estimate_ms);
             }
             None if self.can_extrapolate(now) => unix_ms = self.extrapolate_median(now),
             None => {}
@@ -177,14 +197,35 @@ impl WallClock {
         self.estimate = unix_ms.map(|unix_ms| Reading { time: now, unix_ms });
     }
 
-    /// Returns the clock of the only peer that is heard, unless it is over `LOCAL_LEAD_MAX_MS` ahead of
-    /// `median_ms`. It is not recorded as the median, so repeated small steps do not accumulate.
-    fn find_only_peer_unix_ms(&self, now: Timestamp, median_ms: u64) -> Option<u64> {
+    /// Returns the median to record and the time to write. The latter is the clock of the only peer that is
+    /// heard, if that is up to `LOCAL_LEAD_MAX_MS` ahead of `median_ms`. Beyond that lead, the peer's clock
+    /// is taken only if the median has fallen behind, so repeated small steps of the peer do not accumulate.
+    fn compare_only_peer(&mut self, now: Timestamp, median_ms: u64) -> (u64, u64) {
+        let midpoint = self.midpoint.take();
+        let Some((reading, delay)) = self.find_only_peer_reading(now) else {
+            return (median_ms, median_ms);
+        };
+        let (later_ms, peer_ms) =
+            (median_ms.max(reading.add_age(now)), reading.add_age(now + delay));
+        self.midpoint = midpoint.filter(|midpoint| {
+            median_ms < midpoint.add_age(now) && midpoint.add_age(now) < peer_ms
+        });
+        if peer_ms <= median_ms.saturating_add(LOCAL_LEAD_MAX_MS) {
+            self.midpoint
+                .get_or_insert(Reading { time: now, unix_ms: median_ms.midpoint(peer_ms) });
+            return (median_ms, later_ms);
+        }
+        let is_median_behind = self.midpoint.is_some_and(|midpoint| {
+            let midpoint_ms = midpoint.add_age(now);
+            peer_ms - midpoint_ms <= LOCAL_LEAD_MAX_MS
+                && peer_ms - midpoint_ms + MIDPOINT_MARGIN_MS < midpoint_ms - median_ms
+        });
+        if is_median_behind { (later_ms, later_ms) } else { (median_ms, median_ms) }
+    }
+
+    fn find_only_peer_reading(&self, now: Timestamp) -> Option<(Reading, Duration)> {
         let mut peers = self.iter_current_peers(now);
-        let peer = peers.next().filter(|_| peers.next().is_none())?;
-        let (reading, delay) = self.peer_readings[&peer];
-        (reading.add_age(now + delay) <= median_ms.saturating_add(LOCAL_LEAD_MAX_MS))
-            .then(|| reading.add_age(now))
+        peers.next().filter(|_| peers.next().is_none()).map(|peer| self.peer_readings[&peer])
     }
 
     /// After a suspension, neither the age of a reading nor its delay includes the suspended time. Readings
@@ -201,7 +242,11 @@ impl WallClock {
         if self.is_initialized()
             && self.local_unix_ms.saturating_sub(previous_ms) > elapsed_ms + LOCAL_LEAD_MAX_MS
         {
-            self.forward_jump = Some(ForwardJump { time: now, is_round_clock_synced: false });
+            self.forward_jump = Some(ForwardJump {
+                time: now,
+                is_round_clock_synced: false,
+                aggregator_error_ms: u64::MAX,
+            });
         }
         if (self.forward_jump)
             .is_some_and(|jump| !jump.is_round_clock_synced && now < jump.time + SETTLING_TIME)
@@ -272,7 +317,7 @@ impl WallClock {
         u64::try_from(corrected_ms).ok().filter(|_| has_wrong_clock)
     }
 
-    /// Continues the last median on the monotonic clock, less its steps. The wall clock raises the result as
+    /// Continues the last estimate on the monotonic clock, less its steps. The wall clock raises the result as
     /// far as the round clock confirms. Returns `None` while a forward jump may have been a suspension.
     fn extrapolate_median(&mut self, now: Timestamp) -> Option<u64> {
         let (median, clock_us) = self.last_median?;
@@ -289,6 +334,14 @@ impl WallClock {
         }
         let local_unix_ms = self.select_local_unix_ms(round_unix_ms);
         let is_confirmed = local_unix_ms <= round_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS);
+        // Aggregators whose wall clocks have jumped too may have been suspended, or have started since.
+        let lead_ms = local_unix_ms.saturating_sub(round_unix_ms);
+        if !is_confirmed
+            && self.forward_jump.is_some_and(|jump| jump.aggregator_error_ms > lead_ms / 2)
+        {
+            return None;
+        }
+        let unix_ms = unix_ms.saturating_add(self.estimate_lead_ms);
         Some(if is_confirmed { unix_ms.max(local_unix_ms) } else { unix_ms })
     }
 
@@ -466,6 +519,41 @@ mod tests {
                     if delay.is_zero() || step_time_ms < 2000 && !clock.is_waiting() {
                         assert_eq!(clock.get_time(), CommitTime::from_unix_ms(ORIGIN_MS + now_ms));
                     }
+                }
+            }
+        }
+    }
+
+    /// The node starts with one of two clocks wrong by `initial_error_ms`. From second 3, that error grows by
+    /// `step_ms` per report, to 5 s. Either the local clock is behind, or the peer's is ahead.
+    #[test]
+    fn diverging_clock_is_not_followed_after_a_start() {
+        const ORIGIN_MS: u64 = 1_800_000_000_000;
+        let node = NodeConfig { roles: vec![Role::Lane], ..Default::default() };
+        let config = ClusterConfig { nodes: vec![node; 3], ..Default::default() };
+        let schedules = [0, 300, 1500, 1950].map(|ms| [1, 70, 600, 5000].map(|step| (ms, step)));
+        for (is_local_wrong, delay_ms) in [(true, 0), (false, 0), (true, 300), (false, 300)] {
+            for &(initial_error_ms, step_ms) in schedules.as_flattened() {
+                println!("is_local_wrong={is_local_wrong} delay_ms={delay_ms}");
+                println!("initial_error_ms={initial_error_ms} step_ms={step_ms}");
+                let mut clock = WallClock::default();
+                for report_index in 0..5100_u64 {
+                    let now_ms = 100 * report_index;
+                    let now = Timestamp::default() + Duration::from_millis(now_ms);
+                    let growth_ms = step_ms * report_index.saturating_sub(30);
+                    let error_ms = (initial_error_ms + growth_ms).min(5000);
+                    let (lag_ms, lead_ms) =
+                        if is_local_wrong { (error_ms, 0) } else { (0, error_ms) };
+                    let true_ms = ORIGIN_MS + now_ms;
+                    clock.local_unix_ms = true_ms - lag_ms;
+                    let (peer_ms, delay) =
+                        (true_ms + lead_ms - delay_ms, Duration::from_millis(delay_ms));
+                    clock.record_reading(now, NodeId(1), peer_ms, Duration::ZERO, delay);
+                    clock.update_estimate(now, now_ms * 1000, &config);
+                    let lead_max_ms = if lead_ms <= LOCAL_LEAD_MAX_MS { lead_ms } else { 0 };
+                    let (unix_ms, expected) =
+                        (clock.get_unix_ms(), true_ms - delay_ms..=true_ms + lead_max_ms);
+                    assert!(expected.contains(&unix_ms), "unix_ms={unix_ms} expected={expected:?}");
                 }
             }
         }

@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use lanecast_merge::Aggregator;
 use lanecast_protocol::{
     Deferral, Input, Outbox, RoleCore, Schedule, Timestamp, discard_malformed_messages,
 };
@@ -43,6 +44,23 @@ impl<Core: RoleCore> Executor<Core> for Outbox {
         let schedule = core.run_step(now, inputs, [], self)?;
         bus.send(self);
         Ok(schedule)
+    }
+}
+
+/// Sets the wall clock of an aggregator before each step.
+#[derive(Default)]
+pub(crate) struct AggregatorExecutor(Outbox);
+
+impl Executor<Aggregator> for AggregatorExecutor {
+    fn execute_step(
+        &mut self,
+        aggregator: &mut Aggregator,
+        now: Timestamp,
+        inputs: &mut Vec<Input>,
+        bus: &mut Bus,
+    ) -> Result<Schedule, NodeError> {
+        aggregator.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        self.0.execute_step(aggregator, now, inputs, bus)
     }
 }
 

@@ -27,6 +27,7 @@ use lanecast_transport::{
 
 pub use self::shutdown::is_terminating;
 use crate::backup_check::BackupCheck;
+use crate::driver::AggregatorExecutor;
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
 use lanecast_node_storage::{NodeData, NodeGeneration, StorageError, StorageOptions};
@@ -216,7 +217,7 @@ fn run_future<F: Future>(future: F) -> std::io::Result<F::Output> {
 
 fn run_aggregator(bus: BusHandle) -> Result<(), NodeError> {
     let aggregator = Aggregator::new(&bus.get_view().config, &bus.get_view().node, read_clock());
-    drive_role(bus, aggregator, Outbox::default(), Duration::ZERO)
+    drive_role(bus, aggregator, AggregatorExecutor::default(), Duration::ZERO)
 }
 
 fn run_gateway(bus: BusHandle) -> Result<(), NodeError> {

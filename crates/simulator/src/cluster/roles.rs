@@ -203,6 +203,7 @@ impl Cluster {
         let machine = &mut self.nodes[to_index(node)];
         let process = machine.process.as_mut().expect("the node has a process");
         let (now, effects) = (machine.clock.read_time(time), &mut self.effects);
+        let wall_time = machine.wall_clock_origin + Duration::from_micros(time.0);
         let mut inputs = Vec::new();
         if reads_inputs {
             mem::swap(&mut inputs, &mut process.mailboxes[role as usize].inputs);
@@ -215,7 +216,7 @@ impl Cluster {
             Role::Http => unreachable!("no simulated node has the role {role}"),
             Role::Lane => {
                 let lane = process.lane.as_mut().expect("the node has the role");
-                lane.host.set_wall_clock(machine.wall_clock_origin + Duration::from_micros(time.0));
+                lane.host.set_wall_clock(wall_time);
                 let completions = lane.workers.completions.drain(..);
                 let result = lane.host.run_step(now, &mut inputs, completions, effects);
                 lane.check_step(node, effects, &mut self.oracle);
@@ -229,6 +230,7 @@ impl Cluster {
             }
             Role::Aggregator => {
                 let aggregator = process.aggregator.as_mut().expect("the node has the role");
+                aggregator.set_wall_clock(wall_time);
                 let result = aggregator.run_step(now, &mut inputs, [], &mut effects.outbox);
                 process.observe_summaries(&effects.outbox, &mut self.oracle);
                 result

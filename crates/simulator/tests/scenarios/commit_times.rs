@@ -458,13 +458,54 @@ fn suspended_sole_member_waits_for_the_round_clock_of_another_machine() {
     check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
 }
 
-/// An open bug: see `journal/bug-early-commit-time.md`.
 #[test]
-#[should_panic(expected = "time_ms=")]
 fn sole_member_that_is_suspended_with_all_aggregators_gives_no_early_commit_time() {
     let (mut cluster, leader, others) = start_sole_member();
     others.into_iter().for_each(|node| cluster.pause_node(node));
     let nodes = [vec![leader], cluster.list_nodes_with_role(Role::Aggregator)].concat();
+    check_calls_during_pause(&mut cluster, &nodes, 0.0, Duration::ZERO);
+}
+
+#[test]
+fn aggregator_that_starts_after_a_suspension_makes_no_commit_time_early() {
+    let (mut cluster, leader, others) = start_sole_member();
+    let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+    others.iter().chain(&aggregators).for_each(|&node| cluster.crash_node(node));
+    cluster.pause_node(leader);
+    cluster.set_clock_rate(leader, 0.0);
+    cluster.run_for(Duration::from_secs(12));
+    cluster.set_clock_rate(leader, 1.0);
+    cluster.resume_node(leader);
+    aggregators.into_iter().for_each(|node| cluster.start_node(node));
+    let call_count = cluster.iter_calls().count();
+    check_new_calls(&mut cluster, call_count);
+}
+
+/// The stepped aggregators stand for those on the member's machine.
+#[test]
+fn one_correct_aggregator_refutes_a_forward_step_of_a_sole_member() {
+    for correct_index in 0..3 {
+        let (mut cluster, leader, others) = start_sole_member();
+        others.into_iter().for_each(|node| cluster.crash_node(node));
+        let mut nodes = cluster.list_nodes_with_role(Role::Aggregator);
+        nodes[correct_index] = leader;
+        let origin = WALL_CLOCK_ORIGIN + Duration::from_secs(3);
+        nodes.into_iter().for_each(|node| cluster.set_wall_clock_origin(node, origin));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.start_load(Load::default());
+        assert_correct_times(&mut cluster);
+    }
+}
+
+/// An open bug: see `journal/bug-early-commit-time.md`.
+#[test]
+#[should_panic(expected = "time_ms=")]
+fn stop_of_both_clocks_of_all_aggregators_makes_no_commit_time_early() {
+    let (mut cluster, leader, others) = start_sole_member();
+    others.into_iter().for_each(|node| cluster.pause_node(node));
+    let nodes = [vec![leader], cluster.list_nodes_with_role(Role::Aggregator)].concat();
+    let origin = WALL_CLOCK_ORIGIN - Duration::from_secs(12);
+    nodes[1..].iter().for_each(|&node| cluster.set_wall_clock_origin(node, origin));
     check_calls_during_pause(&mut cluster, &nodes, 0.0, Duration::ZERO);
 }
 
@@ -604,9 +645,7 @@ fn suspended_isolated_member_gives_no_early_commit_time() {
     check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
 }
 
-/// An open bug: see `journal/bug-median-stays-on-slow-clock.md`.
 #[test]
-#[should_panic(expected = "the commit time is early: clock_error_ms=2500")]
 fn restart_with_a_slightly_slow_wall_clock_makes_no_later_commit_time_early() {
     let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
     measure_delivery(&mut cluster);
@@ -631,4 +670,16 @@ fn restart_with_a_slightly_slow_wall_clock_makes_no_later_commit_time_early() {
             "the commit time is early: clock_error_ms={clock_error_ms} error_ms={error_ms}"
         );
     }
+}
+
+#[test]
+fn sole_member_with_a_slightly_slow_wall_clock_continues_the_time_of_its_last_peer() {
+    let (mut cluster, leader, others) = start_sole_member();
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_millis(1500));
+    [others[0], leader].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.start_node(leader);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.crash_node(others[1]);
+    let call_count = cluster.iter_calls().count();
+    check_new_calls(&mut cluster, call_count);
 }
