@@ -3,6 +3,54 @@
 The reviewer was a model that wrote none of the changes. It read the removed lines of all tests, oracles, fuzz checks, planted bugs and CI
 steps from `f292438` to `da20e2a`, also in tests that are newer than `f292438`. No workload or audit rule changed.
 
+## Changes from `8bdd4d9d` to `fddef2ba`
+
+A model that wrote none of the changes read them.
+
+| Change | Verdict |
+|---|---|
+| `f3d96731`: half of the simulator's restores see every directory | Stricter: every earlier `first_position` is still a candidate, and so is the command's. A fixed seed may now select another one. `has_majority` is a copy, so the command's own is not simulated. |
+| `b0e36e21`: an empty status continues the wait for an election | As strict: it still needs a new round within 60 s. The read before that wait still indexes the status. |
+| `ae6128ec`: `damage_that_no_query_reads_is_detected` is a new expected failure | Valid: with queries added as a control, the damage is detected. A fix that verifies only on request, or after 2 s, would leave it failing. |
+| `fddef2ba`: a new expected failure, and `restore_with_later_nodes` is split | As strict: the same steps in the same order. The expected text is that of the check for reassigned positions. |
+| `708e53c5`: `replica_is_ready_without_a_result_block_...` is an expected failure again, and `lost_block_does_not_stop_trimming_...` is deleted | Accepted: their fix is undone, and the file is as before `db0edef7`. **Two gaps:** no expected failure shows that the lost block stops trimming, and the commit adds no test for the loss that the fix caused. |
+| `708e53c5`: `stopped_replica_blocks_trimming.py` | Valid, but only read: its finding requires a trim before the fault, and one after the replica's start |
+| `8bdd4d9d`: `start_random_nodes`, `build_peer` and the new helpers | As strict: the same probability and random draws, and `last_term` is the log's. `assert_no_position_is_reassigned` relies on the check in `run_ticks`, and also passes if all nodes wait. |
+
+### Runs without the fix
+
+Each test passed on unchanged code, and then ran with this change.
+
+| Test | Change | Result |
+|---|---|---|
+| `a_tail_frame_that_takes_longer_than_the_deadline_...` | `ea023774` undone in `node_link.rs` | The new assertion fails: the cause is "no attempt has completed" |
+| `peers_snapshot_does_not_wait_for_a_directory_...` | `db0edef7` undone in `state_machine.rs` and `workers.rs` | Fails after 60 s with "the replica's thread is blocked" |
+| `diverged_statements_do_not_survive_...` | `db0edef7` undone in `indexer.rs` | The indexer panics with "gap in the indexed order". The test then **hangs**, and was ended after 11 minutes: `read_page` has no timeout. |
+| The same | Without its first `open_index`, which stands for the replica's part of the fix | Fails with "diverged statements are served". That part itself is in `replica-core`, which this test does not run. |
+| `recovering_node_exports_that_its_roles_are_not_ready`, `member_exports_the_member_count_of_its_lane` | Without the two exports of `c03ecc51` | Both fail. The second supplies the count, so it does not cover `Monitor`'s reading of the cluster file. |
+
+### What `old_disk_in_move` lost
+
+Since `7df4a68d`, a leader adds a learner only after a commit that is newer than the learner's first reply. The model needs a skip for that, and
+this configuration has none beyond the initial one. It lost every execution in which **a later leader adds node 3**, and all that follows,
+such as the removal of node 2. `old_disk_before_addition` had the addition, but no second step. It now has two, and must complete the move.
+
+Temporary properties showed what a later leader reaches once node 0 has its old copy:
+
+| Configuration | States | Commits its addition of node 3 | Completes that move |
+|---|--:|---|---|
+| `old_disk_in_move`, as [recorded earlier](runs/model.md) | 8,606,842 | Not measured | Not measured |
+| `old_disk_in_move` now | 4,039,436 | No, and never appends it | No |
+| `old_disk_before_addition` with one promotion step | 723,209 | Yes | No |
+| `old_disk_before_addition` now, with two | 4,067,364 | Yes | Yes |
+| `old_disk_in_move` with a skip | Over 77,000,000 | Not measured | Not measured |
+
+The repaired configuration takes 44 s on two cores, and finds no violation. Its limit of two leaders loses nothing: four give the same count.
+The last search was ended after 2,248 s of CPU time, without a violation. That is at least 70 s on 32 cores, which is too much for CI.
+
+**Still lost:** executions that need the skip, and in which a leader also receives a `Rejected` reply and rewinds a follower.
+With an old copy, only `random_moves_old_disk` permits both, and its copy is of node 1.
+
 ## Changes from `4cd0bdd` to `7f2b0673`
 
 A model that wrote none of the changes read them, and ran no test. The fixtures 0.1.0 and 0.2.0 are unchanged since `f292438`.
@@ -30,7 +78,7 @@ These tests depend on real time:
 | Test | Risk |
 |---|---|
 | The audit's cold restore, and the tests of `backup_check.rs` that leave a member out | A backup during an election can meet the [open waits](bug-backup-check-refuses-valid-backups.md#what-stays-open) |
-| `backup_does_not_continue_a_later_epoch_whose_round_it_has_closed` | It indexes a status that is empty after a timeout. Its sleep of 15 ms must end within 40 ms to reach its subject. |
+| `backup_does_not_continue_a_later_epoch_whose_round_it_has_closed` | Its first read indexes a status that is empty after a timeout. Its sleep of 15 ms must end within 40 ms to reach its subject. |
 | `silence_within_a_frame_is_measured_from_its_last_byte` | A scheduling delay of 800 ms fails it |
 | `a_tail_frame_that_takes_longer_than_the_deadline_...` | Its handshake and first bytes must arrive within the deadline of 2 s |
 
@@ -42,7 +90,7 @@ Each was read by a model that did not write it.
 |---|---|
 | `408aec2`: the recording disk takes a lock | As strict |
 | Tests of promotions append two entries, and count distinct voters; the oracle counts weights | As strict; the oracle is slightly stricter |
-| The model's additions need a skip | **Weaker** for `racing_moves` and `old_disk_in_move`. The first now has a skip. With one, the second did not end in 200 s, so the bounded `old_disk_before_addition` covers additions by a later leader. |
+| The model's additions need a skip | **Weaker** for `racing_moves` and `old_disk_in_move`. The first now has a skip. With one, the second did not end in 200 s, so the bounded `old_disk_before_addition` covers [additions by a later leader without rewinds](#what-old_disk_in_move-lost). |
 | `cold_restore_gives_no_vote_...` starts the node instead of reading the command's output | Not weaker: it was an expected failure |
 | `a2e9923`: a replica may return to an earlier snapshot; a retry that races an expiry may get its position | Accepted. Seeds 204177 and 203059 failed on correct behaviour. The first applies only after a restore, before the replica has served or applied anything. |
 | `4ead419`: a node with an intact directory takes its peers' moves | Reversed on purpose, with three new refusals. An unrevoked stolen node key can now give moves to any node that restarts. |

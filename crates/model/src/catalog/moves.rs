@@ -87,11 +87,11 @@ pub const MOVES: &[Configuration] = &[
     // Without a skip, no leader of `old_disk_in_move` but the first can add the learner.
     Configuration {
         name: "old_disk_before_addition",
-        budget: Budget { skips: 1, probes: 0, ..JOINT_COPY.budget },
+        budget: Budget { skips: 1, probes: 0, promotion_steps: 2, ..JOINT_COPY.budget },
         member_lists: MOVE.member_lists,
         start: MOVE.start,
         faulty_disk: Some(NodeId(0)),
-        expected_events: &[CommitAfterOldDisk],
+        expected_events: &[MoveCompleted, CommitAfterOldDisk],
         ..JOINT_COPY
     },
     JOINT_COPY,
