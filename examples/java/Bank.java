@@ -46,6 +46,8 @@ public final class Bank {
     private void payTransfer(String id, String debit, String credit, String amount) throws Exception {
         int idBytes = id.getBytes(UTF_8).length;
         if (idBytes < 1 || idBytes > 64) throw new IllegalArgumentException("the ID must have 1 to 64 bytes");
+        // The JVM decodes each byte that is invalid in the locale as U+FFFD, so different IDs would become equal.
+        if (id.contains("\uFFFD")) throw new IllegalArgumentException("the ID is not valid in the locale's encoding");
         String posting = """
             {"transaction_id":%s,"operation":"transfer","debit":"%s","credit":"%s","amount":"%s"}"""
             .formatted(Json.quoteString(id), validateInteger(debit), validateInteger(credit), validateInteger(amount));
@@ -76,6 +78,12 @@ public final class Bank {
     }
 
     private void recordOutcome(String id, Map<?, ?> outcome) throws IOException {
+        if (outcome.get("status").equals("too_old")) {
+            Path path = stateDirectory.resolve("expired-" + getPendingPath(id).getFileName());
+            System.out.println(id + " is too_old and may have been paid; reconcile " + path + " with a statement");
+            Files.move(getPendingPath(id), path, StandardCopyOption.ATOMIC_MOVE);
+            return;
+        }
         Object result = outcome.get("result") == null ? outcome.get("status") : outcome.get("result");
         System.out.println(id + " at position " + outcome.get("position") + ": " + result);
         Files.delete(getPendingPath(id));

@@ -49,11 +49,11 @@ final class LanecastClient {
         this.socketFactory = loadCredentials(credentials).getSocketFactory();
     }
 
-    /** Returns the acknowledgement of the JSON object `posting`, with its result, or its conflict. */
+    /** Returns the acknowledgement of the JSON object `posting`, with its result, or `conflict` or `too_old`. */
     Map<?, ?> submitPosting(String posting) throws IOException, InterruptedException {
         return retryAttempts(() -> {
             Map<?, ?> outcome = postJson("/v1/transactions", posting);
-            if (outcome.get("result") != null || outcome.get("status").equals("conflict")) return outcome;
+            if (outcome.get("result") != null || List.of("conflict", "too_old").contains(outcome.get("status"))) return outcome;
             throw new IOException("the result is not yet known");
         });
     }
@@ -120,7 +120,7 @@ final class LanecastClient {
         }
         int code = connection.getResponseCode();
         if (code == 200) return connection.getInputStream();
-        if (code == 409) return connection.getErrorStream();
+        if (code == 409 || code == 410 && path.equals("/v1/transactions")) return connection.getErrorStream();
         try (InputStream error = connection.getErrorStream()) {
             String message = "HTTP " + code + " " + (error == null ? "" : new String(error.readAllBytes(), UTF_8));
             if (code < 500 && code != 429 && code != 408) throw new IllegalStateException(message);
