@@ -7,7 +7,7 @@ use std::task::{Poll, Waker};
 use lanecast_protocol::{ClusterConfig, ResultCode, SubmitStatus};
 use lanecast_transport::ClientCredentials;
 
-use crate::pipeline::SharedPipeline;
+use crate::pipeline::{RestorePolicy, SharedPipeline};
 use crate::{ClientError, ClientOptions, Event, EventReceiver, Submitter, open_pipeline};
 
 /// What is known about a transaction when its call ends.
@@ -90,6 +90,7 @@ impl Client {
         options: ClientOptions,
     ) -> Result<Client, ClientError> {
         let (submitter, receiver) = open_pipeline(config, credentials, options)?;
+        submitter.get_pipeline().lock_state().restore_policy = RestorePolicy::RepeatCalls;
         submitter.wait_until_connected().await?;
         let registry = SharedRegistry::default();
         tokio::spawn(dispatch_events(receiver, DispatchGuard(registry.clone())));

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, IdTime, ProcessStatus, Request, Response, RoleStatus, Round,
-    SnapshotManifest,
+    ClusterConfig, Endpoint, EntryId, Epoch, IdTime, ProcessStatus, Request, Response, RoleStatus,
+    Round, SnapshotManifest,
 };
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
@@ -50,16 +50,19 @@ impl Connection {
         connector: Connector,
         endpoint: Endpoint,
     ) -> Result<Connection, ConnectError> {
-        let (reader, writer) = connector.connect(endpoint).await?;
+        connector.connect(endpoint).await.map(Connection::new)
+    }
+
+    fn new((reader, writer): (MessageReader<Response>, MessageWriter<Request>)) -> Connection {
         let (activity, frame_end_bytes) = ((Instant::now(), 0), reader.get_received_bytes());
-        Ok(Connection {
+        Connection {
             reader,
             writer,
             activity,
             confirmation_time: None,
             segment_count: None,
             frame_end_bytes,
-        })
+        }
     }
 
     /// Opens a connection on which a frame that takes long to upload is not met with silence.
@@ -67,9 +70,21 @@ impl Connection {
         connector: Connector,
         endpoint: Endpoint,
     ) -> Result<Connection, ConnectError> {
-        let mut connection = Connection::open(connector, endpoint).await?;
-        connection.writer.queue_message(Request::EnableReceipts);
-        Ok(connection)
+        Connection::open(connector, endpoint).await.map(Connection::enable_receipts)
+    }
+
+    /// Does what `open_with_receipts` does, with [`Connector::connect_pipeline`].
+    pub async fn open_for_pipeline(
+        connector: Connector,
+        endpoint: Endpoint,
+    ) -> Result<(Connection, Epoch), ConnectError> {
+        let (halves, epoch) = connector.connect_pipeline(endpoint).await?;
+        Ok((Connection::new(halves).enable_receipts(), epoch))
+    }
+
+    fn enable_receipts(mut self) -> Connection {
+        self.writer.queue_message(Request::EnableReceipts);
+        self
     }
 
     /// Queues `request`, from which `read_unless_silent` measures the silence.

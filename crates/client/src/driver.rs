@@ -7,7 +7,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use lanecast_protocol::{ClusterConfig, Endpoint, Response, Timestamp};
+use lanecast_protocol::{ClusterConfig, Endpoint, Epoch, Response, Timestamp};
 use lanecast_transport::{ConnectError, Connector, read_clock};
 use tokio::time::{Instant, Sleep};
 
@@ -21,7 +21,7 @@ use lanecast_client_core::{Action, GatewayIndex};
 /// The most frames read from one connection in one step.
 const FRAME_COUNT_PER_STEP_MAX: usize = 64;
 
-type Dial = Pin<Box<dyn Future<Output = Result<Connection, ConnectError>> + Send>>;
+type Dial = Pin<Box<dyn Future<Output = Result<(Connection, Epoch), ConnectError>> + Send>>;
 
 enum LinkState {
     Dialing(Dial),
@@ -38,7 +38,7 @@ struct Link {
 
 /// What happened on a link.
 enum LinkInput {
-    Connected,
+    Connected(Epoch),
     Response(Response),
     WriteState { is_blocked: bool },
     Failed { endpoint: Endpoint, cause: String, is_permanent: bool },
@@ -59,11 +59,11 @@ impl Link {
             let input = match &mut self.state {
                 LinkState::Dialing(dial) => match dial.as_mut().poll(context) {
                     Poll::Pending => return true,
-                    Poll::Ready(Ok(connection)) => {
+                    Poll::Ready(Ok((connection, epoch))) => {
                         rejections.record_connection(self.endpoint.node);
                         let connection = Box::new(connection);
                         self.state = LinkState::Connected { connection, is_write_blocked: false };
-                        Ok(LinkInput::Connected)
+                        Ok(LinkInput::Connected(epoch))
                     }
                     Poll::Ready(Err(error)) => {
                         let is_permanent = rejections.record_failure(self.endpoint.node, &error)
@@ -130,7 +130,8 @@ pub(crate) struct Driver {
     /// The latest permanent failure of a dial.
     rejection: String,
     rejections: RejectionTracker,
-    has_connected: bool,
+    /// The highest epoch of any connection so far.
+    epoch: Option<Epoch>,
     inputs: LinkInputs,
     actions: Vec<Action>,
 }
@@ -151,7 +152,7 @@ impl Driver {
             timer: Box::pin(tokio::time::sleep_until(Instant::now())),
             timer_expiry: None,
             rejection: String::new(),
-            has_connected: false,
+            epoch: None,
             inputs: Vec::new(),
             actions: Vec::new(),
         }
@@ -167,13 +168,16 @@ impl Driver {
     ) -> Result<Option<Timestamp>, ClientError> {
         let mut state = self.shared.lock_state();
         state.driver_waker.clone_from(context.waker());
-        let State { core, latest_failure, .. } = &mut *state;
         let mut is_rejected = false;
         for (gateway, input) in self.inputs.drain(..) {
+            let State { core, latest_failure, .. } = &mut *state;
             match input {
-                LinkInput::Connected => {
-                    self.has_connected = true;
+                LinkInput::Connected(epoch) => {
                     core.handle_connected(now, gateway);
+                    if self.epoch.is_some_and(|known_epoch| epoch > known_epoch) {
+                        state.handle_restore();
+                    }
+                    self.epoch = self.epoch.max(Some(epoch));
                 }
                 LinkInput::Response(response) => core.handle_response(now, gateway, response),
                 LinkInput::WriteState { is_blocked } => {
@@ -191,9 +195,9 @@ impl Driver {
             }
         }
         if has_timer_expired {
-            core.handle_timeout(now);
+            state.core.handle_timeout(now);
         }
-        core.poll_actions(now, &mut self.actions);
+        state.core.poll_actions(now, &mut self.actions);
         if is_rejected {
             state.stop_pipeline(ClientError::Rejected(self.rejection.clone()));
         } else if !state.has_submitters && !state.core.has_unfinished_calls() {
@@ -211,8 +215,8 @@ impl Driver {
             match action {
                 Action::Dial { gateway, endpoint } => {
                     let dial =
-                        Box::pin(Connection::open_with_receipts(self.connector.clone(), endpoint));
-                    let (state, is_redial) = (LinkState::Dialing(dial), self.has_connected);
+                        Box::pin(Connection::open_for_pipeline(self.connector.clone(), endpoint));
+                    let (state, is_redial) = (LinkState::Dialing(dial), self.epoch.is_some());
                     self.links.push(Link { gateway, endpoint, state, is_redial });
                     has_new_dial = true;
                 }

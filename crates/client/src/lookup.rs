@@ -91,9 +91,12 @@ async fn update_statuses(
             }
         };
         for (&index, answer) in indexes.iter().zip(answers) {
-            // A position is final, so a later reply never replaces it.
+            // Only a restore removes a position, and its ID is then `NotSeen` or ordered again.
             let is_final = |status| matches!(status, IdStatus::Final { .. });
-            if is_final(answer) || !is_final(statuses[index]) {
+            if is_final(answer)
+                || matches!(answer, IdStatus::NotSeen { .. })
+                || !is_final(statuses[index])
+            {
                 statuses[index] = answer;
             }
         }

@@ -16,6 +16,15 @@ use crate::driver::Driver;
 use crate::{ClientError, ClientOptions, Event, TrySubmitError};
 use lanecast_client_core::{DURATION_MAX, MemoryFull, PipelineCore};
 
+/// What a pipeline does when it connects to a restored cluster, which may have discarded its positions.
+pub(crate) enum RestorePolicy {
+    /// Acknowledged calls end without a result, since that of the new order is of another position.
+    EndCalls,
+    /// Acknowledged calls continue as unacknowledged ones, and yield a second status.
+    RepeatCalls,
+    Stop(ClientError),
+}
+
 pub(crate) struct State {
     pub core: PipelineCore,
     pacer: Pacer,
@@ -27,9 +36,20 @@ pub(crate) struct State {
     pub stop_reason: Option<ClientError>,
     /// The latest failure of a dial or connection.
     pub latest_failure: Option<String>,
+    pub restore_policy: RestorePolicy,
 }
 
 impl State {
+    pub fn handle_restore(&mut self) {
+        match &self.restore_policy {
+            RestorePolicy::EndCalls => self.core.cancel_acknowledged_calls(),
+            RestorePolicy::RepeatCalls => {
+                (0..self.core.discard_acknowledgements()).for_each(|_| self.pacer.record_call(0));
+            }
+            RestorePolicy::Stop(reason) => self.stop_pipeline(reason.clone()),
+        }
+    }
+
     /// Ends all calls and refuses new ones with `reason`, unless the pipeline has already stopped.
     pub fn stop_pipeline(&mut self, reason: ClientError) {
         let is_rejected = matches!(reason, ClientError::Rejected(_));
@@ -119,6 +139,7 @@ pub fn open_pipeline(
         has_submitters: true,
         stop_reason: None,
         latest_failure: None,
+        restore_policy: RestorePolicy::EndCalls,
     };
     let shared = Arc::new(SharedPipeline {
         state: Mutex::new(state),
@@ -158,6 +179,12 @@ impl Submitter {
     /// Returns why the pipeline has stopped, if it has.
     pub fn get_stop_reason(&self) -> Option<ClientError> {
         self.guard.0.lock_state().stop_reason.clone()
+    }
+
+    /// Makes the pipeline stop with `reason` instead of sending to a cluster that was restored after
+    /// its first connection. Use it if calls depend on earlier ones, which the restore may have lost.
+    pub fn stop_at_restore(&self, reason: ClientError) {
+        self.guard.0.lock_state().restore_policy = RestorePolicy::Stop(reason);
     }
 
     pub(crate) fn get_pipeline(&self) -> Arc<SharedPipeline> {

@@ -237,6 +237,26 @@ fn submit_answers_each_line_while_its_input_is_open() {
 }
 
 #[test]
+fn submit_sends_no_row_to_a_cluster_that_was_restored_meanwhile() {
+    let fixture = Fixture::start();
+    let mut child = fixture.spawn_command("submit --client bank-1");
+    let mut stdin = child.stdin.take().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    stdin.write_all(format_transfer("funding", 1).as_bytes()).unwrap();
+    assert!(lines.next().unwrap().unwrap().ends_with("posted"));
+    let Fixture { _nodes: nodes, mut cluster, order } = fixture;
+    drop(nodes);
+    cluster.add_restore();
+    let _gateway = cluster.start_node(Role::Gateway, 0, move |client_id, request| {
+        vec![order.lock().unwrap().answer_request(client_id, request)]
+    });
+    stdin.write_all(format_transfer("debit", 1).as_bytes()).unwrap();
+    let line = lines.next().unwrap().unwrap();
+    assert!(line.contains("not recorded; the cluster was restored"), "{line}");
+    assert_eq!(child.wait().unwrap().code(), Some(2));
+}
+
+#[test]
 fn submit_refuses_a_whole_file_with_an_invalid_row() {
     let fixture = Fixture::start_with_inputs();
     assert_eq!(fixture.submit_rows("excel-major-units.csv", "", 1, "line"), [2, 4]);

@@ -115,14 +115,14 @@ impl PeerClaim {
                     presented: None,
                 }
             }
-            (Source::Client | Source::Probe, None) => {
+            (Source::Client | Source::Pipeline | Source::Probe, None) => {
                 let cause = format!("the node certificate {identity} cannot open a client session");
                 return Err(AccessError::Rejected(cause));
             }
             (Source::Probe, Some(client)) if client.client_id != ClientId::OPERATOR => {
                 return Err(AccessError::Rejected("only the operator may probe a node".to_owned()));
             }
-            (Source::Client | Source::Probe, Some(client)) => {
+            (Source::Client | Source::Pipeline | Source::Probe, Some(client)) => {
                 ClientCertificate { identity: client.clone(), serial: *serial, presented: None }
             }
         };

@@ -7,7 +7,8 @@ use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{
-    ClientIdentity, ClusterConfig, Endpoint, Message, NodeConfig, Request, Response, decode_message,
+    ClientIdentity, ClusterConfig, Endpoint, Epoch, Message, NodeConfig, Request, Response,
+    decode_message,
 };
 use socket2::SockRef;
 use tokio::sync::OwnedSemaphorePermit;
@@ -25,6 +26,8 @@ use crate::{
 /// exchanges nothing more with a node once that file revokes the node's certificate.
 #[derive(Clone)]
 pub struct Connector(Arc<ConnectorState>);
+
+type SessionHalves = (MessageReader<Response>, MessageWriter<Request>);
 
 struct ConnectorState {
     config: Arc<ClusterConfig>,
@@ -64,8 +67,26 @@ impl Connector {
         &self,
         endpoint: Endpoint,
     ) -> Result<(MessageReader<Response>, MessageWriter<Request>), ConnectError> {
+        Ok(self.open_session(endpoint, Source::Client).await?.0)
+    }
+
+    /// Does what `connect` does, and also returns the epoch that has started the node's generation.
+    /// That is 0 for an `http` node, which connects only within its own generation.
+    pub async fn connect_pipeline(
+        &self,
+        endpoint: Endpoint,
+    ) -> Result<(SessionHalves, Epoch), ConnectError> {
+        let (halves, reply) = self.open_session(endpoint, Source::Pipeline).await?;
+        Ok((halves, if let HelloReply::AcceptedInEpoch(epoch) = reply { epoch } else { Epoch(0) }))
+    }
+
+    async fn open_session(
+        &self,
+        endpoint: Endpoint,
+        source: Source,
+    ) -> Result<(SessionHalves, HelloReply), ConnectError> {
         let permit = self.acquire_session_permit().await?.map(Arc::new);
-        let dialed = self.dial_endpoint(endpoint, Source::Client).await?;
+        let dialed = self.dial_endpoint(endpoint, source).await?;
         let mut peer = self.0.revocations.watch_certificate(dialed.certificate.serial);
         (peer.check_revocation())
             .map_err(|error| ConnectError::InvalidPeerCertificate(error.to_string()))?;
@@ -80,10 +101,9 @@ impl Connector {
             message_type: PhantomData,
         };
         let queue = FrameQueue::default();
-        Ok((
-            reader,
-            MessageWriter { connection, peer, _permit: permit, queue, message_type: PhantomData },
-        ))
+        let writer =
+            MessageWriter { connection, peer, _permit: permit, queue, message_type: PhantomData };
+        Ok(((reader, writer), dialed.reply))
     }
 
     async fn acquire_session_permit(&self) -> Result<Option<OwnedSemaphorePermit>, ConnectError> {

@@ -176,6 +176,7 @@ impl Dialer<'_> {
         match decode_message(&frame.ok_or(ReadError::Truncated)?).map_err(ReadError::from)? {
             reply @ (HelloReply::Accepted
             | HelloReply::AcceptedWithChanges(_)
+            | HelloReply::AcceptedInEpoch(_)
             | HelloReply::Report { .. }
             | HelloReply::Generation(..)) => {
                 Ok(DialedConnection { connection, certificate, reply })

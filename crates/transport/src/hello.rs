@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use lanecast_protocol::limits::WIRE_VERSION;
 use lanecast_protocol::{
-    CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, GenerationState, Message,
-    NodeConfig, Restore, Role, decode_message,
+    CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, Epoch, GenerationState,
+    Message, NodeConfig, Restore, Role, decode_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,8 @@ pub(crate) enum Source {
     Probe,
     /// A node with this role, which asks for [`HelloReply::Generation`] and opens no link.
     Discovery(Role),
+    /// A client that asks for [`HelloReply::AcceptedInEpoch`].
+    Pipeline,
 }
 
 /// The encoding of its refusals is the same in every version.
@@ -67,6 +69,8 @@ pub(crate) enum HelloReply {
     },
     /// Accepts a link whose hello has the hash of other changes.
     AcceptedWithChanges(PeerChanges),
+    /// With the epoch that has started the node's generation.
+    AcceptedInEpoch(Epoch),
 }
 
 impl Message for Hello {}

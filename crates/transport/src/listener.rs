@@ -292,6 +292,7 @@ impl Acceptor {
             Source::Node(.., Some(hash)) if hash != PeerChanges::compute_hash(&view.config) => {
                 HelloReply::AcceptedWithChanges(PeerChanges::new(&view.config))
             }
+            Source::Pipeline => HelloReply::AcceptedInEpoch(view.config.get_generation_epoch()),
             _ => HelloReply::Accepted,
         });
         connection.flush_queue(&mut queue).await?;

@@ -183,6 +183,16 @@ impl PipelineCore {
         self.calls.cancel_call(sequence);
     }
 
+    /// Ends the calls that wait for their results.
+    pub fn cancel_acknowledged_calls(&mut self) {
+        self.calls.cancel_acknowledged_calls();
+    }
+
+    /// Makes each call that waits for its result yield another status first. Returns their count.
+    pub fn discard_acknowledgements(&mut self) -> usize {
+        self.calls.discard_acknowledgements()
+    }
+
     /// Returns whether a new call would be sent within about one acknowledgement latency. If not,
     /// an event follows.
     pub fn has_credit(&self) -> bool {

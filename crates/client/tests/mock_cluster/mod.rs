@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 
 use lanecast_protocol::{
-    ClientId, ClusterConfig, Credit, Generation, GenerationState, Input, Outbox, Request, Response,
-    Role,
+    ClientId, ClusterConfig, Credit, Generation, GenerationState, Input, Outbox, Position, Request,
+    Response, Restore, Role,
 };
 use lanecast_setup::{InitOptions, initialize_cluster};
 use lanecast_transport::{Bus, ClusterDirectory, NodeCredentials, NodeNetwork};
@@ -74,6 +74,19 @@ impl MockCluster {
             _temporary_directory: temporary_directory,
             _reserved_ports: sockets,
         }
+    }
+
+    /// Makes the nodes that start from now on those of a restored cluster.
+    #[allow(dead_code)] // Not every test binary restores.
+    pub fn add_restore(&mut self) {
+        let epoch = self.config.get_epoch() + 1;
+        let restore = Restore {
+            epoch,
+            generation_id: Some(epoch),
+            first_position: Position(0),
+            archive_segment: None,
+        };
+        Arc::make_mut(&mut self.config).restores.push(restore);
     }
 
     /// Runs `role` on the node that the operator ranks at `rank`. `answer_request` returns the

@@ -2,6 +2,7 @@
 //!
 //! Invariants:
 //! - A call yields exactly one [`Event::Status`], and one [`Event::Result`] if it was acknowledged.
+//!   Only [`CallTable::discard_acknowledgements`] causes a further status.
 //! - An unfinished call is queued, in backoff, or has its latest attempt in flight on one gateway.
 //! - A call ends with a refusal only if no attempt of it can have been recorded.
 //! - Calls are stored in segments, in order of sequence number and therefore of deadline. A
@@ -301,6 +302,25 @@ impl CallTable {
             self.events.push(build_event(call));
             call.phase = Phase::Finished;
         }
+    }
+
+    pub fn cancel_acknowledged_calls(&mut self) {
+        let sequences = self.iter_acknowledged_calls().map(|(sequence, _)| sequence);
+        for sequence in Vec::from_iter(sequences) {
+            self.cancel_call(sequence);
+        }
+    }
+
+    pub fn discard_acknowledgements(&mut self) -> usize {
+        self.iter_acknowledged_calls().for_each(|(_, call)| call.is_acknowledged = false);
+        mem::take(&mut self.acknowledged_count)
+    }
+
+    /// Yields the calls that wait for their results, with their sequence numbers.
+    fn iter_acknowledged_calls(&mut self) -> impl Iterator<Item = (u64, &mut Call)> {
+        (self.segments.iter_mut())
+            .flat_map(|segment| (segment.first_sequence..).zip(&mut segment.calls))
+            .filter(|(_, call)| call.is_acknowledged && call.phase != Phase::Finished)
     }
 
     /// Abandons the attempts in flight on `gateway`, and queues their calls again.

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use indicatif::ProgressBar;
-use lanecast_client::{Event, EventReceiver, Outcome, StallDetector, Submitter, TrySubmitError};
+use lanecast_client::{
+    ClientError, Event, EventReceiver, Outcome, StallDetector, Submitter, TrySubmitError,
+};
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
@@ -94,6 +96,7 @@ impl Submission {
         is_regular_file: bool,
         arguments: &Arguments,
     ) -> io::Result<Submission> {
+        submitter.stop_at_restore(build_restore_error());
         Ok(Submission {
             submitter,
             stall_detector: StallDetector::new(Instant::now(), deadline),
@@ -131,7 +134,10 @@ impl Submission {
         let (mut new_rows, mut events) = (Vec::new(), Vec::new());
         let (mut is_input_open, mut input_outcome) = (true, Ok(()));
         loop {
-            let start_outcome = self.start_calls();
+            let mut start_outcome = self.start_calls();
+            if self.call_count == 0 && self.is_cluster_restored() {
+                start_outcome = Err(build_restore_error().into());
+            }
             if self.window_rows.front().is_some_and(|row| row.is_finished) {
                 let read_bytes = (progress.suspend(|| self.print_finished_rows()))
                     .context("cannot write outcomes; later rows may not have been submitted")?;
@@ -207,6 +213,10 @@ impl Submission {
         let outcome = Outcome { status: SubmitStatus::Refused(Refusal::Unavailable), result: None };
         let withholding = self.withholding;
         self.window_rows.push_back(WindowRow { input, outcome, withholding, is_finished });
+    }
+
+    fn is_cluster_restored(&self) -> bool {
+        self.submitter.get_stop_reason().is_some_and(|reason| reason == build_restore_error())
     }
 
     /// A stream never stalls: its later rows may arrive after the cluster has recovered.
@@ -319,7 +329,11 @@ impl Submission {
     /// Prints the finished rows before the first unfinished one, and returns their `read_bytes`.
     fn print_finished_rows(&mut self) -> io::Result<u64> {
         let (now, mut read_bytes) = (Instant::now(), 0);
-        while let Some(row) = self.window_rows.pop_front_if(|row| row.is_finished) {
+        let is_cluster_restored = self.is_cluster_restored();
+        while let Some(mut row) = self.window_rows.pop_front_if(|row| row.is_finished) {
+            if is_cluster_restored && row.outcome.status.get_position().is_some() {
+                row.outcome = Outcome { status: SubmitStatus::Unknown, result: None };
+            }
             self.first_tag += 1;
             read_bytes = row.input.read_bytes;
             if row.input.row.content.is_ok() && row.withholding.is_none() {
@@ -371,6 +385,11 @@ impl Submission {
         }
         summary
     }
+}
+
+fn build_restore_error() -> ClientError {
+    let message = "the cluster was restored and may have lost earlier rows; submit all rows again";
+    ClientError::Unreachable(message.to_owned())
 }
 
 fn write_text_line(output: &mut impl Write, id: &[u8], outcome: Outcome) -> io::Result<()> {
