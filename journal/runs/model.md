@@ -59,8 +59,8 @@ won terms. With "latest marks", learners receive only each member's most recent 
 | `move_of_leader` | 3 and a new node | 1 handover, 2 promotion steps | latest marks | 65,349 |
 | `move_and_return` | 3 and a new node | 3 promotion steps, 1 revision | starts with 4 voters, latest marks | 95,027 |
 | `racing_moves` (slow) | 3 and a new node | 1 skip, 2 suspicions, 2 promotion steps, 1 revision | starts with 4 voters, latest marks | 21,446,129 |
-| `old_disk_before_addition` (slow) | 3 and a new node | 1 skip, 1 suspicion, 1 campaign, 1 promotion step, 1 old copy | latest marks, 2 leaders, no rewind | 723,209 |
-| `old_disk_in_move` (slow) | 3 and a new node | 1 suspicion, 1 campaign, 2 promotion steps, 1 old copy | latest marks | 8,606,842 |
+| `old_disk_before_addition` (slow) | 3 and a new node | 1 skip, 1 suspicion, 1 campaign, 2 promotion steps, 1 old copy | latest marks, 2 leaders, no rewind | 4,067,364 |
+| `old_disk_in_move` (slow) | 3 and a new node | 1 suspicion, 1 campaign, 2 promotion steps, 1 old copy | latest marks | 4,039,436 |
 | `five_takeover` | 5 | 3 suspicions | latest marks | 16,369 |
 | `five_first_election` (slow) | 5 | 2 campaigns | empty start, latest marks | 728,902 |
 | `five_skip_against_batch` (slow) | 5 | 1 batch, 3 suspicions | latest marks, no rewinds | 2,761,159 |
