@@ -122,3 +122,43 @@ fn client_leaves_a_gateway_whose_replicas_have_stalled() {
     let bank = cluster.get_bank(LANE);
     assert_results_resume(&mut cluster, bank);
 }
+
+/// East's bank runs in central and reaches no other region. Central's gateway reaches two members of each
+/// lane during the cut, so the bank must be served.
+fn check_bank_outside_home_region(topology: Topology) {
+    let mut cluster = start_cluster(topology);
+    let options =
+        ClientOptions { gateway_region: Some("central".into()), ..ClientOptions::default() };
+    let client = cluster.add_client(ClientSetup { client_id: ClientId(1), gateway: None, options });
+    let remote_hosts = ["east", "west"].map(|region| cluster.list_hosts_in_region(region)).concat();
+    cut_links(&mut cluster, &[client.into()], &remote_hosts);
+    cut_links(&mut cluster, &remote_hosts, &[client.into()]);
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.wait_for_result(call, RECOVERY_TIME_MAX);
+
+    cut_regions(&mut cluster, ["east", "central"]);
+    let central_bank = cluster.list_clients()[2];
+    let call = cluster.submit_transfer(central_bank, cluster.list_lanes()[1]);
+    cluster.wait_for_result(call, RECOVERY_TIME_MAX);
+    cluster.run_for(RECOVERY_TIME_MAX);
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.wait_until(TIMEOUT, "the bank outside its home region gets a result", |cluster| {
+        cluster.get_call(call).result.is_some()
+    });
+    assert_results_resume(&mut cluster, client);
+    assert_recovery(&mut cluster);
+}
+
+/// Open bug: `journal/bug-cut-blocks-bank-outside-home-region.md`.
+#[test]
+#[should_panic(expected = "the bank outside its home region gets a result")]
+fn bank_outside_its_home_region_is_served_with_gateways_in_two_regions() {
+    check_bank_outside_home_region(Topology { gateway_count: 2, ..Topology::default() });
+}
+
+/// Open bug: `journal/bug-cut-blocks-bank-outside-home-region.md`.
+#[test]
+#[should_panic(expected = "the bank outside its home region gets a result")]
+fn bank_outside_its_home_region_is_served_with_gateways_in_all_regions() {
+    check_bank_outside_home_region(Topology::default());
+}
