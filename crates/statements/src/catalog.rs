@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Once the directory is loaded, only quarantined files hold a position of a discarded order or of a
 //!   diverged state.
-//! - An intact file is removed only by the size limit, or once other segments cover it.
+//! - An intact file is removed only by the size limit, or once other segments, verified at that time, cover it.
 
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
@@ -16,7 +16,7 @@ use lanecast_protocol::{ClusterConfig, ClusterId, Position};
 use lanecast_storage::disk::{Disk, DiskFile, OpenMode, is_media_error};
 
 use crate::confirmation::Confirmation;
-use crate::coverage::{Coverage, FileState, SegmentName, StoredSegment};
+use crate::coverage::{Coverage, FileState, NameVariant, SegmentName, StoredSegment};
 use crate::format::SegmentFile;
 use crate::metadata_file::MetadataFile;
 use crate::missing_ranges::{MISSING_RANGE_COUNT_MAX, MissingRanges};
@@ -159,6 +159,11 @@ impl Catalog {
             // Version 0.2.0 wrote no confirmation, and left discarded positions in overlapping files.
             for segment in &mut segments {
                 self.truncate_segment(segment, segment.end_position)?;
+            }
+        } else if stored_confirmation.is_some_and(|stored| stored.epoch != confirmation.epoch) {
+            // A damaged segment may extend beyond many later ones, into the discarded positions.
+            for segment in &mut segments {
+                self.check_segment(segment)?;
             }
         }
         let mut state = self.lock_state();
@@ -387,8 +392,7 @@ impl Catalog {
     pub fn verify_damaged_segments(&self, gap: &Range<Position>) {
         for segment in self.list_segments().iter() {
             if segment.state == FileState::Damaged
-                && segment.name.first_position < gap.end
-                && gap.start < segment.end_position
+                && segment.overlaps_positions(gap)
                 && let Ok(file) = self.open_segment(segment.name)
                 && file.verify_blocks().is_ok()
                 && let mut state = self.lock_state()
@@ -410,25 +414,15 @@ impl Catalog {
         Ok(())
     }
 
-    /// Adds the segment that `write` writes and syncs, unless the others cover it. An intact one replaces a
-    /// file of that `name`, unless that would lose readable positions.
+    /// Adds the segment that `write` writes and syncs, unless the others cover it.
     pub fn store_segment(
         &self,
         temporary_name: &str,
         (name, end_position, file_state): (SegmentName, Position, FileState),
         write: impl FnOnce(&dyn DiskFile) -> io::Result<()>,
     ) -> io::Result<()> {
-        let is_stored = |state: &CatalogState| {
-            state.coverage.covers_segment(name, end_position)
-                || state.segments.iter().any(|other| {
-                    other.name == name
-                        && (file_state == FileState::Damaged
-                            || (other.state == FileState::Intact
-                                && other.end_position >= end_position)
-                            || self.has_only_copy(state, other, end_position))
-                })
-        };
-        if is_stored(&self.lock_state()) {
+        let segment = (name, end_position, file_state);
+        if self.select_name(&self.lock_state(), segment).is_none() {
             return Ok(());
         }
         self.check_free_space()?;
@@ -436,9 +430,9 @@ impl Catalog {
         let file = self.disk.open_file(&temporary_path, OpenMode::Create)?;
         let file_bytes = write(&*file).and_then(|()| file.get_length());
         let mut state = self.lock_state();
-        if file_bytes.is_err() || is_stored(&state) {
+        let Some(name) = self.select_name(&state, segment).filter(|_| file_bytes.is_ok()) else {
             return file_bytes.and(self.disk.remove_file(&temporary_path));
-        }
+        };
         self.disk.rename_file(&temporary_path, &self.build_path(name))?;
         // The new file must be durable before those that it covers are removed.
         self.disk.sync_directory(&self.directory)?;
@@ -455,6 +449,32 @@ impl Catalog {
         self.trim_segments(&mut state);
         self.store_confirmation(&mut state);
         Ok(())
+    }
+
+    /// Returns the variant of `name` for a new segment, unless it adds nothing. Only an intact segment replaces
+    /// a file, and only if that loses no readable position.
+    fn select_name(
+        &self,
+        state: &CatalogState,
+        (name, end_position, file_state): (SegmentName, Position, FileState),
+    ) -> Option<SegmentName> {
+        let is_damaged = file_state == FileState::Damaged;
+        let is_superset = |other: &StoredSegment| {
+            SegmentName { variant: name.variant, ..other.name } == name
+                && other.end_position >= end_position
+                && (other.state == FileState::Intact
+                    || (is_damaged && self.open_segment(other.name).is_ok()))
+        };
+        if state.coverage.covers_segment(name, end_position)
+            || state.segments.iter().any(is_superset)
+        {
+            return None;
+        }
+        let variant = if is_damaged { NameVariant::Longer } else { NameVariant::Shorter };
+        [name, SegmentName { variant, ..name }].into_iter().find(|&name| {
+            (state.segments.iter().find(|other| other.name == name))
+                .is_none_or(|other| !is_damaged && !self.has_only_copy(state, other, end_position))
+        })
     }
 
     /// Returns whether `segment` has a footer, and positions from `start` on that no intact segment has.
@@ -577,14 +597,16 @@ impl Catalog {
             segment.name.is_full && segment.name.first_position < position
         };
         let base_index = segments.iter().rposition(is_base).unwrap_or(0);
+        let mut is_before_base = false;
         for (index, segment) in segments.iter_mut().enumerate().rev() {
+            if is_before_base && segment.end_position <= end {
+                continue;
+            }
             self.quarantine_segment(segment, end, &mut state.quarantined)?;
             if segment.end_position > end {
                 self.truncate_segment(segment, end)?;
             }
-            if index < base_index && segment.end_position < end {
-                break;
-            }
+            is_before_base |= index < base_index && segment.end_position < end;
         }
         // These are damaged, and could not be truncated.
         for segment in segments.iter().filter(|segment| segment.end_position > end) {
@@ -615,10 +637,39 @@ impl Catalog {
         }
     }
 
+    pub fn verify_segment(&self, name: SegmentName) -> io::Result<()> {
+        self.open_segment(name)?.verify_blocks()
+    }
+
+    /// Returns the `file_id` of one of `segments` that counts as an intact replacement for one of `redundant`,
+    /// but cannot be read. A start forgets which segments are damaged.
+    fn find_unreadable_replacement(
+        &self,
+        segments: &[StoredSegment],
+        redundant: &[StoredSegment],
+    ) -> Option<u64> {
+        let mut replacements = segments.iter().filter(|segment| {
+            let positions = segment.name.first_position..segment.end_position;
+            segment.state == FileState::Intact
+                && redundant.iter().any(|other| other.overlaps_positions(&positions))
+        });
+        replacements.find_map(|segment| {
+            let error = self.verify_segment(segment.name).err()?;
+            tracing::error!(file = segment.name.format_name(), %error, "cannot read statements");
+            Some(segment.file_id)
+        })
+    }
+
     fn update_coverage(&self, state: &mut CatalogState) {
-        let (coverage, redundant) =
-            Coverage::extract_redundant_segments(Arc::make_mut(&mut state.segments));
-        state.coverage = coverage;
+        let redundant = loop {
+            let mut segments = Vec::clone(&state.segments);
+            let (coverage, redundant) = Coverage::extract_redundant_segments(&mut segments);
+            let Some(file_id) = self.find_unreadable_replacement(&segments, &redundant) else {
+                (state.segments, state.coverage) = (Arc::new(segments), coverage);
+                break redundant;
+            };
+            state.find_segment(file_id).expect("the segment is listed").state = FileState::Damaged;
+        };
         self.store_missing_ranges(state);
         self.publish_gap_status(state);
         self.remove_unused_segments(redundant);

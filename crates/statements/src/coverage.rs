@@ -9,27 +9,53 @@ use std::ops::Range;
 use lanecast_protocol::Position;
 use serde::{Deserialize, Serialize};
 
+/// Separates the files of one first position and kind, if each may have blocks that the others lack.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum NameVariant {
+    /// Was intact when the primary file was damaged, and ended before it.
+    Shorter,
+    #[default]
+    Primary,
+    /// A peer's damaged file, which had positions beyond the primary one.
+    Longer,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SegmentName {
     pub first_position: Position,
     pub is_full: bool,
+    /// Each directory selects its own.
+    #[serde(skip)]
+    pub variant: NameVariant,
 }
 
 impl SegmentName {
+    pub fn new(first_position: Position, is_full: bool) -> SegmentName {
+        SegmentName { first_position, is_full, variant: NameVariant::Primary }
+    }
+
     pub fn parse(text: &str) -> Option<SegmentName> {
-        let (number, extension) = text.split_once('.')?;
-        let first_position = Position(number.parse().ok()?);
-        let name = SegmentName { first_position, is_full: extension == "full" };
-        (name.format_name() == text).then_some(name)
+        let first_position = Position(text.split_once('.')?.0.parse().ok()?);
+        let is_full = text.ends_with(".full");
+        [NameVariant::Primary, NameVariant::Shorter, NameVariant::Longer]
+            .into_iter()
+            .map(|variant| SegmentName { first_position, is_full, variant })
+            .find(|name| name.format_name() == text)
     }
 
     pub fn format_name(self) -> String {
-        format!("{:020}.{}", self.first_position.0, if self.is_full { "full" } else { "delta" })
+        let infix = match self.variant {
+            NameVariant::Shorter => ".shorter",
+            NameVariant::Primary => "",
+            NameVariant::Longer => ".longer",
+        };
+        let extension = if self.is_full { "full" } else { "delta" };
+        format!("{:020}{infix}.{extension}", self.first_position.0)
     }
 
     /// A full segment precedes a delta with the same first position.
-    pub fn get_sort_key(self) -> (Position, bool) {
-        (self.first_position, !self.is_full)
+    pub fn get_sort_key(self) -> (Position, bool, NameVariant) {
+        (self.first_position, !self.is_full, self.variant)
     }
 }
 
@@ -51,6 +77,23 @@ pub(crate) struct StoredSegment {
     /// Differs for a later file of the same name.
     pub file_id: u64,
     pub state: FileState,
+}
+
+impl StoredSegment {
+    pub fn overlaps_positions(&self, positions: &Range<Position>) -> bool {
+        self.name.first_position < positions.end && positions.start < self.end_position
+    }
+}
+
+/// Returns the `file_id` of each of the sorted `segments` that ends before an earlier one does, and so hides
+/// the rest of that one from a reader.
+pub(crate) fn list_nested_file_ids(segments: &[StoredSegment]) -> Vec<u64> {
+    let mut end = Position(0);
+    let nested = segments.iter().filter(|segment| {
+        end = end.max(segment.end_position);
+        segment.end_position < end
+    });
+    nested.map(|segment| segment.file_id).collect()
 }
 
 /// Positions that segments cover without a gap.

@@ -232,7 +232,7 @@ impl Indexer {
             false => rate.compute_interest(balance),
         };
         let position = record.position;
-        let mut head = SegmentHead::new(SegmentName { first_position: position, is_full: true });
+        let mut head = SegmentHead::new(SegmentName::new(position, true));
         head.push_transaction(record);
         head.push_position(record.time);
         let is_stored = self.store_segment(&head, |writer| {
@@ -254,7 +254,7 @@ impl Indexer {
         if !self.is_backfill {
             self.catalog.set_open_position(first_position);
         }
-        SegmentHead::new(SegmentName { first_position, is_full })
+        SegmentHead::new(SegmentName::new(first_position, is_full))
     }
 
     /// Stores the segment of `head`, whose accounts `write_accounts` writes. Returns whether it is durable.

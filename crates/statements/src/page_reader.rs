@@ -11,7 +11,7 @@ use lanecast_ledger::{AccountId, Change, StatementEntry, StatementPage, Statemen
 use lanecast_protocol::{CommitTime, Position, QueryError};
 
 use crate::catalog::{Catalog, is_damage};
-use crate::coverage::{SegmentName, StoredSegment};
+use crate::coverage::{SegmentName, StoredSegment, list_nested_file_ids};
 use crate::format::{
     AccountRecord, Extent, SegmentFile, TransactionKey, TransactionRecord, build_error,
     decode_transactions,
@@ -144,9 +144,22 @@ impl AccountView {
         }
     }
 
-    /// A segment of which `query` needs a damaged part counts as a gap.
     pub fn read_page(&mut self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
-        let mut excluded_file_ids = Vec::new();
+        self.read_page_excluding(query, Vec::new()).or_else(|error| {
+            let nested_file_ids = list_nested_file_ids(&self.segments);
+            if nested_file_ids.is_empty() {
+                return Err(error);
+            }
+            self.read_page_excluding(query, nested_file_ids).or(Err(error))
+        })
+    }
+
+    /// A segment of which `query` needs a damaged part is excluded too.
+    fn read_page_excluding(
+        &mut self,
+        query: &StatementQuery,
+        mut excluded_file_ids: Vec<u64>,
+    ) -> Result<StatementPage, QueryError> {
         loop {
             self.segments = self.catalog.list_segments();
             if !excluded_file_ids.is_empty() {

@@ -68,7 +68,7 @@ pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
 fn read_chunk(catalog: &Catalog, segment: &StoredSegment, offset: u64) -> io::Result<Vec<u8>> {
     let StoredSegment { name, end_position, file_bytes, state, .. } = *segment;
     if offset == 0 && state != FileState::Damaged {
-        catalog.open_segment(name)?.verify_blocks()?;
+        catalog.verify_segment(name)?;
     }
     let header = ChunkHeader { name, end_position, file_bytes };
     let mut reply = postcard::to_vec(&Some(header)).expect("a header is serializable");

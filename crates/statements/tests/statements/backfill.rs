@@ -895,9 +895,7 @@ fn shorter_segment_does_not_replace_the_only_copy_of_a_damaged_one() {
     assert!(read_first_file(&holder) == expected, "the damaged segment is replaced");
 }
 
-/// An open bug: see journal/bug-shorter-segment-replaces-damaged.md.
 #[test]
-#[should_panic(expected = "the damaged segment is not copied")]
 fn damaged_segment_is_copied_by_a_replica_with_a_shorter_one() {
     let order = Order::generate(47, BATCH_COUNT);
     let (mut holder, mut peer) = build_damaged_holder(&order);
@@ -910,6 +908,75 @@ fn damaged_segment_is_copied_by_a_replica_with_a_shorter_one() {
     };
     let [actual, expected] = [&peer, &holder].map(count_readable_positions);
     assert_eq!(actual, expected, "the damaged segment is not copied");
+}
+
+/// Returns whether the statement of each position below 50 can be read, for each account.
+fn list_readable_entries(replica: &TestReplica, order: &Order) -> Vec<bool> {
+    let queries = (0..ACCOUNT_COUNT * 50).map(|index| {
+        let (account, position) = (AccountId(index / 50), Some(Position(index % 50)));
+        StatementQuery { from: position, to: position, ..StatementQuery::new(account) }
+    });
+    queries.map(|query| replica.check_statement(order, query).is_ok()).collect()
+}
+
+/// Returns a replica whose first segment is damaged, a peer that has three short segments within that one,
+/// and their snapshot.
+fn build_nested_segments(order: &Order) -> (TestReplica, TestReplica, Snapshot) {
+    let (mut holder, mut peer) = (build_damaged_holder(order).0, build_peer(order, 2, 200).0);
+    for batch_count in [4, 6] {
+        let snapshot = peer.take_snapshot();
+        restore_snapshot(&mut peer, &snapshot);
+        peer.apply_until(order, batch_count);
+    }
+    let snapshot = holder.take_snapshot();
+    restore_snapshot(&mut peer, &snapshot);
+    peer.ledger.confirm_positions(Order::get_position(BATCH_COUNT));
+    peer.take_snapshot();
+    (holder, peer, snapshot)
+}
+
+#[test]
+fn damaged_segment_and_shorter_ones_are_all_copied_served_and_kept_after_a_restart() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let (mut holder, mut peer, snapshot) = build_nested_segments(&order);
+    let [damaged, short] = [&holder, &peer].map(|replica| list_readable_entries(replica, &order));
+    let expected = Vec::from_iter(damaged.iter().zip(&short).map(|(first, second)| first | second));
+    assert!(expected != damaged && expected != short);
+    let mut replacement = start_replica(&MemoryDisk::default(), OPTIONS);
+    restore_snapshot(&mut replacement, &snapshot);
+    let copy_segments = |source: &mut TestReplica, target: &mut TestReplica| {
+        Sources { order: &order, has_log: false, peer: Some(source) }.wait_until_ready(target);
+        assert!(list_readable_entries(target, &order) == expected, "the copy lacks entries");
+    };
+    copy_segments(&mut holder, &mut peer);
+    copy_segments(&mut peer, &mut holder);
+    copy_segments(&mut peer, &mut replacement);
+    for replica in [holder, peer, replacement] {
+        let disk = replica.disk.clone();
+        drop(replica);
+        let mut replica = TestReplica::open(&disk, OPTIONS);
+        restore_snapshot(&mut replica, &snapshot);
+        Sources { order: &order, has_log: false, peer: None }.wait_until_ready(&mut replica);
+        assert!(list_readable_entries(&replica, &order) == expected, "the restart loses entries");
+    }
+}
+
+#[test]
+fn restore_truncates_a_damaged_segment_that_extends_beyond_later_ones() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let (mut holder, mut peer, _) = build_nested_segments(&order);
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut holder);
+    let (disk, first_position) = (holder.disk.clone(), Order::get_position(7));
+    drop(holder);
+    let restore = Restore { epoch: 5, first_position, generation_id: None, archive_segment: None };
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    replica.restore_snapshot(&build_peer(&order, 100, 60).1);
+    replica.ledger.open_index(Order::get_position(100), build_config(vec![restore]));
+    Sources { order: &order, has_log: false, peer: None }.wait_until_ready(&mut replica);
+    for entries in list_readable_entries(&replica, &order).chunks(50) {
+        assert!(!entries[..30].contains(&false), "the short segments are lost");
+        assert!(!entries[35..].contains(&true), "discarded statements are served");
+    }
 }
 
 #[test]
