@@ -44,6 +44,8 @@ struct CatalogState {
     coverage: Coverage,
     quarantined: Vec<QuarantinedSegment>,
     file_count: u64,
+    /// The files from before the start have the IDs below this.
+    loaded_file_count: u64,
     /// The first position of the indexer's open segment.
     open_position: Position,
     /// The end of the open segment's file, while the last attempt to extend it has failed.
@@ -170,6 +172,7 @@ impl Catalog {
         *state = CatalogState {
             segments: Arc::new(segments),
             file_count: names.len() as u64,
+            loaded_file_count: names.len() as u64,
             open_position: position,
             unstored_start: None,
             loaded_range: position..position,
@@ -259,6 +262,19 @@ impl Catalog {
     /// Returns the gaps before the open segment, except the one that the size limit has caused.
     pub fn list_gaps(&self) -> Vec<Range<Position>> {
         self.compute_gaps(&self.lock_state())
+    }
+
+    /// Returns all gaps, also that of the size limit and that of a damaged file of the open segment.
+    pub fn list_uncovered_ranges(&self) -> Vec<Range<Position>> {
+        let state = self.lock_state();
+        state.coverage.list_gaps(Position(0)..state.open_position.max(state.get_stored_end()))
+    }
+
+    /// Returns `None` until the replica has opened the index, and the backfill has read all footers.
+    pub fn get_loaded_file_count(&self) -> Option<u64> {
+        let state = self.lock_state();
+        (state.failed_gaps.is_some() && !state.has_unchecked_segment())
+            .then_some(state.loaded_file_count)
     }
 
     fn compute_gaps(&self, state: &CatalogState) -> Vec<Range<Position>> {
@@ -641,17 +657,19 @@ impl Catalog {
         self.open_segment(name)?.verify_blocks()
     }
 
-    /// Returns the `file_id` of one of `segments` that counts as an intact replacement for one of `redundant`,
-    /// but cannot be read. A start forgets which segments are damaged.
+    /// Returns the `file_id` of one of `segments` that counts as an intact replacement for one of `redundant` or
+    /// for a part of `missing_gaps`, but cannot be read. A start forgets which segments are damaged.
     fn find_unreadable_replacement(
         &self,
         segments: &[StoredSegment],
         redundant: &[StoredSegment],
+        missing_gaps: &[Range<Position>],
     ) -> Option<u64> {
+        let mut ranges = missing_gaps.to_vec();
+        ranges.extend(redundant.iter().map(|other| other.name.first_position..other.end_position));
         let mut replacements = segments.iter().filter(|segment| {
-            let positions = segment.name.first_position..segment.end_position;
             segment.state == FileState::Intact
-                && redundant.iter().any(|other| other.overlaps_positions(&positions))
+                && ranges.iter().any(|range| segment.overlaps_positions(range))
         });
         replacements.find_map(|segment| {
             let error = self.verify_segment(segment.name).err()?;
@@ -664,7 +682,9 @@ impl Catalog {
         let redundant = loop {
             let mut segments = Vec::clone(&state.segments);
             let (coverage, redundant) = Coverage::extract_redundant_segments(&mut segments);
-            let Some(file_id) = self.find_unreadable_replacement(&segments, &redundant) else {
+            let Some(file_id) =
+                self.find_unreadable_replacement(&segments, &redundant, &state.missing_ranges.gaps)
+            else {
                 (state.segments, state.coverage) = (Arc::new(segments), coverage);
                 break redundant;
             };

@@ -7,7 +7,8 @@
 //!
 //! The apply thread only passes on each batch and its results. The indexer derives the entries, keeps
 //! its own balances, and sorts them by account into *segments*, each for a range of positions. A
-//! backfill thread rebuilds those that are missing or damaged, and a donor thread serves other replicas.
+//! scrub thread verifies them, a backfill thread rebuilds those that are missing or damaged, and a donor
+//! thread serves other replicas.
 
 mod backfill;
 mod balances;
@@ -23,8 +24,11 @@ mod page_queue;
 mod page_reader;
 mod quarantine;
 mod retry;
+mod scrubber;
 mod state_machine;
 mod transfer;
+mod verification;
 mod workers;
 
 pub use state_machine::{StatementLedger, StatementOptions};
+pub use verification::{VerificationQuery, VerificationStatus};

@@ -20,7 +20,8 @@ use lanecast_storage::disk::Disk;
 
 use crate::balances::Balances;
 use crate::catalog::Catalog;
-use crate::workers::{PageRequest, Task, Workers};
+use crate::verification::VerificationQuery;
+use crate::workers::{PageRequest, PeerRequest, Task, Workers};
 
 /// The most pages that are being read, in all and for one client.
 const REQUEST_COUNT_MAX: usize = 32;
@@ -88,6 +89,33 @@ impl StatementLedger {
         requests.push((client_id, Arc::downgrade(&permit)));
         Ok(permit)
     }
+
+    fn submit_statement_query(
+        &self,
+        client_id: ClientId,
+        position: Position,
+        query: StatementQuery,
+    ) -> Result<DeferredAnswer, QueryError> {
+        self.ledger.check_read_access(client_id, query.account)?;
+        query.check_bounds(position)?;
+        let ((answer, receiver), permit) = (channel(), self.acquire_permit(client_id)?);
+        let request = PageRequest { query, answer, permit };
+        self.workers.borrow_mut().submit_page_request(position, request);
+        Ok(receiver)
+    }
+
+    fn submit_verification_query(
+        &self,
+        client_id: ClientId,
+        query: VerificationQuery,
+    ) -> Result<DeferredAnswer, QueryError> {
+        if client_id != ClientId::OPERATOR {
+            let message = format!("client_id={client_id} may not verify the statements");
+            return Err(QueryError::Unauthorized(message));
+        }
+        let answer = self.workers.borrow().submit_peer_request(PeerRequest::Verification(query));
+        answer.ok_or_else(|| QueryError::Unavailable("too many requests of peers wait".to_owned()))
+    }
 }
 
 impl HistoryIndex for StatementLedger {
@@ -114,7 +142,7 @@ impl HistoryIndex for StatementLedger {
     }
 
     fn answer_peer(&mut self, request: Vec<u8>) -> Option<DeferredAnswer> {
-        self.workers.get_mut().submit_peer_request(request)
+        self.workers.get_mut().submit_peer_request(PeerRequest::Chunk(request))
     }
 }
 
@@ -197,20 +225,16 @@ impl StateMachine for StatementLedger {
         position: Position,
         request: &[u8],
     ) -> Option<DeferredAnswer> {
-        let request = StatementQuery::decode(request)?.and_then(|query| {
-            self.ledger.check_read_access(client_id, query.account)?;
-            query.check_bounds(position)?;
-            Ok((query, self.acquire_permit(client_id)?))
-        });
-        let (answer, receiver) = channel();
-        match request {
-            Ok((query, permit)) => {
-                let request = PageRequest { query, answer, permit };
-                self.workers.borrow_mut().submit_page_request(position, request);
-            }
-            Err(error) => answer.send(Err(error)).expect("the receiver exists"),
-        }
-        Some(receiver)
+        let outcome = match VerificationQuery::decode(request) {
+            Some(query) => query.and_then(|query| self.submit_verification_query(client_id, query)),
+            None => StatementQuery::decode(request)?
+                .and_then(|query| self.submit_statement_query(client_id, position, query)),
+        };
+        Some(outcome.unwrap_or_else(|error| {
+            let (answer, receiver) = channel();
+            answer.send(Err(error)).expect("the receiver exists");
+            receiver
+        }))
     }
 
     fn is_visible_to(

@@ -20,7 +20,9 @@ use crate::indexer::Indexer;
 use crate::page_queue::PageQueue;
 use crate::page_reader::AccountView;
 use crate::retry::{RETRY_INTERVAL_MAX, RetryLoop, Stopped};
+use crate::scrubber::Scrubber;
 use crate::transfer::build_reply;
+use crate::verification::VerificationQuery;
 
 /// Apply waits for the indexer beyond this. It holds a second of the peak rate, for which the segment
 /// of an interest run can occupy the indexer.
@@ -36,6 +38,12 @@ const GROUP_TASK_COUNT: usize = 256;
 const PEER_REQUEST_COUNT_MAX: usize = 8;
 
 type AnswerSender = Sender<Result<Vec<u8>, QueryError>>;
+
+/// A request that needs only the catalog.
+pub(crate) enum PeerRequest {
+    Chunk(Vec<u8>),
+    Verification(VerificationQuery),
+}
 
 pub(crate) struct PageRequest {
     pub query: StatementQuery,
@@ -72,7 +80,7 @@ pub(crate) struct Workers {
     queued_bytes: usize,
     group: Vec<Task>,
     group_bytes: usize,
-    peer_requests: Option<SyncSender<(Vec<u8>, AnswerSender)>>,
+    peer_requests: Option<SyncSender<(PeerRequest, AnswerSender)>>,
     pub backfill_requests: Receiver<BackfillRequest>,
     page_queue: Arc<PageQueue>,
     is_stopped: Arc<AtomicBool>,
@@ -90,10 +98,21 @@ impl Workers {
             is_stopped: is_stopped.clone(),
         };
         let (peer_requests, peer_receiver) =
-            sync_channel::<(Vec<u8>, AnswerSender)>(PEER_REQUEST_COUNT_MAX);
+            sync_channel::<(PeerRequest, AnswerSender)>(PEER_REQUEST_COUNT_MAX);
+        let scrubber = Arc::new(Scrubber::new(catalog.clone(), is_stopped.clone()));
+        let run_scrubber = {
+            let scrubber = scrubber.clone();
+            move || scrubber.run_until_stopped()
+        };
         let run_donor = move || {
             for (request, answer) in peer_receiver {
-                answer.send(Ok(build_reply(&catalog, &request))).ok();
+                let reply = match request {
+                    PeerRequest::Chunk(request) => Ok(build_reply(&catalog, &request)),
+                    PeerRequest::Verification(query) => {
+                        scrubber.answer_query(query).map(|status| status.encode())
+                    }
+                };
+                answer.send(reply).ok();
             }
         };
         let (groups, group_receiver) = channel::<(Vec<Task>, usize)>();
@@ -134,6 +153,7 @@ impl Workers {
             thread::Builder::new().name("statement-index".to_owned()).spawn(run_indexer)?,
             thread::Builder::new().name("statement-read".to_owned()).spawn(run_reader)?,
             thread::Builder::new().name("statement-donor".to_owned()).spawn(run_donor)?,
+            thread::Builder::new().name("statement-scrub".to_owned()).spawn(run_scrubber)?,
             thread::Builder::new()
                 .name("statement-fill".to_owned())
                 .spawn(|| backfill.run_until_stopped())?,
@@ -153,7 +173,7 @@ impl Workers {
     }
 
     /// Returns `None` if too many requests wait.
-    pub fn submit_peer_request(&self, request: Vec<u8>) -> Option<DeferredAnswer> {
+    pub fn submit_peer_request(&self, request: PeerRequest) -> Option<DeferredAnswer> {
         let (answer, receiver) = channel();
         self.peer_requests.as_ref()?.try_send((request, answer)).ok().map(|()| receiver)
     }

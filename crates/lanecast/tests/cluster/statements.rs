@@ -237,6 +237,34 @@ async fn only_statement_replica_rebuilds_its_statements_from_the_logs() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_waits_for_the_repair_of_damage_that_no_query_has_read() {
+    let cluster = TestCluster::start_with_options(|_| {}).await;
+    // A run at rate 0 has a segment without entries, so no statement reads its transaction block.
+    let (business_date, funding_account) = (BusinessDate(1), AccountId(0));
+    let run = Operation::InterestRun { rate_ppb: 0, business_date, funding_account };
+    let position = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    let calls = cluster.submit_postings([Posting::new(OPERATOR, "unread-id", &run)]).await;
+    assert_eq!(calls[0].result, Some(ResultCode::SUCCESS));
+    cluster.run_operation("snapshot").await;
+    let paths = [REPLICAS[1], REPLICAS[2]].map(|name| {
+        let directory = cluster.get_directory().get_node_data_path(name);
+        directory.join(format!("replica/statements/{:020}.full", position.0))
+    });
+    let expected = std::fs::read(&paths[0]).unwrap();
+    let mut damaged = expected.clone();
+    damaged[expected.windows(9).position(|bytes| bytes == b"unread-id").unwrap()] ^= 1;
+    paths.iter().for_each(|path| std::fs::write(path, &damaged).unwrap());
+
+    let arguments = format!("node remove {}", REPLICAS[0]);
+    wait_until("the replica is removed", async || {
+        cluster.build_command(&arguments).output().await.unwrap().status.success()
+    })
+    .await;
+    let is_repaired = paths.iter().any(|path| std::fs::read(path).unwrap() == expected);
+    assert!(is_repaired, "the last intact copy is removed");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replica_is_removed_only_once_another_has_its_statements() {
     let mut cluster = TestCluster::start_with_options(|options| {
         options.retention = build_retention(HistoryPolicy::Discard, "");

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use lanecast_ledger::{AccountId, StatementQuery};
 use lanecast_protocol::*;
-use lanecast_statements::StatementOptions;
+use lanecast_statements::{StatementOptions, VerificationQuery, VerificationStatus};
 use lanecast_storage::disk::{Disk, MemoryDisk, read_file};
 
 use crate::support::*;
@@ -1021,9 +1021,7 @@ fn peers_snapshot_does_not_wait_for_a_directory_that_cannot_be_opened() {
     receiver.recv_timeout(TIMEOUT).expect("the replica's thread is blocked");
 }
 
-/// An open bug: see journal/bug-removal-accepts-damaged-statements.md.
 #[test]
-#[should_panic(expected = "the damage is not detected")]
 fn damage_that_no_query_reads_is_detected() {
     let order = Order::generate(47, BATCH_COUNT);
     let (holder, snapshot) = build_peer(&order, BATCH_COUNT, 200);
@@ -1037,4 +1035,47 @@ fn damage_that_no_query_reads_is_detected() {
         assert!(Instant::now() < deadline, "the damage is not detected");
         std::thread::sleep(Duration::from_millis(10));
     }
+}
+
+fn verify_segments(
+    replica: &TestReplica,
+    client_id: ClientId,
+    request_id: u64,
+) -> Result<Vec<std::ops::Range<Position>>, QueryError> {
+    let (request, deadline) = (VerificationQuery { request_id }.encode(), Instant::now() + TIMEOUT);
+    loop {
+        let answer = replica.ledger.defer_query(client_id, Position(0), &request).unwrap();
+        match VerificationStatus::decode(&answer.recv().unwrap()?).unwrap() {
+            VerificationStatus::Complete { gaps } => return Ok(gaps),
+            status => assert!(Instant::now() < deadline, "{status:?}"),
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn each_verification_of_the_operator_reads_all_segments_again() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let [mut holder, mut peer] = [(); 2].map(|()| build_peer(&order, BATCH_COUNT, 200).0);
+    assert!(matches!(verify_segments(&holder, ClientId(1), 1), Err(QueryError::Unauthorized(_))));
+    assert_eq!(verify_segments(&holder, ClientId::OPERATOR, 1).unwrap(), []);
+    holder.disk.modify_file(&holder.list_files()[0], |bytes| damage_last_block(bytes)).unwrap();
+    let gaps = verify_segments(&holder, ClientId::OPERATOR, 2).unwrap();
+    assert_eq!(Vec::from_iter(gaps.iter().map(|gap| gap.start)), [Position(0)]);
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut holder);
+    assert_eq!(verify_segments(&holder, ClientId::OPERATOR, 3).unwrap(), []);
+}
+
+#[test]
+fn damage_without_a_source_is_not_pending_after_a_restart_with_a_silent_peer() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let mut holder = build_damaged_holder(&order).0;
+    let mut sources = Sources { order: &order, has_log: false, peer: None };
+    sources.wait_until_ready(&mut holder);
+    let (snapshot, disk) = (holder.take_snapshot(), holder.disk.clone());
+    drop(holder);
+    let mut replica = TestReplica::open(&disk, OPTIONS);
+    restore_snapshot(&mut replica, &snapshot);
+    assert_eq!(verify_segments(&replica, ClientId::OPERATOR, 1).unwrap().len(), 1);
+    assert!(!sources.serve_until_retry(&mut replica, true, true), "the damage is pending again");
 }
