@@ -45,6 +45,10 @@ pub trait HistoryIndex {
     /// Returns whether the index may lack positions that a source can still give it.
     fn is_backfill_pending(&self) -> bool;
 
+    /// Returns an upper bound of those positions, or 0 if there is none. Unless `counts_unlisted_peers`, it
+    /// may omit those that wait only for silent replicas without `statements = true`.
+    fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position;
+
     fn take_backfill_request(&mut self) -> Option<BackfillRequest>;
 
     /// Starts to answer a peer's `request`, unless too many are unanswered.

@@ -22,6 +22,8 @@ pub struct CursorTable {
     stream_bytes: u64,
     /// The lanes that are known to have trimmed their logs, with their first retained index.
     first_indexes: BTreeMap<LaneId, LogIndex>,
+    /// The last cursor that is known to be trimmed. It is still listed, so that a restart learns that again.
+    last_trimmed: Option<(u64, StreamCursor)>,
     /// Whether a change should be stored before the next periodic write.
     is_write_due: bool,
     /// The last cursor at or before this position is never removed for a newer one.
@@ -34,6 +36,7 @@ impl CursorTable {
             cursors: vec![(0, start)],
             stream_bytes: 0,
             first_indexes: BTreeMap::new(),
+            last_trimmed: None,
             is_write_due: false,
             pinned_position: None,
         }
@@ -62,13 +65,14 @@ impl CursorTable {
         // Offsets must differ, since distances from the head are divisors.
         self.stream_bytes += 1;
         self.cursors.push((self.stream_bytes, cursor));
-        if self.cursors.len() > CURSOR_COUNT_MAX {
+        if self.is_over_capacity() {
             self.remove_least_useful_cursor();
         }
     }
 
     pub fn remove_cursors_from(&mut self, round: Round) {
         self.cursors.retain(|(_, cursor)| cursor.order_point.round < round);
+        self.last_trimmed.take_if(|(_, cursor)| cursor.order_point.round >= round);
         self.is_write_due = true;
     }
 
@@ -84,7 +88,8 @@ impl CursorTable {
         let mut added_bytes = 0;
         for (index, (offset, cursor)) in own.iter().enumerate() {
             let first_round = match own[..index].last() {
-                None => Round(0),
+                None => (self.last_trimmed.as_ref())
+                    .map_or(Round(0), |(_, trimmed)| Round(trimmed.order_point.round.0 + 1)),
                 Some((earlier_offset, earlier)) if earlier_offset + 1 == *offset => {
                     Round(earlier.order_point.round.0 + 1)
                 }
@@ -104,13 +109,13 @@ impl CursorTable {
         }
         self.stream_bytes += added_bytes;
         self.is_write_due |= added_bytes > 0;
-        while self.cursors.len() > CURSOR_COUNT_MAX {
+        while self.is_over_capacity() {
             self.remove_least_useful_cursor();
         }
     }
 
     pub fn list_cursors(&self) -> CursorList {
-        self.cursors.clone()
+        self.last_trimmed.iter().chain(&self.cursors).cloned().collect()
     }
 
     /// Takes what `list_cursors` returned before a restart. The last cursor of this table, at which
@@ -146,7 +151,16 @@ impl CursorTable {
     pub fn remove_trimmed_cursors(&mut self, lane: LaneId, first_index: LogIndex) {
         self.first_indexes.insert(lane, first_index);
         let count = self.cursors.partition_point(|(_, cursor)| self.is_trimmed(cursor));
-        self.cursors.drain(..count);
+        self.last_trimmed = self.cursors.drain(..count).next_back().or(self.last_trimmed.take());
+    }
+
+    /// Returns a position below which no stream from the lanes' logs can start.
+    pub fn get_trimmed_end(&self) -> Position {
+        self.last_trimmed.as_ref().map_or(Position(0), |(_, cursor)| cursor.order_point.position)
+    }
+
+    fn is_over_capacity(&self) -> bool {
+        self.cursors.len() + usize::from(self.last_trimmed.is_some()) > CURSOR_COUNT_MAX
     }
 
     /// Removes the cursor that leaves the smallest gap relative to its distance from the head.

@@ -31,7 +31,8 @@ const QUEUED_GROUP_COUNT: usize = 8;
 /// Of the errors of two sources, returns the one whose source is more likely to have a gap's positions.
 fn select_less_conclusive(first: io::Error, second: io::Error) -> io::Error {
     std::cmp::min_by_key(first, second, |error| match error.kind() {
-        ErrorKind::NotFound => 2,
+        ErrorKind::NotFound => 3,
+        ErrorKind::HostUnreachable => 2,
         ErrorKind::TimedOut => 1,
         _ => 0,
     })
@@ -51,12 +52,16 @@ impl Backfill {
         let mut retry_times = HashMap::<Range<Position>, Instant>::new();
         // Those of them that no source has, unlike those that this disk cannot store yet.
         let mut failed_gaps = HashSet::new();
+        // Those whose last attempt has waited only for replicas without `statements = true`.
+        let mut unlisted_gaps = HashSet::new();
         while !self.is_stopped() {
             self.catalog.check_segments(|| self.is_stopped());
             let gaps = self.catalog.list_gaps();
             retry_times.retain(|gap, _| gaps.contains(gap));
             failed_gaps.retain(|gap| retry_times.contains_key(gap));
+            unlisted_gaps.retain(|gap| retry_times.contains_key(gap));
             self.catalog.record_failed_gaps(&failed_gaps);
+            self.catalog.record_unlisted_gaps(&unlisted_gaps);
             let due_gaps = gaps.iter().map(|gap| (retry_times.get(gap).copied(), gap));
             let due_gaps = due_gaps.filter(|&(time, _)| time <= Some(Instant::now()));
             let Some((retry_time, gap)) = due_gaps.min_by_key(|&(time, _)| time) else {
@@ -71,12 +76,18 @@ impl Backfill {
                 retry_times.insert(gap.clone(), Instant::now() + RETRY_INTERVAL);
                 let has_no_source = outcome.as_ref().is_err_and(|error| match error.kind() {
                     // The silent peers have answered for this gap before the restart.
-                    ErrorKind::TimedOut => self.catalog.is_stored_as_missing(gap),
+                    ErrorKind::TimedOut | ErrorKind::HostUnreachable => {
+                        self.catalog.is_stored_as_missing(gap)
+                    }
                     kind => kind == ErrorKind::NotFound,
                 });
                 if has_no_source {
                     failed_gaps.insert(gap.clone());
                 }
+                match outcome.as_ref().map_err(io::Error::kind) {
+                    Err(ErrorKind::HostUnreachable) => unlisted_gaps.insert(gap.clone()),
+                    _ => unlisted_gaps.remove(gap),
+                };
                 if let (Err(error), None) = (outcome, retry_time) {
                     tracing::error!(start = %gap.start, end = %gap.end, %error, "cannot rebuild statements");
                 }
@@ -98,8 +109,9 @@ impl Backfill {
             .any(|other| other.start <= gap.start && gap.end <= other.end)
     }
 
-    /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`, and
-    /// with [`ErrorKind::TimedOut`] if all have but silent peers.
+    /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`. If all have
+    /// but silent peers, fails with [`ErrorKind::TimedOut`], or with [`ErrorKind::HostUnreachable`] if none of those
+    /// has `statements = true`.
     fn reduce_gap(&self, gap: &Range<Position>) -> io::Result<()> {
         self.catalog.check_free_space()?;
         let peer_outcome = self.copy_from_peers(gap, true);
@@ -131,7 +143,11 @@ impl Backfill {
             }
             if let Err(error) = outcome {
                 tracing::debug!(%peer, %error, "cannot copy statements");
-                errors.push(io::Error::new(error.kind(), format!("node_id={peer}: {error}")));
+                let kind = match error.kind() {
+                    ErrorKind::TimedOut if !has_statements => ErrorKind::HostUnreachable,
+                    kind => kind,
+                };
+                errors.push(io::Error::new(kind, format!("node_id={peer}: {error}")));
             }
             if !self.is_unchanged(gap) {
                 return Ok(());

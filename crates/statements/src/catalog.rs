@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{ClusterConfig, ClusterId, Position};
@@ -56,6 +56,8 @@ struct CatalogState {
     stored_confirmation: Option<Confirmation>,
     /// The gaps for which the backfill has found no source. Absent without a backfill.
     failed_gaps: Option<HashSet<Range<Position>>>,
+    /// The gaps that every source lacks but silent replicas without `statements = true`.
+    unlisted_gaps: HashSet<Range<Position>>,
     /// The content of the file `missing`.
     missing_ranges: MissingRanges,
 }
@@ -85,8 +87,8 @@ pub(crate) struct Catalog {
     pub cluster_id: ClusterId,
     bytes_max: u64,
     state: Mutex<CatalogState>,
-    /// Derived from `state`, whose lock is held during I/O.
-    has_pending_gap: AtomicBool,
+    /// The results of `get_pending_end` by its argument. Derived from `state`, whose lock is held during I/O.
+    pending_ends: [AtomicU64; 2],
 }
 
 impl Catalog {
@@ -103,7 +105,7 @@ impl Catalog {
             cluster_id,
             bytes_max,
             state: Mutex::default(),
-            has_pending_gap: AtomicBool::new(false),
+            pending_ends: Default::default(),
         }
     }
 
@@ -179,6 +181,7 @@ impl Catalog {
             confirmation,
             stored_confirmation,
             failed_gaps: config.map(|_| HashSet::new()),
+            unlisted_gaps: HashSet::new(),
             missing_ranges: MissingRanges::read_file(&**disk, directory, self.cluster_id)
                 .unwrap_or_default(),
             coverage: Coverage::default(),
@@ -292,6 +295,14 @@ impl Catalog {
         }
     }
 
+    pub fn record_unlisted_gaps(&self, gaps: &HashSet<Range<Position>>) {
+        let mut state = self.lock_state();
+        if state.unlisted_gaps != *gaps {
+            state.unlisted_gaps.clone_from(gaps);
+            self.publish_gap_status(&state);
+        }
+    }
+
     /// Returns whether every source has lacked `gap` in this epoch, possibly before a restart.
     pub fn is_stored_as_missing(&self, gap: &Range<Position>) -> bool {
         self.lock_state().is_stored_as_missing(gap)
@@ -320,18 +331,26 @@ impl Catalog {
         }
     }
 
-    /// Returns whether the backfill may yet find or fill a gap, or a restart would cause one. Never waits for I/O.
-    pub fn has_pending_gap(&self) -> bool {
-        self.has_pending_gap.load(Ordering::Relaxed)
+    /// Returns an upper bound of the gaps that the backfill may yet find or fill, or that a restart would cause.
+    /// Never waits for I/O.
+    pub fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position {
+        Position(self.pending_ends[usize::from(counts_unlisted_peers)].load(Ordering::Relaxed))
     }
 
     fn publish_gap_status(&self, state: &CatalogState) {
-        let is_pending = state.failed_gaps.as_ref().is_some_and(|failed_gaps| {
-            self.compute_gaps(state).iter().any(|gap| !failed_gaps.contains(gap))
-                || state.has_unchecked_segment()
-                || state.unstored_start.is_some()
-        });
-        self.has_pending_gap.store(is_pending, Ordering::Relaxed);
+        for (pending_end, counts_unlisted_peers) in self.pending_ends.iter().zip([false, true]) {
+            let end = state.failed_gaps.as_ref().and_then(|failed_gaps| {
+                if state.has_unchecked_segment() || state.unstored_start.is_some() {
+                    return Some(u64::MAX);
+                }
+                let last_gap = self.compute_gaps(state).into_iter().rfind(|gap| {
+                    !failed_gaps.contains(gap)
+                        && (counts_unlisted_peers || !state.unlisted_gaps.contains(gap))
+                });
+                last_gap.map(|gap| gap.end.0)
+            });
+            pending_end.store(end.unwrap_or(0), Ordering::Relaxed);
+        }
     }
 
     /// Returns whether the backfill may yet fill the last gap before `position`, or has stored a

@@ -134,7 +134,14 @@ impl HistoryIndex for StatementLedger {
     }
 
     fn is_backfill_pending(&self) -> bool {
-        !self.is_open.load(Ordering::Acquire) || self.catalog.has_pending_gap()
+        self.get_pending_end(true) > Position(0)
+    }
+
+    fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position {
+        match self.is_open.load(Ordering::Acquire) {
+            true => self.catalog.get_pending_end(counts_unlisted_peers),
+            false => Position(u64::MAX),
+        }
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {

@@ -13,35 +13,48 @@ pub(super) const STORED_END_REQUEST: [u8; 1] = [0];
 /// Separates the ID of that request from those of the index and of the cursor copy.
 const REQUEST_ID_OFFSET: u64 = 1 << 62;
 
-/// The sender's epoch and the result of `list_stored_indexes`, in the postcard format.
+/// The sender's epoch and the result of `list_stored_indexes`, in the postcard format. The revision of its
+/// cluster file follows them.
 type StoredEndReply = (u64, Option<Vec<LogIndex>>);
 
 pub(super) struct IndexRetention {
     request_id: u64,
     /// The last reply of each peer with `statements = true`.
     replies: BTreeMap<NodeId, StoredEndReply>,
+    /// The highest revision of a peer's cluster file.
+    peer_revision: u64,
 }
 
 impl IndexRetention {
     pub fn new(first_stream_id: u64) -> IndexRetention {
         let request_id = first_stream_id.wrapping_add(REQUEST_ID_OFFSET);
-        IndexRetention { request_id, replies: BTreeMap::new() }
+        IndexRetention { request_id, replies: BTreeMap::new(), peer_revision: 0 }
     }
 
     pub fn handle_reply(&mut self, peer: NodeId, request_id: u64, bytes: &[u8]) {
         if request_id == self.request_id
-            && let Ok(reply) = postcard::from_bytes(bytes)
+            && let Ok((reply, revision)) = postcard::from_bytes(bytes)
         {
             self.replies.insert(peer, reply);
+            self.peer_revision = self.peer_revision.max(revision);
         }
     }
 }
 
 impl<S: StateMachine> Replica<S> {
+    /// Returns whether the logs may have positions that the index is yet to store or rebuild, or `None` without
+    /// an index.
+    fn is_log_needed_by_index(&mut self) -> Option<bool> {
+        // A newer cluster file may have given a silent replica `statements = true`.
+        let is_outdated = self.index_retention.peer_revision > self.config.revision;
+        let end = self.state.state_machine.get_history_index()?.get_pending_end(is_outdated);
+        Some(end > self.tails.cursor_table.get_trimmed_end())
+    }
+
     /// Returns each lane's last entry that the index no longer needs, or `None` without an index. The list is
-    /// empty while the index has positions to store or rebuild.
+    /// empty while the index needs the logs.
     fn list_stored_indexes(&mut self) -> Option<Vec<LogIndex>> {
-        let is_pending = self.state.state_machine.get_history_index()?.is_backfill_pending();
+        let is_pending = self.is_log_needed_by_index()?;
         let cursor =
             (self.tails.cursor_table.find_cursor(self.comparator.standing.stored_index_end))
                 .filter(|_| !is_pending && !self.comparator.is_suspended());
@@ -50,9 +63,9 @@ impl<S: StateMachine> Replica<S> {
 
     /// Advances `stored_index_end`, and keeps the cursor from which a gap after it would be rebuilt.
     pub(super) fn update_stored_index_end(&mut self) {
-        let Some(index) = self.state.state_machine.get_history_index() else { return };
+        let Some(is_pending) = self.is_log_needed_by_index() else { return };
         let end = &mut self.comparator.standing.stored_index_end;
-        if !index.is_backfill_pending() {
+        if !is_pending {
             let latest = self.snapshots.producer.catalog.get_latest();
             *end = latest.map(|manifest| manifest.order_point.position).unwrap_or_default();
         }
@@ -66,7 +79,9 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) {
         let reply: StoredEndReply = (self.config.get_epoch(), self.list_stored_indexes());
-        let bytes = postcard::to_vec(&reply).expect("indexes are serializable").into();
+        let bytes = postcard::to_vec(&(reply, self.config.revision))
+            .expect("indexes are serializable")
+            .into();
         send_to_peer(peer, SnapshotMessage::IndexReply { request_id, bytes }, outbox);
     }
 
@@ -80,15 +95,19 @@ impl<S: StateMachine> Replica<S> {
             return;
         }
         let mut stored_lists = Vec::from_iter(self.list_stored_indexes());
-        let mut peers = self.snapshots.backfill.peers.clone();
-        peers.retain(|&peer| self.config.find_node(peer).is_some_and(|node| node.statements));
-        let IndexRetention { request_id, ref mut replies } = self.index_retention;
+        let has_statements = |peer| self.config.find_node(peer).is_some_and(|node| node.statements);
+        let IndexRetention { request_id, ref mut replies, .. } = self.index_retention;
         replies
-            .retain(|peer, (epoch, _)| peers.contains(peer) && *epoch == self.config.get_epoch());
-        for peer in peers {
-            // A peer that has not replied counts as an index that has stored nothing.
-            stored_lists
-                .extend(replies.get(&peer).map_or(Some(Vec::new()), |(_, list)| list.clone()));
+            .retain(|&peer, (epoch, _)| has_statements(peer) && *epoch == self.config.get_epoch());
+        for &peer in &self.snapshots.backfill.peers {
+            if has_statements(peer) {
+                // A peer that has not replied counts as an index that has stored nothing.
+                stored_lists
+                    .extend(replies.get(&peer).map_or(Some(Vec::new()), |(_, list)| list.clone()));
+            } else if !self.index_service.is_backfill_pending {
+                // The other peers are asked only for their revisions.
+                continue;
+            }
             let (state_machine, request) =
                 (self.state.state_machine.get_name().to_owned(), STORED_END_REQUEST.to_vec());
             send_to_peer(

@@ -54,6 +54,9 @@ pub struct Faults {
     pub backfill_request: Option<BackfillRequest>,
     pub lacks_index: bool,
     pub is_backfill_pending: bool,
+    /// The end of the pending positions, if they have one.
+    pub pending_end: Option<Position>,
+    pub awaits_only_unlisted_peers: bool,
     /// The argument of each call of `open_index`.
     pub opened_positions: Vec<Position>,
 }
@@ -96,6 +99,16 @@ impl HistoryIndex for Counter {
 
     fn is_backfill_pending(&self) -> bool {
         self.faults.lock().unwrap().is_backfill_pending
+    }
+
+    fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position {
+        let faults = self.faults.lock().unwrap();
+        match faults.is_backfill_pending
+            && (counts_unlisted_peers || !faults.awaits_only_unlisted_peers)
+        {
+            true => faults.pending_end.unwrap_or(Position(u64::MAX)),
+            false => Position(0),
+        }
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {

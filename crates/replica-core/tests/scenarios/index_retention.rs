@@ -1,6 +1,6 @@
 //! With `history = "discard"`, the lanes keep what no history index has stored.
 
-use lanecast_protocol::{HistoryPolicy, LogIndex};
+use lanecast_protocol::{HistoryPolicy, LaneId, LogIndex};
 
 use crate::cluster::FIRST_REPLICA_ID;
 use crate::divergence::{Replicas, SECOND};
@@ -77,4 +77,40 @@ fn cursor_at_the_trim_limit_outlasts_a_long_wait_and_a_restart() {
         table.record_progress(4 << 20, cursor.order_point.round, || cursor.clone());
     }
     assert_eq!(table.find_cursor(position).unwrap().order_point, expected);
+}
+
+#[test]
+fn silent_replica_without_statements_blocks_trimming_only_if_a_peer_has_a_newer_cluster_file() {
+    let mut replicas = start_replicas(1);
+    set_backfill_pending(&replicas, 0, true);
+    replicas.clusters[0].counter.faults.lock().unwrap().awaits_only_unlisted_peers = true;
+    replicas.clusters[2].is_replica_paused = true;
+    assert!(is_trim_limit_advancing(&mut replicas));
+    for (index, is_advancing) in [(1, false), (0, true)] {
+        replicas.clusters[index].update_config(|config| config.revision += 1);
+        assert_eq!(is_trim_limit_advancing(&mut replicas), is_advancing);
+    }
+}
+
+#[test]
+fn pending_gap_blocks_trimming_only_while_the_logs_may_have_a_part_of_it() {
+    let mut replicas = start_replicas(1);
+    let cluster = &mut replicas.clusters[0];
+    let position = cluster.replica.build_status().snapshots.latest.unwrap().position;
+    let end = cluster.replica.get_cursor_table().find_cursor(position).unwrap().clone();
+    cluster.counter.faults.lock().unwrap().pending_end = Some(end.order_point.position);
+    set_backfill_pending(&replicas, 0, true);
+    let next_index = end.entries[0].index.next();
+    for (first_index, is_advancing) in [(next_index, false), (next_index.next(), true)] {
+        let table = replicas.clusters[0].replica.get_cursor_table();
+        table.remove_trimmed_cursors(LaneId(0), first_index);
+        assert_eq!(is_trim_limit_advancing(&mut replicas), is_advancing);
+    }
+    let cluster = &mut replicas.clusters[0];
+    let cursors = cluster.replica.get_cursor_table().list_cursors();
+    cluster.restart_replica();
+    let table = cluster.replica.get_cursor_table();
+    table.restore_cursors(cursors);
+    table.remove_trimmed_cursors(LaneId(0), next_index.next());
+    assert!(is_trim_limit_advancing(&mut replicas), "the restart blocks trimming again");
 }

@@ -612,6 +612,20 @@ fn gap_is_pending_while_an_unlisted_statement_peer_is_silent() {
 }
 
 #[test]
+fn pending_end_omits_a_gap_that_waits_only_for_a_silent_unlisted_peer() {
+    let (order, end) = (Order::generate(34, BATCH_COUNT), Order::get_position(100));
+    for (is_listed, expected) in [(true, end), (false, Position(0))] {
+        let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
+        restore_snapshot(&mut replica, &build_peer(&order, 100, 60).1);
+        let mut sources = Sources { order: &order, has_log: false, peer: None };
+        assert!(sources.serve_until_retry(&mut replica, is_listed, true));
+        let ends =
+            [false, true].map(|counts_unlisted| replica.ledger.get_pending_end(counts_unlisted));
+        assert_eq!(ends, [expected, end], "is_listed={is_listed}");
+    }
+}
+
+#[test]
 fn missing_range_is_not_pending_after_a_restart_with_a_silent_peer() {
     let (order, disk) = (Order::generate(35, BATCH_COUNT), MemoryDisk::default());
     let snapshot = build_peer(&order, 100, 60).1;
