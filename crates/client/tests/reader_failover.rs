@@ -11,7 +11,7 @@ use lanecast_transport::ClientCredentials;
 use mock_cluster::{MockCluster, MockNode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 
 const POLL_DURATION: Duration = Duration::from_millis(100);
 
@@ -144,6 +144,18 @@ async fn a_query_with_a_short_deadline_leaves_a_replica_that_holds_it() {
     assert_eq!(answer.unwrap().position, Position(100));
 }
 
+/// Returns the duration of `future`, rounded up, without the time for which this thread was stalled.
+async fn measure_running_time(mut future: impl Future + Unpin) -> Duration {
+    let (mut ticks, mut duration) = (interval(Duration::from_millis(20)), Duration::ZERO);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    loop {
+        tokio::select! {
+            _ = &mut future => return duration,
+            _ = ticks.tick() => duration += ticks.period(),
+        }
+    }
+}
+
 /// Starts a replica with a large answer, behind a proxy that forwards `forwarded_bytes_max` toward the client.
 /// The task returns the time from the last of those until the client closes the connection.
 async fn start_slow_replica(
@@ -176,9 +188,7 @@ async fn start_slow_replica(
             client_output.write_all(&buffer[..length]).await?;
             sleep(Duration::from_millis(20)).await;
         }
-        let silence_start = std::time::Instant::now();
-        _ = upload.await;
-        Ok(silence_start.elapsed())
+        Ok(measure_running_time(upload).await)
     });
     (replica, task)
 }
@@ -196,14 +206,16 @@ async fn silence_within_a_frame_is_measured_from_its_last_byte() {
 
 #[tokio::test]
 async fn a_tail_frame_that_takes_longer_than_the_deadline_arrives_unless_it_stops() {
-    let count_transactions = async |forwarded_bytes_max| {
-        let (cluster, mut config) = create_cluster();
+    let count_transactions = async |(cluster, mut config), forwarded_bytes_max| {
         let _replica = start_slow_replica(&cluster, &mut config, forwarded_bytes_max).await;
         let batch = open_reader(&cluster, config, 2).tail(Position(0)).receive().await;
         batch.map(|batch| batch.iter().count())
     };
-    let (complete, truncated) =
-        tokio::join!(count_transactions(u64::MAX), count_transactions(110_000));
+    // `create_cluster` blocks the thread, so it must not run within the other tail's deadline.
+    let (complete, truncated) = tokio::join!(
+        count_transactions(create_cluster(), u64::MAX),
+        count_transactions(create_cluster(), 110_000)
+    );
     assert_eq!(complete, Ok(5));
     assert!(matches!(truncated, Err(ClientError::DeadlineExceeded { .. })), "{truncated:?}");
     assert!(format!("{truncated:?}").contains("silent within a frame"), "{truncated:?}");

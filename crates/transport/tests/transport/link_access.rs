@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use lanecast_protocol::*;
 use lanecast_setup::Holder;
@@ -211,15 +211,17 @@ async fn running_node_takes_no_revocation_from_a_peer_that_it_has_compared() {
 async fn either_end_closes_a_link_once_the_certificate_of_the_other_has_expired() {
     let check_expiry = async |expired_index: usize| {
         let mut cluster = TestCluster::create();
-        let end_time = SystemTime::now() + Duration::from_secs(5);
-        let holder = Holder::Node(cluster.config.nodes[expired_index].clone());
-        cluster.issue_credentials(holder, end_time - Duration::from_hours(25));
-        let (mut east, east_reloader) = cluster.start_reloading_role(EAST_LANE);
-        let (mut west, west_reloader) = cluster.start_reloading_role(WEST_LANE);
-        east.send_messages(WEST_LANE, [build_control(0)]);
-        west.receive_messages(1).await;
+        let build_holder = || Holder::Node(cluster.config.nodes[expired_index].clone());
+        let connect = async || {
+            let (mut east, east_reloader) = cluster.start_reloading_role(EAST_LANE);
+            let (mut west, west_reloader) = cluster.start_reloading_role(WEST_LANE);
+            east.send_messages(WEST_LANE, [build_control(0)]);
+            west.receive_messages(1).await;
+            Some((east, east_reloader, west, west_reloader))
+        };
+        let (mut east, east_reloader, mut west, west_reloader) =
+            cluster.connect_and_await_expiry(build_holder, connect).await;
 
-        tokio::time::sleep(end_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
         cluster.commit_change(|config| config.limits.in_flight_kib += 1);
         assert!([west_reloader, east_reloader][expired_index].poll_files());
         tokio::task::yield_now().await;

@@ -46,6 +46,30 @@ impl TestCluster {
         authority.issue_credentials(&[holder], expiry).unwrap();
     }
 
+    /// Issues a certificate that is accepted for 5 s, and returns the result of `connect` after that
+    /// time. If the certificate expires before `connect` has succeeded, both are repeated with twice the time.
+    pub async fn connect_and_await_expiry<T>(
+        &self,
+        build_holder: impl Fn() -> Holder,
+        connect: impl AsyncFn() -> Option<T>,
+    ) -> T {
+        for lifetime in [5, 10, 20, 40].map(Duration::from_secs) {
+            let end_time = SystemTime::now() + lifetime;
+            let get_remaining_time =
+                || end_time.duration_since(SystemTime::now()).unwrap_or_default();
+            self.issue_credentials(build_holder(), end_time - Duration::from_hours(25));
+            if let Ok(Some(result)) = tokio::time::timeout(get_remaining_time(), connect()).await {
+                tokio::time::sleep(get_remaining_time()).await;
+                return result;
+            }
+            // A certificate states its expiry in whole seconds.
+            assert!(get_remaining_time().as_secs() == 0, "a valid certificate is rejected");
+            // The aborted tasks close their listeners.
+            tokio::task::yield_now().await;
+        }
+        panic!("no connection was opened before its certificate expired");
+    }
+
     fn rotate_node_certificate(&self, node: NodeId) {
         let node = self.config.find_node(node).unwrap().clone();
         self.issue_credentials(Holder::Node(node), compute_expiry(100));
@@ -148,17 +172,18 @@ async fn a_certificate_is_accepted_for_a_day_after_its_expiry_and_not_for_two() 
 #[tokio::test]
 async fn a_session_ends_once_its_certificate_has_expired() {
     let mut cluster = TestCluster::create();
-    let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
-    let end_time = SystemTime::now() + Duration::from_secs(5);
-    cluster.issue_credentials(build_first_bank(None), end_time - Duration::from_hours(25));
-    let (mut reader, _writer) =
-        cluster.create_connector("bank-1").connect(EAST_GATEWAY).await.unwrap();
-    gateway.accept_session().await;
-    let watch = gateway.network.watch_view();
-    let certificate = load_certificate(cluster.directory.get_client_path("bank-1"));
-    let client = watch.borrow().authenticate_client(&certificate).unwrap();
+    let connect = async || {
+        let (mut gateway, reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+        let connection = cluster.create_connector("bank-1").connect(EAST_GATEWAY).await.ok()?;
+        gateway.accept_session().await;
+        let watch = gateway.network.watch_view();
+        let certificate = load_certificate(cluster.directory.get_client_path("bank-1"));
+        let client = watch.borrow().authenticate_client(&certificate).ok()?;
+        Some((gateway, reloader, connection, watch, client))
+    };
+    let (mut gateway, mut reloader, (mut reader, _writer), watch, client) =
+        cluster.connect_and_await_expiry(|| build_first_bank(None), connect).await;
 
-    tokio::time::sleep(end_time.duration_since(SystemTime::now()).unwrap_or_default()).await;
     cluster.commit_change(|config| config.limits.in_flight_kib += 1);
     assert!(reloader.poll_files());
     assert!(watch.borrow().check_client(&client).is_err());
