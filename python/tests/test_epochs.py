@@ -1,9 +1,12 @@
 """Subscriptions across a restore of the cluster."""
 
 import asyncio
+import json
 import pickle
 import shutil
 import subprocess
+import time
+from operator import sub
 from pathlib import Path
 
 import pytest
@@ -27,6 +30,20 @@ def submit_transfers(bank: Client, id_prefix: str) -> int:
     return bank.fetch_head_position()
 
 
+def fetch_commit_indexes(cluster: Path) -> list[int]:
+    command = ["lanecast", "status", "--json", "--timeout=30", f"--cluster={cluster}"]
+    status = json.loads(subprocess.run(command, stdout=subprocess.PIPE).stdout)
+    return [lane["commit_index"] for lane in status["lanes"]]
+
+
+def wait_until_positions_are_logged(cluster: Path) -> None:
+    """An epoch keeps only the positions that the logs state, a few entries after their batches."""
+    start_indexes, deadline = fetch_commit_indexes(cluster), time.monotonic() + 60
+    while min(map(sub, fetch_commit_indexes(cluster), start_indexes)) < 50:
+        assert time.monotonic() < deadline, f"a lane stays near start_indexes={start_indexes}"
+        time.sleep(0.1)
+
+
 def restore_cluster(directory: Path, backup_directory: Path, first_position: int) -> None:
     shutil.rmtree(directory / "nodes")
     backup_directory.rename(directory / "nodes")
@@ -45,6 +62,7 @@ def test_a_subscription_reports_a_restore_and_resumes(tmp_path: Path) -> None:
     directory, backup_directory = tmp_path / "cluster", tmp_path / "backup"
     with run_cluster(directory) as cluster, Client(cluster, "bank-1") as bank:
         kept_end = submit_transfers(bank, "kept")
+        wait_until_positions_are_logged(cluster)
     shutil.copytree(directory / "nodes", backup_directory)
     with run_cluster(directory), Client(cluster, "bank-1") as bank:
         stale_end = submit_transfers(bank, "lost")
@@ -77,6 +95,7 @@ def test_a_statement_does_not_continue_across_a_restore(tmp_path: Path) -> None:
         with Client(cluster) as operator:
             opening = OpenAccounts(first=7001, count=2, owner=1, overdraft_limit=10**6)
             assert operator.submit(Posting("open", opening)).is_posted
+        wait_until_positions_are_logged(cluster)
     shutil.copytree(directory / "nodes", backup_directory)
     with bank:
         with run_cluster(directory):

@@ -40,6 +40,7 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     calls.extend(trim_first_positions(&cluster).await);
     wait_until_all_ready(&cluster).await;
     let backed_up_order = cluster.verify_order(&calls).await.transactions;
+    cluster.wait_until_position_is_logged(Position(backed_up_order.len() as u64)).await;
     cluster.kill_nodes(&names).unwrap();
     for path in &paths {
         run_manual_block(BACK_UP, path).await;

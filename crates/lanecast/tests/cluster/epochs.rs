@@ -29,6 +29,8 @@ async fn start_nodes(cluster: &mut TestCluster) {
 }
 
 async fn back_up_cluster(cluster: &mut TestCluster) {
+    let end = cluster.open_reader(1).fetch_head_position().await.unwrap();
+    cluster.wait_until_position_is_logged(end).await;
     wait_until_all_ready(cluster).await;
     copy_directories(cluster).await;
     start_nodes(cluster).await;

@@ -1,10 +1,11 @@
 //! What a test can observe of a cluster from outside: statuses, files and commands.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
-use lanecast_protocol::{MemberStatus, NodeId, Role};
+use lanecast_protocol::{MemberStatus, NodeId, Position, Role};
 use lanecast_replica::load_stored_frontiers;
 use lanecast_testbed::cluster::ResourceUsage;
 use tempfile::TempDir;
@@ -57,6 +58,22 @@ impl TestCluster {
             wait_until("the replica is a witness of each lane", async || {
                 let frontiers = load_stored_frontiers(config, &path);
                 frontiers.iter().map(|frontier| frontier.index.0).min() > Some(0)
+            })
+            .await;
+        }
+    }
+
+    /// Waits until each lane node has synced an entry that states `end`. Such an entry follows the
+    /// acknowledgement, and the epoch of a cold restore keeps only the stated positions.
+    pub async fn wait_until_position_is_logged(&self, end: Position) {
+        for node in self.get_config().nodes.iter().filter(|node| node.roles.contains(&Role::Lane)) {
+            let mut entry_rounds = BTreeMap::new();
+            wait_until("a synced entry states the end of the order", async || {
+                self.fetch_members(&node.name).await.iter().any(|member| {
+                    member.membership.order_point.position >= end
+                        && *entry_rounds.entry(member.lane).or_insert(member.closed_round)
+                            <= member.measurements.synced_round
+                })
             })
             .await;
         }
