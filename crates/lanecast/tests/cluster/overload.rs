@@ -32,7 +32,11 @@ async fn stopped_replica_and_slow_subscriber_do_not_grow_their_peers() {
     subscriber.0.write_all(&encode_frame(&request)).unwrap();
     let expected_count = load.get_acknowledged_count() + 30_000;
     wait_until("480 MB are acknowledged", async || {
-        subscriber.0.read_exact(&mut [0]).unwrap();
+        // A subscriber that answers no ping may get only a few empty frames before its tail is closed.
+        if let Err(error) = subscriber.0.read_exact(&mut [0]) {
+            let log = cluster.read_log(&node.name);
+            assert!(log.contains("closing a tail that is not read"), "{error}");
+        }
         sleep(Duration::from_secs(1)).await;
         load.get_acknowledged_count() >= expected_count
     })
