@@ -12,6 +12,7 @@ mod lane_recovery;
 mod replica_error;
 mod restore;
 mod restored_logs;
+mod start_round;
 
 pub use archive_restore::{LaneRestore, RestoreTarget};
 pub use batch_lanes::list_batch_lanes;
@@ -23,4 +24,7 @@ pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
 pub use replica_error::ReplicaError;
 pub use restore::{BackupDirectory, StoredEpochs, find_replicated_order_point};
-pub use restored_logs::{LogBound, LowestVote, RestoredLog, RestoredLogs, RestoredRounds};
+pub use restored_logs::{
+    LogBound, LowestVote, RestoredLog, RestoredLogs, RestoredRounds, RunRounds,
+};
+pub use start_round::{expire_start_round, load_start_round};

@@ -15,7 +15,7 @@ use lanecast_storage::{
 };
 
 use crate::lane_recovery::replay_directory;
-use crate::{LaneStorage, RestoredLogs, StorageError, StorageOptions};
+use crate::{LaneStorage, RestoredLogs, StorageError, StorageOptions, load_start_round};
 
 /// What a data directory records about the epochs that its order has passed through.
 pub struct StoredEpochs {
@@ -61,6 +61,7 @@ pub struct BackupDirectory {
     /// Those of the order in the logs, which is not that of `generation_id` until they pass their check.
     epochs: StoredEpochs,
     has_votes: bool,
+    start_round: Option<Round>,
     lanes: Option<(LaneStorage, LaneRecovery)>,
     _replica_directory: Option<DataDirectory>,
 }
@@ -104,11 +105,14 @@ impl BackupDirectory {
     ) -> Result<Self, StorageError> {
         let epochs = StoredEpochs::load(&generation_file)?;
         let generation_id = epochs.restored_generation_id;
+        let members = lanes.iter().flat_map(|(_, recovery)| recovery.iter_members());
+        let start_round = load_start_round(&generation_file, &Vec::from_iter(members))?;
         Ok(Self {
             generation_file,
             generation_id,
             epochs,
             has_votes: true,
+            start_round,
             lanes,
             _replica_directory: None,
         })
@@ -186,7 +190,13 @@ impl BackupDirectory {
     /// Returns what the node compares with its peers after `restore`. Only a lane node has logs.
     pub fn describe_logs(&self, config: &ClusterConfig, restore: &Restore) -> Option<RestoredLogs> {
         let members = Vec::from_iter(self.lanes.as_ref()?.1.iter_members());
-        RestoredLogs::new(config, restore, self.epochs.restored_generation_id, &members)
+        RestoredLogs::new(
+            config,
+            restore,
+            self.epochs.restored_generation_id,
+            &members,
+            self.start_round,
+        )
     }
 
     /// Moves the directory to the generation `generation_id`, in which its members vote as they did

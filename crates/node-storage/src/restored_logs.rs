@@ -38,6 +38,15 @@ pub struct RestoredRounds {
     pub last: Round,
 }
 
+/// When a directory was last written, as rounds of the order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunRounds {
+    /// The result of [`crate::load_start_round`].
+    pub start: Option<Round>,
+    /// The last round through which the logs state positions.
+    pub complete: Round,
+}
+
 /// The lowest term and the shortest log that a member has helped to elect in this generation.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LowestVote {
@@ -84,6 +93,7 @@ pub struct RestoredLogs {
     /// That of the epoch, if it states one.
     pub backup_term: Option<BackupTerm>,
     pub lanes: BTreeMap<LaneId, RestoredLog>,
+    pub run: RunRounds,
 }
 
 impl RestoredLogs {
@@ -94,6 +104,7 @@ impl RestoredLogs {
         restore: &Restore,
         source_generation_id: Option<u64>,
         members: &[&Member],
+        start_round: Option<Round>,
     ) -> Option<RestoredLogs> {
         let point = members.iter().map(|member| member.get_log().find_last_order_point()).max()?;
         let source_id = config.filter_listed_generation(source_generation_id);
@@ -110,6 +121,7 @@ impl RestoredLogs {
                 .iter()
                 .map(|member| (member.get_lane(), RestoredLog::new(member)))
                 .collect(),
+            run: RunRounds { start: start_round, complete: point.round },
         })
     }
 

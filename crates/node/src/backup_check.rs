@@ -23,9 +23,9 @@ use lanecast_protocol::{
 
 use self::report::{LogState, MemberReport, NodeReport, decode_report, encode_report};
 use self::rules::{
-    Verdict, check_lane, find_closing_term, find_prefix, is_commit_ahead, is_possibly_restarted,
-    is_round_after_backup, is_round_possibly_replicated, is_round_replicated, is_term_ahead,
-    raise_bound,
+    DirectoryAge, Verdict, check_lane, find_closing_term, find_prefix, is_commit_ahead,
+    is_minority_sufficient, is_possibly_restarted, is_round_after_backup,
+    is_round_possibly_replicated, is_round_replicated, is_term_ahead, raise_bound,
 };
 use self::votes::VoteFilter;
 
@@ -302,7 +302,12 @@ impl BackupCheck {
             )
         });
         let is_after_epoch = self.logs.is_after_epoch;
-        NodeReport { complete_round, is_after_epoch, members: members.collect() }
+        NodeReport {
+            complete_round,
+            is_after_epoch,
+            members: members.collect(),
+            run: self.logs.run,
+        }
     }
 
     /// A silent member is `None`.
@@ -347,6 +352,7 @@ impl BackupCheck {
             log.lowest_vote.is_none()
                 && self.reports.get(node).is_some_and(|(_, report)| {
                     report.is_after_epoch
+                        && own_report.is_after_start(report) != Some(true)
                         && is_term_ahead(report, own_report)
                         && is_commit_ahead(report, own_report)
                 })
@@ -446,14 +452,37 @@ impl BackupCheck {
     }
 
     /// Returns whether `round` of `lane` is closed on this node, or on one that has reached all stated terms,
-    /// and so is of no earlier backup.
+    /// and so is of no earlier backup, or on a sufficient minority.
     fn is_round_in_backup(&self, lane: LaneId, round: Round) -> bool {
-        self.reports.iter().any(|(&node, (_, NodeReport { members, .. }))| {
-            let has_term =
-                |(lane, term)| members.get(&lane).is_some_and(|member| member.last_term >= term);
-            members.get(&lane).is_some_and(|member| member.rounds.last >= round)
-                && (node == self.node || self.iter_stated_terms().all(has_term))
-        })
+        let nodes = &self.config.lanes[lane.to_index()].members;
+        let members = (nodes.iter().zip(self.list_backup_reports(lane)))
+            .filter_map(|(node, member)| Some((member?, self.find_directory_age(*node, round))));
+        is_minority_sufficient(round, &Vec::from_iter(members), nodes.len())
+            || self.reports.iter().any(|(&node, (_, report))| {
+                let has_term = |(lane, term)| report.has_reached_term(lane, term);
+                report.members.get(&lane).is_some_and(|member| member.rounds.last >= round)
+                    && (node == self.node || self.iter_stated_terms().all(has_term))
+            })
+    }
+
+    /// Compares the directory of `node` with the earliest one that was written when `round` was complete.
+    fn find_directory_age(&self, node: NodeId, round: Round) -> DirectoryAge {
+        let is_epoch_round = round > self.logs.run.complete;
+        let epoch_term = (self.get_backup_term().filter(|_| is_epoch_round))
+            .map(|term| (term.lane, self.find_epoch_term(term.lane)));
+        let references = self.reports.iter().filter(|(_, (_, report))| {
+            report.run.complete >= round
+                || epoch_term.is_some_and(|(lane, term)| report.has_reached_term(lane, term))
+        });
+        let ages = references.filter_map(|(&reference_node, (_, reference))| {
+            match reference_node == node {
+                true => Some(DirectoryAge::NotEarlier),
+                false => {
+                    Some(DirectoryAge::compare_reports(&self.reports.get(&node)?.1, reference))
+                }
+            }
+        });
+        ages.min().unwrap_or(DirectoryAge::PossiblyEarlier)
     }
 
     /// Returns the reports of `lane`, with an empty one for each member that has no log of this node's backup:
@@ -480,6 +509,10 @@ impl BackupCheck {
                 let commit = member.build_membership_status(VoterStatus::NonVoter).commit;
                 (member.get_lane(), (log.end.term, commit))
             }));
+        let has_silent_member = self
+            .config
+            .iter_lanes()
+            .any(|(lane, _)| self.list_member_reports(lane).contains(&None));
         let verdicts = self.config.iter_lanes().map(|(lane, _)| {
             let (term, end) = own_logs.get(&lane).copied().unwrap_or_default();
             let members = self.list_member_reports(lane);
@@ -491,7 +524,7 @@ impl BackupCheck {
             let verdict = check_lane(LogBound { term, end, round }, &members);
             match closing_term {
                 Some(_) => (verdict, lane),
-                None if members.contains(&None) => (verdict.max(Verdict::Undecided), lane),
+                None if has_silent_member => (verdict.max(Verdict::Undecided), lane),
                 None => (Verdict::Uncovered, lane),
             }
         });

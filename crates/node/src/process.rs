@@ -5,6 +5,7 @@ mod epoch_recorder;
 mod ignored_signals;
 mod lane_start;
 mod shutdown;
+mod start_recorder;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -30,7 +31,9 @@ use crate::backup_check::BackupCheck;
 use crate::driver::AggregatorExecutor;
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
-use lanecast_node_storage::{NodeData, NodeGeneration, StorageError, StorageOptions};
+use lanecast_node_storage::{
+    NodeData, NodeGeneration, StorageError, StorageOptions, expire_start_round,
+};
 
 pub struct NodeOptions {
     /// The node's name in the cluster file.
@@ -175,6 +178,9 @@ pub fn run_roles(
         let confirmation = confirm_id_hash_key(config.clone(), node.id, credentials.clone());
         threads.spawn_thread("key-check", move || Ok(run_future(confirmation)?.map(drop)?))?;
         let file = GenerationFile::new(Arc::new(SystemDisk), &options.data_directory);
+        expire_start_round(&file, &Vec::from_iter(recovery.iter_members()))?;
+        let recorder = start_recorder::record_start_round(network.create_probes(), file.clone());
+        threads.spawn_thread("start-round", move || Ok(run_future(recorder)?))?;
         let recorder =
             epoch_recorder::record_epochs(network.watch_view(), network.create_probes(), file);
         threads.spawn_thread("epochs", move || Ok(run_future(recorder)?))?;

@@ -25,12 +25,14 @@ pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
 pub const RESTORE_MARKER_NAME: &str = "incomplete-restore";
 /// The prefix of the names that [`DataDirectory::replace_on_disk`] gives to the old contents.
 const DAMAGED_PREFIX: &str = "damaged-";
-const NODE_NAMES: [&str; 5] = [
+const NODE_NAMES: [&str; 7] = [
     "replica",
     generation_file::FILE_NAME,
     "generation.tmp",
     generation_file::EPOCHS_FILE_NAME,
     "epochs.tmp",
+    generation_file::START_FILE_NAME,
+    "start-round.tmp",
 ];
 const OVERWRITE_MARKER_NAME: &str = "overwrite-marker";
 const LANE_NAMES: [&str; 6] = [

@@ -1,7 +1,10 @@
 //! The first start from a valid cold backup, with nodes that are lost or late.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use lanecast_storage::GenerationFile;
+use lanecast_storage::disk::SystemDisk;
 use lanecast_testbed::workload::Topology;
 
 use crate::archive_restore::start_stopped_nodes;
@@ -9,12 +12,30 @@ use crate::backup::wait_for_log_line;
 use crate::support::*;
 
 const MEMBERS: [&str; 3] = ["lane-east-1", "lane-central-1", "lane-west-1"];
+const SECOND_MEMBERS: [&str; 3] = ["lane-east-2", "lane-central-2", "lane-west-2"];
 const PASS_LINE: &str = "backup check finished";
 
 /// Starts 2 lanes on disjoint nodes. [`MEMBERS`] host the first.
 async fn start_disjoint_lanes() -> TestCluster {
     let topology = Topology { lane_count: 2, lane_node_count: 6, ..Topology::build_small() };
     TestCluster::start_with_topology(topology).await
+}
+
+/// Waits until the logs of both disjoint lanes state a round after the start round of each of their nodes.
+async fn wait_until_order_exceeds_start_rounds(cluster: &TestCluster) {
+    wait_until("the logs state a round after all start rounds", async || {
+        let (mut start_rounds, mut complete_rounds) = (Vec::new(), Vec::new());
+        for name in MEMBERS.into_iter().chain(SECOND_MEMBERS) {
+            let path = cluster.get_directory().get_node_data_path(name);
+            let file = GenerationFile::new(Arc::new(SystemDisk), &path);
+            let Some(record) = file.load_start_record().unwrap() else { return false };
+            start_rounds.push(Some(record.round));
+            let members = cluster.fetch_members(name).await;
+            complete_rounds.push(members.first().map(|member| member.membership.order_point.round));
+        }
+        complete_rounds.iter().min() > start_rounds.iter().max()
+    })
+    .await;
 }
 
 /// Kills [`MEMBERS`] so that the first has uncommitted entries, without an election. Then restores all
@@ -69,6 +90,7 @@ async fn restored_lanes_survive_the_loss_of_the_longest_log_before_the_first_ele
 async fn late_node_passes_after_another_lane_has_continued_with_an_empty_member() {
     let (mut cluster, late_name) = (start_disjoint_lanes().await, "lane-west-2");
     cluster.wait_until_backup_is_redundant().await;
+    wait_until_order_exceeds_start_rounds(&cluster).await;
     // This member misses an election, and rounds that the late node depends on.
     cluster.kill_node(MEMBERS[0]).unwrap();
     let calls =
@@ -82,10 +104,8 @@ async fn late_node_passes_after_another_lane_has_continued_with_an_empty_member(
     .await;
     restore_present_data(&mut cluster, &MEMBERS[1..2]).await;
     start_other_nodes(&mut cluster, &[late_name]);
-    // An election during the backup can make the second lane wait for its third member.
-    wait_until("the first lane continues, or the second one waits", async || {
+    wait_until("the empty member votes", async || {
         cluster.fetch_members(MEMBERS[1]).await.iter().any(|member| member.is_voter)
-            || MEMBERS.iter().any(|name| cluster.read_log(name).contains("waiting to compare"))
     })
     .await;
     cluster.restart_node(late_name).unwrap();
@@ -146,5 +166,26 @@ async fn member_that_missed_the_last_election_passes_without_the_third() {
     assert_all_acknowledged(&calls);
     restore_present_data(&mut cluster, &[]).await;
     start_other_nodes(&mut cluster, &MEMBERS[2..]);
+    assert_order_continues(&cluster, &calls).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_regions_that_stopped_in_turn_starts_without_the_second_region() {
+    let mut cluster = start_disjoint_lanes().await;
+    cluster.wait_until_backup_is_redundant().await;
+    wait_until_order_exceeds_start_rounds(&cluster).await;
+    let mut calls = Vec::new();
+    let [_, central_names, west_names] =
+        [0, 1, 2].map(|index| [MEMBERS[index], SECOND_MEMBERS[index]]);
+    for (prefix, names) in [("all", west_names), ("two", central_names)] {
+        let postings = BANKS.flat_map(|bank| build_transfers(bank, prefix, 5));
+        calls.extend(cluster.submit_postings(postings).await);
+        // The logs state the new positions some rounds later.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.kill_nodes(&names).unwrap();
+    }
+    assert_all_acknowledged(&calls);
+    restore_present_data(&mut cluster, &[]).await;
+    start_other_nodes(&mut cluster, &central_names);
     assert_order_continues(&cluster, &calls).await;
 }

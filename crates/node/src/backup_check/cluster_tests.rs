@@ -260,9 +260,7 @@ fn later_directory_in_each_lane_causes_no_wrong_position() {
     assert_no_position_is_reassigned(&[2, 3, 4]);
 }
 
-/// An open bug: see `journal/bug-later-directory-starts-epoch.md`.
 #[test]
-#[should_panic(expected = "states was reassigned")]
 fn later_epoch_is_refused_beside_an_empty_member_of_each_lane() {
     let mut cluster = restore_with_replaced_entries();
     [1, 5].into_iter().for_each(|node| cluster.wipe_node(node));
@@ -270,16 +268,12 @@ fn later_epoch_is_refused_beside_an_empty_member_of_each_lane() {
     cluster.run_ticks(300);
 }
 
-/// An open bug: see `journal/bug-backup-check-refuses-valid-backups.md`.
 #[test]
-#[should_panic(expected = "timeout until all running members commit")]
 fn epoch_of_a_member_that_missed_the_last_election_starts_without_the_third() {
     restore_without_third_member(0);
 }
 
-/// An open bug: see `journal/bug-later-majority-passes-backup-check.md`.
 #[test]
-#[should_panic(expected = "states was reassigned")]
 fn later_majority_is_refused_beside_an_empty_member_of_another_lane() {
     let mut cluster = restore_with_later_nodes(0, &[3, 4], 3);
     cluster.wipe_node(1);
@@ -287,9 +281,7 @@ fn later_majority_is_refused_beside_an_empty_member_of_another_lane() {
     cluster.run_ticks(300);
 }
 
-/// An open bug: see `journal/bug-later-directory-counts-as-empty.md`.
 #[test]
-#[should_panic(expected = "states was reassigned")]
 fn directories_from_three_backups_cause_no_wrong_position() {
     let (mut cluster, mut backup) = take_backup_with_later_nodes(0, &[3, 4]);
     cluster.start_nodes(&[1, 2, 3, 4, 5]);
@@ -302,8 +294,8 @@ fn directories_from_three_backups_cause_no_wrong_position() {
     cluster.run_ticks(300);
 }
 
-/// Starts two restored lanes without node 0, which alone may have recorded the last commit with node 1.
-fn restore_without_commit_record(seed: u64) -> TestCluster {
+/// Returns two lanes, of which the first has lost node 2 and then node 1.
+fn stop_first_lane_in_turn(seed: u64) -> TestCluster {
     let mut cluster = TestCluster::new(seed, TOPOLOGIES[2]);
     [0, 3].into_iter().for_each(|node| elect_leader(&mut cluster, node));
     cluster.assert_lanes_commit();
@@ -311,6 +303,12 @@ fn restore_without_commit_record(seed: u64) -> TestCluster {
         cluster.kill_nodes(&[node]);
         cluster.run_ticks(100);
     }
+    cluster
+}
+
+/// Starts two restored lanes without node 0, which alone may have recorded the last commit with node 1.
+fn restore_without_commit_record(seed: u64) -> TestCluster {
+    let mut cluster = stop_first_lane_in_turn(seed);
     let backup = cluster.take_backup();
     cluster.restore_backup(backup, 3);
     cluster.candidate = None;
@@ -318,9 +316,7 @@ fn restore_without_commit_record(seed: u64) -> TestCluster {
     cluster
 }
 
-/// An open bug: see `journal/bug-later-majority-passes-backup-check.md`.
 #[test]
-#[should_panic(expected = "timeout until all running members commit")]
 fn valid_backup_starts_without_the_only_record_of_a_commit() {
     (0..10).for_each(|seed| restore_without_commit_record(seed).assert_lanes_commit());
 }
@@ -332,6 +328,58 @@ fn valid_backup_starts_once_the_only_record_of_a_commit_is_known_to_be_lost() {
         cluster.run_ticks(300);
         cluster.wipe_node(0);
         cluster.start_nodes(&[0]);
+        cluster.assert_lanes_commit();
+    }
+}
+
+/// An open bug: see `journal/bug-restore-waits-for-absent-region.md`.
+#[test]
+#[should_panic(expected = "timeout until all running members commit")]
+fn backup_without_start_rounds_starts_without_the_only_record_of_a_commit() {
+    for seed in 0..10 {
+        let mut cluster = restore_without_commit_record(seed);
+        cluster.remove_start_rounds();
+        cluster.assert_lanes_commit();
+    }
+}
+
+#[test]
+fn backup_without_start_rounds_starts_beside_an_empty_member() {
+    for seed in 0..10 {
+        let mut cluster = restore_without_commit_record(seed);
+        cluster.remove_start_rounds();
+        cluster.run_ticks(300);
+        cluster.wipe_node(0);
+        cluster.start_nodes(&[0]);
+        cluster.assert_lanes_commit();
+    }
+}
+
+/// An open bug: see `journal/bug-restore-waits-for-absent-region.md`.
+#[test]
+#[should_panic(expected = "states was reassigned")]
+fn later_majority_without_start_rounds_is_refused_beside_an_empty_member() {
+    let mut cluster = restore_with_later_nodes(0, &[3, 4], 3);
+    cluster.wipe_node(1);
+    cluster.start_nodes(&cluster.list_nodes());
+    cluster.remove_start_rounds();
+    cluster.run_ticks(300);
+}
+
+/// An open bug: see `journal/bug-restore-waits-for-absent-region.md`.
+#[test]
+#[should_panic(expected = "timeout until all running members commit")]
+fn backup_from_just_after_a_start_passes_beside_a_lagging_and_an_empty_member() {
+    for seed in 0..10 {
+        let mut cluster = stop_first_lane_in_turn(seed);
+        cluster.kill_nodes(&[3, 4, 5]);
+        cluster.start_nodes(&[3, 4, 5]);
+        cluster.run_ticks(100);
+        let backup = cluster.take_backup();
+        cluster.restore_backup(backup, 3);
+        cluster.candidate = None;
+        cluster.wipe_node(0);
+        cluster.start_nodes(&cluster.list_nodes());
         cluster.assert_lanes_commit();
     }
 }
@@ -419,6 +467,21 @@ fn valid_backup_survives_the_loss_of_any_node_at_any_time() {
             cluster.wipe_node(nodes[lost_index]);
         }
         cluster.start_nodes(&[nodes[lost_index]]);
+        cluster.assert_lanes_commit();
+    });
+}
+
+#[test]
+fn valid_backup_starts_without_any_one_node() {
+    run_seeds(|seed| {
+        let (mut cluster, backup) = take_random_backup(seed);
+        let [first_node, absent_node] = [(); 2].map(|()| cluster.rng.random_range(0..backup.len()));
+        cluster.restore_backup(backup, first_node);
+        apply_in_turn(&mut cluster, |cluster, nodes| {
+            if nodes != [absent_node] {
+                cluster.start_nodes(nodes);
+            }
+        });
         cluster.assert_lanes_commit();
     });
 }

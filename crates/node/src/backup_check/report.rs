@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use lanecast_node_storage::{LogBound, RestoredRounds};
+use lanecast_node_storage::{LogBound, RestoredRounds, RunRounds};
 use lanecast_protocol::{LaneId, LogEnd, LogIndex, RecoveryProbeReply, Round, Term};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -50,10 +50,23 @@ pub struct NodeReport {
     /// Whether its logs state more of the order than the epoch does.
     pub is_after_epoch: bool,
     pub members: BTreeMap<LaneId, MemberReport>,
+    pub run: RunRounds,
+}
+
+impl NodeReport {
+    pub fn has_reached_term(&self, lane: LaneId, term: Term) -> bool {
+        self.members.get(&lane).is_some_and(|member| member.last_term >= term)
+    }
+
+    /// Returns whether this directory was written after the last start of `other`, and so is not of an earlier
+    /// backup. Returns `None` if `other` records no start round.
+    pub fn is_after_start(&self, other: &NodeReport) -> Option<bool> {
+        Some(self.run.complete > other.run.start?)
+    }
 }
 
 /// A member has six elements of `frontiers`: its state and `last_term`, its rounds, and the term, round and end of each bound.
-/// The lowest bit of `record_count` is `is_after_epoch`.
+/// A last element has `run`, with lane 1 if that has a start round. The lowest bit of `record_count` is `is_after_epoch`.
 pub fn encode_report(report: &NodeReport) -> RecoveryProbeReply {
     let mut frontiers = Vec::new();
     for (&lane, member) in &report.members {
@@ -65,6 +78,9 @@ pub fn encode_report(report: &NodeReport) -> RecoveryProbeReply {
             frontiers.extend([(lane, LogEnd { term, index: LogIndex(round.0) }), (lane, end)]);
         }
     }
+    let RunRounds { start, complete } = report.run;
+    let run = LogEnd { term: Term(start.unwrap_or_default().0), index: LogIndex(complete.0) };
+    frontiers.push((LaneId(start.is_some().into()), run));
     let record_count = report.complete_round.0 << 1 | u64::from(report.is_after_epoch);
     RecoveryProbeReply { record_count, frontiers, member_terms: Vec::new() }
 }
@@ -86,5 +102,14 @@ pub fn decode_report(reply: &RecoveryProbeReply) -> NodeReport {
     });
     let (complete_round, is_after_epoch) =
         (Round(reply.record_count >> 1), reply.record_count & 1 == 1);
-    NodeReport { complete_round, is_after_epoch, members: members.collect() }
+    let run = reply.frontiers.last().map(|&(lane, LogEnd { term, index })| RunRounds {
+        start: (lane == LaneId(1)).then_some(Round(term.0)),
+        complete: Round(index.0),
+    });
+    NodeReport {
+        complete_round,
+        is_after_epoch,
+        members: members.collect(),
+        run: run.unwrap_or_default(),
+    }
 }

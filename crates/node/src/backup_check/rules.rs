@@ -39,17 +39,53 @@ pub fn check_lane(required: LogBound, members: &[Option<MemberReport>]) -> Verdi
     }
 }
 
+/// Whether a directory is of an earlier backup than the positions that a node or its epoch states.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DirectoryAge {
+    NotEarlier,
+    /// The directory that states them records no start round.
+    Unrecorded,
+    PossiblyEarlier,
+}
+
+impl DirectoryAge {
+    pub fn compare_reports(report: &NodeReport, reference: &NodeReport) -> DirectoryAge {
+        match report.is_after_start(reference) {
+            Some(true) => DirectoryAge::NotEarlier,
+            Some(false) => DirectoryAge::PossiblyEarlier,
+            None => DirectoryAge::Unrecorded,
+        }
+    }
+}
+
+/// Returns whether the logs that have closed `round` count as its committed entries, although neither a commit nor
+/// a majority proves that. `members` are those that have answered, of a lane with `member_count` members.
+pub fn is_minority_sufficient(
+    round: Round,
+    members: &[(MemberReport, DirectoryAge)],
+    member_count: usize,
+) -> bool {
+    let restored_members = members.iter().filter(|(member, _)| !member.is_backup_lost());
+    let lost_count = members.len() - restored_members.clone().count();
+    // Such a majority has a member of the one that committed `round`.
+    let current_members =
+        restored_members.clone().filter(|(_, age)| *age == DirectoryAge::NotEarlier);
+    let holders = restored_members.filter(|(member, age)| {
+        member.rounds.last >= round && *age < DirectoryAge::PossiblyEarlier
+    });
+    current_members.count().max(holders.count() + lost_count) > member_count / 2
+}
+
 /// Returns a term from which on every log that has closed `round` has the committed entries through it. A log of
 /// an earlier term may have closed it with entries that a restart after the backup replaced. Returns `None`
-/// unless a commit or a possible majority has closed `round`, or `is_in_backup` states that no restart followed.
+/// unless a commit or a majority has closed `round`, or `is_in_backup` states that no restart followed.
 pub fn find_closing_term(
     round: Round,
     is_in_backup: bool,
     members: &[Option<MemberReport>],
 ) -> Option<Term> {
-    let (lost_members, mut holders): (Vec<&MemberReport>, Vec<_>) =
-        members.iter().flatten().partition(|member| member.is_backup_lost());
-    holders.retain(|member| member.rounds.last >= round);
+    let mut holders = Vec::from_iter(members.iter().flatten());
+    holders.retain(|member| !member.is_backup_lost() && member.rounds.last >= round);
     let find_term = |member: &&MemberReport| {
         let prefix = member.committed_prefix;
         // This generation may have replaced the uncommitted entries of a changed log.
@@ -62,11 +98,12 @@ pub fn find_closing_term(
     holders.sort_by_key(find_term);
     let minority_count = members.len() / 2;
     let committer = holders.iter().find(|member| member.rounds.committed >= round);
-    committer.into_iter().chain(holders.get(minority_count)).map(find_term).min().or_else(|| {
-        let is_possibly_committed =
-            holders.len() + lost_members.len() > minority_count || is_in_backup;
-        is_possibly_committed.then(|| holders.last().map(find_term).unwrap_or_default())
-    })
+    committer
+        .into_iter()
+        .chain(holders.get(minority_count))
+        .map(find_term)
+        .min()
+        .or_else(|| is_in_backup.then(|| holders.last().map(find_term).unwrap_or_default()))
 }
 
 /// Returns whether a majority of `members` has reached `term` without closing `round`. A directory that states
@@ -132,6 +169,9 @@ pub fn is_possibly_restarted(
     own: &NodeReport,
     backup_term: Option<BackupTerm>,
 ) -> bool {
+    if own.is_after_start(peer) == Some(true) {
+        return false;
+    }
     own.members.iter().any(|(&lane, own)| {
         let own_term = own.election_bound.end.term;
         let Some(term) = peer.members.get(&lane).map(|peer| peer.election_bound.end.term) else {

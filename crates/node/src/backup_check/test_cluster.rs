@@ -8,6 +8,7 @@ use lanecast_protocol::{
     EntryId, Incarnation, LaneConfig, LogIndex, MemberId, Position, Progress, Readiness, Restore,
     WalRecord,
 };
+use lanecast_storage::StartRecord;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -23,6 +24,7 @@ pub struct Directory {
     records: BTreeMap<LaneId, Vec<WalRecord>>,
     /// The cluster's order when the directory was copied.
     order: Vec<EntryId>,
+    start_round: Option<Round>,
 }
 
 impl HostedMembers for Vec<Member> {
@@ -103,6 +105,7 @@ impl TestCluster {
             self.nodes[index].members = self.replay_directory(index, &self.nodes[index].directory);
             let node = &mut self.nodes[index];
             node.inbox.clear();
+            node.directory.start_round = Some(StartRecord::UNKNOWN_ROUND);
             node.check = node.check_directory.as_ref().and_then(|directory| {
                 BackupCheck::open(&self.config, NodeId(index as u16), directory.path()).unwrap()
             });
@@ -166,8 +169,14 @@ impl TestCluster {
         for (index, directory) in backup.into_iter().enumerate() {
             let members = self.replay_directory(index, &directory);
             let point = find_order_point(&members);
-            let logs =
-                RestoredLogs::new(&self.config, &restore, None, &Vec::from_iter(&members)).unwrap();
+            let logs = RestoredLogs::new(
+                &self.config,
+                &restore,
+                None,
+                &Vec::from_iter(&members),
+                directory.start_round,
+            )
+            .unwrap();
             // Each change of the file is synced, which costs nothing in memory.
             let check_directory = TempDir::new_in("/dev/shm").or_else(|_| TempDir::new()).unwrap();
             std::fs::create_dir(check_directory.path().join("wal")).unwrap();
@@ -179,6 +188,12 @@ impl TestCluster {
                 ..TestNode::default()
             };
         }
+    }
+
+    /// Makes the running nodes report no start round, as after a backup of 0.2.0.
+    pub fn remove_start_rounds(&mut self) {
+        let checks = self.nodes.iter_mut().filter_map(|node| node.check.as_mut());
+        checks.for_each(|check| check.logs.run.start = None);
     }
 
     fn find_complete_round(&self) -> Round {
@@ -305,6 +320,10 @@ impl TestCluster {
             }
             member.handle_synced(member.create_sync_token(), &mut output);
             node.directory.records.entry(lane).or_default().extend(output.records);
+            let last = member.get_log().get_last();
+            if member.get_leader().is_some() && last.term == member.get_term() {
+                node.directory.start_round = node.directory.start_round.min(Some(last.round));
+            }
             record_commits(member, &mut self.committed_points[lane.to_index()]);
             for (node, message) in output.messages {
                 let message = LaneMessage::Consensus {

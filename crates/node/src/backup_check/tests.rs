@@ -1,4 +1,4 @@
-use lanecast_node_storage::{LowestVote, RestoredRounds};
+use lanecast_node_storage::{LowestVote, RestoredRounds, RunRounds};
 use lanecast_protocol::{ConsensusMessage, EntryId, LogEnd, LogIndex, Round, Term};
 
 use super::LogState::*;
@@ -123,8 +123,12 @@ fn report_is_decoded_as_it_was_encoded() {
     let members = [Unrestored, NonVoter, Voter, Continued, Committed]
         .map(|state| MemberReport { state, ..build_peer(107, &[]) });
     let members = (0..).map(LaneId).zip(members).collect();
-    let report = NodeReport { complete_round: Round(9), is_after_epoch: true, members };
-    assert_eq!(decode_report(&encode_report(&report)), report);
+    let run = RunRounds { start: None, complete: Round(8) };
+    let mut report = NodeReport { complete_round: Round(9), is_after_epoch: true, members, run };
+    for start in [None, Some(Round(0)), Some(Round(u64::MAX))] {
+        report.run.start = start;
+        assert_eq!(decode_report(&encode_report(&report)), report);
+    }
 }
 
 #[test]
