@@ -34,7 +34,7 @@ a log also states positions that depend on the other lanes, so the bounds and th
 
 ## What stays open
 
-A member that missed an election waits for an absent node in two cases. Starting that node, even empty, ends the wait, and the log says so.
+Without a [start round](bug-restore-waits-for-absent-region.md), as in a backup of 0.2.0, a member that missed an election waits for an absent node in two cases. Starting that node, even empty, ends the wait, and the log says so.
 
 - It missed a commit of that election, and an election of each common lane, and its peer states more of the order than the node that started the epoch. A later directory gives the same reports.
   A timeout was rejected: it would adopt a later directory whenever nodes start slowly. Test: `epoch_of_a_member_that_missed_the_last_election_starts_without_the_third`.

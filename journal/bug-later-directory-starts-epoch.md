@@ -14,7 +14,6 @@
   - Requiring the majority only of a peer that is a term ahead in all common lanes.
 - **Rejected:** comparing the number of transactions with the epoch's position, which a replaced batch can equal. Waiting for the node that started the epoch, which may be lost.
 - **Cost:** the term, modulo 128, and the lane replace most of the ID's random bits; they are XORed with the epoch. During an election the printed position can be lower than before.
-  A valid backup has [one more wait](bug-backup-check-refuses-valid-backups.md#what-stays-open).
-- **Open:** an empty member counts as one that had the round, since a valid backup must start beside it. So a later directory is still adopted if each of its lanes has an empty member, and so has another
-  lane whose longest log was replaced after the backup. Positions are then wrong. Test: `later_epoch_is_refused_beside_an_empty_member_of_each_lane`.
-  A fix needs a hash of all lanes' entries in each order point, which changes the log and the wire.
+  A valid backup had [one more wait](bug-backup-check-refuses-valid-backups.md#what-stays-open).
+- **Remainder:** an empty member counted as one that had the round, since a valid backup must start beside it. So a later directory was still adopted if each of its lanes had an empty member, and so had another
+  lane whose longest log was replaced after the backup. The [start round](bug-restore-waits-for-absent-region.md) fixes that. Test: `later_epoch_is_refused_beside_an_empty_member_of_each_lane`.

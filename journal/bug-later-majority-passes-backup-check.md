@@ -13,13 +13,13 @@
 - **Failed attempts:**
   - Accepting only the node's own log in place of a majority. A lagging member of a valid backup then waited for a lost one, in 36 of 10,000 seeds.
   - Counting a directory as empty if it is later than the node, without comparing it with the epoch. That gave a wrong position in 1 of 10,000 seeds.
-- **Cost:** the wait below. The reports state one more term, in an unused field. `late_node_passes_after_another_lane_has_continued_with_an_empty_member` now starts its late node
-  once any member of the first lane waits for it.
+- **Cost:** the wait below. The reports state one more term, in an unused field.
 
 ## What stays open
 
-In both cases, one member alone has closed the round and has recorded no commit of it. A valid backup and replaced entries then give the same reports for that lane. A fix needs a hash of all lanes'
-entries in each order point, which changes the log and the wire.
+The [start round](bug-restore-waits-for-absent-region.md) fixes both cases below, except for a backup of 0.2.0 or earlier.
+
+In both cases, one member alone has closed the round and has recorded no commit of it. A valid backup and replaced entries then give the same reports for that lane.
 
 | The lane's other members | Effect | Test |
 |---|---|---|

@@ -58,7 +58,7 @@ A model that wrote none of the changes read them, and ran no test. The fixtures 
 | Change | Verdict |
 |---|---|
 | `1490cfd0`: the simulator's restore takes no term as one of a majority | Repaired in `f3d9673`. It was slightly weaker: the command can state a higher `first_position` than the simulator checks. It needs the command's `has_majority` in some runs. |
-| `1490cfd0`: backups during elections, and a later directory that first starts after new commits | Restored: the audit is as before `fac1823`. `late_node_passes_after_another_lane_...` still accepts a waiting lane, and then misses its subject. |
+| `1490cfd0`: backups during elections, and a later directory that first starts after new commits | Restored: the audit is as before `fac1823`. `late_node_passes_after_another_lane_...` no longer accepts a waiting lane either. |
 | `1490cfd0`: two expected failures of single rules become cluster tests; a bound rises to a term instead of its entry | Stricter: the lanes must commit. The changed expectation is the fix. |
 | `f25df96`: the model has its own CI stage | As strict: both ignored tests that `root_tests` skips run there, and CI waits for its exit code |
 | Expected failures become tests; two reproductions gain checks; the flood's factor is 1,000 | Stricter. The slow terminal's reader speeds up only after four times the export's timeout. |
@@ -66,7 +66,7 @@ A model that wrote none of the changes read them, and ran no test. The fixtures 
 | `755bf6f3`: `starting_node_takes_addresses_...` checks the link instead of the file; two helpers serve new tests | As strict: the same cases and limits |
 | `wal/restored` has more fields | Accepted: version 1 is unreleased, and the fixture has them |
 | The new file `replica/statements/missing` | It has version 1, a test of its layout, and since `db0edef7` a fixture |
-| `8bdd4d9d`: `late_node_passes_after_another_lane_...` accepts that any member of the first lane waits (read by a further model) | **Weaker**, and not repaired: such a run misses the test's subject |
+| `8bdd4d9d`: `late_node_passes_after_another_lane_...` accepts that any member of the first lane waits (read by a further model) | Repaired: the empty member must vote before the late node starts. It was weaker, since such a run missed the test's subject. |
 | `db0edef7`: `diverged_statements_do_not_survive_...` supplies the position of the divergence (the same model) | Weaker alone, and as strict with the three new tests of `replica-core`. No test joins both halves. |
 | The `Delegate` hello, reply 8 and the statement chunk request have more fields | The wire version stays 2. Only nodes send them, and the upgrade stops all nodes. |
 | Earlier: `reader_failover.rs`, `commit_times.rs`, `backfill.rs` and `regressions.rs` since `0544846` | As strict or stricter: every earlier case and assertion remains |

@@ -108,8 +108,8 @@ impl RestoredLogs {
     ) -> Option<RestoredLogs> {
         let point = members.iter().map(|member| member.get_log().find_last_order_point()).max()?;
         let source_id = config.filter_listed_generation(source_generation_id);
-        let lead = restore.compute_backup_lead(source_id, Round(0)).unwrap_or(0);
-        let epoch_round = Round(u64::try_from(-lead).unwrap_or(0));
+        let lead = restore.compute_backup_lead(source_id, point.round).unwrap_or(0);
+        let epoch_round = Round(point.round.0.saturating_add_signed(-lead));
         Some(RestoredLogs {
             generation_id: restore.generation_id?,
             source_generation_id,

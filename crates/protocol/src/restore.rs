@@ -12,8 +12,6 @@ const ROUND_BIT_COUNT: u32 = 32;
 /// A [`BackupTerm`] and random bits, XORed with the epoch so that the IDs of one backup differ.
 const TERM_BIT_COUNT: u32 = (LANE_COUNT_MAX as u64 * ELECTION_MODULUS).ilog2();
 const ELECTION_MODULUS: u64 = 128;
-/// The round is stored in units of this many, modulo 2³².
-const ROUND_UNIT: u64 = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -68,7 +66,7 @@ impl Restore {
         lane_count: usize,
         random_bits: u64,
     ) -> u64 {
-        let stamp = (round.0 / ROUND_UNIT) as u32;
+        let stamp = round.0 as u32;
         let lane_offset = random_bits % (LANE_COUNT_MAX / lane_count) as u64 * lane_count as u64;
         let field =
             (lane_offset + u64::from(term.lane.0)) * ELECTION_MODULUS + term.election_number;
@@ -97,12 +95,11 @@ impl Restore {
             || self.compute_backup_lead(source_id, point.round) > Some(0)
     }
 
-    /// Returns by about how many rounds `round` follows that of the backup, if `generation_id` states it
-    /// and was built with `source_id`.
+    /// Returns by how many rounds `round` follows that of the backup, if `generation_id` states it
+    /// and was built with `source_id`. The difference is modulo 2³².
     pub fn compute_backup_lead(&self, source_id: Option<u64>, round: Round) -> Option<i64> {
         let id = self.find_backup_id(source_id)?;
-        let unit_count = ((round.0 / ROUND_UNIT) as u32).wrapping_sub(id as u32) as i32;
-        Some(i64::from(unit_count) * ROUND_UNIT as i64)
+        Some(i64::from((round.0 as u32).wrapping_sub(id as u32) as i32))
     }
 
     /// Returns the ID with which the archive's segments name this epoch.
@@ -193,7 +190,7 @@ mod tests {
         assert!(id < 1 << 63);
         let restore =
             Restore { epoch, first_position, generation_id: Some(id), archive_segment: None };
-        for lead in [-1600, 0, 1600] {
+        for lead in [-1600, -1, 0, 1, 1600] {
             let round = Round(round.wrapping_add_signed(lead));
             assert_eq!(restore.compute_backup_lead(Some(3), round), Some(lead));
             assert_eq!(restore.compute_backup_lead(None, round), None);

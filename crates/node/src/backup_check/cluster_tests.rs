@@ -517,3 +517,56 @@ fn several_later_directories_cause_no_wrong_position() {
         cluster.run_ticks(200);
     });
 }
+
+/// Restores each node from a random one of `backup_count` backups, or starts it empty.
+fn restore_mixed_backups(seed: u64, backup_count: usize, empty_probability: f64) {
+    let (mut cluster, mut backup) = take_random_backup(seed);
+    for _ in 1..backup_count {
+        start_random_nodes(&mut cluster);
+        apply_in_turn(&mut cluster, TestCluster::kill_nodes);
+        for (node, directory) in cluster.take_backup().into_iter().enumerate() {
+            if cluster.rng.random_bool(0.4) {
+                backup[node] = directory;
+            }
+        }
+    }
+    let first_node = cluster.rng.random_range(0..backup.len());
+    cluster.restore_backup(backup, first_node);
+    for node in cluster.list_nodes() {
+        if cluster.rng.random_bool(empty_probability) {
+            cluster.wipe_node(node);
+        }
+    }
+    apply_in_turn(&mut cluster, TestCluster::start_nodes);
+    cluster.run_ticks(200);
+}
+
+#[test]
+fn mixed_backups_and_empty_nodes_cause_no_wrong_position() {
+    run_seeds(|seed| restore_mixed_backups(seed, 2, 0.2));
+    run_seeds(|seed| restore_mixed_backups(seed, 3, 0.0));
+}
+
+/// An open bug: see `journal/bug-restore-waits-for-absent-region.md`.
+#[test]
+#[should_panic(expected = "states was reassigned")]
+fn deposed_leader_is_not_continued_beside_an_earlier_and_an_empty_member() {
+    let mut cluster = TestCluster::new(0, TOPOLOGIES[2]);
+    cluster.assert_lanes_commit();
+    let mut earlier_backup = cluster.take_backup();
+    cluster.start_nodes(&cluster.list_nodes());
+    cluster.assert_lanes_commit();
+    let leader = (0..3).find(|&node| cluster.get_members(node)[0].is_leader()).unwrap();
+    let [earlier_node, empty_node] = [1, 2].map(|offset| (leader + offset) % 3);
+    cluster.kill_nodes(&[earlier_node, empty_node]);
+    cluster.run_ticks(300);
+    cluster.kill_nodes(&[leader]);
+    cluster.start_nodes(&[earlier_node, empty_node]);
+    cluster.run_ticks(150);
+    let mut backup = cluster.take_backup();
+    backup[earlier_node] = earlier_backup.remove(earlier_node);
+    cluster.restore_backup(backup, 3);
+    cluster.wipe_node(empty_node);
+    cluster.start_nodes(&cluster.list_nodes());
+    cluster.run_ticks(300);
+}

@@ -13,7 +13,7 @@ use lanecast_protocol::{ClusterConfig, NodeId, Restore};
 use super::NodePaths;
 
 /// The order stops with the first lane that loses its majority, so a majority of each lane has known its
-/// last round. A leader records that at least every 200 rounds, and the epoch states it in units of 16.
+/// last round. A leader records that at least every 200 rounds; the other 16 are a margin.
 const RECORDING_ROUND_COUNT: u64 = 216;
 /// After simultaneous signals, some nodes order for 3 s longer while they try to hand over their lanes.
 const STOP_DIFFERENCE_MAX: Duration = Duration::from_secs(5);
