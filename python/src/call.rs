@@ -29,6 +29,7 @@ pub fn lock_mutex<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 #[pyclass(generic, module = "lanecast._native")]
 pub struct Call {
     task: JoinHandle<Result<BuildResult, ClientError>>,
+    process_id: u32,
 }
 
 impl Call {
@@ -41,7 +42,7 @@ impl Call {
             let output = future.await?;
             Ok(Box::new(move |py: Python<'_>| convert_output(py, output)) as BuildResult)
         });
-        Call { task }
+        Call { task, process_id: std::process::id() }
     }
 
     fn poll_task(&mut self, py: Python<'_>, waker: &Waker) -> PyResult<Option<Py<PyAny>>> {
@@ -83,7 +84,10 @@ impl Call {
     }
 
     fn cancel(&self) {
-        self.task.abort();
+        // `abort` takes a lock of the runtime, which a thread of the parent may have held at a fork.
+        if !self.task.is_finished() && std::process::id() == self.process_id {
+            self.task.abort();
+        }
     }
 }
 

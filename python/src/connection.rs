@@ -17,7 +17,9 @@ use lanecast_postings::{Posting, Record};
 use lanecast_protocol::{
     ClientId, ClusterConfig, CommitTime, Epoch, Position, Refusal, SubmitStatus, validate_name,
 };
-use lanecast_transport::{ClientCredentials, ClusterDirectory, load_cluster_config};
+use lanecast_transport::{
+    ClientCredentials, ClusterDirectory, install_fork_handlers, load_cluster_config,
+};
 use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use tokio::runtime::{Handle, Runtime};
@@ -249,6 +251,7 @@ impl Connection {
         };
         // Validates the options.
         session.open_reader().map_err(convert_error)?;
+        install_fork_handlers()?;
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(2).thread_name("lanecast").enable_all().build()?;
         let session = Arc::new(session);
@@ -401,7 +404,7 @@ impl Connection {
     /// holds both, so a batch that a cancelled call discards is read again.
     fn receive_transactions(&self, stream: &Stream, start: u64, epoch: u64) -> PyResult<Call> {
         let (start, epoch) = (Position(start), Epoch(epoch));
-        let ((runtime, session), shared_tail) = (self.get_session()?, stream.0.clone());
+        let ((runtime, session), shared_tail) = (self.get_session()?, stream.tail.clone());
         let future = async move {
             let mut slot = shared_tail.lock().await;
             let tail = match slot.take().filter(|tail| tail.get_next_position() == start) {
@@ -454,12 +457,24 @@ fn convert_answers<T>(
 
 /// Holds the connection of one subscription between its calls.
 #[pyclass(frozen, module = "lanecast._native")]
-pub struct Stream(Arc<tokio::sync::Mutex<Option<Tail>>>);
+pub struct Stream {
+    tail: Arc<tokio::sync::Mutex<Option<Tail>>>,
+    process_id: u32,
+}
 
 #[pymethods]
 impl Stream {
     #[new]
     fn new() -> Stream {
-        Stream(Arc::default())
+        Stream { tail: Arc::default(), process_id: std::process::id() }
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        // As in `Connection::close`, a forked child must not touch the parent's runtime.
+        if std::process::id() != self.process_id {
+            std::mem::forget(self.tail.clone());
+        }
     }
 }

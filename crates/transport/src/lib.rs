@@ -43,5 +43,6 @@ pub use reload::{AdoptedFileWriter, ClusterFileState, Reloader};
 pub use running_nodes::list_running_lane_nodes;
 pub use view::{NodeView, NodeWatch};
 pub use wire::{
-    bind_listener, connect_socket, get_open_file_limit, raise_open_file_limit, set_user_timeout,
+    bind_listener, connect_socket, get_open_file_limit, install_fork_handlers,
+    raise_open_file_limit, set_user_timeout,
 };

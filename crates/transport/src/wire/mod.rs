@@ -1,12 +1,14 @@
 //! Frames over TLS over TCP.
 
 mod connection;
+mod fork;
 mod frame;
 mod resolver;
 mod socket;
 mod tls;
 
 pub(crate) use connection::Connection;
+pub use fork::install_fork_handlers;
 #[cfg(feature = "fuzzing")]
 pub(crate) use frame::FrameDecoder;
 pub(crate) use frame::FrameQueue;

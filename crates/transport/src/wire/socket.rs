@@ -11,6 +11,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpSocket, TcpStream};
 
+use super::fork::track_socket;
+
 /// The kernel reduces this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 /// The round trip times the rate that a distant sender reaches with Linux's largest send buffer.
@@ -70,7 +72,8 @@ pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
 pub async fn connect_socket(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     let (&address, others) = addresses.split_first().ok_or(io::ErrorKind::AddrNotAvailable)?;
     let mut attempt = pin!(async {
-        TcpSocket::from_std_stream(create_socket(address)?.into()).connect(address).await
+        let socket = track_socket(|| create_socket(address))?;
+        TcpSocket::from_std_stream(socket.into()).connect(address).await
     });
     if others.is_empty() {
         return attempt.await;
