@@ -31,6 +31,7 @@ mod row_reader;
 mod schedule;
 mod spreadsheet;
 mod text;
+mod text_decoder;
 
 pub use amount::MajorUnits;
 pub use csv_output::{CsvWriter, TRANSACTION_COLUMNS};

@@ -9,7 +9,10 @@ pub(crate) const LINE_BYTES_MAX: usize = 256 << 10;
 pub(crate) enum LineError {
     #[error("the line has more than {LINE_BYTES_MAX} bytes")]
     TooLong,
-    #[error("the line is not UTF-8; save the file as UTF-8, or name its encoding with --encoding")]
+    #[error(
+        "the line is not UTF-8 or other decodable text; save the file as UTF-8, or name its \
+         encoding with --encoding"
+    )]
     NotUtf8,
 }
 

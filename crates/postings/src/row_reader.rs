@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::fmt::Display;
 use std::io::{self, BufReader, Read};
 
-use encoding_rs::Encoding;
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use encoding_rs::{Encoding, UTF_8};
 use lanecast_protocol::ClientId;
 
 use crate::csv_cells::Cells;
@@ -14,11 +13,11 @@ use crate::json_input::read_json_fields;
 use crate::line_reader::{LINE_BYTES_MAX, Line, LineError, LineReader};
 use crate::posting::Fields;
 use crate::text::quote_excerpt;
+use crate::text_decoder::TextDecoder;
 use crate::{InvalidPosting, MajorUnits, Posting};
 
 /// The most lines, blank ones aside, that are searched for a CSV header or a JSON object.
 const PREAMBLE_LINE_COUNT_MAX: usize = 32;
-const READ_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, Default)]
 pub struct ReadOptions {
@@ -73,7 +72,7 @@ type ConvertFields<T> = fn(Fields<'_>) -> Result<T, InvalidPosting>;
 type PauseDetector = Box<dyn Fn() -> bool + Send + Sync>;
 
 pub struct RowReader<R, T> {
-    lines: LineReader<BufReader<DecodeReaderBytes<R, Vec<u8>>>>,
+    lines: LineReader<BufReader<TextDecoder<R>>>,
     /// Lines that were read before the format was known.
     unread_lines: VecDeque<Line>,
     /// The lines that `detect_format` has searched, blank ones aside.
@@ -125,15 +124,10 @@ impl<R: Read, T> RowReader<R, T> {
         pause_detector: Option<PauseDetector>,
         convert_fields: ConvertFields<T>,
     ) -> Result<Self, InputError> {
-        // UTF-8 is passed through, so that invalid bytes are reported instead of replaced.
-        let encoding = options.encoding.filter(|&encoding| encoding != encoding_rs::UTF_8);
-        let decoder = DecodeReaderBytesBuilder::new()
-            .encoding(encoding)
-            .bom_override(true)
-            .utf8_passthru(encoding.is_none())
-            .build(input);
+        // A byte-order mark overrides the encoding.
+        let decoder = options.encoding.unwrap_or(UTF_8).new_decoder();
         let mut reader = RowReader {
-            lines: LineReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, decoder)),
+            lines: LineReader::new(TextDecoder::open_buffered(input, decoder)),
             unread_lines: VecDeque::new(),
             preamble_line_count: 0,
             pause_detector,
@@ -166,9 +160,9 @@ impl<R: Read, T> RowReader<R, T> {
     /// Returns a reader with this one's format for `input`, which is a later part of the same UTF-8
     /// file and starts with a row. Its line numbers start at 1.
     pub fn open_part(&self, input: R) -> RowReader<R, T> {
-        let decoder = DecodeReaderBytesBuilder::new().bom_sniffing(false).build(input);
+        let decoder = UTF_8.new_decoder_without_bom_handling();
         RowReader {
-            lines: LineReader::new(BufReader::with_capacity(READ_BUFFER_BYTES, decoder)),
+            lines: LineReader::new(TextDecoder::open_buffered(input, decoder)),
             unread_lines: VecDeque::new(),
             pause_detector: None,
             options: self.options.clone(),

@@ -1,4 +1,5 @@
 mod csv_input;
+mod encodings;
 mod json_input;
 mod output;
 mod schedule;
@@ -26,7 +27,7 @@ fn read_postings(input: impl AsRef<[u8]>, options: ReadOptions) -> Vec<Posting> 
 }
 
 #[track_caller]
-fn assert_invalid(row: &Row<Posting>, line_number: u64, expected: &str) {
+fn assert_invalid(row: &Row<impl std::fmt::Debug>, line_number: u64, expected: &str) {
     let is_expected = row.content.as_ref().is_err_and(|error| error.message.contains(expected));
     assert!(is_expected && row.line_number == line_number, "{row:?} lacks {expected:?}");
 }
