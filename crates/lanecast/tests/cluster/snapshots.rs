@@ -41,3 +41,35 @@ async fn requested_snapshots_are_identical_and_a_restart_continues_from_them() {
     let (output, _) = run_command(&mut cluster.build_command("snapshot"), 1).await;
     assert_eq!(output.matches("  failed: ").count(), 1, "{output}");
 }
+
+/// The lanes may have trimmed up to the removed replica's snapshot.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_is_removed_only_once_another_has_stored_its_state() {
+    let cluster = TestCluster::start().await;
+    cluster.run_operation("snapshot replica-west-1").await;
+    let remaining_names = ["replica-east-1", "replica-central-1"];
+    let directories = remaining_names
+        .map(|name| cluster.get_directory().get_node_data_path(name).join("replica/snapshots"));
+    for directory in &directories {
+        fs::rename(directory, directory.with_extension("moved")).unwrap();
+        fs::write(directory, "").unwrap();
+    }
+    let arguments = "node remove replica-west-1";
+    wait_until("the failed snapshots block the removal", async || {
+        let (_, message) = run_command(&mut cluster.build_command(arguments), 2).await;
+        message.matches("cannot write the snapshot").count() == remaining_names.len()
+    })
+    .await;
+    for directory in &directories {
+        fs::remove_file(directory).unwrap();
+        fs::rename(directory.with_extension("moved"), directory).unwrap();
+    }
+    let find_latest_manifest = |name| {
+        let paths = cluster.list_data_files(name, "replica/snapshots", ".manifest");
+        paths.iter().filter_map(|path| Some(path.file_name()?.to_owned())).max()
+    };
+    let removed_manifest = find_latest_manifest("replica-west-1").unwrap();
+    cluster.run_operation(arguments).await;
+    let remaining_manifest = remaining_names.into_iter().filter_map(find_latest_manifest).max();
+    assert!(remaining_manifest >= Some(removed_manifest), "{remaining_manifest:?}");
+}

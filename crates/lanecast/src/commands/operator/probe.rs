@@ -7,9 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
-use lanecast_client::{ClientError, fetch_frontiers, fetch_lane_batches, fetch_status};
+use lanecast_client::{
+    ClientError, fetch_frontiers, fetch_lane_batches, fetch_status, request_snapshot,
+};
 use lanecast_protocol::{
     ClusterConfig, Endpoint, EntryId, LaneId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
+    Round, SnapshotManifest,
 };
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::{
@@ -96,6 +99,19 @@ impl Prober {
         self.ask_roles(nodes, &[Role::Lane], fetch_lane_batches)
     }
 
+    /// Does what [`Prober::fetch_statuses`] does, for a durable snapshot at or after `round`. A replica
+    /// that has none takes one.
+    pub fn request_snapshots(
+        &self,
+        nodes: &[NodeConfig],
+        round: Round,
+        timeout: Duration,
+    ) -> Vec<Result<(NodeId, SnapshotManifest), String>> {
+        self.ask_roles(nodes, &[Role::Replica], async |connector, endpoint| {
+            request_snapshot(connector, endpoint, round, timeout).await
+        })
+    }
+
     fn ask_roles<T>(
         &self,
         nodes: &[NodeConfig],
@@ -155,7 +171,10 @@ pub fn wait_until_unblocked(
 }
 
 /// Returns the first result of `list_blockers` that is empty, or that ends after `timeout`.
-pub fn poll_blockers(timeout: Duration, list_blockers: impl Fn() -> Vec<String>) -> Vec<String> {
+pub fn poll_blockers(
+    timeout: Duration,
+    mut list_blockers: impl FnMut() -> Vec<String>,
+) -> Vec<String> {
     let start_time = Instant::now();
     loop {
         let blockers = list_blockers();

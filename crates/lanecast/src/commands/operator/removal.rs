@@ -9,6 +9,8 @@ use super::probe::{Prober, poll_blockers};
 
 /// The time in which a healthy replica applies what another one has applied.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time in which a replica must store a requested snapshot.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Lists the lanes that may still depend on `removed`: it is a voter, or a listed member does not
 /// yet vote and hold all IDs.
@@ -43,8 +45,11 @@ pub fn list_incomplete_lanes(
     prober.list_members_without_moves(&Vec::from_iter(former_lanes.map(|(lane, _)| lane)))
 }
 
-/// Returns nothing if a replica among `nodes` has the state of `removed`. Only that of the cluster
-/// file's state machine is protected.
+/// Returns nothing if a replica among `nodes` has the state of `removed` in a durable snapshot.
+/// Only that of the cluster file's state machine is protected.
+///
+/// The lanes may have trimmed up to the last snapshot of `removed`, so that no earlier one survives a
+/// restart. Every replica that has caught up is therefore asked for a new one.
 pub fn list_incomplete_replicas(
     prober: &Prober,
     nodes: &[NodeConfig],
@@ -71,17 +76,27 @@ pub fn list_incomplete_replicas(
             (status.snapshots.missing_result_block_count > 0).then(|| "lacks results".to_owned())
         }
     };
-    poll_blockers(CATCH_UP_TIMEOUT, || {
-        let mut blockers =
-            vec![format!("{}: may be the last replica that has the state", removed.name)];
+    let (mut complete_nodes, mut snapshot_round) = (Vec::new(), round);
+    let mut blockers = poll_blockers(CATCH_UP_TIMEOUT, || {
+        let mut blockers = Vec::new();
         for answer in prober.fetch_statuses(nodes, &[Role::Replica]) {
             if let Ok((id, RoleStatus::Replica(status))) = &answer {
-                let Some(defect) = find_defect(status) else { return Vec::new() };
                 let node = prober.config.find_node(*id).expect("the node was dialed");
-                blockers.push(format!("{}: {defect}", node.name));
+                if let Some(defect) = find_defect(status) {
+                    blockers.push(format!("{}: {defect}", node.name));
+                } else {
+                    complete_nodes.push(node.clone());
+                    snapshot_round = snapshot_round.max(status.applied.round);
+                }
             }
             blockers.extend(answer.err());
         }
-        blockers
-    })
+        if complete_nodes.is_empty() { blockers } else { Vec::new() }
+    });
+    for answer in prober.request_snapshots(&complete_nodes, snapshot_round, SNAPSHOT_TIMEOUT) {
+        let Err(blocker) = answer else { return Vec::new() };
+        blockers.push(blocker);
+    }
+    blockers.insert(0, format!("{}: may be the last replica that has the state", removed.name));
+    blockers
 }
