@@ -1,11 +1,12 @@
-//! Copies the peers' cursors into the parts of the order that this replica has not applied itself. With
-//! `history = "discard"`, nothing else lets it read what the lanes retain of those.
+//! Copies the peers' cursors into the parts of the order that this replica has not applied itself. Once the
+//! lanes have trimmed without an archive, nothing else lets it read what they retain of those. The present
+//! `history` setting does not tell whether they have.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    EntryId, HistoryPolicy, NodeId, OrderPoint, Outbox, SnapshotMessage, StateMachine, Timestamp,
+    EntryId, NodeId, OrderPoint, Outbox, SnapshotMessage, StateMachine, Timestamp,
 };
 
 use super::Replica;
@@ -33,9 +34,7 @@ pub(super) struct CursorCopy {
 impl<S: StateMachine> Replica<S> {
     /// Call it once the state is that of a snapshot of this epoch.
     pub(super) fn start_cursor_copy(&mut self) {
-        if self.config.retention.history == HistoryPolicy::Discard
-            && self.state.get_position().0 > 0
-        {
+        if self.state.get_position().0 > 0 {
             self.cursor_copy = CursorCopy {
                 // The IDs of the index's requests are above those of all applied streams.
                 request_id: self.stream.get_stream_id(),

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use lanecast_protocol::{Outbox, Position, StateMachine, Timestamp};
+use lanecast_protocol::{Outbox, Position, Round, StateMachine, Timestamp};
 
 use super::Replica;
 use crate::applied_state::apply_and_log_batch;
@@ -27,6 +27,17 @@ impl<S: StateMachine> Replica<S> {
         self.result_repair.has_failed && self.snapshots.backfill.is_exhausted(now)
     }
 
+    /// Returns whether a scan has found that neither the lanes nor an archive give the order from its
+    /// start. The lanes may have trimmed under an earlier `history` setting.
+    pub(super) fn is_order_start_discarded(&self) -> bool {
+        let oldest_cursor = self.tails.cursor_table.get_oldest_cursor();
+        oldest_cursor.is_none_or(|cursor| cursor.order_point.round > Round(0))
+            && self.archiver.as_ref().is_none_or(|archiver| {
+                let link = &archiver.link;
+                link.is_head_unverifiable || (link.is_head_known && link.head.is_none())
+            })
+    }
+
     /// Starts, continues or ends the replay.
     pub(super) fn poll_result_repair(
         &mut self,
@@ -37,12 +48,18 @@ impl<S: StateMachine> Replica<S> {
         let (Some((state_machine, log)), Some(scan)) =
             (&mut repair.replay, &mut self.tails.result_scan)
         else {
-            if now >= repair.next_attempt && self.snapshots.backfill.is_exhausted(now) {
+            // Without a second state, the scan only finds out whether the order's start is discarded.
+            let scan = &mut self.tails.result_scan;
+            (scan.take_if(|scan| !scan.batches.is_empty() || scan.failure.is_some()).into_iter())
+                .for_each(|scan| scan.close(outbox));
+            if scan.is_none()
+                && now >= repair.next_attempt
+                && self.snapshots.backfill.is_exhausted(now)
+            {
                 let state_machine = self.state.state_machine.create_initial_state();
                 repair.next_attempt = now + RETRY_INTERVAL;
                 repair.has_failed |= state_machine.is_none();
-                self.tails.result_scan =
-                    state_machine.is_some().then(|| RepairScan::new(Position(0)));
+                *scan = Some(RepairScan::new(Position(0)));
                 repair.replay = state_machine
                     .map(|state_machine| (state_machine, own_log.create_recomputed_log()));
             }

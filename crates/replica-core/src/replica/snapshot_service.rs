@@ -239,12 +239,14 @@ impl<S: StateMachine> Replica<S> {
             self.comparator.standing.dispute.is_none() && self.epoch_check.is_none(),
         );
         // The archive gives a peer the state with all results, and as fast as it gives it to this one.
-        let is_archive_better = self.get_replay().is_some()
-            || (self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty());
+        let is_archive_better =
+            self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty();
         // So do the lanes, if they keep the whole order.
         let is_log_better =
             self.config.retention.history == HistoryPolicy::Keep && self.has_lost_results(now);
-        let has_offers = is_donor && !is_archive_better && !is_log_better;
+        let is_replay_better = self.get_replay().is_some()
+            || ((is_archive_better || is_log_better) && !self.is_order_start_discarded());
+        let has_offers = is_donor && !is_replay_better;
         let lag = (has_offers && self.head.is_some()).then(|| self.measure_lag());
         let Snapshots { producer, fetcher, donor, backfill, tasks, .. } = &mut self.snapshots;
         match message {

@@ -2,6 +2,7 @@
 //! each frame of a tail against the global order.
 
 mod faults;
+mod policy_change;
 
 use std::time::Duration;
 
