@@ -242,4 +242,25 @@ mod tests {
             );
         }
     }
+
+    /// An open bug: see `journal/bug-thinned-cursors-hide-retained-history.md`.
+    #[test]
+    #[should_panic(expected = "no cursor is near round=")]
+    fn idle_period_keeps_cursors_after_a_burst() {
+        let mut table = CursorTable::new(StreamCursor::new(1));
+        let (idle_round_count, head) = (100_000, 120_000);
+        for round in 1..=head {
+            let byte_count = if round <= idle_round_count { 1 } else { 1 << 20 };
+            table.record_progress(byte_count, Round(round), || {
+                let mut cursor = StreamCursor::new(1);
+                cursor.order_point.round = Round(round);
+                cursor.order_point.position = Position(round);
+                cursor
+            });
+        }
+        for round in 0..idle_round_count {
+            let start = table.find_cursor(Position(round)).unwrap().order_point.round.0;
+            assert!(round - start <= (head - round) / 5, "no cursor is near round={round}");
+        }
+    }
 }
