@@ -163,11 +163,18 @@ impl CursorTable {
         self.cursors.len() + usize::from(self.last_trimmed.is_some()) > CURSOR_COUNT_MAX
     }
 
-    /// Removes the cursor that leaves the smallest gap relative to its distance from the head.
+    /// Removes the cursor that leaves the smallest gap relative to its distance from the head. A gap
+    /// counts in bytes, which a reader skips, or if that is more, in rounds, by which the lanes trim.
     fn remove_least_useful_cursor(&mut self) {
+        let get_offset = |index: usize| self.cursors[index].0;
+        let get_round = |index: usize| self.cursors[index].1.order_point.round.0;
+        let compute_ratio = |[start, end, head]: [u64; 3]| {
+            (u128::from(end.saturating_sub(start)) << 32)
+                / u128::from(head.saturating_sub(start).max(1))
+        };
         let compute_relative_gap = |&index: &usize| {
-            let (start, end) = (self.cursors[index - 1].0, self.cursors[index + 1].0);
-            (u128::from(end - start) << 32) / u128::from(self.stream_bytes - start)
+            let indexes = [index - 1, index + 1, self.cursors.len() - 1];
+            compute_ratio(indexes.map(get_offset)).max(compute_ratio(indexes.map(get_round)))
         };
         let is_pinned = |index: usize| {
             let [start, end] =
@@ -243,9 +250,7 @@ mod tests {
         }
     }
 
-    /// An open bug: see `journal/bug-thinned-cursors-hide-retained-history.md`.
     #[test]
-    #[should_panic(expected = "no cursor is near round=")]
     fn idle_period_keeps_cursors_after_a_burst() {
         let mut table = CursorTable::new(StreamCursor::new(1));
         let (idle_round_count, head) = (100_000, 120_000);
