@@ -16,4 +16,4 @@
 - **Rejected.** Storing a damaged full segment under the name of a delta needs no new name, but a damaged delta has no such substitute. Renaming the damaged file races with its readers.
 - **Tests.** `damaged_segment_is_copied_by_a_replica_with_a_shorter_one`, `damaged_segment_and_shorter_ones_are_all_copied_served_and_kept_after_a_restart` and
   `restore_truncates_a_damaged_segment_that_extends_beyond_later_ones`.
-- **Limit.** Two copies of equal length that are both damaged are not merged.
+- **Limit.** Two copies of equal length that are both damaged are not merged. `copies_of_equal_length_with_different_damaged_blocks_are_merged` is an expected failure.

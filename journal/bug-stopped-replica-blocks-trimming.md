@@ -10,3 +10,4 @@
   The first rule alone: if the key is set under load, the logs still have the gap's end.
 - **Tests.** `reproductions/operations/stopped_replica_blocks_trimming.py`, `pending_end_omits_a_gap_that_waits_only_for_a_silent_unlisted_peer`, and `index_retention` among the scenarios of `replica-core`.
 - **Limit.** A stopped replica with statements still holds the logs while they may have the end of such a gap. It may have the gap's start, and need the logs for the rest.
+  `stopped_statement_replica_does_not_block_trimming_for_a_pending_gap` is an expected failure.

@@ -114,3 +114,18 @@ fn pending_gap_blocks_trimming_only_while_the_logs_may_have_a_part_of_it() {
     table.remove_trimmed_cursors(LaneId(0), next_index.next());
     assert!(is_trim_limit_advancing(&mut replicas), "the restart blocks trimming again");
 }
+
+#[test]
+#[should_panic(expected = "the stopped statement replica blocks trimming")]
+fn stopped_statement_replica_does_not_block_trimming_for_a_pending_gap() {
+    let mut replicas = start_replicas(2);
+    let cluster = &replicas.clusters[0];
+    cluster.counter.faults.lock().unwrap().pending_end = Some(cluster.get_applied());
+    set_backfill_pending(&replicas, 0, true);
+    assert!(is_trim_limit_advancing(&mut replicas));
+    replicas.clusters[1].is_replica_paused = true;
+    assert!(
+        is_trim_limit_advancing(&mut replicas),
+        "the stopped statement replica blocks trimming"
+    );
+}

@@ -1,5 +1,6 @@
 //! Scenarios in virtual time: replicas against scripted lane members and summaries.
 
+mod archived_results;
 mod cluster;
 mod divergence;
 mod failover;

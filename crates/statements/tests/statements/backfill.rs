@@ -1093,3 +1093,17 @@ fn damage_without_a_source_is_not_pending_after_a_restart_with_a_silent_peer() {
     assert_eq!(verify_segments(&replica, ClientId::OPERATOR, 1).unwrap().len(), 1);
     assert!(!sources.serve_until_retry(&mut replica, true, true), "the damage is pending again");
 }
+
+#[test]
+#[should_panic(expected = "the damaged copies are not merged")]
+fn copies_of_equal_length_with_different_damaged_blocks_are_merged() {
+    let order = Order::generate(47, BATCH_COUNT);
+    let mut holder = build_damaged_holder(&order).0;
+    let mut peer = build_peer(&order, BATCH_COUNT, 200).0;
+    // Offset 0 is in the first account block, which is intact in the holder's copy.
+    peer.disk.modify_file(&peer.list_files()[0], |bytes| bytes[0] ^= 1).unwrap();
+    assert!(count_refused_statements(&peer, &order) > 0);
+    assert_eq!(read_first_file(&holder).len(), read_first_file(&peer).len());
+    Sources { order: &order, has_log: false, peer: Some(&mut peer) }.wait_until_ready(&mut holder);
+    assert_eq!(count_refused_statements(&holder, &order), 0, "the damaged copies are not merged");
+}

@@ -1,0 +1,60 @@
+//! Which results the archive's writer appends.
+
+use lanecast_archive::{ArchiveReply, ArchiveRequest, encode_block};
+use lanecast_protocol::{ClusterId, HistoryPolicy, Outbox, Position, Timestamp};
+
+use crate::divergence::{Replicas, SECOND};
+
+/// Runs with a store that accepts the first replica's writes. Returns the end of the archive.
+fn run_with_archive(replicas: &mut Replicas, round_count: u64) -> Position {
+    for _ in 0..round_count {
+        replicas.run_rounds(1);
+        let cluster = &mut replicas.clusters[0];
+        for request in Vec::from_iter(cluster.replica.take_archive_requests()) {
+            let reply = match request {
+                ArchiveRequest::ReadHead { known } => ArchiveReply::Head(Ok(known)),
+                ArchiveRequest::AppendSegment(segment) => ArchiveReply::Head(Ok(Some(segment))),
+                ArchiveRequest::WriteBlock { request_id, batches } => {
+                    let (reference, _) = encode_block(ClusterId([0; 16]), &batches);
+                    ArchiveReply::BlockWritten { request_id, result: Ok(reference) }
+                }
+                _ => continue,
+            };
+            let now = Timestamp(cluster.now_ms * 1000);
+            cluster.replica.handle_archive_reply(now, reply, &mut Outbox::default());
+        }
+    }
+    replicas.clusters[0].replica.build_status().archive.unwrap().end.unwrap().position
+}
+
+fn check_diverged_writer(are_peers_silent: bool) {
+    let mut replicas = Replicas::new(3);
+    replicas.clusters[0].update_config(|config| {
+        config.retention.history = HistoryPolicy::Archive;
+        config.retention.archive_url = Some("memory".to_owned());
+    });
+    replicas.clusters[0].restart_replica();
+    assert!(run_with_archive(&mut replicas, 3 * SECOND) > Position(0));
+    let diverged_position = replicas.clusters[0].get_applied();
+    replicas.clusters[0].counter.faults.lock().unwrap().is_next_result_wrong = true;
+    for is_paused in [are_peers_silent, false] {
+        replicas.clusters[1..].iter_mut().for_each(|peer| peer.is_replica_paused = is_paused);
+        let end = run_with_archive(&mut replicas, 4 * SECOND);
+        assert!(
+            end <= diverged_position,
+            "a wrong result is archived: position={diverged_position} end={end}"
+        );
+    }
+    assert_eq!(replicas.list_halted(), [0]);
+}
+
+#[test]
+fn diverged_writer_with_answering_peers_archives_no_wrong_result() {
+    check_diverged_writer(false);
+}
+
+#[test]
+#[should_panic(expected = "a wrong result is archived")]
+fn diverged_writer_with_silent_peers_archives_no_wrong_result() {
+    check_diverged_writer(true);
+}
