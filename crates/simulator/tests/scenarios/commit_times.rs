@@ -683,3 +683,46 @@ fn sole_member_with_a_slightly_slow_wall_clock_continues_the_time_of_its_last_pe
     let call_count = cluster.iter_calls().count();
     check_new_calls(&mut cluster, call_count);
 }
+
+#[test]
+fn sole_member_that_started_with_a_slow_wall_clock_follows_its_correction() {
+    let (mut cluster, leader, others) = start_sole_member();
+    others.into_iter().chain([leader]).for_each(|node| cluster.crash_node(node));
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(10));
+    cluster.start_node(leader);
+    cluster.run_for(Duration::from_secs(5));
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.start_load(Load::default());
+    assert_correct_times(&mut cluster);
+}
+
+/// Returns a sole member that hears no lane node, beside aggregators whose wall clocks have `origin`.
+fn start_with_aggregator_origin(origin: Duration) -> (Cluster, NodeId, Vec<NodeId>) {
+    let (mut cluster, leader, others) = start_sole_member();
+    let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+    aggregators.iter().for_each(|&node| cluster.set_wall_clock_origin(node, origin));
+    others.into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.run_for(Duration::from_secs(4));
+    (cluster, leader, aggregators)
+}
+
+#[test]
+fn aggregator_with_a_constant_clock_error_refutes_a_forward_step() {
+    let error = Duration::from_secs(60);
+    for origin in [WALL_CLOCK_ORIGIN - error, WALL_CLOCK_ORIGIN + error] {
+        let (mut cluster, leader, _) = start_with_aggregator_origin(origin);
+        cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(12));
+        cluster.run_for(Duration::from_secs(2));
+        cluster.start_load(Load::default());
+        assert_correct_times(&mut cluster);
+    }
+}
+
+#[test]
+fn suspended_aggregator_with_a_constant_clock_error_makes_no_commit_time_early() {
+    let (mut cluster, leader, aggregators) =
+        start_with_aggregator_origin(WALL_CLOCK_ORIGIN - Duration::from_secs(60));
+    let nodes = [vec![leader], aggregators].concat();
+    check_calls_during_pause(&mut cluster, &nodes, 0.0, Duration::ZERO);
+}
