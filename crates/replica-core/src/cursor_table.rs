@@ -268,4 +268,25 @@ mod tests {
             assert!(round - start <= (head - round) / 5, "no cursor is near round={round}");
         }
     }
+
+    /// An open bug: see `journal/bug-thinned-cursors-hide-retained-history.md`.
+    #[test]
+    #[should_panic(expected = "a retained position has no cursor")]
+    fn first_retained_entry_is_readable_after_a_trim() {
+        let mut table = CursorTable::new(StreamCursor::new(1));
+        for round in 1..=3 * CURSOR_INTERVAL_ROUND_COUNT {
+            table.record_progress(1, Round(round), || {
+                let mut cursor = StreamCursor::new(1);
+                cursor.order_point.round = Round(round);
+                cursor.order_point.position = Position(round);
+                cursor.entries[0].index = LogIndex(round);
+                cursor
+            });
+        }
+        let first_index = CURSOR_INTERVAL_ROUND_COUNT * 3 / 2;
+        assert!(table.find_cursor(Position(first_index)).is_some());
+        table.remove_trimmed_cursors(LaneId(0), LogIndex(first_index));
+        let cursor = table.find_cursor(Position(first_index));
+        assert!(cursor.is_some(), "a retained position has no cursor");
+    }
 }
