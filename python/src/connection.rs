@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use lanecast_client::{Client, ClientError, ClientOptions, Outcome, Reader, StallDetector, Tail};
+use lanecast_client::{
+    Client, ClientError, ClientOptions, Outcome, Reader, StallDetector, Tail, VersionedOutcome,
+};
 use lanecast_ledger::{
     AccountId, AccountListQuery, QUERY_ACCOUNT_COUNT_MAX, StatementQuery, decode_balance_response,
     encode_balance_query,
@@ -146,7 +148,7 @@ impl Session {
         let client = self.connect_client().await?;
         *lock_mutex(&self.client_used_at) = Instant::now();
         let mut stall_detector = StallDetector::new(Instant::now(), self.options.deadline);
-        let mut outcomes: Vec<Option<Outcome>> = vec![None; postings.len()];
+        let mut outcomes: Vec<Option<VersionedOutcome>> = vec![None; postings.len()];
         let mut unsent_indexes = VecDeque::from_iter(0..postings.len());
         let (mut submissions, mut outcome_count) = (FuturesUnordered::new(), 0);
         let mut stop_reason = None;
@@ -159,8 +161,11 @@ impl Session {
             {
                 // If this task is aborted, dropping these futures cancels their calls.
                 match client.submit(&postings[index].id, &postings[index].payload).await {
-                    Ok(submission) => submissions
-                        .push(submission.wait_for_outcome().map(move |outcome| (index, outcome))),
+                    Ok(submission) => submissions.push(
+                        submission
+                            .wait_for_versioned_outcome()
+                            .map(move |outcome| (index, outcome)),
+                    ),
                     Err(error) if submissions.is_empty() && outcome_count == 0 => {
                         return Err(error);
                     }
@@ -171,13 +176,13 @@ impl Session {
                 tokio::task::coop::consume_budget().await;
             }
             let Some((index, outcome)) = submissions.next().await else { break };
-            let (now, status) = (Instant::now(), outcome.status);
+            let (now, status) = (Instant::now(), outcome.outcome.status);
             *lock_mutex(&self.client_used_at) = now;
             outcome_count += 1;
             stall_detector.record_status(now, status);
             // A refusal does not undo the `unknown` of an earlier call.
-            let is_unknown =
-                outcomes[index].is_some_and(|previous| previous.status == SubmitStatus::Unknown);
+            let is_unknown = outcomes[index]
+                .is_some_and(|previous| previous.outcome.status == SubmitStatus::Unknown);
             if !(is_unknown && matches!(status, SubmitStatus::Refused(_))) {
                 outcomes[index] = Some(outcome);
             }
@@ -188,7 +193,8 @@ impl Session {
         let is_rejected = matches!(stop_reason, Some(ClientError::Rejected(_)));
         let refusal = if is_rejected { Refusal::Unauthorized } else { Refusal::Unavailable };
         let unsent = Outcome { status: SubmitStatus::Refused(refusal), result: None };
-        Ok(outcomes.into_iter().map(|outcome| outcome.unwrap_or(unsent)).collect())
+        let revalidate_outcome = |outcome| client.revalidate_outcome(outcome);
+        Ok(outcomes.into_iter().map(|outcome| outcome.map_or(unsent, revalidate_outcome)).collect())
     }
 }
 

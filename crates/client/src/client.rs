@@ -18,6 +18,13 @@ pub struct Outcome {
     pub result: Option<ResultCode>,
 }
 
+/// An outcome that is reported later, through [`Client::revalidate_outcome`].
+#[derive(Clone, Copy, Debug)]
+pub struct VersionedOutcome {
+    pub outcome: Outcome,
+    restore_count: u64,
+}
+
 #[derive(Clone, Copy, Debug)]
 enum Progress {
     Started,
@@ -27,6 +34,8 @@ enum Progress {
 
 struct CallState {
     progress: Progress,
+    /// How many restores precede the latest status.
+    restore_count: u64,
     waker: Option<Waker>,
     /// Whether the [`Submission`] was dropped before its call finished.
     is_detached: bool,
@@ -44,7 +53,12 @@ struct Registry {
 
 impl Registry {
     fn insert_call(&mut self) -> usize {
-        let call = CallState { progress: Progress::Started, waker: None, is_detached: false };
+        let call = CallState {
+            progress: Progress::Started,
+            restore_count: 0,
+            waker: None,
+            is_detached: false,
+        };
         let Some(index) = self.free_indexes.pop() else {
             self.calls.push(call);
             return self.calls.len() - 1;
@@ -54,10 +68,13 @@ impl Registry {
     }
 
     /// Applies `event`, and returns the waker of the task that waits for its call.
-    fn record_event(&mut self, event: Event) -> Option<Waker> {
+    fn record_event(&mut self, event: Event, restore_count: u64) -> Option<Waker> {
         let (Event::Status { tag, .. } | Event::Result { tag, .. }) = event;
         let call = &mut self.calls[tag as usize];
         apply_event(&mut call.progress, event);
+        if matches!(event, Event::Status { .. }) {
+            call.restore_count = restore_count;
+        }
         if call.is_detached && matches!(call.progress, Progress::Finished(_)) {
             self.free_indexes.push(tag as usize);
         }
@@ -115,6 +132,15 @@ impl Client {
         Ok(submission)
     }
 
+    /// Returns the outcome of a call of this client, or `Unknown` if the client has since learned of
+    /// a restore, which may have discarded its position.
+    pub fn revalidate_outcome(&self, versioned: VersionedOutcome) -> Outcome {
+        let VersionedOutcome { outcome, restore_count } = versioned;
+        let is_stale = outcome.status.get_position().is_some()
+            && restore_count < self.submitter.get_pipeline().lock_state().restore_count;
+        if is_stale { Outcome { status: SubmitStatus::Unknown, result: None } } else { outcome }
+    }
+
     /// Returns whether the pipeline has stopped, as after a rejection. Only a new client can submit.
     pub fn is_stopped(&self) -> bool {
         self.submitter.get_stop_reason().is_some()
@@ -150,7 +176,11 @@ async fn dispatch_events(mut receiver: EventReceiver, guard: DispatchGuard) {
     // A pipeline that fails ends every call first, and returns its error to the next `submit`.
     while let Ok(1..) = receiver.receive(&mut events).await {
         let mut registry = guard.0.lock_registry();
-        wakers.extend(events.drain(..).filter_map(|event| registry.record_event(event)));
+        wakers.extend(
+            events
+                .drain(..)
+                .filter_map(|event| registry.record_event(event, receiver.restore_count)),
+        );
         drop(registry);
         wakers.drain(..).for_each(Waker::wake);
     }
@@ -183,32 +213,39 @@ pub struct Submission {
 impl Submission {
     /// Waits for the acknowledgement, or for the status that ends the call without one.
     pub async fn wait_for_status(&mut self) -> SubmitStatus {
-        self.wait_for_progress(false).await.status
+        self.wait_for_progress(false).await.outcome.status
     }
 
     /// Waits for the status and, after an acknowledgement, for the state machine's result.
     ///
     /// Dropping the future cancels the call: an attempt in flight may still be recorded, and no
     /// further one is sent.
-    pub fn wait_for_outcome(mut self) -> impl Future<Output = Outcome> + Send {
+    pub fn wait_for_outcome(self) -> impl Future<Output = Outcome> + Send {
+        let future = self.wait_for_versioned_outcome();
+        async move { future.await.outcome }
+    }
+
+    /// Does what `wait_for_outcome` does, for a caller that reports the outcomes of a batch together.
+    pub fn wait_for_versioned_outcome(mut self) -> impl Future<Output = VersionedOutcome> + Send {
         self.cancels_on_drop = true;
         async move { self.wait_for_progress(true).await }
     }
 
-    async fn wait_for_progress(&mut self, needs_result: bool) -> Outcome {
+    async fn wait_for_progress(&mut self, needs_result: bool) -> VersionedOutcome {
         poll_fn(|context| {
             let Registry { calls, is_closed, .. } = &mut *self.registry.lock_registry();
             let call = &mut calls[self.index];
-            let status = match call.progress {
-                Progress::Finished(outcome) => return Poll::Ready(outcome),
-                Progress::Acknowledged(status) if *is_closed || !needs_result => status,
-                Progress::Started if *is_closed => SubmitStatus::Unknown,
+            let (status, result) = match call.progress {
+                Progress::Finished(Outcome { status, result }) => (status, result),
+                Progress::Acknowledged(status) if *is_closed || !needs_result => (status, None),
+                Progress::Started if *is_closed => (SubmitStatus::Unknown, None),
                 Progress::Started | Progress::Acknowledged(_) => {
                     call.waker = Some(context.waker().clone());
                     return Poll::Pending;
                 }
             };
-            Poll::Ready(Outcome { status, result: None })
+            let outcome = Outcome { status, result };
+            Poll::Ready(VersionedOutcome { outcome, restore_count: call.restore_count })
         })
         .await
     }

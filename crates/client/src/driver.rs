@@ -119,6 +119,11 @@ impl Link {
     }
 }
 
+fn contains_position(response: &Response) -> bool {
+    matches!(response, Response::Answers { statuses, .. }
+        if statuses.iter().any(|(_, status)| status.get_position().is_some()))
+}
+
 pub(crate) struct Driver {
     shared: Arc<SharedPipeline>,
     config: Arc<ClusterConfig>,
@@ -170,7 +175,7 @@ impl Driver {
         state.driver_waker.clone_from(context.waker());
         let mut is_rejected = false;
         for (gateway, input) in self.inputs.drain(..) {
-            let State { core, latest_failure, .. } = &mut *state;
+            let State { core, latest_failure, has_position, .. } = &mut *state;
             match input {
                 LinkInput::Connected(epoch) => {
                     core.handle_connected(now, gateway);
@@ -179,7 +184,10 @@ impl Driver {
                     }
                     self.epoch = self.epoch.max(Some(epoch));
                 }
-                LinkInput::Response(response) => core.handle_response(now, gateway, response),
+                LinkInput::Response(response) => {
+                    *has_position = *has_position || contains_position(&response);
+                    core.handle_response(now, gateway, response)
+                }
                 LinkInput::WriteState { is_blocked } => {
                     core.handle_write_state(gateway, is_blocked)
                 }

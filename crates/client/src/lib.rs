@@ -36,7 +36,7 @@ mod rejections;
 mod stall_detector;
 mod statement_discovery;
 
-pub use client::{Client, Outcome, Submission};
+pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
     FullStatus, fetch_frontiers, fetch_full_status, fetch_lane_batches, fetch_status,
     request_id_expiry, request_snapshot,

@@ -37,15 +37,26 @@ pub(crate) struct State {
     /// The latest failure of a dial or connection.
     pub latest_failure: Option<String>,
     pub restore_policy: RestorePolicy,
+    /// Whether a gateway has reported the position of any call.
+    pub has_position: bool,
+    /// How often the epoch has increased since the first connection.
+    pub restore_count: u64,
+    /// The `restore_count` at the oldest event that the receiver has not taken.
+    event_restore_count: u64,
 }
 
 impl State {
     pub fn handle_restore(&mut self) {
+        self.restore_count += 1;
+        if !self.core.has_events() {
+            self.event_restore_count = self.restore_count;
+        }
         match &self.restore_policy {
             RestorePolicy::EndCalls => self.core.cancel_acknowledged_calls(),
             RestorePolicy::RepeatCalls => {
                 (0..self.core.discard_acknowledgements()).for_each(|_| self.pacer.record_call(0));
             }
+            RestorePolicy::Stop(_) if !self.has_position => {}
             RestorePolicy::Stop(reason) => self.stop_pipeline(reason.clone()),
         }
     }
@@ -140,6 +151,9 @@ pub fn open_pipeline(
         stop_reason: None,
         latest_failure: None,
         restore_policy: RestorePolicy::EndCalls,
+        has_position: false,
+        restore_count: 0,
+        event_restore_count: 0,
     };
     let shared = Arc::new(SharedPipeline {
         state: Mutex::new(state),
@@ -148,7 +162,7 @@ pub fn open_pipeline(
     });
     tokio::spawn(Driver::new(shared.clone(), config, connector));
     let submitter = Submitter { guard: Arc::new(SubmitterGuard(shared.clone())), deadline };
-    Ok((submitter, EventReceiver { shared }))
+    Ok((submitter, EventReceiver { shared, restore_count: 0 }))
 }
 
 /// Tells the driver when the last submitter is dropped.
@@ -182,7 +196,7 @@ impl Submitter {
     }
 
     /// Makes the pipeline stop with `reason` instead of sending to a cluster that was restored after
-    /// its first connection. Use it if calls depend on earlier ones, which the restore may have lost.
+    /// its first position. Use it if calls depend on earlier ones, which the restore may have lost.
     pub fn stop_at_restore(&self, reason: ClientError) {
         self.guard.0.lock_state().restore_policy = RestorePolicy::Stop(reason);
     }
@@ -274,6 +288,8 @@ fn start_call(
 /// The receiving half of a pipeline. Dropping it closes the pipeline.
 pub struct EventReceiver {
     shared: Arc<SharedPipeline>,
+    /// How many restores precede all events of the latest `receive`.
+    pub(crate) restore_count: u64,
 }
 
 impl EventReceiver {
@@ -284,9 +300,14 @@ impl EventReceiver {
     pub async fn receive(&mut self, events: &mut Vec<Event>) -> Result<usize, ClientError> {
         loop {
             {
-                let state = self.shared.lock_state();
+                let mut state = self.shared.lock_state();
                 match &state.stop_reason {
-                    _ if state.core.has_events() => return Ok(self.take_events(state, events)),
+                    _ if state.core.has_events() => {
+                        let restore_count = state.restore_count;
+                        self.restore_count =
+                            std::mem::replace(&mut state.event_restore_count, restore_count);
+                        return Ok(self.take_events(state, events));
+                    }
                     Some(ClientError::Closed) if !state.has_submitters => return Ok(0),
                     Some(error) => return Err(error.clone()),
                     None => {}

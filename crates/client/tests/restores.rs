@@ -92,3 +92,72 @@ async fn lookup_keeps_no_position_of_an_id_that_is_no_longer_seen() {
     let mut reader = Reader::new(cluster.config.clone(), &credentials, options).unwrap();
     assert_eq!(reader.look_up_ids(None, &[b"id"]).await.unwrap(), [not_seen]);
 }
+
+#[tokio::test]
+async fn only_outcomes_from_before_a_recovery_become_unknown() {
+    let mut cluster = MockCluster::new(0);
+    let gateway = start_gateway(&cluster, DISCARDED, POSTED);
+    let (credentials, options) = (load_operator(&cluster), ClientOptions::default());
+    let client = Client::connect(cluster.config.clone(), &credentials, options).await.unwrap();
+    let first = client.submit(b"first", b"").await.unwrap().wait_for_versioned_outcome().await;
+    assert_eq!(client.revalidate_outcome(first), Outcome { status: DISCARDED, result: POSTED });
+    drop(gateway);
+    cluster.add_recovery();
+    let _gateway = start_gateway(&cluster, REORDERED, POSTED);
+    let second = client.submit(b"second", b"").await.unwrap().wait_for_versioned_outcome().await;
+    let unknown = Outcome { status: SubmitStatus::Unknown, result: None };
+    assert_eq!(client.revalidate_outcome(first), unknown);
+    assert_eq!(client.revalidate_outcome(second), Outcome { status: REORDERED, result: POSTED });
+}
+
+#[tokio::test]
+async fn recovery_stops_only_a_pipeline_that_has_a_position() {
+    for has_position in [false, true] {
+        let mut cluster = MockCluster::new(0);
+        let status = if has_position { DISCARDED } else { SubmitStatus::Refused(Refusal::TooOld) };
+        let gateway = start_gateway(&cluster, status, POSTED.filter(|_| has_position));
+        let (credentials, options) = (load_operator(&cluster), ClientOptions::default());
+        let (submitter, mut receiver) =
+            open_pipeline(cluster.config.clone(), &credentials, options).unwrap();
+        submitter.stop_at_restore(ClientError::Unreachable("restored".to_owned()));
+        submitter.submit(0, b"first", b"payload").await.unwrap();
+        let mut events = Vec::new();
+        receiver.receive(&mut events).await.unwrap();
+        drop(gateway);
+        cluster.add_recovery();
+        let _gateway = start_gateway(&cluster, REORDERED, POSTED);
+        submitter.submit(1, b"second", b"payload").await.unwrap();
+        drop(submitter);
+        while let Ok(1..) = receiver.receive(&mut events).await {}
+        assert_eq!(events.contains(&Event::Status { tag: 1, status: REORDERED }), !has_position);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the lookup kept a discarded position")]
+async fn lookup_keeps_no_conclusive_status_from_before_a_restore() {
+    let mut cluster = MockCluster::new(0);
+    let discarded = IdStatus::Final { position: Position(12), result: POSTED, time: None };
+    let (retry_sender, mut retries) = tokio::sync::mpsc::channel(1);
+    let mut first_statuses = Some(vec![discarded, IdStatus::Unavailable]);
+    let gateway = cluster.start_node(Role::Gateway, 0, move |_, _| {
+        vec![Response::LookUp(first_statuses.take().unwrap_or_else(|| {
+            retry_sender.try_send(()).ok();
+            vec![IdStatus::Unavailable]
+        }))]
+    });
+    let (credentials, options) = (load_operator(&cluster), ClientOptions::default());
+    let mut reader = Reader::new(cluster.config.clone(), &credentials, options).unwrap();
+    let restore = async {
+        retries.recv().await;
+        drop(gateway);
+        cluster.add_restore();
+        cluster.start_node(Role::Gateway, 0, |_, request| {
+            let Request::LookUp { batch } = request else { return Vec::new() };
+            let statuses = batch.iter().map(|_| IdStatus::NotSeen { as_of: Position(2) });
+            vec![Response::LookUp(statuses.collect())]
+        })
+    };
+    let (statuses, _gateway) = tokio::join!(reader.look_up_ids(None, &[b"a", b"b"]), restore);
+    assert_ne!(statuses.unwrap()[0], discarded, "the lookup kept a discarded position");
+}

@@ -60,6 +60,7 @@ impl BatchSubmitter {
                     first_batch.reply.send(first_batch.batch).ok();
                     continue;
                 };
+                submitter.stop_at_restore(build_restore_error());
                 let mut table = BatchTable {
                     submitter,
                     next_number: 0,
@@ -101,6 +102,10 @@ impl BatchSubmitter {
             .ok();
         answer.await.expect("the task answers every batch")
     }
+}
+
+fn build_restore_error() -> ClientError {
+    ClientError::Unreachable("a recovery has started a new epoch".to_owned())
 }
 
 struct BatchTable {
@@ -167,6 +172,12 @@ impl BatchTable {
         let PendingBatch { mut batch, digest, known_outcomes, reply, .. } = pending;
         let now = Instant::now();
         self.incomplete_batches.merge_outcomes(now, digest, known_outcomes, &mut batch.outcomes);
+        if self.submitter.get_stop_reason().is_some_and(|reason| reason == build_restore_error()) {
+            let outcomes = batch.outcomes.iter_mut();
+            for outcome in outcomes.filter(|outcome| outcome.status.get_position().is_some()) {
+                *outcome = Outcome { status: SubmitStatus::Unknown, result: None };
+            }
+        }
         reply.send(batch).ok();
     }
 }

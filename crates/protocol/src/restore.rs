@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::limits::LANE_COUNT_MAX;
-use crate::{ClusterConfig, ConfigError, Epoch, LaneId, OrderPoint, Position, Round, Term};
+use crate::{ClusterConfig, ConfigError, LaneId, OrderPoint, Position, Round, Term};
 
 /// The fields of a `generation_id` that states the round of its backup, from the lowest bit. The
 /// remaining 14 bits are a check value. Clients of 0.2.0 would refuse a new key in the cluster file.
@@ -141,12 +141,6 @@ impl ClusterConfig {
     /// Returns the epoch of the last restore, or 0 if there was none.
     pub fn get_epoch(&self) -> u64 {
         self.restores.last().map_or(0, |restore| restore.epoch)
-    }
-
-    /// Returns the epoch that has started the present generation.
-    pub fn get_generation_epoch(&self) -> Epoch {
-        let restore = self.restores.iter().rfind(|restore| restore.generation_id.is_some());
-        Epoch(restore.map_or(0, |restore| restore.epoch))
     }
 
     /// Returns the restore that has started the present generation, if it was from the archive.

@@ -5,7 +5,7 @@ use std::time::{Instant, SystemTime};
 
 use lanecast_protocol::{
     AccessConfig, CertificateSerial, Channel, ClientId, ClientIdentity, ClusterConfig, Endpoint,
-    Role,
+    Epoch, Role,
 };
 
 use crate::hello::Source;
@@ -27,6 +27,9 @@ pub enum AccessError {
     /// Another node may serve the peer.
     #[error("this node is a process from before the last restore in its cluster file")]
     OwnGenerationSuperseded,
+    /// The pipeline learns the new epoch from its next hello.
+    #[error("a recovery has started epoch={0}")]
+    EpochChanged(Epoch),
 }
 
 /// A client that has proved possession of the key of one certificate.
@@ -85,11 +88,13 @@ pub(crate) struct PeerClaim {
     pub certificate: Certificate,
     pub source: Source,
     pub expiry: LinkExpiry,
+    /// The epoch in the reply to a pipeline's hello. The session ends with that epoch.
+    pub epoch: Option<Epoch>,
 }
 
 impl PeerClaim {
     pub fn new(certificate: Certificate, source: Source) -> PeerClaim {
-        PeerClaim { expiry: LinkExpiry::new(&certificate), certificate, source }
+        PeerClaim { expiry: LinkExpiry::new(&certificate), certificate, source, epoch: None }
     }
 
     pub fn authorize_peer(&self, config: &ClusterConfig) -> Result<Peer, AccessError> {

@@ -70,8 +70,7 @@ impl Connector {
         Ok(self.open_session(endpoint, Source::Client).await?.0)
     }
 
-    /// Does what `connect` does, and also returns the epoch that has started the node's generation.
-    /// That is 0 for an `http` node, which connects only within its own generation.
+    /// Does what `connect` does, and also returns the node's epoch, with which the session ends.
     pub async fn connect_pipeline(
         &self,
         endpoint: Endpoint,

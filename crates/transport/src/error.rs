@@ -105,9 +105,9 @@ impl From<AccessError> for ConnectError {
             AccessError::Rejected(_) => ConnectError::Rejected(cause),
             AccessError::Revoked(_) => ConnectError::Revoked(cause),
             AccessError::Suspended(_) => ConnectError::Suspended(cause),
-            AccessError::OwnCertificateRevoked | AccessError::OwnGenerationSuperseded => {
-                ConnectError::Busy(cause)
-            }
+            AccessError::OwnCertificateRevoked
+            | AccessError::OwnGenerationSuperseded
+            | AccessError::EpochChanged(_) => ConnectError::Busy(cause),
         }
     }
 }

@@ -69,7 +69,7 @@ pub(crate) enum HelloReply {
     },
     /// Accepts a link whose hello has the hash of other changes.
     AcceptedWithChanges(PeerChanges),
-    /// With the epoch that has started the node's generation.
+    /// With the last epoch in the node's cluster file.
     AcceptedInEpoch(Epoch),
 }
 

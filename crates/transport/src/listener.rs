@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use lanecast_protocol::limits::{FRAME_BYTES_MAX, REQUEST_FRAME_BYTES_MAX};
-use lanecast_protocol::{Channel, ClientId, ClusterConfig, GenerationState, NodeId, Role};
+use lanecast_protocol::{Channel, ClientId, ClusterConfig, Epoch, GenerationState, NodeId, Role};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -234,7 +234,7 @@ impl Acceptor {
         let NodeView { config, node, credentials, layout_hash, generation, .. } = &*view;
         let hello = verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
             .map_err(ConnectError::Rejected)?;
-        let claim = Box::new(PeerClaim::new(certificate, hello.source));
+        let mut claim = Box::new(PeerClaim::new(certificate, hello.source));
         if claim.source == Source::Probe {
             claim.authorize_peer(config)?;
             let cluster_file = self.publisher.lock_file_state().clone();
@@ -292,7 +292,9 @@ impl Acceptor {
             Source::Node(.., Some(hash)) if hash != PeerChanges::compute_hash(&view.config) => {
                 HelloReply::AcceptedWithChanges(PeerChanges::new(&view.config))
             }
-            Source::Pipeline => HelloReply::AcceptedInEpoch(view.config.get_generation_epoch()),
+            Source::Pipeline | Source::Delegate { is_for_submissions: true, .. } => {
+                HelloReply::AcceptedInEpoch(*claim.epoch.insert(Epoch(view.config.get_epoch())))
+            }
             _ => HelloReply::Accepted,
         });
         connection.flush_queue(&mut queue).await?;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanecast_protocol::{ClusterConfig, GenerationState, IdHasher, NodeConfig, NodeId, Role};
+use lanecast_protocol::{
+    ClusterConfig, Epoch, GenerationState, IdHasher, NodeConfig, NodeId, Role,
+};
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{mpsc, watch};
 
@@ -134,6 +136,10 @@ impl NodeView {
         }
         if matches!(peer, Peer::Client(_)) || self.get_unlisted_fence_id().is_some() {
             self.check_own_generation()?;
+        }
+        let epoch = Epoch(self.config.get_epoch());
+        if claim.epoch.is_some_and(|session_epoch| session_epoch < epoch) {
+            return Err(AccessError::EpochChanged(epoch));
         }
         self.check_own_certificate().map(|()| peer)
     }

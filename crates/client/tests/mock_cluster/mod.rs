@@ -89,6 +89,13 @@ impl MockCluster {
         Arc::make_mut(&mut self.config).restores.push(restore);
     }
 
+    /// Does what `add_restore` does, for a forced recovery, which keeps the generation.
+    #[allow(dead_code)] // Not every test binary restores.
+    pub fn add_recovery(&mut self) {
+        self.add_restore();
+        Arc::make_mut(&mut self.config).restores.last_mut().unwrap().generation_id = None;
+    }
+
     /// Runs `role` on the node that the operator ranks at `rank`. `answer_request` returns the
     /// frames that answer a request.
     pub fn start_node(

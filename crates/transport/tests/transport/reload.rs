@@ -641,3 +641,36 @@ async fn a_node_with_an_old_file_is_isolated_once_a_peer_refuses_its_certificate
     let error = connector.connect(EAST_GATEWAY).await.err().unwrap();
     assert!(matches!(error, ConnectError::Busy(_)), "{error}");
 }
+
+#[tokio::test]
+async fn a_recovery_ends_the_sessions_of_pipelines() {
+    for is_delegated in [false, true] {
+        let mut cluster = TestCluster::create();
+        cluster.commit_change(|config| {
+            config.nodes[2].roles.push(Role::Http);
+            config.nodes[2].http_address = Some("localhost:8443".into());
+        });
+        let (mut gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);
+        let mut connector = cluster.create_connector("bank-1");
+        if is_delegated {
+            let watch = cluster.start_role(HTTP_NODE).network.watch_view();
+            let certificate = load_certificate(cluster.directory.get_client_path("bank-1"));
+            let client = watch.borrow().authenticate_client(&certificate).unwrap();
+            let credentials = ClientCredentials::delegate(watch, client).with_submission_limit();
+            connector = Connector::new(cluster.config.clone(), &credentials).unwrap();
+        }
+        let ((mut reader, _writer), epoch) =
+            connector.connect_pipeline(EAST_GATEWAY).await.unwrap();
+        assert_eq!(epoch, Epoch(0));
+        gateway.accept_session().await;
+
+        let first_position = Position(0);
+        let recovery =
+            Restore { epoch: 7, first_position, generation_id: None, archive_segment: None };
+        cluster.commit_change(|config| config.restores.push(recovery));
+        assert!(reloader.poll_files());
+        assert!(matches!(gateway.receive_inputs(1).await[0], Input::SessionClosed { .. }));
+        assert_session_end(&mut reader, "epoch=7").await;
+        assert_eq!(connector.connect_pipeline(EAST_GATEWAY).await.unwrap().1, Epoch(7));
+    }
+}
