@@ -24,7 +24,8 @@ pub enum BackfillRequest {
     /// Asks for the result of [`HistoryIndex::answer_peer`] on `peer`. There may be no reply.
     AskPeer { peer: NodeId, request: Vec<u8>, reply: Sender<Bytes> },
     /// Asks for the batches that hold the applied `positions`, in groups. The replica drops `groups`
-    /// after the last one, or once it lacks the next batch or its results.
+    /// after the last one, or once it lacks the next batch or its results. It first sends an empty group
+    /// if a silent peer may have those results.
     ReadHistory { positions: Range<Position>, groups: SyncSender<Vec<HistoryBatch>> },
 }
 

@@ -1,6 +1,6 @@
 //! The thread that fills gaps: it copies the segments of peers, and indexes the rest from the order.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,8 +14,8 @@ use lanecast_protocol::{BackfillRequest, HistoryBatch, NodeId, Position};
 
 use crate::StatementOptions;
 use crate::balances::Balances;
-use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog};
-use crate::coverage::FileState;
+use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog, is_damage};
+use crate::coverage::{FileState, StoredSegment, list_nested_file_ids};
 use crate::format::{SegmentFile, build_error};
 use crate::indexer::Indexer;
 use crate::transfer::{ChunkHeader, ChunkRequest};
@@ -118,7 +118,7 @@ impl Backfill {
         if !self.is_unchanged(gap) {
             return Ok(());
         }
-        let Err(error) = self.index_history(gap) else { return Ok(()) };
+        let Err(error) = self.index_retained_history(gap) else { return Ok(()) };
         let mut errors = Vec::from_iter(peer_outcome.err());
         if self.is_unchanged(gap) {
             // This node's cluster file may be from before a peer got `statements = true`.
@@ -252,11 +252,37 @@ impl Backfill {
         Ok(())
     }
 
+    /// Indexes the order from the start of `gap`, or else from the end of a damaged segment in it. The lanes may
+    /// have trimmed that segment's positions, and kept the following ones.
+    fn index_retained_history(&self, gap: &Range<Position>) -> io::Result<()> {
+        let segments = self.catalog.list_segments();
+        let ends = segments.iter().map(|segment| segment.end_position);
+        let mut outcome = self.index_history(gap);
+        for start in BTreeSet::from_iter(ends.filter(|&end| gap.start < end && end < gap.end)) {
+            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+                || !self.is_unchanged(gap)
+            {
+                break;
+            }
+            outcome = self.index_history(&(start..gap.end));
+        }
+        outcome
+    }
+
+    fn receive_group(&self, groups: &Receiver<Vec<HistoryBatch>>) -> io::Result<Vec<HistoryBatch>> {
+        let group = self.receive_reply(groups, Duration::MAX)?;
+        if group.is_empty() {
+            let message = "the order can be read, but only a silent peer may have its results";
+            return Err(io::Error::new(ErrorKind::TimedOut, message));
+        }
+        Ok(group)
+    }
+
     /// Indexes the order from the start of `gap`, as far as the replica can read it.
     fn index_history(&self, gap: &Range<Position>) -> io::Result<()> {
         let (groups, receiver) = sync_channel(QUEUED_GROUP_COUNT);
         self.requests.send(BackfillRequest::ReadHistory { positions: gap.clone(), groups }).ok();
-        let mut group = self.receive_reply(&receiver, Duration::MAX)?;
+        let mut group = self.receive_group(&receiver)?;
         let balances = self.load_balances(gap.start)?;
         let mut indexer = Indexer::new_backfill(self.catalog.clone(), self.options, balances);
         let mut position = gap.start;
@@ -271,11 +297,7 @@ impl Backfill {
             if position == gap.end {
                 break Ok(());
             }
-            match self
-                .catalog
-                .check_free_space()
-                .and_then(|()| self.receive_reply(&receiver, Duration::MAX))
-            {
+            match self.catalog.check_free_space().and_then(|()| self.receive_group(&receiver)) {
                 Ok(next_group) => group = next_group,
                 Err(error) => break Err(error),
             }
@@ -286,11 +308,28 @@ impl Backfill {
 
     /// Returns the balances before `position`, from the last full segment and the deltas after it.
     fn load_balances(&self, position: Position) -> io::Result<Balances> {
-        let (segments, mut needed, mut end) = (self.catalog.list_segments(), Vec::new(), position);
-        let mut intact =
-            segments.iter().rev().filter(|segment| segment.state != FileState::Damaged);
+        let segments = self.catalog.list_segments();
+        let intact = segments.iter().filter(|segment| segment.state != FileState::Damaged);
+        match self.read_balances(intact, position) {
+            // The account blocks of a damaged segment may be intact.
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let nested_ids = list_nested_file_ids(&segments);
+                let outer =
+                    segments.iter().filter(|segment| !nested_ids.contains(&segment.file_id));
+                self.read_balances(outer, position)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn read_balances<'s>(
+        &self,
+        mut segments: impl DoubleEndedIterator<Item = &'s StoredSegment>,
+        position: Position,
+    ) -> io::Result<Balances> {
+        let (mut needed, mut end) = (Vec::new(), position);
         while end > Position(0) {
-            let segment = (intact.find(|segment| {
+            let segment = (segments.rfind(|segment| {
                 segment.name.first_position < end
                     || (end < position && segment.name.first_position == end)
             }))
@@ -316,7 +355,15 @@ impl Backfill {
                     }
                 })
             });
-            outcome.inspect_err(|error| self.catalog.record_read_error(segment, error))?;
+            if let Err(error) = outcome {
+                self.catalog.record_read_error(segment, &error);
+                let is_final = segment.state == FileState::Damaged && is_damage(&error);
+                return Err(if is_final {
+                    io::Error::new(ErrorKind::NotFound, error)
+                } else {
+                    error
+                });
+            }
             balances.sort_accounts();
         }
         Ok(balances)

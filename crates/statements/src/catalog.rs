@@ -267,10 +267,13 @@ impl Catalog {
         self.compute_gaps(&self.lock_state())
     }
 
-    /// Returns all gaps, also that of the size limit and that of a damaged file of the open segment.
+    /// Returns all gaps, also that of the size limit and that of a damaged or unwritable file of the open segment.
     pub fn list_uncovered_ranges(&self) -> Vec<Range<Position>> {
         let state = self.lock_state();
-        state.coverage.list_gaps(Position(0)..state.open_position.max(state.get_stored_end()))
+        let mut gaps =
+            state.coverage.list_gaps(Position(0)..state.open_position.max(state.get_stored_end()));
+        gaps.extend(state.unstored_start.map(|start| start..Position(u64::MAX)));
+        gaps
     }
 
     /// Returns `None` until the replica has opened the index, and the backfill has read all footers.

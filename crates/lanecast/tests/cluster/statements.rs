@@ -348,3 +348,30 @@ async fn statements_that_were_indexed_while_all_peers_were_down_survive_a_trim()
     }
     assert!(cluster.read_log(REPLICAS[0]).contains("restored a peer's snapshot"));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_does_not_count_statements_that_are_only_in_memory() {
+    let cluster = TestCluster::start_with_options(|_| {}).await;
+    run_business_day(&cluster, 1).await;
+    // One remaining replica cannot store a snapshot, and the other cannot store a segment.
+    let [snapshots, segment] = [(1, "replica/snapshots"), (2, "replica/statements/segment.tmp")]
+        .map(|(index, path)| {
+            cluster.get_directory().get_node_data_path(REPLICAS[index]).join(path)
+        });
+    std::fs::rename(&snapshots, snapshots.with_extension("moved")).unwrap();
+    std::fs::write(&snapshots, "").unwrap();
+    wait_until("no segment is being written", async || std::fs::create_dir(&segment).is_ok()).await;
+    let operation = Operation::SetLimit { account: AccountId(0), overdraft_limit: 1 << 40 };
+    cluster.submit_postings([Posting::new(OPERATOR, "unstored-id", &operation)]).await;
+    let arguments = format!("node remove {}", REPLICAS[0]);
+    wait_until("only the statements block the removal", async || {
+        let (_, message) = run_command(&mut cluster.build_command(&arguments), 2).await;
+        message.contains("may be the last replica with some statements")
+    })
+    .await;
+    std::fs::remove_dir(&segment).unwrap();
+    wait_until("the replica is removed", async || {
+        cluster.build_command(&arguments).output().await.unwrap().status.success()
+    })
+    .await;
+}

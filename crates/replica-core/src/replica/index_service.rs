@@ -244,7 +244,14 @@ impl<S: StateMachine> Replica<S> {
                 count as usize,
                 &mut results,
             )? {
-                feed.is_at_end = has_lost_results;
+                // An empty last group tells the index that a silent peer may have the results.
+                feed.is_at_end = has_lost_results
+                    && (self.snapshots.backfill.is_refused()
+                        || (feed.unsent_group.is_empty()
+                            && !matches!(
+                                feed.groups.try_send(Vec::new()),
+                                Err(TrySendError::Full(_))
+                            )));
                 scan.batches.push_front(next);
                 break;
             }

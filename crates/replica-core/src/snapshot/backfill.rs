@@ -66,6 +66,11 @@ impl Backfill {
         })
     }
 
+    /// Returns whether every peer has answered that it lacks the missing blocks.
+    pub fn is_refused(&self) -> bool {
+        self.search.as_ref().is_some_and(|search| search.is_refused)
+    }
+
     pub fn poll_blocks(
         &mut self,
         now: Timestamp,

@@ -97,3 +97,29 @@ fn replica_is_ready_without_a_result_block_that_no_source_has() {
     let round_duration = std::time::Duration::from_millis(crate::cluster::ROUND_MS);
     check_readiness(&status, &ProcessStatus::default(), round_duration).unwrap();
 }
+
+#[test]
+fn history_without_results_ends_with_an_empty_group_only_while_a_peer_is_silent() {
+    for is_peer_silent in [false, true] {
+        let mut replicas = Replicas::new(2);
+        replicas.run_rounds(5 * SECOND);
+        for cluster in &replicas.clusters {
+            cluster.counter.faults.lock().unwrap().lacks_initial_state = true;
+            damage_blocks(cluster, &[1]);
+        }
+        replicas.clusters[1].is_replica_paused = is_peer_silent;
+        let (groups, receiver) = std::sync::mpsc::sync_channel(1);
+        let positions = Position(0)..replicas.clusters[0].get_applied();
+        replicas.clusters[0].counter.faults.lock().unwrap().backfill_request =
+            Some(BackfillRequest::ReadHistory { positions, groups });
+        // The channel is full when the search for the results times out.
+        replicas.run_rounds(12 * SECOND);
+        let mut last_group = None;
+        for _ in 0..SECOND {
+            last_group = receiver.try_recv().ok().or(last_group);
+            replicas.run_rounds(1);
+        }
+        assert!(matches!(receiver.try_recv(), Err(std::sync::mpsc::TryRecvError::Disconnected)));
+        assert_eq!(last_group.unwrap().is_empty(), is_peer_silent);
+    }
+}

@@ -1,5 +1,7 @@
 //! Which statements survive a restart, and how gaps are filled. The tests act as the replica.
 
+mod partial_sources;
+
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanecast_protocol::{NodeConfig, Role};
+use lanecast_protocol::{NodeConfig, Role, Round};
 use lanecast_setup::{ClusterEditor, Holder, Registry, list_single_points_of_failure};
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::{
@@ -19,7 +19,7 @@ use serde::de::IntoDeserializer;
 
 use super::outdated_directory::describe_outdated_directory;
 use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_until_unblocked};
-use super::removal::{list_incomplete_lanes, list_incomplete_replicas};
+use super::removal::{list_incomplete_lanes, store_remaining_state};
 use super::statement_coverage::check_remaining_statements;
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, drain, find_node, load_authority, print_table,
@@ -262,19 +262,19 @@ fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
     }
     let remaining_nodes = &editor.config.nodes;
     let is_replica = |node: &NodeConfig| node.roles.contains(&Role::Replica);
+    let mut snapshot_round = Round(0);
     if !force && is_replica(&node) {
         if !remaining_nodes.iter().any(is_replica) {
             ensure_no_blockers(&[format!("{name}: is the last replica")])?;
         }
-        ensure_no_blockers(&list_incomplete_replicas(
-            &Prober::open(flags)?,
-            remaining_nodes,
-            &node,
-        ))?;
+        match store_remaining_state(&Prober::open(flags)?, remaining_nodes, &node) {
+            Ok(round) => snapshot_round = round,
+            Err(blockers) => ensure_no_blockers(&blockers)?,
+        }
     }
     if !force
         && node.statements
-        && let Err(error) = check_remaining_statements(flags, &node)
+        && let Err(error) = check_remaining_statements(flags, &node, snapshot_round)
     {
         ensure_no_blockers(&[format!(
             "{name}: may be the last replica with some statements: {error}"

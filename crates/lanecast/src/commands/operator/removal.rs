@@ -10,7 +10,7 @@ use super::probe::{Prober, poll_blockers};
 /// The time in which a healthy replica applies what another one has applied.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time in which a replica must store a requested snapshot.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Lists the lanes that may still depend on `removed`: it is a voter, or a listed member does not
 /// yet vote and hold all IDs.
@@ -45,20 +45,20 @@ pub fn list_incomplete_lanes(
     prober.list_members_without_moves(&Vec::from_iter(former_lanes.map(|(lane, _)| lane)))
 }
 
-/// Returns nothing if a replica among `nodes` has the state of `removed` in a durable snapshot.
-/// Only that of the cluster file's state machine is protected.
+/// Returns the blockers, unless a replica among `nodes` has the state of `removed` in a durable snapshot
+/// at or after the returned round. Only that of the cluster file's state machine is protected.
 ///
 /// The lanes may have trimmed up to the last snapshot of `removed`, so that no earlier one survives a
 /// restart. Every replica that has caught up is therefore asked for a new one.
-pub fn list_incomplete_replicas(
+pub fn store_remaining_state(
     prober: &Prober,
     nodes: &[NodeConfig],
     removed: &NodeConfig,
-) -> Vec<String> {
+) -> Result<Round, Vec<String>> {
     let state_machine = &prober.config.settings.state_machine;
     let round = match &prober.fetch_statuses(std::slice::from_ref(removed), &[Role::Replica])[..] {
         [Ok((_, RoleStatus::Replica(status)))] if status.state_machine != *state_machine => {
-            return Vec::new();
+            return Ok(status.applied.round);
         }
         [Ok((_, RoleStatus::Replica(status)))] => status.applied.round,
         _ => Round(0),
@@ -94,9 +94,9 @@ pub fn list_incomplete_replicas(
         if complete_nodes.is_empty() { blockers } else { Vec::new() }
     });
     for answer in prober.request_snapshots(&complete_nodes, snapshot_round, SNAPSHOT_TIMEOUT) {
-        let Err(blocker) = answer else { return Vec::new() };
+        let Err(blocker) = answer else { return Ok(snapshot_round) };
         blockers.push(blocker);
     }
     blockers.insert(0, format!("{}: may be the last replica that has the state", removed.name));
-    blockers
+    Err(blockers)
 }

@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_client::{ClientError, ClientOptions, Reader};
 use lanecast_ledger::{AccountId, AccountListQuery, StatementQuery};
-use lanecast_protocol::{ClusterConfig, NodeConfig, Position, Role};
+use lanecast_protocol::{ClusterConfig, NodeConfig, Position, Role, Round};
 use lanecast_statements::{VerificationQuery, VerificationStatus};
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::{ClientCredentials, load_cluster_config};
 
 use super::OperatorFlags;
+use super::probe::Prober;
+use super::removal::SNAPSHOT_TIMEOUT;
 use crate::commands::client_flags::build_runtime;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,14 +35,21 @@ impl Coverage {
     }
 }
 
-/// Fails unless the other replicas have an intact copy of every statement that `removed` may have.
-pub fn check_remaining_statements(flags: &OperatorFlags, removed: &NodeConfig) -> Result<()> {
+/// Fails unless the other replicas have an intact copy of every statement that `removed` may have. A replica
+/// counts only with a snapshot at or after `snapshot_round`, as a restart loses the statements after its last one.
+pub fn check_remaining_statements(
+    flags: &OperatorFlags,
+    removed: &NodeConfig,
+    snapshot_round: Round,
+) -> Result<()> {
     let config = load_cluster_config(&flags.cluster)?;
     let has_other = config.nodes.iter().any(|node| node.statements && node.id != removed.id);
     ensure!(has_other, "no other replica has statements = true");
     let credentials =
         ClientCredentials::load(flags.get_directory().get_client_path(OPERATOR_NAME))?;
+    let (prober, runtime) = (Prober::open(flags)?, build_runtime()?);
     let open_reader = |update_node: &dyn Fn(&mut NodeConfig)| {
+        let _context = runtime.enter();
         let mut config = ClusterConfig::clone(&config);
         // A replica's newer cluster file must not add nodes to this selection.
         config.revision = u64::MAX;
@@ -48,35 +57,40 @@ pub fn check_remaining_statements(flags: &OperatorFlags, removed: &NodeConfig) -
         let options = ClientOptions { deadline: READ_TIMEOUT, ..ClientOptions::default() };
         Reader::new(Arc::new(config), &credentials, options)
     };
-    build_runtime()?.block_on(async {
-        let others = open_reader(&|node| node.statements &= node.id != removed.id)?;
-        let mut removed_reader = open_reader(&|node| node.statements &= node.id == removed.id)?;
-        let Some((account, head)) = compare_coverage(others, &mut removed_reader).await? else {
-            return Ok(());
-        };
-        // The ranges that `removed` may have, and that no verified replica has intact.
-        let (mut ranges, mut failures) = (Vec::from([Position(0)..head]), String::new());
-        for other in config.nodes.iter().filter(|node| node.statements && node.id != removed.id) {
-            let reader = open_reader(&|node| {
-                node.roles.retain(|&role| role != Role::Replica || node.id == other.id)
-            })?;
-            match verify_segments(reader, head).await {
-                Ok(gaps) => ranges = intersect_ranges(&ranges, &gaps),
-                Err(error) => failures += &format!("; {} is not verified: {error}", other.name),
-            }
-            if ranges.is_empty() {
-                break;
-            }
+    let others = open_reader(&|node| node.statements &= node.id != removed.id)?;
+    let mut removed_reader = open_reader(&|node| node.statements &= node.id == removed.id)?;
+    let Some((account, head)) = runtime.block_on(compare_coverage(others, &mut removed_reader))?
+    else {
+        return Ok(());
+    };
+    // The ranges that `removed` may have, and that no verified replica has intact.
+    let (mut ranges, mut failures) = (Vec::from([Position(0)..head]), String::new());
+    for other in config.nodes.iter().filter(|node| node.statements && node.id != removed.id) {
+        let answers =
+            prober.request_snapshots(std::slice::from_ref(other), snapshot_round, SNAPSHOT_TIMEOUT);
+        if let Some(blocker) = answers.into_iter().find_map(Result::err) {
+            failures += &format!("; {blocker}");
+            continue;
         }
-        for Range { start, end } in ranges {
-            let coverage = fetch_coverage(&mut removed_reader, account, start, head).await;
-            ensure!(
-                coverage.is_ok_and(|coverage| coverage.is_missing_until(end)),
-                "no other replica has an intact copy from position={start} to {end}{failures}"
-            );
+        let reader = open_reader(&|node| {
+            node.roles.retain(|&role| role != Role::Replica || node.id == other.id)
+        })?;
+        match runtime.block_on(verify_segments(reader, head)) {
+            Ok(gaps) => ranges = intersect_ranges(&ranges, &gaps),
+            Err(error) => failures += &format!("; {} is not verified: {error}", other.name),
         }
-        Ok(())
-    })
+        if ranges.is_empty() {
+            break;
+        }
+    }
+    for Range { start, end } in ranges {
+        let coverage = runtime.block_on(fetch_coverage(&mut removed_reader, account, start, head));
+        ensure!(
+            coverage.is_ok_and(|coverage| coverage.is_missing_until(end)),
+            "no other replica has an intact copy from position={start} to {end}{failures}"
+        );
+    }
+    Ok(())
 }
 
 /// Makes the only replica of `reader` read all its segments. Returns the ranges of which it has no intact copy.
