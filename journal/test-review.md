@@ -137,6 +137,18 @@ Another model, which also wrote none of the changes, read the removed lines from
 | `f4a7672`, `e9c0fc2`, `9ff3938` and `472a1be` delete the scripts of seven fixed bugs | They were expected failures. CI no longer runs these cases with those scripts. |
 | Format versions, hashes, renamed requests, and the patch `restore-keeps-lost-position` | As strict |
 
+## Changes after `632587e`
+
+Each was judged by reading, by a model that did not write it.
+
+| Change | Verdict |
+|---|---|
+| `51ed04d`: the audit's load waits for coverage | As strict: the predicates are unchanged, and a timeout fails |
+| `304aa03`, `a2bbd9c`, `00f2608` | As strict |
+| `d50ba4f`, `20e839e`, `3609439` | Stricter |
+| `eaf8beb`: a backup waits until the logs state the end of the order | As strict for what is promised. These tests no longer take a backup just after an acknowledgement. |
+| `f944a32`: the slow subscriber's tail may be closed | **Weaker**, since it could be closed at once. As the reviewer proposed, it now asserts that 10 s have passed. |
+
 ## Earlier changes
 
 | Change | Verdict |

@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import functools
+import os
 from collections.abc import AsyncIterator, Iterable
 from typing import Self
 
@@ -19,6 +20,8 @@ class Dispatcher:
         self._queue = _native.WakeQueue()
         self._futures: dict[int, asyncio.Future[None]] = {}
         self._loop: asyncio.AbstractEventLoop | None = None
+        # A forked child shares the queue and the loop's epoll instance, and must change neither.
+        self._process_id = os.getpid()
 
     async def wait_for_result(self, request: Request[T]) -> T:
         return request.convert_result(await self.wait_for_call(request.call))
@@ -43,10 +46,12 @@ class Dispatcher:
             await self._futures[token]
         finally:
             del self._futures[token]
-            if not self._futures:
+            if not self._futures and os.getpid() == self._process_id:
                 loop.remove_reader(self._queue.fileno())
 
     def _resume_tasks(self) -> None:
+        if os.getpid() != self._process_id:
+            return
         for token in self._queue.take_tokens():
             future = self._futures.get(token)
             if future is not None and not future.done():

@@ -74,6 +74,22 @@ assert worker.exitcode == 0
 assert client.fetch_balances([]) == []
 """
 
+COROUTINE_PROGRAM = """
+import asyncio
+
+async def fork_beside_a_waiting_task():
+    async with lanecast.AsyncClient(sys.argv[1]) as async_client:
+        task = asyncio.ensure_future(anext(async_client.subscribe(start=1 << 40)))
+        await asyncio.sleep(0)
+        if os.fork() == 0:
+            sys.exit()
+        assert os.wait()[1] == 0
+        assert await asyncio.wait_for(async_client.fetch_balances([]), 20) == []
+        task.cancel()
+
+asyncio.run(fork_beside_a_waiting_task())
+"""
+
 ENVIRONMENT = {**os.environ, "PYTHONPATH": os.pathsep.join(sys.path)}
 
 
@@ -111,3 +127,7 @@ def test_a_child_keeps_files_that_reuse_session_descriptors(cluster: Path) -> No
 
 def test_a_multiprocessing_worker_can_connect_and_fork(cluster: Path) -> None:
     run_program(WORKER_PROGRAM, cluster)
+
+
+def test_an_exiting_child_leaves_an_async_client_working(cluster: Path) -> None:
+    run_program(COROUTINE_PROGRAM, cluster)

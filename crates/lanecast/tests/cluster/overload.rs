@@ -29,6 +29,7 @@ async fn stopped_replica_and_slow_subscriber_do_not_grow_their_peers() {
     let node = cluster.get_config().find_node_by_name("replica-west-1").unwrap();
     let mut subscriber = RawConnection::open(&cluster, &credentials, node, Role::Replica).unwrap();
     let request = postcard::to_vec(&Request::Tail { from: Position(0), epoch: Epoch(0) }).unwrap();
+    let request_time = Instant::now();
     subscriber.0.write_all(&encode_frame(&request)).unwrap();
     let expected_count = load.get_acknowledged_count() + 30_000;
     wait_until("480 MB are acknowledged", async || {
@@ -36,6 +37,7 @@ async fn stopped_replica_and_slow_subscriber_do_not_grow_their_peers() {
         if let Err(error) = subscriber.0.read_exact(&mut [0]) {
             let log = cluster.read_log(&node.name);
             assert!(log.contains("closing a tail that is not read"), "{error}");
+            assert!(request_time.elapsed() >= Duration::from_secs(10), "closed early: {error}");
         }
         sleep(Duration::from_secs(1)).await;
         load.get_acknowledged_count() >= expected_count
