@@ -268,7 +268,9 @@ impl DiskCheck {
             tracing::error!(
                 ?lane_peers,
                 "the data directory is a copy, or an unused one of a cluster that has run, and its \
-                 lanes have no majority without it; to continue from a backup, run `lanecast restore`"
+                 lanes have no majority without it; to continue from a backup, run `lanecast restore`. \
+                 If that has run and most members are empty or copies, run `lanecast lane recover` on \
+                 the member with the latest log"
             );
         } else {
             tracing::warn!(

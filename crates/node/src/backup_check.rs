@@ -542,7 +542,8 @@ impl BackupCheck {
                 election_bound = ?self.logs.lanes[&lane].election_bound.end,
                 "waiting for a member whose restored log reaches election_bound; start it. If it is \
                  lost or refused, extract the same backup on every node, and begin again with \
-                 `lanecast restore --new-epoch`"
+                 `lanecast restore --new-epoch`. If it runs and most members are empty or copies, run \
+                 `lanecast lane recover` on it"
             );
         }
         self.next_bound_warning.get_or_insert(now + WARNING_INTERVAL);

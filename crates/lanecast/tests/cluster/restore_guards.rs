@@ -293,6 +293,33 @@ async fn cold_restore_admits_a_node_that_stopped_early_after_a_restore_of_an_old
     cluster.run_operation("restore --new-epoch").await;
 }
 
+/// An open bug: see `journal/bug-early-stop-loses-restored-majority.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restore leaves one voter of three")]
+async fn cold_restore_keeps_a_majority_with_an_early_stopped_and_an_empty_member() {
+    /// Exceeds the 841 rounds that `restore` tolerates by two recording intervals.
+    const STOP_DIFFERENCE_ROUND_COUNT: u64 = 1250;
+    let mut cluster = TestCluster::start().await;
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
+    wait_until_all_ready(&cluster).await;
+    cluster.wait_until_backup_is_redundant().await;
+    cluster.kill_node("lane-west-1").unwrap();
+    let fetch_logged_round = async || {
+        let members = cluster.fetch_members(NODE).await;
+        members.iter().map(|member| member.membership.order_point.round.0).max().unwrap_or(0)
+    };
+    let last_round = fetch_logged_round().await + STOP_DIFFERENCE_ROUND_COUNT;
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    wait_until("the log states last_round", async || fetch_logged_round().await >= last_round)
+        .await;
+    kill_all_nodes(&mut cluster);
+    cluster.wipe_node("lane-central-1").unwrap();
+
+    cluster.run_operation(&format!("restore --new-epoch {NODE}")).await;
+    let output = cluster.run_operation("restore lane-west-1").await;
+    assert!(!output.contains("votes only once"), "the restore leaves one voter of three: {output}");
+}
+
 /// An open bug: see `journal/bug-second-restore-of-a-voter.md`. The last nodes hold and observe what
 /// they would in a first restore without the central region.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

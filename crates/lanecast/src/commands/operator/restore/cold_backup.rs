@@ -72,7 +72,9 @@ pub async fn restore_nodes(
             print_line(&format!(
                 "{name} stopped before the node that started the epoch, and votes only once it has \
                  caught up. If that holds for most members of a lane, the directory of that node is \
-                 from after the backup: extract the backup there, and begin again with --new-epoch."
+                 from after the backup: extract the backup there, and begin again with --new-epoch. \
+                 If a lane has no majority because another member's backup is lost, start all nodes, \
+                 and then use `lanecast lane recover` on the member that stopped last."
             ));
         }
         print_outcome(name, backup.join_generation(generation_id).with_context(describe_failure)?);
