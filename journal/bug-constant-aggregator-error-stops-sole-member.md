@@ -1,4 +1,4 @@
-# A constant error of an aggregator's wall clock stopped a sole member
+# A constant error of an aggregator's wall clock stops a sole member (open)
 
 **Found by** a model testing the fixes of restores and commit times.
 
@@ -9,16 +9,17 @@
 
 **Cause.** The fix for suspended aggregators (`bug-early-commit-time.md`) took any distance of an aggregator's wall clock from the last median for a jump of that clock.
 
-**Fix.** The member records each aggregator's error at the last median. An aggregator whose error is unchanged within 1 s has not jumped, and so refutes a suspension.
+**Failed attempt** (`532d8fdd`). The member records each aggregator's error at the last median. An aggregator whose error is unchanged within 1 s has not jumped, and so refutes a suspension.
 If its clock agrees with the member's new one, and the member has never heard a lane node, the member takes its corrected clock.
 
 **Rejected on paper.** Always continuing the median keeps the times of the first case 10 s early. Always taking a clock that an aggregator confirms lets two wrong clocks
 replace the median of the lane nodes.
 
-**Tests.** `sole_member_that_started_with_a_slow_wall_clock_follows_its_correction` and `aggregator_with_a_constant_clock_error_refutes_a_forward_step`;
-`suspended_aggregator_with_a_constant_clock_error_makes_no_commit_time_early` guards the earlier fix. On processes, both cases continued after 1 s with correct times.
+**Why it was undone.** It ended both waits, but a model testing it got wrong times where the member had waited: 10 s early beside a slow aggregator, and 10 s ahead after
+a later common step. A wait is better than a wrong answer.
 
-**Limit.** The member still waits for a lane node if every aggregator is far from the last median, and
+**A related wrong answer.** With or without that attempt, a member that started 10 s behind stays 10 s early if its correction first overshoots by 20 s. It continues
+the only median that it has had. No further fix was tried.
 
-- its error has changed since that median, or it was first heard after the step, or
-- it is about as far ahead as the member's new clock, and the median included a peer's clock.
+**Tests**, all expected failures: `sole_member_that_started_with_a_slow_wall_clock_follows_its_correction`, `aggregator_with_a_constant_clock_error_refutes_a_forward_step` and
+`sole_member_that_started_with_a_slow_wall_clock_follows_a_correction_that_overshoots`.

@@ -49,7 +49,7 @@ see `bug-forward-step-stops-sole-member.md`.
 If the leader heard no lane node, and the aggregators were suspended with it or had started since, their round clock lacked the suspension. It took the jump for a step.
 
 **Fix.** A clock reply carries the aggregator's wall clock. The jump counts as a step only if one of those is within half the jump of the last median, continued on the round
-clock, or has a constant error (`bug-constant-aggregator-error-stops-sole-member.md`). Otherwise the leader waits for a lane node.
+clock. Otherwise the leader waits for a lane node.
 
 **Rejected on paper.** Taking a wall clock that an aggregator confirms: both may be the same machine's, and one step would freeze the commit time. `CLOCK_BOOTTIME`
 shows a suspension by the kernel, but not one by a hypervisor.

@@ -29,8 +29,6 @@ const SETTLING_TIME: Duration = GAP_MIN;
 const CORRECTION_ERROR_MAX_MS: u64 = 100;
 /// Exceeds the jitter of two clocks that are equally far from their midpoint.
 const MIDPOINT_MARGIN_MS: u64 = 20;
-/// An aggregator's wall clock has not jumped if its error has changed by at most this.
-const AGGREGATOR_DRIFT_MAX_MS: u64 = LOCAL_LEAD_MAX_MS / 2;
 /// With so few peers, the loss of one leaves two clocks, and their monotonic clocks must break a tie.
 const PROBED_PEER_COUNT_MAX: usize = 2;
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -61,9 +59,7 @@ struct ForwardJump {
     is_round_clock_synced: bool,
     /// The least distance since then of an aggregator's wall clock from the last median, continued on the
     /// round clock. It includes a suspension that the round clock lacks.
-    aggregator_error_ms: u128,
-    /// The error of an aggregator's wall clock that is the same as before the jump.
-    constant_error_ms: Option<i128>,
+    aggregator_error_ms: u64,
 }
 
 #[derive(Default)]
@@ -94,8 +90,6 @@ pub struct WallClock {
     /// How far each clock was ahead of the last median for which it had a reading.
     local_error_ms: i128,
     peer_errors_ms: BTreeMap<NodeId, i128>,
-    /// How far each aggregator's wall clock was ahead at the last median, or at its first reply if later.
-    aggregator_errors_ms: BTreeMap<NodeId, i128>,
 }
 
 impl WallClock {
@@ -138,36 +132,23 @@ impl WallClock {
         self.peer_readings.insert(peer, (Reading { time: now, unix_ms }, extra_delay));
     }
 
-    /// Records that the round clock has followed `reply` from `aggregator`, which is another node.
-    pub fn record_round_clock_sync(&mut self, aggregator: NodeId, reply: &ClockReply) {
-        let Some((median, clock_us)) = self.last_median else { return };
-        let elapsed_ms = (i128::from(reply.clock_us) - i128::from(clock_us)) / 1000;
-        let expected_ms =
-            i128::from(median.unix_ms) + elapsed_ms - i128::from(self.monotonic_step_ms);
-        let error_ms = i128::from(reply.unix_ms) - expected_ms;
-        let Some(jump) = &mut self.forward_jump else {
-            // A larger advance may be a jump that `detect_jumps` has not yet seen.
-            if self.local_unix_ms.saturating_sub(self.previous_local_unix_ms) <= LOCAL_LEAD_MAX_MS
-                && (reply.sent_at <= median.time
-                    || !self.aggregator_errors_ms.contains_key(&aggregator))
-            {
-                self.aggregator_errors_ms.insert(aggregator, error_ms);
-            }
+    /// Records that the round clock has followed `reply`, which is from another node.
+    pub fn record_round_clock_sync(&mut self, reply: &ClockReply) {
+        let Some(jump) = self.forward_jump.as_mut().filter(|jump| reply.sent_at >= jump.time)
+        else {
             return;
         };
-        if reply.sent_at < jump.time {
-            return;
-        }
         if !jump.is_round_clock_synced {
             // The machine may have started after the suspension, so its report gets time to arrive too.
             (jump.time, jump.is_round_clock_synced) = (reply.sent_at, true);
             self.peer_readings.clear();
         }
-        jump.aggregator_error_ms = jump.aggregator_error_ms.min(error_ms.unsigned_abs());
-        if let Some(previous_ms) = self.aggregator_errors_ms.get(&aggregator)
-            && previous_ms.abs_diff(error_ms) <= AGGREGATOR_DRIFT_MAX_MS.into()
-        {
-            jump.constant_error_ms = Some(error_ms);
+        if let Some((median, clock_us)) = self.last_median {
+            let elapsed_ms = reply.clock_us.saturating_sub(clock_us) / 1000;
+            let expected_ms =
+                median.unix_ms.saturating_add(elapsed_ms).saturating_sub(self.monotonic_step_ms);
+            jump.aggregator_error_ms =
+                jump.aggregator_error_ms.min(reply.unix_ms.abs_diff(expected_ms));
         }
     }
 
@@ -264,8 +245,7 @@ impl WallClock {
             self.forward_jump = Some(ForwardJump {
                 time: now,
                 is_round_clock_synced: false,
-                aggregator_error_ms: u128::MAX,
-                constant_error_ms: None,
+                aggregator_error_ms: u64::MAX,
             });
         }
         if (self.forward_jump)
@@ -354,22 +334,12 @@ impl WallClock {
         }
         let local_unix_ms = self.select_local_unix_ms(round_unix_ms);
         let is_confirmed = local_unix_ms <= round_unix_ms.saturating_add(LOCAL_LEAD_MAX_MS);
+        // Aggregators whose wall clocks have jumped too may have been suspended, or have started since.
         let lead_ms = local_unix_ms.saturating_sub(round_unix_ms);
-        let tolerance_ms = u128::from(lead_ms / 2);
         if !is_confirmed
-            && let Some(jump) = self.forward_jump
-            && jump.aggregator_error_ms > tolerance_ms
+            && self.forward_jump.is_some_and(|jump| jump.aggregator_error_ms > lead_ms / 2)
         {
-            // Aggregators whose wall clocks have jumped too may have been suspended, or have started since.
-            let distance_ms = jump.constant_error_ms?.abs_diff(lead_ms.into());
-            if distance_ms <= tolerance_ms {
-                // The jump may be a correction. It replaces only a median of the local clock alone.
-                if distance_ms > LOCAL_LEAD_MAX_MS.into() || !self.peer_errors_ms.is_empty() {
-                    return None;
-                }
-                self.record_median(Reading { time: now, unix_ms: local_unix_ms });
-                return Some(local_unix_ms);
-            }
+            return None;
         }
         let unix_ms = unix_ms.saturating_add(self.estimate_lead_ms);
         Some(if is_confirmed { unix_ms.max(local_unix_ms) } else { unix_ms })

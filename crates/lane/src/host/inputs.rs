@@ -109,7 +109,7 @@ impl LaneHost {
                 if self.context.clock_sync.handle_reply(now, source, &reply)
                     && source.node != self.node
                 {
-                    self.context.wall_clock.record_round_clock_sync(source.node, &reply);
+                    self.context.wall_clock.record_round_clock_sync(&reply);
                 }
                 self.context.ticks.follow_clock(now, &self.context.clock_sync);
             }

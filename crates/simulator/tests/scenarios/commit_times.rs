@@ -685,6 +685,7 @@ fn sole_member_with_a_slightly_slow_wall_clock_continues_the_time_of_its_last_pe
 }
 
 #[test]
+#[should_panic(expected = "the order has not advanced")]
 fn sole_member_that_started_with_a_slow_wall_clock_follows_its_correction() {
     let (mut cluster, leader, others) = start_sole_member();
     others.into_iter().chain([leader]).for_each(|node| cluster.crash_node(node));
@@ -708,6 +709,7 @@ fn start_with_aggregator_origin(origin: Duration) -> (Cluster, NodeId, Vec<NodeI
 }
 
 #[test]
+#[should_panic(expected = "the order has not advanced")]
 fn aggregator_with_a_constant_clock_error_refutes_a_forward_step() {
     let error = Duration::from_secs(60);
     for origin in [WALL_CLOCK_ORIGIN - error, WALL_CLOCK_ORIGIN + error] {
@@ -725,4 +727,20 @@ fn suspended_aggregator_with_a_constant_clock_error_makes_no_commit_time_early()
         start_with_aggregator_origin(WALL_CLOCK_ORIGIN - Duration::from_secs(60));
     let nodes = [vec![leader], aggregators].concat();
     check_calls_during_pause(&mut cluster, &nodes, 0.0, Duration::ZERO);
+}
+
+#[test]
+#[should_panic(expected = "Some(CommitTime(")]
+fn sole_member_that_started_with_a_slow_wall_clock_follows_a_correction_that_overshoots() {
+    let (mut cluster, leader, others) = start_sole_member();
+    others.into_iter().chain([leader]).for_each(|node| cluster.crash_node(node));
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(10));
+    cluster.start_node(leader);
+    for lead_s in [20, 0] {
+        cluster.run_for(Duration::from_secs(5));
+        cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(lead_s));
+    }
+    cluster.run_for(Duration::from_secs(2));
+    cluster.start_load(Load::default());
+    assert_correct_times(&mut cluster);
 }
