@@ -13,7 +13,7 @@ All but the benchmarks ran on a machine that was busy with other tests.
 | Upgrades from 0.1.0 and 0.2.0 by the changelog's steps | `708e53c`; `5164c65` | All 20 cases pass; so do the first 19 |
 | Simulator seeds 300000 to 329999 | `470ce62` | [One fails](bug-seed-300553-resumes-late.md) |
 
-The only change to the product after `5164c65` undoes [one attempt at a fix](bug-constant-aggregator-error-stops-sole-member.md).
+The only changes to the product after `5164c65` [check a segment's end](bug-rebuild-uses-stale-balances.md), and undo [one attempt at a fix](bug-constant-aggregator-error-stops-sole-member.md).
 
 | Reproduction | Outcome |
 |---|---|

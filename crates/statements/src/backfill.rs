@@ -346,6 +346,11 @@ impl Backfill {
         let mut balances = Balances::default();
         for (segment, end) in needed.into_iter().rev() {
             let outcome = self.catalog.open_segment(segment.name).and_then(|file| {
+                // The listed end of a segment whose footer was unreadable is only an upper bound.
+                if file.footer.extent.end_position < end {
+                    let message = format!("the segment ends before position={end}");
+                    return Err(io::Error::new(ErrorKind::NotFound, message));
+                }
                 file.visit_accounts(|account, record| {
                     let balance = record.compute_balance_before(end);
                     match (balances.find_row(account), record.changes.first()) {
