@@ -53,7 +53,7 @@ are sampled each second. A replica's lag is the time since as many postings were
 | 60 s | The load ends. It has replayed 1.6 million tx/s, and is 25 s behind. |
 | 80 s | It is at the head |
 
-The current version also takes a fresh snapshot on a [peer that is up to 10 s behind](../../docs/recovery.md#replica-catch-up). That has
+The current version also takes a fresh snapshot on a [peer that is up to 10 s behind](../../docs/recovery-internals.md#replica-catch-up). That has
 not been measured on separate machines. In a short run on the same machines and at the same rate, a replica that had been
 down for 12 s was 3.9 s behind the load's schedule after 5 s, and less than 1 s after 14 s.
 

@@ -1,4 +1,4 @@
-//! The messages with which replicas catch up from each other's snapshots. See `docs/recovery.md`.
+//! The messages with which replicas catch up from snapshots. See `docs/recovery-internals.md`.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

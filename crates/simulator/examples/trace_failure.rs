@@ -1,5 +1,5 @@
 //! Runs one lane under load through a failure of its leader, for the timelines of
-//! `docs/failover.md` and `docs/recovery.md`. `LANECAST_TRACE=info` prints the nodes' log, and
+//! `docs/failover.md` and `docs/recovery-internals.md`. `LANECAST_TRACE=info` prints the nodes' log, and
 //! `debug` adds every message.
 
 use std::time::Duration;
