@@ -1,5 +1,5 @@
 #!/bin/bash
-# Usage: fuzz/run.sh [SECONDS [TARGET...]]
+# Usage: fuzz/run.sh [--build-only | SECONDS [TARGET...]]
 # Builds the fuzz targets on the stable toolchain and runs each for SECONDS (default 20), JOBS
 # (default: the core count) at a time. Exits with a nonzero code if any target fails.
 set -euo pipefail
@@ -18,6 +18,7 @@ RUSTFLAGS="-Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=4
   -Cllvm-args=-sanitizer-coverage-trace-compares"
 RUSTFLAGS=${RUSTFLAGS//$'\n'/} cargo build --quiet --release --jobs "$job_count" \
   --target "$host" --target-dir target --bins --example write_seeds
+[[ $duration_s != --build-only ]] || exit 0
 binary_directory=target/$host/release
 "$binary_directory/examples/write_seeds" corpus
 

@@ -20,7 +20,7 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_lanecast");
 /// The banks of a cluster with the default options. Their home regions rotate from `east`.
 pub const BANKS: RangeInclusive<u32> = 1..=6;
 const OVERDRAFT_LIMIT: u64 = 1000;
-const CORES_PER_CLUSTER: usize = 8;
+const CORES_PER_CLUSTER: usize = 4;
 const LOG_TAIL_LINE_COUNT: usize = 30;
 
 /// Limits the clusters that run at the same time, so that they do not starve each other.
