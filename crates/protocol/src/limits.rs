@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-/// The version of the wire protocol. Peers with different versions refuse to connect.
-pub const WIRE_VERSION: u16 = 2;
 /// A transaction ID has 1 to `TRANSACTION_ID_BYTES_MAX` bytes.
 pub const TRANSACTION_ID_BYTES_MAX: usize = 64;
 /// The largest transaction payload.

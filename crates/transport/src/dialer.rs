@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::select_ok;
-use lanecast_protocol::limits::{FRAME_BYTES_MAX, WIRE_VERSION};
+use lanecast_protocol::limits::FRAME_BYTES_MAX;
 use lanecast_protocol::{ClusterConfig, Endpoint, NodeConfig, ProxyScope, decode_message};
 use rustls::ClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,6 +20,7 @@ use crate::peer_changes::ChangeExchange;
 use crate::wire::{
     Connection, FrameQueue, TlsSession, connect_socket, resolve_address, set_user_timeout,
 };
+use crate::wire_version::VersionOffer;
 use crate::{Certificate, ConnectError, ReadError};
 
 /// Both timeouts are extended by `TIMEOUT_ROUND_TRIP_COUNT` configured round trips.
@@ -61,7 +62,12 @@ impl Dialer<'_> {
             .filter(|node| node.roles.contains(&target.role))
             .ok_or(ConnectError::UnknownEndpoint(target))?;
         let hello = Hello {
-            wire_version: WIRE_VERSION,
+            versions: match source {
+                Source::Client | Source::Pipeline | Source::Probe => VersionOffer::CLIENT,
+                Source::Node(..) | Source::Delegate { .. } | Source::Discovery(_) => {
+                    VersionOffer::NODE
+                }
+            },
             cluster_id: self.config.cluster_id,
             layout_hash: Some(self.layout_hash),
             target_role: target.role,
@@ -172,8 +178,16 @@ impl Dialer<'_> {
         }
         queue.push_message(hello.clone());
         connection.flush_queue(&mut queue).await?;
-        let frame = poll_fn(|context| connection.poll_frame(context)).await?;
-        match decode_message(&frame.ok_or(ReadError::Truncated)?).map_err(ReadError::from)? {
+        let mut reply = read_reply(&mut connection).await?;
+        if let HelloReply::Version(version) = reply
+            && hello.versions.to_range().contains(&version)
+        {
+            reply = read_reply(&mut connection).await?;
+        }
+        match reply {
+            HelloReply::Version(version) => Err(ConnectError::Rejected(format!(
+                "the node selected wire_version={version}, which was not offered"
+            ))),
             reply @ (HelloReply::Accepted
             | HelloReply::AcceptedWithChanges(_)
             | HelloReply::AcceptedInEpoch(_)
@@ -219,6 +233,11 @@ impl Dialer<'_> {
         }
         Ok(stream)
     }
+}
+
+async fn read_reply(connection: &mut Connection) -> Result<HelloReply, ReadError> {
+    let frame = poll_fn(|context| connection.poll_frame(context)).await?;
+    Ok(decode_message(&frame.ok_or(ReadError::Truncated)?)?)
 }
 
 /// Calls `dial` until it succeeds, each time after `delay`.

@@ -1,7 +1,6 @@
 //! Checks of this crate's private decoders, and their seed inputs. See `docs/verification.md`.
 
 use bytes::Bytes;
-use lanecast_protocol::limits::WIRE_VERSION;
 use lanecast_protocol::{
     CertificateSerial, Channel, ClientId, ClientIdentity, ClusterConfig, Role, decode_message,
     encode_to_vec,
@@ -12,6 +11,7 @@ use crate::access::{Peer, PeerClaim};
 use crate::cluster_files::{Certificate, Identity, Subject};
 use crate::hello::{Hello, HelloReply, Source, verify_hello};
 use crate::wire::FrameDecoder;
+use crate::wire_version::VersionOffer;
 
 const FRAME_BYTES_MAX: usize = 300;
 
@@ -45,7 +45,7 @@ pub fn check_hello(config: &ClusterConfig, input: &[u8]) -> bool {
     let (node, layout_hash) = (&config.nodes[0], config.compute_layout_hash());
     let mut is_accepted = false;
     for identity in build_identities(config) {
-        let Ok(hello) = verify_hello(&frame, &identity, config, layout_hash, node) else {
+        let Ok((hello, _)) = verify_hello(&frame, &identity, config, layout_hash, node) else {
             continue;
         };
         assert!(hello.source == Source::Probe || node.roles.contains(&hello.target_role));
@@ -73,7 +73,7 @@ pub fn check_hello(config: &ClusterConfig, input: &[u8]) -> bool {
 
 pub fn build_hello_seeds(config: &ClusterConfig) -> Vec<Vec<u8>> {
     let build_hello = |source| Hello {
-        wire_version: WIRE_VERSION,
+        versions: VersionOffer::NODE,
         cluster_id: config.cluster_id,
         layout_hash: Some(config.compute_layout_hash()),
         target_role: Role::Gateway,

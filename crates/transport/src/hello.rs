@@ -1,7 +1,6 @@
 //! The first frame in each direction of a connection, and the rules for accepting it.
 
 use bytes::Bytes;
-use lanecast_protocol::limits::WIRE_VERSION;
 use lanecast_protocol::{
     CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, Epoch, GenerationState,
     Message, NodeConfig, Restore, Role, decode_message,
@@ -9,12 +8,14 @@ use lanecast_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::peer_changes::PeerChanges;
+use crate::wire_version::VersionOffer;
 use crate::{ClusterFileState, ConnectError, Identity};
 
+/// Its encoding is the same in all versions from 3 on, since it precedes the selection of one.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Hello {
     /// The first field in every version.
-    pub wire_version: u16,
+    pub versions: VersionOffer,
     pub cluster_id: ClusterId,
     /// A client may omit it, because only nodes route transactions to lanes.
     pub layout_hash: Option<u64>,
@@ -71,24 +72,26 @@ pub(crate) enum HelloReply {
     AcceptedWithChanges(PeerChanges),
     /// With the last epoch in the node's cluster file.
     AcceptedInEpoch(Epoch),
+    /// The version of all further frames. It answers [`VersionOffer::Range`], and another reply follows.
+    Version(u16),
 }
 
 impl Message for Hello {}
 impl Message for HelloReply {}
 
 /// Decodes the hello that `identity` sent to `node`, and checks all but its right to its source.
+/// Also returns the connection's wire version.
 pub(crate) fn verify_hello(
     frame: &Bytes,
     identity: &Identity,
     config: &ClusterConfig,
     layout_hash: u64,
     node: &NodeConfig,
-) -> Result<Hello, String> {
-    if let Ok((version, _)) = postcard::take_from_bytes::<u16>(frame)
-        && version != WIRE_VERSION
-    {
-        return Err(format!("wire_version={version} is not supported; expected {WIRE_VERSION}"));
-    }
+) -> Result<(Hello, u16), String> {
+    // The other fields of an unsupported version may not decode.
+    let (offer, _) = postcard::take_from_bytes::<VersionOffer>(frame)
+        .map_err(|_| "the hello does not start with a known form of wire_version")?;
+    let wire_version = offer.select_version(&identity.subject)?;
     let hello: Hello = decode_message(frame).map_err(|error| error.to_string())?;
     let name = &node.name;
     for cluster_id in [hello.cluster_id, identity.cluster_id] {
@@ -117,7 +120,7 @@ pub(crate) fn verify_hello(
     {
         return Err(format!("{name} is a process from before the restore with generation_id={id}"));
     }
-    Ok(hello)
+    Ok((hello, wire_version))
 }
 
 /// Returns the refusal of a link from another generation. It lets the dialer learn of a restore.

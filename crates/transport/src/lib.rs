@@ -25,6 +25,7 @@ mod revocations;
 mod running_nodes;
 mod view;
 mod wire;
+mod wire_version;
 
 pub use access::{AccessError, ClientCertificate};
 pub use bus::{Bus, BusHandle, RoleProbe};

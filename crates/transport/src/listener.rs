@@ -25,6 +25,7 @@ use crate::wire::{
     Connection, FrameQueue, TlsSession, bind_listener, enlarge_receive_buffer, get_open_file_limit,
     raise_open_file_limit, set_user_timeout,
 };
+use crate::wire_version::VersionOffer;
 use crate::{BusHandle, ConnectError, NodeCredentials, NodeView, NodeWatch, ReadError, SetupError};
 
 /// The delay after a failed `accept`, which usually means that no file descriptor is free.
@@ -232,8 +233,14 @@ impl Acceptor {
         };
         let view = self.publisher.get_view();
         let NodeView { config, node, credentials, layout_hash, generation, .. } = &*view;
-        let hello = verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
-            .map_err(ConnectError::Rejected)?;
+        let (hello, wire_version) =
+            verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
+                .map_err(ConnectError::Rejected)?;
+        if let VersionOffer::Range { .. } = hello.versions {
+            let mut queue = FrameQueue::default();
+            queue.push_message(HelloReply::Version(wire_version));
+            connection.flush_queue(&mut queue).await?;
+        }
         let mut claim = Box::new(PeerClaim::new(certificate, hello.source));
         if claim.source == Source::Probe {
             claim.authorize_peer(config)?;

@@ -108,6 +108,36 @@ async fn rejects_a_hello_that_the_certificate_does_not_support() {
 }
 
 #[tokio::test]
+async fn selects_the_highest_common_version_or_names_the_mismatch() {
+    let cluster = TestCluster::create();
+    let _gateway = cluster.start_role(EAST_GATEWAY);
+    let client = cluster.directory.get_client_path("bank-1");
+    let node = cluster.directory.get_node_credentials_path("lane-west-1");
+    let send_hello = |credentials, versions: &[u8], suffix: &[u8]| {
+        RawClient::connect(&cluster, credentials).send_hello(&cluster, versions, suffix)
+    };
+    assert_eq!(send_hello(&client, &[2], CLIENT_HELLO_SUFFIX), [0]);
+    assert_eq!(send_hello(&client, &[3, 1, 2], CLIENT_HELLO_SUFFIX), [10, 2]);
+    assert_eq!(send_hello(&client, &[3, 2, 99], CLIENT_HELLO_SUFFIX), [10, 3]);
+    assert_eq!(send_hello(&node, &[3, 2, 99], CLIENT_HELLO_SUFFIX), [10, 3]);
+
+    // The fields of a link's hello in 0.2.0, which are malformed in later releases.
+    let old_suffix = [1, 5, 1, 1, 0, 0, 1, 7];
+    let cases: [(_, &[u8], _); 5] = [
+        (&node, &[2], "node wire_version=2 is not supported; expected 3 "),
+        (&node, &[1], "node wire_version=1 is not supported; expected 3 "),
+        (&node, &[3, 98, 99], "node wire_version=98 to 99 is not supported"),
+        (&client, &[1], "client wire_version=1 is not supported; expected 2 to 3 "),
+        (&client, &[3, 98, 99], "client wire_version=98 to 99 is not supported"),
+    ];
+    for (credentials, versions, expected_cause) in cases {
+        let reply = send_hello(credentials, versions, &old_suffix);
+        let (variant, cause): (u8, &str) = postcard::from_bytes(&reply).unwrap();
+        assert!(variant == 1 && cause.starts_with(expected_cause), "{cause}");
+    }
+}
+
+#[tokio::test]
 async fn closes_a_connection_that_does_not_complete_the_handshake() {
     let cluster = TestCluster::create();
     let _gateway = cluster.start_role(EAST_GATEWAY);

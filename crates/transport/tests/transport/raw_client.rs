@@ -17,7 +17,8 @@ use rustls::{
 
 use crate::cluster::{TEST_TIMEOUT, TestCluster};
 
-pub const WIRE_VERSION_BYTES: &[u8] = &[2];
+/// A range of versions, from 3 to 3.
+pub const WIRE_VERSION_BYTES: &[u8] = &[3, 3, 3];
 /// The fields after `cluster_id`: no layout hash, the gateway role, no source, and no generation.
 pub const CLIENT_HELLO_SUFFIX: &[u8] = &[0, 1, 0, 0];
 
@@ -52,12 +53,21 @@ impl RawClient {
         client
     }
 
+    /// Returns the reply that follows the selection of version 3, or the refusal in its place.
     pub fn exchange_hello(
         &mut self,
         cluster: &TestCluster,
         version: &[u8],
         suffix: &[u8],
     ) -> Vec<u8> {
+        match self.send_hello(cluster, version, suffix) {
+            frame if frame == [10, 3] => self.read_frame(),
+            frame => frame,
+        }
+    }
+
+    /// Returns the first frame of the answer.
+    pub fn send_hello(&mut self, cluster: &TestCluster, version: &[u8], suffix: &[u8]) -> Vec<u8> {
         let cluster_id = cluster.config.cluster_id.to_string();
         self.write_frame(&[version, &[32], cluster_id.as_bytes(), suffix].concat());
         self.read_frame()

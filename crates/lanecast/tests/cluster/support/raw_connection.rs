@@ -5,7 +5,6 @@ use std::net::TcpStream;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanecast_protocol::limits::WIRE_VERSION;
 use lanecast_protocol::{NodeConfig, Response, Role, decode_message};
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
@@ -41,15 +40,9 @@ impl RawConnection {
         stream.set_read_timeout(Some(WAIT_TIMEOUT))?;
 
         let mut connection = RawConnection(StreamOwned::new(tls, stream));
-        // A client's hello has no layout hash, source or generation.
-        let hello = (
-            WIRE_VERSION,
-            cluster.get_config().cluster_id,
-            None::<()>,
-            role,
-            None::<()>,
-            None::<()>,
-        );
+        // A client's hello of version 2 has no layout hash, source or generation.
+        let hello =
+            (2_u16, cluster.get_config().cluster_id, None::<()>, role, None::<()>, None::<()>);
         connection.0.write_all(&encode_frame(&postcard::to_vec(&hello).unwrap()))?;
         assert_eq!(connection.read_frame()?, [0], "the hello was rejected");
         Ok(connection)

@@ -1,0 +1,116 @@
+//! Each line of a file in `tests/wire-samples` has a type's name, a message's bytes and its `Debug` text.
+
+#[path = "samples.rs"]
+mod samples;
+
+use std::collections::BTreeSet;
+use std::fmt::Debug;
+use std::path::PathBuf;
+
+use lanecast_protocol::{
+    Batch, ClientId, Message, Request, Response, Transaction, decode_message, encode_to_vec,
+};
+
+use super::*;
+use crate::hello::{Hello, HelloReply, Source};
+
+const UPDATE_COMMAND: &str =
+    "UPDATE_WIRE_SAMPLES=1 cargo test -p lanecast-transport --lib wire_version";
+/// The files of these versions are never rewritten. A release adds its own.
+const RELEASED_VERSIONS: [&str; 1] = ["client-2"];
+
+fn get_sample_path(version_name: &str) -> PathBuf {
+    format!("{}/tests/wire-samples/{version_name}.txt", env!("CARGO_MANIFEST_DIR")).into()
+}
+
+fn format_line<M: Message + Debug>(message: M) -> String {
+    let type_name = std::any::type_name::<M>().rsplit("::").next().unwrap();
+    let text = format!("{message:?}");
+    format!("{type_name} {} {text}\n", hex::encode(encode_to_vec(message)))
+}
+
+fn format_samples<M: Message + Debug>(is_included: impl Fn(&M) -> bool) -> String {
+    let transaction = Transaction { client_id: ClientId(7), id: b"id", payload: b"pay" };
+    let samples = samples::build_samples::<M>().into_iter().filter(is_included);
+    let lines = samples.map(|mut message| {
+        message.visit_batches(&mut |batch| *batch = Batch::from_iter([transaction]));
+        message.visit_stored_batches(&mut |batch| *batch = Batch::from_iter([transaction]).into());
+        format_line(message)
+    });
+    lines.collect()
+}
+
+fn is_from_client(hello: &Hello) -> bool {
+    matches!(hello.source, Source::Client | Source::Pipeline | Source::Probe)
+}
+
+fn is_for_client(reply: &HelloReply) -> bool {
+    use HelloReply::{AcceptedWithChanges, Generation, OtherGeneration};
+    !matches!(reply, Generation(..) | OtherGeneration { .. } | AcceptedWithChanges(_))
+}
+
+fn compare_samples(version_name: &str, actual: &str) {
+    let (path, is_released) =
+        (get_sample_path(version_name), RELEASED_VERSIONS.contains(&version_name));
+    if !is_released && std::env::var_os("UPDATE_WIRE_SAMPLES").is_some() {
+        std::fs::write(&path, actual).unwrap();
+    }
+    let expected = std::fs::read_to_string(&path).unwrap_or_default();
+    let [actual, expected] = [actual, &expected].map(|text| BTreeSet::from_iter(text.lines()));
+    let remedy = if is_released { "raise the version in wire_version.rs, then run" } else { "run" };
+    if let Some(line) = actual.symmetric_difference(&expected).next() {
+        panic!(
+            "the messages differ from {version_name}.txt; if that is intended, {remedy}\n  {UPDATE_COMMAND}\nfirst difference: {line}"
+        );
+    }
+}
+
+#[test]
+fn latest_client_version_has_its_committed_bytes() {
+    let parts = [
+        format_samples(is_from_client),
+        format_samples(is_for_client),
+        format_samples::<Request>(|_| true),
+        format_samples::<Response>(|_| true),
+    ];
+    compare_samples(&format!("client-{}", CLIENT_WIRE_VERSIONS.end()), &parts.concat());
+}
+
+#[test]
+fn earlier_client_versions_keep_their_bytes_and_meaning() {
+    for version in *CLIENT_WIRE_VERSIONS.start()..*CLIENT_WIRE_VERSIONS.end() {
+        let text = std::fs::read_to_string(get_sample_path(&format!("client-{version}"))).unwrap();
+        assert!(!text.is_empty());
+        for line in text.split_inclusive('\n') {
+            let fields = Vec::from_iter(line.splitn(3, ' '));
+            let frame = hex::decode(fields[1]).unwrap().into();
+            let actual = match fields[0] {
+                "Hello" => decode_message::<Hello>(&frame).map(format_line),
+                "HelloReply" => decode_message::<HelloReply>(&frame).map(format_line),
+                "Request" => decode_message::<Request>(&frame).map(format_line),
+                "Response" => decode_message::<Response>(&frame).map(format_line),
+                type_name => panic!("unknown type_name={type_name}"),
+            };
+            assert_eq!(actual.as_deref(), Ok(line), "clients of version {version} would break");
+        }
+    }
+}
+
+#[test]
+fn samples_have_every_variant_of_nested_enums() {
+    type Nested = Result<(Result<u8, bool>, VersionOffer), u16>;
+    let samples = samples::build_samples::<Option<(VersionOffer, Nested)>>();
+    let offers = samples.iter().map(|sample| *sample.as_ref().unwrap().0.to_range().end());
+    assert_eq!(Vec::from_iter(offers), [0, 1, 2, 1002, 0]);
+    assert!(samples.iter().flatten().any(|sample| sample.1.is_err()));
+}
+
+#[test]
+fn highest_common_version_is_selected() {
+    assert_eq!(find_highest_common(&(3..=5), &(4..=6)), Some(5));
+    assert_eq!(find_highest_common(&(3..=9), &(4..=6)), Some(6));
+    assert_eq!(find_highest_common(&(3..=4), &(4..=4)), Some(4));
+    assert_eq!(find_highest_common(&(3..=3), &(4..=6)), None);
+    assert_eq!(find_highest_common(&(7..=8), &(4..=6)), None);
+    assert_eq!(find_highest_common(&RangeInclusive::new(6, 5), &(4..=6)), None);
+}
