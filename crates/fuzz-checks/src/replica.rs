@@ -171,6 +171,7 @@ impl Harness {
             Role::Aggregator,
             ReplicaMessage::Summary(Summary {
                 is_delayed: false,
+                checksums: Default::default(),
                 after_round: end.round,
                 end,
                 low_watermark: OrderPoint::default(),

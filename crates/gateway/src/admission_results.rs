@@ -129,8 +129,7 @@ impl Gateway {
     /// same or a lower index get `unknown`.
     pub(super) fn handle_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
         self.summarized_at = now;
-        let lane_points = self.low_watermarks.values().copied();
-        let Some(slots) = self.order.handle_summary(now, source, summary, lane_points) else {
+        let Some(slots) = self.order.handle_summary(now, source, summary) else {
             return;
         };
         self.advanced_at = now;

@@ -28,14 +28,16 @@ fn submit_after_summary(summary_round: Option<Round>) -> Vec<SubmitStatus> {
         GatewayMessage::Leaderships { leaderships, is_disk_full: false, is_degraded: false },
     )];
     inputs.extend(summary_round.map(|round| {
-        let summary = Summary {
+        let mut summary = Summary {
             is_delayed: false,
             after_round: Round(0),
             end: OrderPoint { round, position: Position(0) },
             low_watermark: OrderPoint::default(),
             slots: Vec::new(),
             frontiers: vec![EntryId::default()],
+            checksums: Default::default(),
         };
+        summary.checksums = summary.compute_checksums();
         receive(Role::Aggregator, GatewayMessage::Summary(summary))
     }));
     let identity = ClientIdentity { client_id, home_region: "east".to_owned() };

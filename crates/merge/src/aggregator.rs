@@ -1,6 +1,7 @@
 //! The aggregator role: serves summaries of complete rounds, as a [root or a leaf](crate::levels).
 //!
-//! An aggregator stores nothing and decides nothing; all aggregators state the same order.
+//! An aggregator stores nothing and decides nothing; all aggregators state the same order. It sends no
+//! summary that fails the receivers' checks: it discards its state instead, and rebuilds it as after a restart.
 
 use std::convert::Infallible;
 use std::io;
@@ -8,14 +9,14 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     AggregatorMessage, AggregatorStatus, ClockReply, ClusterConfig, Deferral, Endpoint, Input,
-    LaneMessage, MemberId, NodeConfig, NodeId, Outbox, RecoveryProbeReply, Role, RoleCore,
-    RoleStatus, Schedule, Timestamp, TrafficClass,
+    LaneMessage, MemberId, NodeConfig, NodeId, OrderPoint, Outbox, RecoveryProbeReply, Role,
+    RoleCore, RoleStatus, Round, Schedule, Summary, Timestamp, TrafficClass,
 };
 use lanecast_timing::CalibratedClock;
 
 use crate::completion_estimator::CompletionEstimator;
 use crate::levels::rank_root_aggregators;
-use crate::root::Root;
+use crate::root::{DamagedState, Root};
 use crate::round_trip_table::RoundTripTable;
 use crate::summary_check::{SummaryCheck, SummaryEffect};
 use crate::summary_log::SummaryLog;
@@ -39,6 +40,7 @@ impl Level {
 
 pub struct Aggregator {
     node: NodeId,
+    lane_count: usize,
     /// Converts the raw times of the public methods. All other times are calibrated.
     clock: CalibratedClock,
     level: Level,
@@ -56,6 +58,7 @@ impl Aggregator {
     pub fn new(config: &ClusterConfig, node: &NodeConfig, now: Timestamp) -> Aggregator {
         Aggregator {
             node: node.id,
+            lane_count: config.lanes.len(),
             clock: CalibratedClock::new(config, node, now),
             level: Level::new(config, node, now),
             log: SummaryLog::new(config.lanes.len()),
@@ -97,19 +100,55 @@ impl Aggregator {
         let now = self.clock.poll(now, outbox);
         match &mut self.level {
             Level::Root(root) => {
-                let after_round = self.log.end.round;
-                root.merge_rounds(&mut self.log);
-                if self.log.end.round > after_round {
-                    let summary = self.log.build_summary(after_round);
-                    self.subscribers.publish_summary(now, &summary, outbox);
-                    self.log.raise_low_watermark(root.compute_low_watermark());
-                    self.completion_estimator
-                        .record_completion(now, self.log.end.round.0 - after_round.0);
+                let after_round = self.log.get_end().round;
+                match root.merge_rounds(&mut self.log) {
+                    Ok(Some(low_watermark)) => {
+                        let round_count = self.log.get_end().round.0.saturating_sub(after_round.0);
+                        self.completion_estimator.record_completion(now, round_count);
+                        self.publish_rounds(now, after_round, low_watermark, outbox);
+                    }
+                    Ok(None) => {}
+                    Err(DamagedState) => self.discard_damaged_state(),
                 }
             }
             // A leaf has no timer: it renews its subscription in the polls that its subscribers'
             // requests cause.
-            Level::Leaf { subscription, .. } => subscription.poll(now, self.log.end.round, outbox),
+            Level::Leaf { subscription, .. } => {
+                subscription.poll(now, self.log.get_end().round, outbox)
+            }
+        }
+    }
+
+    /// Sends the rounds after `after_round` to the subscribers, and then discards those through `low_watermark`.
+    fn publish_rounds(
+        &mut self,
+        now: Timestamp,
+        after_round: Round,
+        low_watermark: OrderPoint,
+        outbox: &mut Outbox,
+    ) {
+        if let Some(summary) = self.build_intact_summary(after_round) {
+            self.subscribers.publish_summary(now, &summary, outbox);
+            self.log.raise_low_watermark(low_watermark);
+        }
+    }
+
+    fn build_intact_summary(&mut self, after_round: Round) -> Option<Summary> {
+        let summary = Some(self.log.build_summary(after_round)).filter(Summary::is_intact);
+        if summary.is_none() {
+            self.discard_damaged_state();
+        }
+        summary
+    }
+
+    fn discard_damaged_state(&mut self) {
+        tracing::error!(
+            end = ?self.log.get_end(),
+            "rebuilding the aggregator's order, which does not match its checksums; check this machine's memory"
+        );
+        self.log = SummaryLog::new(self.lane_count);
+        if let Level::Root(root) = &mut self.level {
+            *root = Root::new(self.lane_count);
         }
     }
 
@@ -141,10 +180,11 @@ impl Aggregator {
                 Level::Root(root),
             ) => {
                 self.record_counts.record_sync(node, synced_records);
-                for report in reports.iter() {
+                let result = reports.iter().try_for_each(|report| {
                     let member = MemberId { node, incarnation: report.incarnation };
-                    root.handle_report(now, member, report, &mut self.log, outbox);
-                }
+                    root.handle_report(now, member, report, &mut self.log, outbox)
+                });
+                result.unwrap_or_else(|DamagedState| self.discard_damaged_state());
             }
             // Only marks from lane nodes are forwarded: with different revisions of the cluster
             // file, two leaves may each consider the other a root.
@@ -155,20 +195,18 @@ impl Aggregator {
                 roots.iter().for_each(|&root| outbox.send_message(root, message.clone()));
             }
             (AggregatorMessage::Summary(summary), Level::Leaf { roots, subscription, check }) => {
-                let effect = check.check_summary(now, source, summary, self.log.end, roots, []);
+                let effect = check.check_summary(now, source, summary, self.log.get_end(), roots);
                 if !check.is_contradicting(source) {
                     subscription.record_summary(now, source, summary);
                 }
                 match effect {
                     SummaryEffect::Extend(new_slots) => {
-                        let after_round = self.log.end.round;
+                        let after_round = self.log.get_end().round;
                         self.log.append_summary(summary, new_slots);
-                        let forwarded = self.log.build_summary(after_round);
-                        self.subscribers.publish_summary(now, &forwarded, outbox);
-                        self.log.raise_low_watermark(summary.low_watermark);
+                        self.publish_rounds(now, after_round, summary.low_watermark, outbox);
                     }
                     SummaryEffect::Ignore => {}
-                    SummaryEffect::Reset => self.log = SummaryLog::new(summary.frontiers.len()),
+                    SummaryEffect::Reset => self.log = SummaryLog::new(self.lane_count),
                 }
             }
             (&AggregatorMessage::RecoveryProbe { nonce, incarnation }, _) => {
@@ -185,8 +223,9 @@ impl Aggregator {
                 if subscription.iter_current(now).next().is_none() => {}
             (&AggregatorMessage::SummaryRequest { after_round }, _) => {
                 self.subscribers.renew_lease(now, source);
-                let summary = self.log.build_summary(after_round);
-                outbox.send_summary(source, summary);
+                if let Some(summary) = self.build_intact_summary(after_round) {
+                    outbox.send_summary(source, summary);
+                }
             }
             (&AggregatorMessage::ClockRequest { clock_us, sent_at, round_trip_us }, _) => {
                 self.round_clock.follow_peer(now, clock_us, round_trip_us.unwrap_or(0));
@@ -217,7 +256,7 @@ impl Aggregator {
         let frontiers = self.get_root().into_iter().flat_map(Root::list_frontiers);
         let frontiers = frontiers.map(|(_, frontier)| frontier).collect();
         RoleStatus::Aggregator(AggregatorStatus {
-            head: self.log.end,
+            head: self.log.get_end(),
             closed_rounds,
             frontiers,
             clock_round,

@@ -8,10 +8,10 @@
 //! A report also states its member's commit index. That is later than the marks of a majority, but
 //! suffices if only one member reaches the aggregator.
 
-use std::collections::VecDeque;
-
-use lanecast_protocol::limits::MARK_HEADER_COUNT_MAX;
-use lanecast_protocol::{BatchHeader, LogPoint, MarkReport, MarkVoters, MemberId, Round, Term};
+use lanecast_protocol::{
+    BatchHeader, HeaderQueue, LogPoint, MarkReport, MarkVoters, MemberId, OrderChecksum, Round,
+    Term,
+};
 
 /// Returns whether `predicate` holds for more than half of `voters`.
 pub fn is_majority(voters: &[MemberId], predicate: impl Fn(MemberId) -> bool) -> bool {
@@ -37,9 +37,8 @@ pub struct CommitLearner {
     term: Term,
     /// Each member's highest mark of `term` that `headers` covers, if it is past `frontier`.
     marks: Vec<Mark>,
-    /// The batches of the log of `term` with `closed_round < round <= known_round`.
-    headers: VecDeque<BatchHeader>,
-    known_round: Round,
+    /// The batches of the log of `term`, from those that `take_checksum` has not passed.
+    headers: HeaderQueue,
     closed_round: Round,
     frontier: LogPoint,
     /// Whether a member stated `frontier` before the marks of a majority had arrived.
@@ -60,19 +59,21 @@ impl CommitLearner {
         if report.mark.term > self.term {
             self.term = report.mark.term;
             self.marks.clear();
-            self.headers.clear();
-            self.known_round = self.closed_round;
+            self.headers.set_end_round(self.closed_round);
         }
-        if report.after_round > self.known_round {
-            return Err(HeaderGap { after_round: self.known_round });
+        let (known_round, covered_round) =
+            (self.headers.get_end_round(), report.get_covered_round());
+        if report.after_round > known_round {
+            return Err(HeaderGap { after_round: known_round });
         }
-        self.headers.extend(report.headers.iter().filter(|header| header.round > self.known_round));
-        let last_header =
-            report.headers.last().filter(|_| report.headers.len() >= MARK_HEADER_COUNT_MAX);
-        let covered_round = last_header.map_or(report.mark.round, |header| header.round);
-        self.known_round = self.known_round.max(covered_round);
-        if report.mark.round > self.known_round {
-            return Err(HeaderGap { after_round: self.known_round });
+        if covered_round > known_round {
+            let headers = report.headers.iter().filter(|header| header.round > known_round);
+            let batches = headers.map(|&header| (report.lane, header, ()));
+            let checksum = report.checksums.rounds - report.compute_round_checksum(known_round);
+            self.headers.append_rounds(batches, covered_round, checksum);
+        }
+        if report.mark.round > self.headers.get_end_round() {
+            return Err(HeaderGap { after_round: self.headers.get_end_round() });
         }
         let point = report.mark;
         if !self.has_marked(source, point) {
@@ -97,7 +98,24 @@ impl CommitLearner {
     /// Discards the marks and headers through `round`. Requires that the lane has committed an
     /// entry that closes `round`.
     pub fn advance_to(&mut self, round: Round) {
-        self.close_through(round, |_| {});
+        self.headers.set_end_round(self.headers.get_end_round().max(round));
+        self.headers.discard_through(round);
+        self.closed_round = self.closed_round.max(round);
+    }
+
+    /// Returns the members' checksum of the committed rounds after `after_round` and through `last_round`,
+    /// and discards their headers.
+    pub fn take_checksum(&mut self, after_round: Round, last_round: Round) -> OrderChecksum {
+        let checksum =
+            self.headers.compute_checksum(after_round, last_round.min(self.closed_round));
+        self.headers.discard_through(last_round);
+        checksum
+    }
+
+    /// Returns a checksum of the state from which commits are inferred. `headers` has its own.
+    pub fn compute_state_checksum(&self) -> OrderChecksum {
+        OrderChecksum::from_value((self.term, self.closed_round, self.frontier))
+            + self.marks.iter().map(OrderChecksum::from_value).sum()
     }
 
     fn has_marked(&self, member: MemberId, point: LogPoint) -> bool {
@@ -105,10 +123,9 @@ impl CommitLearner {
     }
 
     fn close_through(&mut self, round: Round, emit: impl FnMut(BatchHeader)) {
+        let batches = self.headers.iter_batches(self.closed_round, round);
+        batches.map(|(_, header, _)| header).for_each(emit);
         self.closed_round = self.closed_round.max(round);
-        self.known_round = self.known_round.max(round);
-        let committed_count = self.headers.partition_point(|header| header.round <= round);
-        self.headers.drain(..committed_count).for_each(emit);
     }
 
     /// Returns the round through which the committed log is closed.

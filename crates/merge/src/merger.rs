@@ -38,8 +38,7 @@ impl<T> Merger<T> {
     pub fn push_batch(&mut self, lane: LaneId, round: Round, count: u32, batch: T) {
         let closed_round = self.closed_rounds[lane.to_index()];
         assert!(round > closed_round, "lane={lane} has a batch for closed round={round}");
-        let lane_count = self.closed_rounds.len() as u64;
-        let rank = (u64::from(lane.0) + lane_count - round.0 % lane_count) % lane_count;
+        let rank = lane.compute_rank(round, self.closed_rounds.len());
         self.batches.insert((round, rank), (lane, count, batch));
         self.close_lane(lane, round);
     }

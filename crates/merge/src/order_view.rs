@@ -60,16 +60,13 @@ impl OrderView {
     }
 
     /// Returns the slots of `summary` that are new, or `None` if it does not extend this view.
-    /// `lane_points` are order points known from lane nodes, which can confirm a summary that starts after this view.
     pub fn handle_summary<'a>(
         &mut self,
         now: Timestamp,
         source: Endpoint,
         summary: &'a Summary,
-        lane_points: impl IntoIterator<Item = OrderPoint>,
     ) -> Option<&'a [Slot]> {
-        let effect =
-            self.check.check_summary(now, source, summary, self.end, &self.roots, lane_points);
+        let effect = self.check.check_summary(now, source, summary, self.end, &self.roots);
         if !self.check.is_contradicting(source) {
             self.subscription.record_summary(now, source, summary);
         }

@@ -1,12 +1,15 @@
 //! The root aggregator: turns the marks of all lanes into complete rounds.
 //!
 //! Members retain their headers after the low watermark, so a new or lagging root starts from there.
+//!
+//! The checksum of each merged round is the sum of the members' checksums, which the merge does not
+//! touch. The marks from which a root infers a commit are verified before each use.
 
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchHeader, Endpoint, LaneId, LaneMessage, LogEnd, MarkReport, MemberId, OrderPoint, Outbox,
-    Role, Round, Slot, Timestamp,
+    BatchHeader, Endpoint, LaneId, LaneMessage, LogEnd, MarkReport, MemberId, OrderChecksum,
+    OrderPoint, Outbox, Role, Round, Slot, Timestamp,
 };
 
 use crate::summary_log::SummaryLog;
@@ -18,12 +21,28 @@ const HEADER_REQUEST_INTERVAL: Duration = Duration::from_millis(20);
 /// bounds the batches of the other lanes that it holds.
 const LAG_ROUND_COUNT_MAX: u64 = 1024;
 
+/// The root's state, or a report that it has used, does not match its checksum. The root must be replaced.
+#[derive(Debug, PartialEq, Eq)]
+pub struct DamagedState;
+
 #[derive(Clone, Default)]
 struct LaneState {
     learner: CommitLearner,
     /// The highest order point that the lane is known to have committed.
     order_point: OrderPoint,
+    /// Covers `learner` and `order_point`.
+    checksum: OrderChecksum,
     next_header_request: Timestamp,
+}
+
+impl LaneState {
+    fn compute_checksum(&self) -> OrderChecksum {
+        self.learner.compute_state_checksum() + OrderChecksum::from_value(self.order_point)
+    }
+
+    fn verify_checksum(&self) -> Result<(), DamagedState> {
+        if self.checksum == self.compute_checksum() { Ok(()) } else { Err(DamagedState) }
+    }
 }
 
 pub struct Root {
@@ -34,7 +53,9 @@ pub struct Root {
 impl Root {
     pub fn new(lane_count: usize) -> Root {
         let merger = Merger::new(lane_count, OrderPoint::default());
-        Root { lanes: vec![LaneState::default(); lane_count], merger }
+        let state = LaneState::default();
+        let state = LaneState { checksum: state.compute_checksum(), ..state };
+        Root { lanes: vec![state; lane_count], merger }
     }
 
     pub fn handle_report(
@@ -44,23 +65,25 @@ impl Root {
         report: &MarkReport,
         log: &mut SummaryLog,
         outbox: &mut Outbox,
-    ) {
+    ) -> Result<(), DamagedState> {
         let lane = report.lane;
-        let Some(state) = self.lanes.get_mut(lane.to_index()) else { return };
-        state.order_point = state.order_point.max(report.order_point);
-        let lag_count = report.low_watermark.round.0.saturating_sub(log.end.round.0);
+        let Some(state) = self.lanes.get_mut(lane.to_index()) else { return Ok(()) };
+        state.verify_checksum()?;
+        let lag_count = report.low_watermark.round.0.saturating_sub(log.get_end().round.0);
         if report.low_watermark.round > state.learner.get_closed_round()
             || lag_count > LAG_ROUND_COUNT_MAX
         {
-            self.restart_from(report.low_watermark, log);
+            self.restart_from(report.low_watermark, log)?;
         }
 
         let state = &mut self.lanes[lane.to_index()];
+        state.order_point = state.order_point.max(report.order_point);
         let result = state.learner.handle_report(source, report, |header| {
             self.merger.push_batch(lane, header.round, header.count, header);
         });
+        state.checksum = state.compute_checksum();
         self.merger.close_lane(lane, state.learner.get_closed_round());
-        log.frontiers[lane.to_index()] = state.learner.get_frontier().id;
+        log.set_frontier(lane, state.learner.get_frontier().id);
         if let Err(HeaderGap { after_round }) = result
             && now >= state.next_header_request
         {
@@ -68,21 +91,32 @@ impl Root {
             let destination = Endpoint { node: source.node, role: Role::Lane };
             outbox.send_message(destination, LaneMessage::MarkRequest { lane, after_round });
         }
+        // The values of `report` are under this root's checksums only from here on.
+        let is_intact = report.compute_field_checksum() == report.checksums.fields;
+        if is_intact { Ok(()) } else { Err(DamagedState) }
     }
 
-    /// Appends the rounds that have become complete to `log`.
-    pub fn merge_rounds(&mut self, log: &mut SummaryLog) {
+    /// Appends the rounds that have become complete to `log`. If there are any, returns the low watermark:
+    /// the oldest order point that any lane has committed.
+    pub fn merge_rounds(
+        &mut self,
+        log: &mut SummaryLog,
+    ) -> Result<Option<OrderPoint>, DamagedState> {
+        log.is_delayed = self.lanes.iter().any(|lane| lane.learner.is_delayed());
+        let mut slots = Vec::new();
         self.merger.merge_complete_rounds(|merged| {
             let (lane, header, position) = (merged.lane, merged.batch, merged.position);
-            log.slots.push_back(Slot { lane, header, position });
+            slots.push(Slot { lane, header, position });
         });
-        log.end = self.merger.get_order_point();
-        log.is_delayed = self.lanes.iter().any(|lane| lane.learner.is_delayed());
-    }
-
-    /// Returns the oldest order point that any lane has committed.
-    pub fn compute_low_watermark(&self) -> OrderPoint {
-        self.lanes.iter().map(|lane| lane.order_point).min().expect("lane_count is positive")
+        let (start, end) = (log.get_end(), self.merger.get_order_point());
+        if end == start {
+            return Ok(None);
+        }
+        self.lanes.iter().try_for_each(LaneState::verify_checksum)?;
+        let learners = self.lanes.iter_mut().map(|lane| &mut lane.learner);
+        let checksum = learners.map(|learner| learner.take_checksum(start.round, end.round)).sum();
+        log.append_rounds(&slots, end, checksum);
+        Ok(self.lanes.iter().map(|lane| lane.order_point).min())
     }
 
     pub fn get_closed_rounds(&self) -> &[Round] {
@@ -95,10 +129,18 @@ impl Root {
     }
 
     /// Continues from `low_watermark`, because members have discarded headers that this root lacks.
-    fn restart_from(&mut self, low_watermark: OrderPoint, log: &mut SummaryLog) {
+    fn restart_from(
+        &mut self,
+        low_watermark: OrderPoint,
+        log: &mut SummaryLog,
+    ) -> Result<(), DamagedState> {
+        for lane in &mut self.lanes {
+            lane.verify_checksum()?;
+            lane.learner.advance_to(low_watermark.round);
+            lane.checksum = lane.compute_checksum();
+        }
         self.merger.advance_to(low_watermark);
-        self.lanes.iter_mut().for_each(|lane| lane.learner.advance_to(low_watermark.round));
-        log.end = self.merger.get_order_point();
-        log.raise_low_watermark(low_watermark);
+        log.advance_to(low_watermark);
+        Ok(())
     }
 }

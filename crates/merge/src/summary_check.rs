@@ -3,12 +3,11 @@
 //! A summary that contradicts that order is ignored. If a majority of the roots keeps contradicting
 //! it, the receiver's order is the wrong one, and the receiver rebuilds it from those roots.
 //!
-//! A receiver that has no order, or has fallen behind the low watermark, cannot check a summary's first
-//! position. It waits for a second source: another aggregator, or a *lane point*, which is an order point
-//! that a lane node has committed or accepted. No timeout replaces that source.
+//! A receiver that has no order, or has fallen behind, continues from the low watermark: an order point that
+//! a lane has committed, and that the summary's checksums cover.
 
 use std::cmp::Ordering;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -18,10 +17,6 @@ use lanecast_protocol::{
 
 /// A root counts against the receiver once its summaries have contradicted it for this long.
 const CONTRADICTION_DURATION_MIN: Duration = Duration::from_millis(300);
-/// A lane point confirms fewer rounds than another aggregator does, so it counts only after this long.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(300);
-/// The most ends, and the most low watermarks, that are kept of one aggregator's unconfirmed summaries.
-const UNCONFIRMED_POINT_COUNT_MAX: usize = 256;
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum SummaryEffect<'a> {
@@ -33,19 +28,10 @@ pub(crate) enum SummaryEffect<'a> {
     Reset,
 }
 
-/// The summaries of one aggregator that started after the receiver's order.
-struct UnconfirmedSummaries {
-    first_time: Timestamp,
-    ends: BTreeSet<OrderPoint>,
-    low_watermarks: BTreeSet<OrderPoint>,
-}
-
 #[derive(Default)]
 pub(crate) struct SummaryCheck {
     /// Per aggregator, the times of its first and last contradiction since it last agreed.
     contradictions: BTreeMap<Endpoint, RangeInclusive<Timestamp>>,
-    /// Per aggregator, since the receiver's order last grew.
-    unconfirmed: BTreeMap<Endpoint, UnconfirmedSummaries>,
 }
 
 impl SummaryCheck {
@@ -57,76 +43,29 @@ impl SummaryCheck {
         summary: &'a Summary,
         end: OrderPoint,
         roots: &[Endpoint],
-        lane_points: impl IntoIterator<Item = OrderPoint>,
     ) -> SummaryEffect<'a> {
         self.contradictions.retain(|_, times| now < *times.end() + SUBSCRIPTION_LEASE);
         let (position, slots) = split_summary(summary, end.round);
         let is_adjacent = (summary.after_round..=summary.end.round).contains(&end.round);
         let is_from_low_watermark =
-            end.round < summary.after_round && summary.after_round <= summary.low_watermark.round;
+            end.round < summary.after_round && summary.after_round == summary.low_watermark.round;
         if !is_consistent(summary.end, end)
             || (is_adjacent && position != end.position)
             || (is_from_low_watermark
-                && (position != summary.low_watermark.min(summary.end).position
-                    || position < end.position))
+                && (position != summary.low_watermark.position || position < end.position))
         {
             return self.record_contradiction(now, source, end, roots);
         }
         if is_adjacent {
             self.contradictions.remove(&source);
-        } else if end.round < summary.after_round {
-            self.record_unconfirmed_summary(now, source, summary);
         }
         let is_usable = (is_adjacent || is_from_low_watermark) && !self.is_contradicting(source);
-        if !is_usable || summary.end.round <= end.round {
-            return SummaryEffect::Ignore;
+        // The driver has verified `summary` too, but before it waited among the step's inputs.
+        if is_usable && summary.end.round > end.round && summary.is_intact() {
+            SummaryEffect::Extend(slots)
+        } else {
+            SummaryEffect::Ignore
         }
-        let is_unchecked = position > end.position && roots.len() > 1;
-        let lane_points = lane_points.into_iter().filter(|point| point.round > end.round);
-        if is_unchecked && !self.is_summary_confirmed(now, source, summary, lane_points) {
-            return SummaryEffect::Ignore;
-        }
-        self.unconfirmed.clear();
-        SummaryEffect::Extend(slots)
-    }
-
-    fn record_unconfirmed_summary(&mut self, now: Timestamp, source: Endpoint, summary: &Summary) {
-        let UnconfirmedSummaries { ends, low_watermarks, .. } =
-            self.unconfirmed.entry(source).or_insert_with(|| UnconfirmedSummaries {
-                first_time: now,
-                ends: BTreeSet::new(),
-                low_watermarks: BTreeSet::new(),
-            });
-        for (points, point) in [(ends, summary.end), (low_watermarks, summary.low_watermark)] {
-            points.insert(point);
-            if points.len() > UNCONFIRMED_POINT_COUNT_MAX {
-                points.pop_first();
-            }
-        }
-    }
-
-    /// Returns whether `summary` passes through an end of another aggregator's, or agrees with one of
-    /// `lane_points`. A lane point may arrive after the low watermark of `source` has passed it.
-    fn is_summary_confirmed(
-        &self,
-        now: Timestamp,
-        source: Endpoint,
-        summary: &Summary,
-        mut lane_points: impl Iterator<Item = OrderPoint>,
-    ) -> bool {
-        let is_in_summary = |point: &OrderPoint| {
-            (summary.after_round..=summary.end.round).contains(&point.round)
-                && split_summary(summary, point.round).0 == point.position
-        };
-        self.unconfirmed.iter().any(|(&aggregator, summaries)| match aggregator == source {
-            false => summaries.ends.iter().any(is_in_summary),
-            true => {
-                now >= summaries.first_time + CONFIRMATION_TIMEOUT
-                    && lane_points.any(|point| {
-                        is_in_summary(&point) || summaries.low_watermarks.contains(&point)
-                    })
-            }
-        })
     }
 
     pub fn is_contradicting(&self, source: Endpoint) -> bool {

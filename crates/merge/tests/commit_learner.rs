@@ -28,7 +28,7 @@ fn build_report(term: u64, index: u64, batch_rounds: &[u64]) -> MarkReport {
         voters: (0..3).map(get_initial_member).collect(),
         after_round: Round(0),
         headers: headers.collect(),
-        transaction_count: batch_rounds.len() as u64,
+        checksums: Default::default(),
         order_point: Default::default(),
         low_watermark: Default::default(),
     }

@@ -15,6 +15,7 @@ mod entry;
 mod feed;
 mod forward_checksum;
 mod generation;
+mod header_queue;
 mod health;
 mod history_index;
 mod id_key;
@@ -31,6 +32,7 @@ mod message_check;
 mod message_fields;
 mod node_message;
 mod order_chain;
+mod order_checksum;
 mod prefetch;
 mod readiness;
 mod restore;
@@ -60,6 +62,7 @@ pub use feed::{
 };
 pub use forward_checksum::{ForwardChecksum, RecordChecksum};
 pub use generation::{Generation, GenerationState};
+pub use header_queue::HeaderQueue;
 pub use health::{
     Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth, count_elections,
 };
@@ -77,6 +80,7 @@ pub use message_check::discard_malformed_messages;
 pub use message_fields::*;
 pub use node_message::*;
 pub use order_chain::OrderChain;
+pub use order_checksum::{OrderChecksum, OrderChecksums};
 pub use prefetch::prefetch_value;
 pub use readiness::{check_readiness, compute_round_lag};
 pub use restore::{BackupTerm, Restore};

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     AggregatorMessage, ConsensusMessage, Endpoint, Entry, GatewayMessage, Input, LaneId,
-    LaneMessage, MarkReport, NodeMessage, RelayMessage, ReplicaMessage, Role, Summary,
+    LaneMessage, MarkReport, NodeMessage, RelayMessage, ReplicaMessage, Role,
 };
 
 /// Removes the messages that fail [`NodeMessage::check_structure`], which the role then treats as
@@ -51,17 +51,15 @@ impl NodeMessage {
                 reports.iter().all(|report| {
                     is_lane(report.lane)
                         && has_ordered_headers(report)
-                        && has_all_headers(report)
+                        && report.checksums == report.compute_checksums()
                         && report.commit.round <= report.mark.round
                 }),
-                "a report needs a known lane, a commit and ascending headers within its rounds, and their transaction count",
+                "a report needs a known lane, a commit and ascending headers within its rounds, and must match its checksums",
             )
         } else if let Some(summary) = self.as_summary() {
             (
-                summary.frontiers.len() == lane_count
-                    && summary.slots.iter().all(|slot| is_lane(slot.lane))
-                    && has_contiguous_slots(summary),
-                "a summary needs one frontier per lane, and contiguous slots of known lanes",
+                summary.frontiers.len() == lane_count && summary.is_intact(),
+                "a summary needs one frontier per lane and slots in merge order, and must match its checksums",
             )
         } else if let NodeMessage::Gateway(GatewayMessage::Leaderships { leaderships, .. }) = self {
             (leaderships.iter().all(|&(lane, _)| is_lane(lane)), "each lane must be known")
@@ -204,15 +202,4 @@ fn is_within_lane(message: &ConsensusMessage, lane: LaneId) -> bool {
 fn has_ordered_headers(MarkReport { after_round, headers, mark, .. }: &MarkReport) -> bool {
     headers.is_sorted_by(|first, second| first.round < second.round && first.index < second.index)
         && headers.iter().all(|header| *after_round < header.round && header.round <= mark.round)
-}
-
-fn has_all_headers(MarkReport { headers, transaction_count, .. }: &MarkReport) -> bool {
-    headers.iter().map(|header| u64::from(header.count)).sum::<u64>() == *transaction_count
-}
-
-fn has_contiguous_slots(Summary { slots, end, .. }: &Summary) -> bool {
-    let next_positions = slots.iter().skip(1).map(|slot| slot.position).chain([end.position]);
-    slots.iter().zip(next_positions).all(|(slot, next_position)| {
-        slot.position.0.checked_add(slot.header.count.into()) == Some(next_position.0)
-    })
 }

@@ -6,7 +6,8 @@ use strum::IntoStaticStr;
 
 use crate::{
     Entry, EntryId, Incarnation, LaneCheckpoint, LaneId, LogEnd, LogIndex, MemberId,
-    MemberProbeReply, OrderPoint, Position, Refusal, Round, StateDigest, Term, Timestamp,
+    MemberProbeReply, OrderChecksums, OrderPoint, Position, Refusal, Round, StateDigest, Term,
+    Timestamp,
 };
 
 /// An aggregator's round clock, and its distance from the lane nodes.
@@ -141,12 +142,11 @@ pub struct MarkReport {
     /// All batches of that log with `after_round < round <= mark.round`.
     pub after_round: Round,
     pub headers: MarkHeaders,
-    /// The transactions in the rounds that `headers` covers, counted from the log's entries.
-    pub transaction_count: u64,
     /// The latest order point in the member's committed log.
     pub order_point: OrderPoint,
     /// The member keeps no header of a round at or below `low_watermark.round`.
     pub low_watermark: OrderPoint,
+    pub checksums: OrderChecksums,
 }
 
 /// A batch and its location in the global order.
@@ -173,6 +173,7 @@ pub struct Summary {
     pub frontiers: Vec<EntryId>,
     /// Whether the aggregator lacks the marks of some lane's majority, and waits for a member to state each commit.
     pub is_delayed: bool,
+    pub checksums: OrderChecksums,
 }
 
 /// Whether a transaction is the first with its ID and, if it is not, whether its payload equals

@@ -8,8 +8,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use lanecast_protocol::limits::MARK_HEADER_COUNT_MAX;
 use lanecast_protocol::{
-    BatchHeader, CommittedTotals, Entry, EntryId, LaneCheckpoint, LaneId, LogIndex, LogPoint,
-    MarkHeaders, MemberId, NodeId, OrderPoint, Round,
+    BatchHeader, CommittedTotals, Entry, EntryId, HeaderQueue, LaneCheckpoint, LaneId, LogIndex,
+    LogPoint, MarkHeaders, MemberId, NodeId, OrderChecksum, OrderPoint, Round,
 };
 
 /// The most entries that stay cached, however small they are.
@@ -42,12 +42,8 @@ pub struct Log {
     /// The last entry that `take_next_committed` returned.
     applied_index: LogIndex,
     synced_index: LogIndex,
-    /// The headers of all batches after `totals.low_watermark.round`, whether cached or not. Each has
-    /// the value of `transaction_count` at its entry, so a missing header leaves a gap in the counts.
-    headers: VecDeque<(BatchHeader, u64)>,
-    /// The transactions through `last`, and through the last discarded header. Only differences are meaningful.
-    transaction_count: u64,
-    discarded_transaction_count: u64,
+    /// The headers of all batches after `totals.low_watermark.round`, whether cached or not.
+    headers: HeaderQueue,
     totals: CommittedTotals,
     /// The weighted voters in force at `base`, then each later change with its index.
     memberships: VecDeque<(LogIndex, Box<[MemberId]>)>,
@@ -60,12 +56,10 @@ impl Log {
 
     /// Creates a log that is committed, taken and synced through `checkpoint`, and ends there.
     pub(super) fn from_checkpoint(checkpoint: LaneCheckpoint) -> Log {
-        let LaneCheckpoint { point, voters, voters_index, totals, headers, .. } = checkpoint;
-        let mut transaction_count = 0;
-        let headers = VecDeque::from_iter(headers.into_iter().map(|header| {
-            transaction_count += u64::from(header.count);
-            (header, transaction_count)
-        }));
+        let LaneCheckpoint { lane, point, voters, voters_index, totals, .. } = checkpoint;
+        let mut headers = HeaderQueue::default();
+        checkpoint.headers.into_iter().for_each(|header| headers.push_header(lane, header, ()));
+        headers.set_end_round(point.round);
         Log {
             trimmed_index: point.id.index,
             base: point,
@@ -74,7 +68,6 @@ impl Log {
             applied_index: point.id.index,
             synced_index: point.id.index,
             headers,
-            transaction_count,
             totals,
             memberships: [(voters_index, voters)].into(),
             ..Log::default()
@@ -87,10 +80,11 @@ impl Log {
         let (voters_index, voters) = self.get_membership_at(self.commit_index);
         let after_round = self.totals.low_watermark.round;
         let headers = Vec::from_iter(self.iter_headers(after_round, point.round));
-        // A restart replays the entries after the previous checkpoint, which restores a lost header.
+        // A restart replays the entries after the previous checkpoint, which restores a damaged header.
         assert_eq!(
-            headers.iter().map(|header| u64::from(header.count)).sum::<u64>(),
-            self.count_transactions(after_round, point),
+            OrderChecksum::from_rounds(after_round, point.round, 1)
+                + headers.iter().map(|&header| OrderChecksum::from_batch((lane, header))).sum(),
+            self.headers.compute_checksum(after_round, point.round),
             "the headers of lane={lane} after round={after_round} do not match its entries"
         );
         let (voters, totals) = (voters.into(), self.totals);
@@ -225,30 +219,19 @@ impl Log {
         Some(entries.cloned().collect())
     }
 
-    /// Returns the first [`MARK_HEADER_COUNT_MAX`] headers of the batches after `after_round` and through the
-    /// cached `point`, and the number of transactions in the rounds that they cover.
+    /// Returns the first [`MARK_HEADER_COUNT_MAX`] headers of the batches after `after_round` and through
+    /// `last_round`, and the checksum that the rounds which they cover had when they were appended.
     /// Requires `after_round >= get_totals().low_watermark.round`.
-    pub fn collect_headers(&self, after_round: Round, point: LogPoint) -> (MarkHeaders, u64) {
+    pub fn collect_headers(
+        &self,
+        after_round: Round,
+        last_round: Round,
+    ) -> (MarkHeaders, OrderChecksum) {
         let headers: MarkHeaders =
-            self.iter_headers(after_round, point.round).take(MARK_HEADER_COUNT_MAX).collect();
-        let transaction_count = match headers.get(MARK_HEADER_COUNT_MAX - 1) {
-            Some(last) => self.get_count_through(last.round) - self.get_count_through(after_round),
-            None => self.count_transactions(after_round, point),
-        };
-        (headers, transaction_count)
-    }
-
-    /// Counts the transactions after `after_round` and through the cached `point`, without their headers.
-    fn count_transactions(&self, after_round: Round, point: LogPoint) -> u64 {
-        let later_counts = self.iter_after(point.id.index).map(|entry| entry.batch.get_count());
-        let end_count = self.transaction_count - later_counts.map(u64::from).sum::<u64>();
-        end_count.saturating_sub(self.get_count_through(after_round))
-    }
-
-    /// Returns the value of `transaction_count` at the last batch through `round`.
-    fn get_count_through(&self, round: Round) -> u64 {
-        let end = self.headers.partition_point(|(header, _)| header.round <= round);
-        end.checked_sub(1).map_or(self.discarded_transaction_count, |index| self.headers[index].1)
+            self.iter_headers(after_round, last_round).take(MARK_HEADER_COUNT_MAX).collect();
+        let last_header = headers.get(MARK_HEADER_COUNT_MAX - 1);
+        let covered_round = last_header.map_or(last_round, |header| header.round);
+        (headers, self.headers.compute_checksum(after_round, covered_round))
     }
 
     pub fn iter_headers(
@@ -256,14 +239,12 @@ impl Log {
         after_round: Round,
         last_round: Round,
     ) -> impl Iterator<Item = BatchHeader> {
-        let start = self.headers.partition_point(|(header, _)| header.round <= after_round);
-        let headers = self.headers.range(start..).map(|&(header, _)| header);
-        headers.take_while(move |header| header.round <= last_round)
+        self.headers.iter_batches(after_round, last_round).map(|(_, header, _)| header)
     }
 
     /// Returns the number of batches after the low watermark.
     pub fn get_header_count(&self) -> usize {
-        self.headers.len()
+        self.headers.get_header_count()
     }
 
     /// Returns the last order point in the log, committed or not.
@@ -280,8 +261,6 @@ impl Log {
         assert!(self.contains(previous_id), "lane={lane} index={index} does not chain to the log");
         while let Some(removed) = self.entries.pop_back_if(|last| last.index >= index) {
             self.cached_bytes -= removed.estimate_bytes();
-            self.transaction_count -= u64::from(removed.batch.get_count());
-            self.headers.pop_back_if(|(header, _)| header.index == removed.index);
             self.memberships.pop_back_if(|membership| membership.0 == removed.index);
         }
         self.synced_index = self.synced_index.min(previous_id.index);
@@ -293,11 +272,11 @@ impl Log {
             round > previous_round || (round == previous_round && count == 0),
             "lane={lane} index={index} has round={round} after closed round={previous_round}"
         );
-        self.transaction_count += u64::from(count);
+        self.headers.set_end_round(previous_round);
         if count > 0 {
-            self.headers
-                .push_back((BatchHeader { term, index, round, count }, self.transaction_count));
+            self.headers.push_header(lane, BatchHeader { term, index, round, count }, ());
         }
+        self.headers.set_end_round(round);
         self.memberships.extend(entry.voters.clone().map(|voters| (index, voters)));
         let commit_index = entry.progress.as_ref().map(|progress| progress.commit_index);
         self.last = LogPoint::from(&entry);
@@ -327,11 +306,7 @@ impl Log {
         }
         assert!(index <= self.last.id.index, "commit index={index} is past the end of the log");
         (self.commit_index, self.totals) = (index, totals);
-        while let Some((_, transaction_count)) =
-            self.headers.pop_front_if(|(header, _)| header.round <= totals.low_watermark.round)
-        {
-            self.discarded_transaction_count = transaction_count;
-        }
+        self.headers.discard_through(totals.low_watermark.round);
     }
 
     pub(super) fn set_synced_index(&mut self, index: LogIndex) {
@@ -386,16 +361,31 @@ mod tests {
             log.put_entry(Entry::new(LaneId(0), Term(1), previous, round, None, batch.clone()));
         }
         log.advance_commit(LogIndex(3));
-        log.headers.remove(offset);
+        let checksum = log.headers.compute_checksum(Round(0), Round(3));
+        let mut headers = Vec::from_iter(log.iter_headers(Round(0), Round(3)));
+        headers.remove(offset);
+        log.headers = HeaderQueue::default();
+        let batches = headers.into_iter().map(|header| (LaneId(0), header, ()));
+        log.headers.append_rounds(batches, Round(3), checksum);
         log
     }
 
     #[test]
-    fn transaction_count_includes_a_batch_whose_header_is_lost() {
+    fn checksum_includes_a_batch_whose_header_is_lost() {
+        let build_header = |index| BatchHeader {
+            term: Term(1),
+            index: LogIndex(index),
+            round: Round(index),
+            count: 1,
+        };
+        let expected = OrderChecksum::from_rounds(Round(0), Round(3), 1)
+            + (1..=3)
+                .map(|index| OrderChecksum::from_batch((LaneId(0), build_header(index))))
+                .sum();
         for offset in 0..3 {
-            let log = build_log_without_header(offset);
-            let (headers, transaction_count) = log.collect_headers(Round(0), log.get_last());
-            assert_eq!((headers.len(), transaction_count), (2, 3));
+            let (headers, checksum) =
+                build_log_without_header(offset).collect_headers(Round(0), Round(3));
+            assert_eq!((headers.len(), checksum), (2, expected));
         }
     }
 

@@ -283,8 +283,8 @@ impl Member {
         }
         let totals = self.log.get_totals();
         let after_round = after_round.max(totals.low_watermark.round);
-        let (headers, transaction_count) = self.log.collect_headers(after_round, mark);
-        Some(MarkReport {
+        let (headers, round_checksum) = self.log.collect_headers(after_round, mark.round);
+        let mut report = MarkReport {
             lane: self.lane,
             incarnation: self.id.incarnation,
             mark,
@@ -292,10 +292,13 @@ impl Member {
             voters: self.log.get_membership_at(mark.id.index).1.into(),
             after_round,
             headers,
-            transaction_count,
             order_point: totals.order_point,
             low_watermark: totals.low_watermark,
-        })
+            checksums: Default::default(),
+        };
+        report.checksums.rounds = round_checksum;
+        report.checksums.fields = report.compute_field_checksum();
+        Some(report)
     }
 
     /// Iterates over the other members, and over the voters that have yet to be removed.

@@ -100,10 +100,7 @@ impl LaneHost {
                 self.id_queries.handle_query(now, lookup, lane, &self.context, &mut effects.outbox);
             }
             LaneMessage::Summary(summary) => {
-                let totals = self.lanes.iter().map(|lane| lane.get_member().get_log().get_totals());
-                let lane_points =
-                    totals.flat_map(|totals| [totals.order_point, totals.low_watermark]);
-                self.context.order.handle_summary(now, source, &summary, lane_points);
+                self.context.order.handle_summary(now, source, &summary);
             }
             LaneMessage::ClockReply(reply) => {
                 if self.context.clock_sync.handle_reply(now, source, &reply)

@@ -655,6 +655,7 @@ impl Cluster {
         let get_frontier = |log: &Vec<Entry>| log.last().map(Entry::compute_id).unwrap_or_default();
         let message = ReplicaMessage::Summary(Summary {
             is_delayed: false,
+            checksums: Default::default(),
             after_round: self.round,
             end: OrderPoint { round: self.round, position: self.get_head() },
             low_watermark: OrderPoint::default(),

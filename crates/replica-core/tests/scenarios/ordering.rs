@@ -154,6 +154,7 @@ fn deliver_false_summary(cluster: &mut Cluster) {
     let last = cluster.logs[0].last().unwrap();
     let summary = Summary {
         is_delayed: false,
+        checksums: Default::default(),
         after_round: last.round,
         end: OrderPoint { round: last.round, position: Position(cluster.get_head().0 - 1) },
         low_watermark: OrderPoint::default(),

@@ -17,7 +17,7 @@ const UNKNOWN_ID: u16 = 9999;
 const ROLES: [Role; 4] = [Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica];
 /// Of the messages with one set of mutations, one in this many is mutated.
 const SAMPLE_INTERVAL: usize = 40;
-/// Mutations that only a mark's transaction count reveals.
+/// Mutations that only a mark's checksum reveals.
 const OMITTED_HEADERS: [&str; 2] =
     ["/Aggregator/Marks/reports/0/headers empty", "/Aggregator/Marks/reports/0/headers shorter"];
 
