@@ -6,6 +6,7 @@
 //!
 //! A donor with a damaged page gives an incomplete chunk, which the store joins with those of the next
 //! donors. A comparison joins the chunks of all members, because any of them may be the only one with an ID.
+//! It has no timeout: it ends when each member has answered or has been replaced.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,8 +24,6 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(16);
 const REQUEST_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 /// The time between two checks whether the received records are indexed.
 const QUERY_INTERVAL: Duration = Duration::from_millis(50);
-/// A comparison that delays admission leaves a member to the background comparison after this time.
-const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 /// The delay after each chunk that leaves the records for its key incomplete.
 const INCOMPLETE_CHUNK_DELAY: Duration = Duration::from_millis(50);
 
@@ -50,8 +49,6 @@ pub struct IdBackfill {
     fetcher: ChunkFetcher<(IdGap, IdKey)>,
     /// The last chunk of each donor for the gap and key that are being requested.
     chunks: BTreeMap<NodeId, IdChunk>,
-    /// When a comparison first asked each member that has sent no chunk since.
-    request_times: BTreeMap<NodeId, Timestamp>,
     /// Oldest first; `None` until the store has been asked for them.
     gaps: Option<Vec<IdGap>>,
     unrecorded_gap_count: usize,
@@ -74,7 +71,6 @@ impl IdBackfill {
             members: Vec::new(),
             fetcher: ChunkFetcher::new(Timestamp(0), None, REQUEST_TIMEOUT_MAX),
             chunks: BTreeMap::new(),
-            request_times: BTreeMap::new(),
             gaps: None,
             unrecorded_gap_count: 0,
             step: Step::Query { due: Timestamp(0) },
@@ -89,25 +85,24 @@ impl IdBackfill {
         self.donors = donors;
     }
 
-    /// Returns whether the store is known to have no gap, except background comparisons.
+    /// Returns whether the store is known to have no gap and no unfinished comparison.
     pub fn is_complete(&self) -> bool {
-        self.gaps.is_some() && self.count_blocking_gaps() == 0
+        self.gaps.is_some() && self.count_gaps() == 0
     }
 
-    fn count_blocking_gaps(&self) -> usize {
-        let gaps = self.gaps.iter().flatten().filter(|gap| !gap.is_background_comparison());
-        gaps.count() + self.unrecorded_gap_count
+    fn count_gaps(&self) -> usize {
+        self.gaps.as_ref().map_or(0, Vec::len) + self.unrecorded_gap_count
     }
 
-    /// Returns the oldest gap that lacks batches, or else a comparison; a background one comes last.
+    /// Returns the oldest gap that lacks batches, or else a comparison.
     fn find_next_gap(&self) -> Option<IdGap> {
         let gaps = self.gaps.iter().flatten().copied();
-        gaps.min_by_key(|gap| (gap.is_comparison(), gap.is_background_comparison()))
+        gaps.min_by_key(IdGap::is_comparison)
     }
 
     /// Returns the received share of the gaps, each of which counts the same.
     pub fn get_percent(&self) -> u8 {
-        (usize::from(self.received_percent) / self.count_blocking_gaps().max(1)) as u8
+        (usize::from(self.received_percent) / self.count_gaps().max(1)) as u8
     }
 
     /// Counts the gaps among this lane's new `commands`, which start at `first_index`. The first call
@@ -147,14 +142,13 @@ impl IdBackfill {
                 (Step::Query { due: now }, compute_percent(next_key))
             }
             ImportState::Indexing => (Step::Query { due: now + QUERY_INTERVAL }, 99),
-            ImportState::Complete | ImportState::ComparisonsRecorded => {
+            ImportState::Complete | ImportState::ComparisonRecorded => {
                 tracing::info!(?gap, "IDs copied");
                 let gaps = self.gaps.get_or_insert_default();
                 gaps.retain(|other| *other != gap);
-                if state == ImportState::ComparisonsRecorded {
-                    gaps.extend(gap.list_comparisons());
+                if state == ImportState::ComparisonRecorded {
+                    gaps.push(gap.to_comparison());
                 }
-                self.request_times.clear();
                 (Step::Query { due: now }, 0)
             }
         };
@@ -186,16 +180,13 @@ impl IdBackfill {
                 self.chunks.clear();
                 self.step = Step::Query { due: now };
             }
-            Step::Request { gap, .. } if self.has_all_compared_chunks(now, gap) => {
+            Step::Request { gap, .. } if self.has_all_compared_chunks(gap) => {
                 self.start_import(gap, effects);
             }
             Step::Request { gap, first_key, due } if now >= due.max(*next_request_time) => {
-                let members = self.list_pending_members(now, gap);
+                let members = self.list_pending_members(gap);
                 let donors = members.as_ref().unwrap_or(&self.donors);
                 if let Some(donor) = self.fetcher.poll_request(now, donors, (gap, first_key)) {
-                    if members.is_some() {
-                        self.request_times.entry(donor).or_insert(now);
-                    }
                     let request = LaneMessage::IdChunkRequest { gap, first_key };
                     effects.outbox.send_message(to_endpoint(donor), request);
                     *next_request_time = now.max(*next_request_time + REQUEST_INTERVAL);
@@ -206,18 +197,13 @@ impl IdBackfill {
     }
 
     /// Returns the members whose chunks are awaited, if `gap` is a comparison that has a first chunk.
-    fn list_pending_members(&self, now: Timestamp, gap: IdGap) -> Option<Vec<NodeId>> {
-        let is_timed_out = |member| {
-            !gap.is_background_comparison()
-                && self.request_times.get(member).is_some_and(|&time| now >= time + MEMBER_TIMEOUT)
-        };
-        let members = (self.members.iter())
-            .filter(|&member| !self.chunks.contains_key(member) && !is_timed_out(member));
+    fn list_pending_members(&self, gap: IdGap) -> Option<Vec<NodeId>> {
+        let members = self.members.iter().filter(|&member| !self.chunks.contains_key(member));
         (gap.is_comparison() && !self.chunks.is_empty()).then(|| members.copied().collect())
     }
 
-    fn has_all_compared_chunks(&self, now: Timestamp, gap: IdGap) -> bool {
-        self.list_pending_members(now, gap).is_some_and(|members| members.is_empty())
+    fn has_all_compared_chunks(&self, gap: IdGap) -> bool {
+        self.list_pending_members(gap).is_some_and(|members| members.is_empty())
     }
 
     pub fn handle_reply(
@@ -232,9 +218,8 @@ impl IdBackfill {
             && (chunk.gap, chunk.first_key) == (gap, first_key)
         {
             self.fetcher.accept_chunk(now, (gap, first_key));
-            self.request_times.remove(&source);
             self.chunks.insert(source, *chunk);
-            if !gap.is_comparison() || self.has_all_compared_chunks(now, gap) {
+            if !gap.is_comparison() || self.has_all_compared_chunks(gap) {
                 self.start_import(gap, effects);
             }
         }

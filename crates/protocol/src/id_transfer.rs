@@ -9,8 +9,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{IdKey, IdRecord, LaneId, LogIndex, PayloadHash, Position};
 
 pub const ID_RECORD_BYTES: usize = 32;
-/// The `after_index` that marks an [`IdGap`] as a background comparison.
-const BACKGROUND_AFTER_INDEX: LogIndex = LogIndex(u64::MAX);
 
 /// Encodes `key: u128, position: u64, payload_hash: u64`, little-endian.
 #[inline]
@@ -43,25 +41,20 @@ pub struct IdGap {
 
 impl IdGap {
     /// Returns a gap that lacks no batch. The index only compares its IDs below `end`, which are of
-    /// the batches through `last_index`, with those of the members that answer, and adds any that it
+    /// the batches through `last_index`, with those of all members, and adds any that it
     /// does not find.
     pub fn for_comparison(lane: LaneId, last_index: LogIndex, end: Position) -> IdGap {
         IdGap { lane, after_index: last_index, last_index, start: Position(0), end }
     }
 
-    /// Returns the two comparisons of the IDs through this gap's end: [`IdGap::for_comparison`], and
-    /// the background comparison, which waits for every member and delays no admission.
-    pub fn list_comparisons(&self) -> [IdGap; 2] {
-        let comparison = IdGap::for_comparison(self.lane, self.last_index, self.end);
-        [comparison, IdGap { after_index: BACKGROUND_AFTER_INDEX, ..comparison }]
+    /// Returns the comparison of the IDs through this gap's end.
+    pub fn to_comparison(&self) -> IdGap {
+        IdGap::for_comparison(self.lane, self.last_index, self.end)
     }
 
+    /// An index of 0.3.0 may also have a comparison whose `after_index` is `u64::MAX`.
     pub fn is_comparison(&self) -> bool {
-        self.after_index == self.last_index || self.is_background_comparison()
-    }
-
-    pub fn is_background_comparison(&self) -> bool {
-        self.after_index == BACKGROUND_AFTER_INDEX
+        self.after_index >= self.last_index
     }
 
     pub fn contains(&self, record: IdRecord) -> bool {
@@ -176,6 +169,6 @@ pub enum ImportState {
     Indexing,
     /// The gap is durably closed.
     Complete,
-    /// The gap is durably closed, and the index has its [`IdGap::list_comparisons`] instead.
-    ComparisonsRecorded,
+    /// The gap is durably closed, and the index has its [`IdGap::to_comparison`] instead.
+    ComparisonRecorded,
 }

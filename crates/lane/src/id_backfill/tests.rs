@@ -66,35 +66,53 @@ fn incomplete_chunk_is_joined_with_that_of_the_next_donor() {
 }
 
 #[test]
-fn comparison_covers_every_running_member_before_admission() {
-    let comparisons = build_gap().list_comparisons();
-    let mut receiver = Receiver::new(&comparisons, 1);
+fn comparison_covers_every_member_before_admission() {
+    let comparison = build_gap().to_comparison();
+    let mut receiver = Receiver::new(&[comparison], 1);
     receiver.run_for_seconds(1, &PEERS);
-    assert_eq!(receiver.imports, comparisons.map(|gap| (gap, 2)));
-}
-
-#[test]
-fn absent_member_delays_no_admission_and_is_compared_when_it_returns() {
-    let [comparison, background_comparison] = build_gap().list_comparisons();
-    let mut receiver = Receiver::new(&[comparison, background_comparison], 1);
-    receiver.run_for_seconds(10, &[]);
-    assert!(!receiver.backfill.is_complete());
-    receiver.run_for_seconds(60, &PEERS[1..]);
     assert!(receiver.backfill.is_complete());
-    assert_eq!(receiver.imports, [(comparison, 1)]);
-
-    receiver.backfill.gaps = Some(vec![background_comparison, build_gap()]);
-    receiver.run_for_seconds(5, &PEERS[1..]);
-    assert_eq!(receiver.imports[1..], [(build_gap(), 1)]);
-    receiver.run_for_seconds(5, &PEERS);
-    assert_eq!(receiver.imports[2..], [(background_comparison, 2)]);
+    assert_eq!(receiver.imports, [(comparison, 2)]);
 }
 
-/// An open bug: see `journal/bug-wrong-id-hash-key.md`.
 #[test]
-#[should_panic(expected = "the lane admits IDs without the chunk of a member")]
 fn comparison_finds_an_id_that_only_an_absent_member_has() {
-    let mut receiver = Receiver::new(&build_gap().list_comparisons(), 1);
+    // 0.3.0 stored the second form for a comparison that delayed no admission.
+    let comparison = build_gap().to_comparison();
+    for comparison in [comparison, IdGap { after_index: LogIndex(u64::MAX), ..comparison }] {
+        let mut receiver = Receiver::new(&[comparison], 1);
+        receiver.run_for_seconds(600, &PEERS[..1]);
+        assert!(
+            !receiver.backfill.is_complete(),
+            "the lane admits IDs without the chunk of a member"
+        );
+        assert_eq!(receiver.imports, []);
+        receiver.run_for_seconds(5, &PEERS);
+        assert!(receiver.backfill.is_complete());
+        assert_eq!(receiver.imports, [(comparison, 2)]);
+    }
+}
+
+#[test]
+fn gap_is_copied_while_a_comparison_waits() {
+    let comparison = build_gap().to_comparison();
+    let mut receiver = Receiver::new(&[comparison], 1);
+    receiver.run_for_seconds(10, &PEERS[1..]);
+    receiver.backfill.gaps = Some(vec![comparison, build_gap()]);
+    receiver.run_for_seconds(5, &PEERS[1..]);
+    assert_eq!(receiver.imports, [(build_gap(), 1)]);
+    receiver.run_for_seconds(5, &PEERS);
+    assert_eq!(receiver.imports[1..], [(comparison, 2)]);
+}
+
+#[test]
+fn comparison_ends_when_the_lane_has_moved_away_from_a_lost_member() {
+    let (comparison, successor) = (build_gap().to_comparison(), NodeId(3));
+    let mut receiver = Receiver::new(&[comparison], 1);
     receiver.run_for_seconds(10, &PEERS[..1]);
-    assert!(!receiver.backfill.is_complete(), "the lane admits IDs without the chunk of a member");
+    let members = [NodeId(0), PEERS[0], successor];
+    receiver.backfill.set_donors(vec![PEERS[0], PEERS[1], successor], &members);
+    receiver.run_for_seconds(10, &PEERS[..1]);
+    assert!(!receiver.backfill.is_complete());
+    receiver.run_for_seconds(5, &members);
+    assert_eq!(receiver.imports, [(comparison, 2)]);
 }

@@ -240,12 +240,12 @@ impl IdIndex {
         }
     }
 
-    /// Records [`IdGap::list_comparisons`], unless `lane` has a gap or is not durable through `last_index`.
+    /// Records [`IdGap::for_comparison`], unless `lane` has a gap or is not durable through `last_index`.
     pub fn record_comparison(&mut self, lane: LaneId, last_index: LogIndex, end: Position) {
         let mut state = self.shared.lock_state();
         if state.catalog.get_indexed_through(lane) >= last_index && state.list_gaps(lane).is_empty()
         {
-            state.record_comparisons(IdGap::for_comparison(lane, last_index, end));
+            state.record_comparison(IdGap::for_comparison(lane, last_index, end));
         }
     }
 

@@ -93,12 +93,13 @@ impl State {
         gaps
     }
 
-    /// Records those of `gap.list_comparisons()` that are not recorded, and returns whether there were any.
-    pub fn record_comparisons(&mut self, gap: IdGap) -> bool {
-        let (gaps, mut comparisons) = (self.list_gaps(gap.lane), gap.list_comparisons().to_vec());
-        comparisons.retain(|comparison| !gaps.contains(comparison));
-        comparisons.iter().for_each(|&comparison| self.get_active_mut().gaps.push(comparison));
-        !comparisons.is_empty()
+    /// Records `gap.to_comparison()` unless it is recorded, and returns whether it is new.
+    pub fn record_comparison(&mut self, gap: IdGap) -> bool {
+        let is_new = !self.list_gaps(gap.lane).contains(&gap.to_comparison());
+        if is_new {
+            self.get_active_mut().gaps.push(gap.to_comparison());
+        }
+        is_new
     }
 
     /// Returns the memtables whose records are not in `catalog`, newest first.

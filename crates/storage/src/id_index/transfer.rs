@@ -67,8 +67,8 @@ impl IdTransfer {
         let gaps = self.shared.lock_state().list_gaps(gap.lane);
         if !gaps.contains(&gap) {
             self.imports.remove(&gap);
-            return Ok(match !gap.is_comparison() && gaps.contains(&gap.list_comparisons()[0]) {
-                true => ImportState::ComparisonsRecorded,
+            return Ok(match !gap.is_comparison() && gaps.contains(&gap.to_comparison()) {
+                true => ImportState::ComparisonRecorded,
                 false => ImportState::Complete,
             });
         }
@@ -127,7 +127,7 @@ fn stage_records(
         let cursor = records.last().copied().filter(|_| is_cursor_due);
         records = select_missing_records(shared, gap.lane, records)?;
         records.extend(cursor.filter(|cursor| records.last() != Some(cursor)));
-    } else if chunk.needs_comparison && shared.lock_state().record_comparisons(gap) {
+    } else if chunk.needs_comparison && shared.lock_state().record_comparison(gap) {
         shared.flush_memtables()?;
     }
     staging.append_records(&records, chunk.next_key)

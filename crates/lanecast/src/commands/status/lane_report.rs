@@ -14,6 +14,10 @@ pub struct LaneReport<'a> {
     /// The member that says that it leads the highest term that any member reports.
     pub leader: Option<&'a str>,
     is_admitting: bool,
+    /// Whether the leader has yet to copy or compare the IDs of trimmed entries, and so admits nothing.
+    pub is_waiting_for_ids: bool,
+    /// The listed members that have not answered.
+    pub absent_members: Vec<&'a str>,
     term: Option<Term>,
     pub member_count: usize,
     pub reachable_member_count: usize,
@@ -58,6 +62,11 @@ pub fn build_lane_reports<'a>(
             home_region: &lane_config.home_region,
             leader: leader.and_then(|(&node, _)| Some(&*config.find_node(node)?.name)),
             is_admitting: leader.is_some_and(|(_, member)| member.is_admitting),
+            is_waiting_for_ids: leader.is_some_and(|(_, member)| member.id_copy_percent.is_some()),
+            absent_members: (lane_config.members.iter())
+                .filter(|node| !members.contains_key(node))
+                .filter_map(|&node| Some(&*config.find_node(node)?.name))
+                .collect(),
             term,
             member_count: lane_config.members.len(),
             reachable_member_count: members.len(),

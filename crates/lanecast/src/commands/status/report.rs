@@ -91,6 +91,7 @@ pub fn build_report<'a>(
     let is_healthy = !has_divergence
         && !has_disconnected_role
         && has_serving_replica
+        && !lanes.iter().any(|lane| lane.is_waiting_for_ids)
         && merge.as_ref().is_some_and(|merge| !merge.is_stalled)
         && (is_complete || (is_file_outdated && has_ready_gateway));
     ClusterReport {

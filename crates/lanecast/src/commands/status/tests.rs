@@ -239,3 +239,16 @@ fn node_without_a_member_that_the_cluster_file_lists_is_not_ready() {
     let text = format_text(&config, &answers, TableFlags::default());
     assert!(text.contains("NOT READY: the node has not joined lane 0"), "{text}");
 }
+
+#[test]
+fn lane_that_waits_for_ids_is_not_healthy_and_names_its_absent_member() {
+    let (config, mut answers) = build_cluster();
+    find_member(&mut answers, 3).id_copy_percent = Some(0);
+    assert!(!build_report(&config, &answers, false).is_healthy);
+    for node in [5, 8] {
+        *find_answer(&mut answers, node) = Err(ClientError::Unreachable("no answer".into()));
+    }
+    let text = format_text(&config, &answers, TableFlags::default());
+    assert!(text.contains("Nothing is admitted in lane 1 until the IDs"), "{text}");
+    assert!(text.contains("upgrade, waits for node-5.") && !text.contains("for node-8."), "{text}");
+}

@@ -1,6 +1,6 @@
 //! The text form: tables of nodes and lanes, then the summary, which thereby stays on the screen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use indicatif::DecimalBytes;
@@ -193,6 +193,27 @@ fn write_summary(output: &mut impl Write, report: &ClusterReport) -> io::Result<
     }
     if report.has_divergence {
         writeln!(output, "A replica has diverged.")?;
+    }
+    write_id_waits(output, report)
+}
+
+fn write_id_waits(output: &mut impl Write, report: &ClusterReport) -> io::Result<()> {
+    let lanes = report.lanes.iter().filter(|lane| lane.is_waiting_for_ids);
+    let lane_ids = Vec::from_iter(lanes.clone().map(|lane| lane.lane));
+    if !lane_ids.is_empty() {
+        writeln!(
+            output,
+            "Nothing is admitted in {} until the IDs of trimmed entries are copied or compared.",
+            format_lanes(&lane_ids)
+        )?;
+    }
+    let names = BTreeSet::from_iter(lanes.flat_map(|lane| &lane.absent_members));
+    for name in names.into_iter().take(ITEM_COUNT_MAX) {
+        writeln!(
+            output,
+            "  A comparison, as after an upgrade, waits for {name}. Start it, or if its disk is \
+             lost, run `lanecast node replace {name}`."
+        )?;
     }
     Ok(())
 }

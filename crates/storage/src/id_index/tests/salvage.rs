@@ -66,7 +66,7 @@ fn import_gap(index: &mut IdIndex, peers: &[&IdIndex]) -> ImportState {
             }
             ImportState::Salvaging { .. } => {}
             ImportState::Indexing => index.run_background_step().unwrap(),
-            ImportState::Complete | ImportState::ComparisonsRecorded => return state,
+            ImportState::Complete | ImportState::ComparisonRecorded => return state,
         }
         let old_state =
             std::mem::replace(&mut state, transfer.import_chunks(gap, &chunks).unwrap());
@@ -198,18 +198,18 @@ fn crash_at_any_operation_of_a_repair_loses_no_intact_record() {
 
 #[test]
 fn records_of_a_donor_that_has_not_compared_them_are_compared_after_the_copy() {
-    let comparisons = IdGap::for_comparison(LANE, LogIndex(10), Position(10)).list_comparisons();
+    let comparisons = [IdGap::for_comparison(LANE, LogIndex(10), Position(10))];
     let mut donor = open_inline_index(Arc::new(write_index(&[10], 1)), Path::new(PATH));
     donor.record_comparison(LANE, LogIndex(10), Position(10));
     donor.flush_manifest().unwrap();
     let mut index = open_inline_index(Arc::<MemoryDisk>::default(), Path::new(PATH));
     index.record_gap(LANE, LogIndex(10), Position(10));
-    assert_eq!(import_gap(&mut index, &[&donor]), ImportState::ComparisonsRecorded);
+    assert_eq!(import_gap(&mut index, &[&donor]), ImportState::ComparisonRecorded);
     assert_eq!(index.list_gaps(LANE), comparisons);
 
     // The damaged index has no check value of its key.
     let mut index = replace_memory_index(&write_index(&[10], 1), 1);
     index.set_key_check(7);
-    assert_eq!(import_gap(&mut index, &[]), ImportState::ComparisonsRecorded);
+    assert_eq!(import_gap(&mut index, &[]), ImportState::ComparisonRecorded);
     assert_eq!(index.list_gaps(LANE), comparisons);
 }

@@ -242,7 +242,7 @@ fn comparison_adds_an_id_beyond_its_sample() {
     }
 }
 
-/// The second peer is away until the first comparison has ended, and the index is then opened again.
+/// The index is opened again while it waits for the second peer.
 #[test]
 fn comparison_adds_an_id_that_only_the_second_peer_has() {
     let directories = [(); 3].map(|()| tempdir().unwrap());
@@ -256,16 +256,15 @@ fn comparison_adds_an_id_that_only_the_second_peer_has() {
             index
         });
     index.record_comparison(LANE, LogIndex(1), Position(10));
-    let [gap, background_gap] = index.list_gaps(LANE)[..] else { panic!("expected two gaps") };
-    copy_chunk(&first_peer, &mut index.open_transfer(), gap);
-    wait_until("the first comparison ends", || index.list_gaps(LANE) == [background_gap]);
+    let [gap] = index.list_gaps(LANE)[..] else { panic!("expected one gap") };
+    index.flush_manifest().unwrap();
     drop(index);
 
     let mut index = open_index(directories[0].path(), build_options()).unwrap();
     let chunks = [first_peer, second_peer]
-        .map(|peer| peer.open_transfer().export_chunk(background_gap, IdKey(0)).unwrap().unwrap());
-    index.open_transfer().import_chunks(background_gap, &chunks).unwrap();
-    wait_until("the background comparison ends", || index.list_gaps(LANE).is_empty());
+        .map(|peer| peer.open_transfer().export_chunk(gap, IdKey(0)).unwrap().unwrap());
+    index.open_transfer().import_chunks(gap, &chunks).unwrap();
+    wait_until("the comparison ends", || index.list_gaps(LANE).is_empty());
     let (record, mut answers) = (generate_record(9), Vec::new());
     index.look_up(&[build_lookup(LANE, record)], &mut answers).unwrap();
     assert_eq!(answers, [Some(record.1)], "the comparison has missed an ID");
