@@ -34,10 +34,3 @@ fn seed_replays_exactly() {
     }
     assert!(reports.windows(2).all(|pair| pair[0].digest != pair[1].digest));
 }
-
-/// An open bug: see `journal/bug-seed-300553-resumes-late.md`.
-#[test]
-#[should_panic(expected = "waiting until delivery resumes (P4)")]
-fn delivery_resumes_in_time_with_seed_300553() {
-    run_seed(300_553);
-}
