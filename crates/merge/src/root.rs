@@ -144,3 +144,115 @@ impl Root {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{
+        EntryId, Incarnation, LogIndex, LogPoint, NodeId, Position, Summary, Term,
+    };
+
+    use super::*;
+
+    const LANE_COUNT: usize = 2;
+
+    fn build_header(round: u64) -> BatchHeader {
+        BatchHeader { term: Term(1), index: LogIndex(round), round: Round(round), count: 3 }
+    }
+
+    /// Returns the mark at `round` in a log with one batch per round.
+    fn build_report(lane: u16, round: u64) -> MarkReport {
+        let id = EntryId { index: LogIndex(round), ..EntryId::default() };
+        let report = MarkReport {
+            lane: LaneId(lane),
+            incarnation: Incarnation::default(),
+            mark: LogPoint { term: Term(1), id, round: Round(round) },
+            commit: LogPoint::default(),
+            voters: (0..3).map(|node| MemberId::new_initial_member(NodeId(node))).collect(),
+            after_round: Round(0),
+            headers: (1..=round).map(build_header).collect(),
+            order_point: OrderPoint::default(),
+            low_watermark: OrderPoint::default(),
+            checksums: Default::default(),
+        };
+        MarkReport { checksums: report.compute_checksums(), ..report }
+    }
+
+    /// Commits lane 0 through round 3, and lane 1 through round 1, whose round 2 gets one mark. Applies `damage`
+    /// after the merge of round 1. Returns the next summary, once lane 1 has a second mark of `last_round`.
+    fn build_summary_after(last_round: u64, damage: impl Fn(&mut Root)) -> Option<Summary> {
+        let (mut root, mut log) = (Root::new(LANE_COUNT), SummaryLog::new(LANE_COUNT));
+        let mut handle_marks = |root: &mut Root, marks: &[(u16, u16, u64)]| {
+            for &(lane, node, round) in marks {
+                let (member, report) =
+                    (MemberId::new_initial_member(NodeId(node)), build_report(lane, round));
+                root.handle_report(
+                    Timestamp(0),
+                    member,
+                    &report,
+                    &mut log,
+                    &mut Outbox::default(),
+                )?;
+            }
+            root.merge_rounds(&mut log)
+        };
+        handle_marks(&mut root, &[(0, 0, 3), (0, 1, 3), (1, 0, 2), (1, 1, 1)]).unwrap();
+        damage(&mut root);
+        handle_marks(&mut root, &[(1, 1, last_round)]).ok()?;
+        Some(log.build_summary(Round(1))).filter(Summary::is_intact)
+    }
+
+    /// Replaces the merger by one that starts at `position`, with `batches` of lane 0 through round 3.
+    fn replace_merger(root: &mut Root, position: u64, batches: &[BatchHeader]) {
+        let start = OrderPoint { round: Round(1), position: Position(position) };
+        root.merger = Merger::new(LANE_COUNT, start);
+        for &header in batches {
+            root.merger.push_batch(LaneId(0), header.round, header.count, header);
+        }
+        root.merger.close_lane(LaneId(0), Round(3));
+    }
+
+    #[test]
+    fn damaged_merge_gives_no_intact_summary() {
+        let (second, third) = (build_header(2), build_header(3));
+        let summary = build_summary_after(2, |root| replace_merger(root, 6, &[second, third]));
+        assert_eq!(summary.unwrap().end, OrderPoint { round: Round(2), position: Position(12) });
+        for (position, batches) in [
+            (7, &[second, third][..]),
+            (6, &[third]),
+            (6, &[BatchHeader { count: 4, ..second }, third]),
+            (6, &[BatchHeader { round: Round(2), ..third }]),
+        ] {
+            let summary = build_summary_after(2, |root| replace_merger(root, position, batches));
+            assert_eq!(summary, None, "position={position} batches={batches:?}");
+        }
+    }
+
+    #[test]
+    fn round_that_a_lane_has_not_committed_gives_no_intact_summary() {
+        assert_eq!(build_summary_after(1, |_| {}).unwrap().end.round, Round(1));
+        assert_eq!(
+            build_summary_after(1, |root| root.merger.close_lane(LaneId(1), Round(2))),
+            None
+        );
+        let add_batch =
+            |root: &mut Root| root.merger.push_batch(LaneId(1), Round(2), 3, build_header(2));
+        assert_eq!(build_summary_after(1, add_batch), None);
+    }
+
+    #[test]
+    fn mark_that_no_member_has_sent_commits_nothing() {
+        let summary = build_summary_after(1, |root| {
+            let (member, merger) = (MemberId::new_initial_member(NodeId(2)), &mut root.merger);
+            let emit = |header: BatchHeader| {
+                merger.push_batch(LaneId(1), header.round, header.count, header)
+            };
+            root.lanes[1].learner.handle_report(member, &build_report(1, 2), emit).unwrap();
+        });
+        assert_eq!(summary, None);
+    }
+
+    #[test]
+    fn changed_order_point_becomes_no_low_watermark() {
+        assert_eq!(build_summary_after(2, |root| root.lanes[0].order_point.position.0 += 1), None);
+    }
+}

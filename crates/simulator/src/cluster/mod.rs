@@ -11,6 +11,7 @@ mod generations;
 mod id_checks;
 mod inspection;
 mod load;
+mod memory_faults;
 mod moves;
 mod network_faults;
 mod processes;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanecast_protocol::limits::{MARK_HEADER_COUNT_MAX, SUMMARY_SLOT_COUNT_MAX};
 use lanecast_protocol::{AggregatorMessage, LaneId, NodeId, NodeMessage, Role, Settings};
-use lanecast_simulator::{Cluster, Delivery, LinkState, Topology};
+use lanecast_simulator::{Cluster, Delivery, LinkState, Load, Topology};
 
 use crate::support::*;
 
@@ -128,7 +128,34 @@ fn gateway_gets_results_while_all_replicas_of_its_region_stall() {
     }
 }
 
-/// No second aggregator confirms the first summary of a restarted node, so the lanes' logs must.
+#[test]
+fn damaged_root_or_leaf_changes_no_position() {
+    for is_leaf in [false, true] {
+        let (mut cluster, roots, leaves) = start_two_levels();
+        cluster.start_load(Load { rate: 500.0, ..Load::default() });
+        let node = if is_leaf { leaves[0] } else { roots[0] };
+        for damage_ratio in [0.01, 0.1, 1.0] {
+            let count = cluster.run_with_damaged_aggregator(node, MEASURED_TIME, damage_ratio);
+            assert!(count > 0, "is_leaf={is_leaf} damage_ratio={damage_ratio}");
+        }
+        assert_recovery(&mut cluster);
+    }
+}
+
+#[test]
+fn only_root_rebuilds_its_damaged_state_and_continues() {
+    let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
+    let aggregators = cluster.list_nodes_with_role(Role::Aggregator);
+    aggregators[1..].iter().for_each(|&node| cluster.cut_power(node));
+    cluster.start_load(Load { rate: 500.0, ..Load::default() });
+    for _ in 0..10 {
+        assert!(cluster.run_with_damaged_aggregator(aggregators[0], MEASURED_TIME / 4, 0.05) > 0);
+        assert_continuous_delivery(&mut cluster, MEASURED_TIME / 4);
+    }
+    assert_recovery(&mut cluster);
+}
+
+/// No second aggregator confirms the first summary of a restarted node, so its checksums must suffice.
 #[test]
 fn restarted_nodes_serve_while_only_one_aggregator_runs() {
     let mut cluster = Cluster::start(separate_roles(Topology::default()), 1);
