@@ -1,5 +1,7 @@
 # A last CSV row that is cut within its memo is paid
 
+**Closed:** such a row is [refused](refusing-cut-rows.md).
+
 **Found by** a model testing the file commands. It is open.
 
 **How it shows.** `a,1,2,1250,invoice 1234` cut to `a,1,2,1250,invoice 12` is paid with the short memo. The complete row then gets `conflict`. Accounts and amount are right,

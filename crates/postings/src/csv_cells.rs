@@ -69,10 +69,6 @@ impl Cells {
         self.is_quote_open
     }
 
-    pub fn is_last_cell_quoted(&self) -> bool {
-        self.is_cell_quoted(self.get_count().saturating_sub(1))
-    }
-
     pub fn is_cell_quoted(&self, index: usize) -> bool {
         self.quoted_indexes.binary_search(&index).is_ok()
     }

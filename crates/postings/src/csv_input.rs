@@ -140,8 +140,8 @@ impl Header {
         self.columns.iter().find(|column| column.field == field).map(|column| column.index)
     }
 
-    /// Sets the `fields` of a row. `may_be_truncated` means that nothing marks the end of its last
-    /// cell. After an error, `fields` has those that were readable.
+    /// Sets the `fields` of a row. `may_be_truncated` means that no line break ends it.
+    /// After an error, `fields` has those that were readable.
     pub fn read_fields<'a>(
         &mut self,
         cells: &'a Cells,
@@ -215,21 +215,41 @@ impl Header {
         }
     }
 
-    /// Refuses a last cell whose prefix would be another valid posting.
+    /// Refuses a last cell that may be the prefix of another value of its column.
     fn check_last_cell(&self, cells: &Cells) -> Result<(), InvalidPosting> {
         let Some(column) = self.columns.last().filter(|column| column.index + 1 == self.cell_count)
         else {
             return Ok(());
         };
-        match (column.field, cells.get_cell(column.index).trim()) {
-            (Field::Memo | Field::MemoEncoding | Field::Operation, _) => Ok(()),
-            (field, "") if field != Field::TransactionIdEncoding => Ok(()),
-            (field, text) => Err(field.build_error(format!(
-                "the input ends without a line break, so {field} {} may be truncated; if the row \
-                 is complete, add a line break or pass --trust-last-row",
-                quote_excerpt(text)
-            ))),
+        let (field, text) = (column.field, cells.get_cell(column.index).trim());
+        let is_quoted = cells.is_cell_quoted(column.index);
+        let may_be_encoded = |field| {
+            let text = self.find_index(field).map_or("", |index| cells.get_cell(index).trim());
+            let digits = text.strip_prefix("0x").unwrap_or(text);
+            text.starts_with('\'') || (!text.is_empty() && hex::decode(digits).is_ok())
+        };
+        let is_complete = match field {
+            // A closing quote may be the first half of a doubled quote.
+            Field::Memo | Field::TransactionId => false,
+            // No valid value is the prefix of another.
+            Field::Operation | Field::Legs => true,
+            Field::BusinessDate if text.rsplit('-').next().is_some_and(|day| day.len() == 2) => {
+                true
+            }
+            Field::TransactionIdEncoding | Field::MemoEncoding if !text.is_empty() => true,
+            Field::TransactionIdEncoding => is_quoted || !may_be_encoded(Field::TransactionId),
+            Field::MemoEncoding => is_quoted || !may_be_encoded(Field::Memo),
+            // A row whose operation requires this number is invalid without it.
+            _ => is_quoted || text.is_empty(),
+        };
+        if is_complete {
+            return Ok(());
         }
+        Err(field.build_error(format!(
+            "the input ends without a line break, so {field} {} may be truncated; if the row is \
+             complete, add a line break or pass --trust-last-row",
+            quote_excerpt(text)
+        )))
     }
 
     fn check_unnamed_cells(&self, cells: &Cells, options: &ReadOptions) -> Result<(), String> {

@@ -28,7 +28,7 @@ pub struct ReadOptions {
     pub major_units: Option<MajorUnits>,
     /// Accept CSV IDs and account numbers that look altered by a spreadsheet.
     pub trusts_ids: bool,
-    /// Accept a last CSV row that ends in a number or an ID without a line break.
+    /// Accept a last CSV row without a line break, although its last cell may be truncated.
     pub trusts_last_row: bool,
     /// The client whose rows of an export are valid.
     pub client_id: Option<ClientId>,
@@ -352,8 +352,7 @@ impl<R: Read, T> RowReader<R, T> {
 
     fn convert_cells(&mut self, has_line_break: bool) -> Result<T, InvalidPosting> {
         let header = self.header.as_mut().expect("the input is CSV");
-        let may_be_truncated =
-            !(has_line_break || self.cells.is_last_cell_quoted() || self.options.trusts_last_row);
+        let may_be_truncated = !(has_line_break || self.options.trusts_last_row);
         let mut fields = Fields::with_units(self.options.major_units);
         match header.read_fields(&self.cells, may_be_truncated, &self.options, &mut fields) {
             Ok(()) => (self.convert_fields)(fields),

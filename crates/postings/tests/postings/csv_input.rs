@@ -13,7 +13,6 @@ fn a_file_as_people_save_it_gives_the_same_postings() {
         |separator: &str| CLEAN.replace(',', separator).replace(&format!("x{separator} "), "x, ");
     let variants = [
         CLEAN.to_owned(),
-        CLEAN.trim_end().to_owned(),
         CLEAN.replace('\n', "\r\n"),
         CLEAN.replace('\n', "\r"),
         CLEAN.replace(HEADER, "Transaction ID ,DEBIT,Credit,\"amount\",Memo\n"),
@@ -121,13 +120,55 @@ fn no_prefix_of_a_file_yields_another_payment() {
     assert_eq!(read_postings(inputs[2].trim_end(), ReadOptions::default()), expected);
 }
 
-/// The prefix is also a complete file; see `journal/bug-truncated-last-memo.md`.
 #[test]
-#[should_panic(expected = "the truncated memo is accepted")]
 fn a_row_that_is_cut_within_its_memo_is_invalid() {
     let input = format!("{HEADER}a,1,2,1250,invoice 1234\n");
     let rows = read_rows(&input[..input.len() - 3]);
-    assert!(rows[0].content.is_err(), "the truncated memo is accepted: {rows:?}");
+    assert_invalid(&rows[0], 2, "without a line break, so memo \"invoice 12\" may be truncated");
+    assert_invalid(&rows[0], 2, "add a line break or pass --trust-last-row");
+    let options = ReadOptions { trusts_last_row: true, ..ReadOptions::default() };
+    let expected = read_postings(CLEAN, ReadOptions::default());
+    assert_eq!(read_postings(CLEAN.trim_end(), options), expected);
+}
+
+/// Each row has whether it is accepted without its line break.
+#[test]
+fn a_row_without_a_line_break_is_accepted_only_if_its_last_cell_cannot_be_cut() {
+    let transfers = [
+        ("memo", "a,1,2,5,invoice 1234", false),
+        ("memo", "a,1,2,5,", false),
+        ("memo", r#"a,1,2,5,"""x"" and ""y""""#, false),
+        ("operation", "a,1,2,5,transfer", true),
+        ("legs", "a,1,2,5,", true),
+        ("count", "a,1,2,5,", true),
+        ("memo,", "a,1,2,5,rent,", true),
+        ("memo,memo_encoding", "a,1,2,5,0xff,hex", true),
+        ("memo,memo_encoding", "a,1,2,5,'=1,apostrophe", true),
+        ("memo,memo_encoding", "a,1,2,5,rent,", true),
+        ("memo,memo_encoding", "a,1,2,5,cafe,", false),
+        ("transaction_id_encoding", "ff,1,2,5,hex", true),
+        ("transaction_id_encoding", "pay-1,1,2,5,", true),
+    ];
+    let transfers = transfers.map(|(columns, row, is_accepted)| {
+        (format!("transaction_id,debit,credit,amount,{columns}"), row, is_accepted)
+    });
+    let legs = r#"a,multi_transfer,"[{""debit"":1,""credit"":2,""amount"":5}]""#;
+    let interest_header = "transaction_id,operation,rate_ppb,funding_account,business_date";
+    let others = [
+        ("debit,credit,amount,transaction_id".into(), r#"1,2,5,"a""b""#, false),
+        ("transaction_id,operation,legs".into(), legs, true),
+        (interest_header.into(), "a,interest_run,5,1,2026-03-31", true),
+    ];
+    for (header, row, is_accepted) in transfers.into_iter().chain(others) {
+        let expected = read_postings(format!("{header}\n{row}\n"), ReadOptions::default());
+        for length in 0..=row.len() {
+            let input = format!("{header}\n{}", &row[..length]);
+            let rows = try_read_rows(input.as_bytes(), ReadOptions::default());
+            let postings = Vec::from_iter(rows.into_iter().flatten().flat_map(|row| row.content));
+            assert!(postings.is_empty() || postings == expected, "{input}");
+            assert!(length < row.len() || postings.is_empty() != is_accepted, "{input}");
+        }
+    }
 }
 
 #[test]
