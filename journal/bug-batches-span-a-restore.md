@@ -1,5 +1,7 @@
 # A batch returned outcomes of a discarded order
 
+**Closed:** [a lookup starts again in a later epoch](lookup-epochs.md).
+
 - **Found by:** a model testing the fix of [calls that span a restore](bug-calls-span-a-restore.md).
 - **How it shows:** one `submit_many` returned 3,000 `posted` outcomes with 2,301 distinct positions, and 2,301 were paid.
 - **Cause:** the pipeline revises only unfinished calls, and the batch kept the finished ones.

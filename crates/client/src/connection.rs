@@ -36,6 +36,8 @@ fn is_rejection(error: &ConnectError) -> bool {
 pub(crate) struct Connection {
     reader: MessageReader<Response>,
     pub writer: MessageWriter<Request>,
+    /// The epoch of all answers, if the session was opened with `open_for_pipeline`.
+    pub epoch: Option<Epoch>,
     /// The time of the latest request or known input, and the bytes received until then.
     activity: (Instant, u64),
     confirmation_time: Option<Instant>,
@@ -58,6 +60,7 @@ impl Connection {
         Connection {
             reader,
             writer,
+            epoch: None,
             activity,
             confirmation_time: None,
             segment_count: None,
@@ -79,7 +82,7 @@ impl Connection {
         endpoint: Endpoint,
     ) -> Result<(Connection, Epoch), ConnectError> {
         let (halves, epoch) = connector.connect_pipeline(endpoint).await?;
-        Ok((Connection::new(halves).enable_receipts(), epoch))
+        Ok((Connection { epoch: Some(epoch), ..Connection::new(halves) }.enable_receipts(), epoch))
     }
 
     fn enable_receipts(mut self) -> Connection {

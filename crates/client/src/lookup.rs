@@ -1,9 +1,14 @@
 //! Lookups by transaction ID: splits the IDs into requests, and repeats the inconclusive ones.
+//!
+//! A restore or a forced recovery may void any status, so a lookup discards all of them when its link
+//! reaches a later epoch.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, ErrorKind, IdStatus, LOOKUP_ID_COUNT_MAX, Refusal, Request, Response, Transaction,
+    ClientId, Epoch, ErrorKind, IdStatus, LOOKUP_ID_COUNT_MAX, Refusal, Request, Response,
+    Transaction,
 };
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -26,32 +31,35 @@ pub(crate) async fn look_up_ids(
             message: format!("ids[{index}] has {} bytes: {refusal}", id.as_ref().len()),
         })?;
     }
-    let mut statuses = vec![IdStatus::Unavailable; ids.len()];
+    let (statuses, epoch) = (vec![IdStatus::Unavailable; ids.len()], link.get_epoch());
+    let mut lookup = Lookup { link, client_id, ids, statuses, epoch };
     let first_count = ids.len().min(LOOKUP_ID_COUNT_MAX);
-    let (first_statuses, other_statuses) = statuses.split_at_mut(first_count);
-    let first_request =
-        update_statuses(link, client_id, &ids[..first_count], first_statuses, false);
+    let first_request = lookup.update_statuses(0..first_count, false);
     let Ok(result) = timeout(first_answer_timeout, first_request).await else {
-        return Ok(statuses);
+        return Ok(lookup.statuses);
     };
     result?;
-    update_statuses(link, client_id, &ids[first_count..], other_statuses, true).await?;
+    lookup.update_statuses(first_count..ids.len(), true).await?;
     let deadline = Instant::now() + retry_duration;
     let retries = async {
         let mut is_first_retry = true;
-        while !statuses.iter().copied().all(is_conclusive) {
+        while !lookup.statuses.iter().copied().all(is_conclusive) {
             sleep(RETRY_DELAY).await;
             // A failover would have ended by now, so this gateway may be unable to reach the
             // leader.
             if !std::mem::take(&mut is_first_retry) {
-                link.prefer_other_node();
+                lookup.link.prefer_other_node();
             }
-            update_statuses(link, client_id, ids, &mut statuses, true).await?;
+            lookup.update_statuses(0..ids.len(), true).await?;
         }
         Ok(())
     };
     match timeout_at(deadline, retries).await {
-        Ok(Ok(()) | Err(ClientError::DeadlineExceeded { .. })) | Err(_) => Ok(statuses),
+        Ok(Ok(()) | Err(ClientError::DeadlineExceeded { .. })) | Err(_) => {
+            // The last connection may have shown a later epoch without answering.
+            lookup.discard_outdated_statuses();
+            Ok(lookup.statuses)
+        }
         Ok(Err(error)) => Err(error),
     }
 }
@@ -60,46 +68,79 @@ fn is_conclusive(status: IdStatus) -> bool {
     !matches!(status, IdStatus::Unavailable | IdStatus::Final { result: None, .. })
 }
 
-/// Looks up each ID that has no conclusive status, once.
-///
-/// If the call `has_answer` already, a rate limit is waited out beyond the
-/// deadline: a repeated call would pay for the answered IDs again, and fail at the same point.
-async fn update_statuses(
-    link: &mut NodeLink,
+struct Lookup<'a, Id> {
+    link: &'a mut NodeLink,
     client_id: ClientId,
-    ids: &[impl AsRef<[u8]>],
-    statuses: &mut [IdStatus],
-    has_answer: bool,
-) -> Result<(), ClientError> {
-    let indexes: Vec<_> = (0..ids.len()).filter(|&index| !is_conclusive(statuses[index])).collect();
-    for indexes in indexes.chunks(LOOKUP_ID_COUNT_MAX) {
+    ids: &'a [Id],
+    statuses: Vec<IdStatus>,
+    /// The epoch of `statuses`.
+    epoch: Option<Epoch>,
+}
+
+impl<Id: AsRef<[u8]>> Lookup<'_, Id> {
+    /// Resets all statuses if `link` has reached a later epoch. Returns whether it has.
+    fn discard_outdated_statuses(&mut self) -> bool {
+        let is_outdated = std::mem::replace(&mut self.epoch, self.link.get_epoch()) != self.epoch;
+        if is_outdated {
+            self.statuses.fill(IdStatus::Unavailable);
+        }
+        is_outdated
+    }
+
+    /// Looks up each ID in `range` that has no conclusive status, once. In a later epoch, it starts
+    /// again from index 0.
+    async fn update_statuses(
+        &mut self,
+        mut range: Range<usize>,
+        has_answer: bool,
+    ) -> Result<(), ClientError> {
+        loop {
+            let indexes = range.by_ref().filter(|&index| !is_conclusive(self.statuses[index]));
+            let indexes = Vec::from_iter(indexes.take(LOOKUP_ID_COUNT_MAX));
+            if indexes.is_empty() {
+                return Ok(());
+            }
+            let answers = self.request_statuses(&indexes, has_answer).await?;
+            if self.discard_outdated_statuses() && has_answer {
+                range.start = 0;
+            }
+            for (index, answer) in indexes.into_iter().zip(answers) {
+                // A position outranks the answer of a gateway that lags or cannot reach the lane.
+                let is_final = |status| matches!(status, IdStatus::Final { .. });
+                if is_final(answer)
+                    || matches!(answer, IdStatus::NotSeen { .. })
+                    || !is_final(self.statuses[index])
+                {
+                    self.statuses[index] = answer;
+                }
+            }
+        }
+    }
+
+    /// If the call `has_answer` already, a rate limit is waited out beyond the deadline: a repeated call
+    /// would pay for the answered IDs again, and fail at the same point.
+    async fn request_statuses(
+        &mut self,
+        indexes: &[usize],
+        has_answer: bool,
+    ) -> Result<Vec<IdStatus>, ClientError> {
+        let client_id = self.client_id;
         let batch = (indexes.iter())
-            .map(|&index| Transaction { client_id, id: ids[index].as_ref(), payload: &[] })
+            .map(|&index| Transaction { client_id, id: self.ids[index].as_ref(), payload: &[] })
             .collect();
         let parse_response = |response| match response {
             Response::LookUp(answers) if answers.len() == indexes.len() => Ok(answers),
             _ => Err(format!("the frame does not hold {} lookup statuses", indexes.len())),
         };
         let request = Request::LookUp { batch };
-        let answers = loop {
-            match link.exchange_frames(&request, parse_response).await {
+        loop {
+            match self.link.exchange_frames(&request, parse_response).await {
                 Err(ClientError::Request {
                     kind: ErrorKind::RateLimited { retry_after_ms },
                     ..
                 }) if has_answer => sleep(Duration::from_millis(retry_after_ms.into())).await,
-                result => break result?,
-            }
-        };
-        for (&index, answer) in indexes.iter().zip(answers) {
-            // Only a restore removes a position, and its ID is then `NotSeen` or ordered again.
-            let is_final = |status| matches!(status, IdStatus::Final { .. });
-            if is_final(answer)
-                || matches!(answer, IdStatus::NotSeen { .. })
-                || !is_final(statuses[index])
-            {
-                statuses[index] = answer;
+                result => return result,
             }
         }
     }
-    Ok(())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_client_core::compute_dial_stagger;
-use lanecast_protocol::{ClusterConfig, Endpoint, NodeId};
+use lanecast_protocol::{ClusterConfig, Endpoint, NodeId, Role};
 use lanecast_transport::{ConnectError, Connector};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -180,7 +180,14 @@ impl NodeDialer {
         let is_due = |node| !excluded_nodes.contains(&node) && !dialed_nodes.contains(&node);
         let candidate = self.nodes.iter().find(|(endpoint, _)| is_due(endpoint.node));
         let Some(&(endpoint, round_trip)) = candidate else { return false };
-        let dial = Connection::open_with_receipts(self.connector.clone(), endpoint);
+        let connector = self.connector.clone();
+        let dial = async move {
+            match endpoint.role {
+                // A lookup's answer does not name its epoch, so its session must.
+                Role::Gateway => Ok(Connection::open_for_pipeline(connector, endpoint).await?.0),
+                _ => Connection::open_with_receipts(connector, endpoint).await,
+            }
+        };
         dials.spawn(async move { (endpoint, dial.await) });
         dialed_nodes.insert(endpoint.node);
         *stagger = Some((endpoint, Instant::now() + compute_dial_stagger(round_trip)));

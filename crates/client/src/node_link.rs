@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientIdentity, ClusterConfig, Endpoint, ErrorKind, NodeId, Position, Request, Response, Role,
-    RoleStatus,
+    ClientIdentity, ClusterConfig, Endpoint, Epoch, ErrorKind, NodeId, Position, Request, Response,
+    Role, RoleStatus,
 };
 use lanecast_transport::Connector;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -53,6 +53,8 @@ pub(crate) struct NodeLink {
     /// The state machine that each connection selects, if not the default one.
     state_machine: Option<String>,
     connection: Option<(Endpoint, Connection)>,
+    /// The highest epoch of any gateway so far. A gateway with a lower one is not asked.
+    epoch: Option<Epoch>,
     /// Whether an exchange was cancelled, so that its answer may still arrive on `connection`.
     has_unanswered_request: bool,
     /// The expiries of the silence timeout since the last answer.
@@ -77,6 +79,7 @@ impl NodeLink {
             requires_statements: false,
             state_machine: options.state_machine.clone().filter(|_| role == Role::Replica),
             connection: None,
+            epoch: None,
             has_unanswered_request: false,
             silence_count: 0,
             misses: HistoryMisses::default(),
@@ -108,6 +111,11 @@ impl NodeLink {
 
     pub fn count_nodes(&self) -> usize {
         self.dialer.count_nodes()
+    }
+
+    /// Returns the epoch of a gateway's latest answer, or a later one.
+    pub fn get_epoch(&self) -> Option<Epoch> {
+        self.epoch
     }
 
     pub fn get_deadline(&self) -> Duration {
@@ -250,6 +258,15 @@ impl NodeLink {
                 None => {
                     let (endpoint, mut connection) =
                         self.dialer.connect_node(&self.misses.nodes).await?;
+                    if let Some(epoch) = connection.epoch.filter(|&epoch| Some(epoch) < self.epoch)
+                    {
+                        self.dialer
+                            .record_failure(endpoint, &format!("its epoch={epoch} has ended"));
+                        self.dialer.demote_node(endpoint.node);
+                        sleep(RETRY_DELAY).await;
+                        continue;
+                    }
+                    self.epoch = connection.epoch;
                     if let Some(name) = self.state_machine.clone() {
                         connection.queue_request(Request::SelectStateMachine { name });
                     }

@@ -80,7 +80,8 @@ impl Reader {
     /// which only the operator and an auditor may name. Cancel-safe.
     ///
     /// Each request of up to 8,192 IDs has the options' deadline. The IDs that are then
-    /// [`IdStatus::Unavailable`], or lack their result, are retried for one more deadline.
+    /// [`IdStatus::Unavailable`], or lack their result, are retried for one more deadline. All
+    /// statuses are of one epoch: after a restore or a forced recovery, the lookup starts again.
     pub async fn look_up_ids(
         &mut self,
         owner: Option<ClientId>,
@@ -107,6 +108,12 @@ impl Reader {
             retry_duration,
         )
         .await
+    }
+
+    /// Returns the epoch of the statuses that the latest lookup has returned, or `None` if no gateway has
+    /// been reached. It never decreases. Once it increases, the statuses of earlier lookups may be void.
+    pub fn get_lookup_epoch(&self) -> Option<Epoch> {
+        self.gateway_link.get_epoch()
     }
 
     /// Answers `request` from a state that has applied all positions below `min_position`, and that

@@ -2,6 +2,8 @@
 
 mod mock_cluster;
 
+use std::time::Duration;
+
 use lanecast_client::*;
 use lanecast_protocol::*;
 use lanecast_transport::ClientCredentials;
@@ -133,31 +135,84 @@ async fn recovery_stops_only_a_pipeline_that_has_a_position() {
     }
 }
 
-#[tokio::test]
-#[should_panic(expected = "the lookup kept a discarded position")]
-async fn lookup_keeps_no_conclusive_status_from_before_a_restore() {
+const DISCARDED_STATUS: IdStatus =
+    IdStatus::Final { position: Position(12), result: POSTED, time: None };
+const NOT_SEEN: IdStatus = IdStatus::NotSeen { as_of: Position(2) };
+
+/// Starts a gateway that answers every ID with `status`, or not at all.
+fn start_lookup_gateway(cluster: &MockCluster, rank: usize, status: Option<IdStatus>) -> MockNode {
+    cluster.start_node(Role::Gateway, rank, move |_, request| {
+        let Request::LookUp { batch } = request else { return Vec::new() };
+        Vec::from_iter(
+            status.map(|status| Response::LookUp(batch.iter().map(|_| status).collect())),
+        )
+    })
+}
+
+/// Looks up `id_count` IDs. Before `end_epoch`, only the first request is answered, and its last ID is
+/// inconclusive. Afterwards the gateway answers with `later_status`.
+async fn look_up_across_epochs(
+    end_epoch: fn(&mut MockCluster),
+    id_count: usize,
+    later_status: Option<IdStatus>,
+) -> Vec<IdStatus> {
     let mut cluster = MockCluster::new(0);
-    let discarded = IdStatus::Final { position: Position(12), result: POSTED, time: None };
     let (retry_sender, mut retries) = tokio::sync::mpsc::channel(1);
-    let mut first_statuses = Some(vec![discarded, IdStatus::Unavailable]);
+    let mut first_statuses = vec![DISCARDED_STATUS; id_count.min(LOOKUP_ID_COUNT_MAX) - 1];
+    first_statuses.push(IdStatus::Unavailable);
+    let mut first_response = Some(Response::LookUp(first_statuses));
     let gateway = cluster.start_node(Role::Gateway, 0, move |_, _| {
-        vec![Response::LookUp(first_statuses.take().unwrap_or_else(|| {
+        if first_response.is_none() {
             retry_sender.try_send(()).ok();
-            vec![IdStatus::Unavailable]
-        }))]
+        }
+        Vec::from_iter(first_response.take())
     });
-    let (credentials, options) = (load_operator(&cluster), ClientOptions::default());
+    let credentials = load_operator(&cluster);
+    let mut options = ClientOptions::default();
+    if later_status.is_none() {
+        options.deadline = Duration::from_secs(5);
+    }
     let mut reader = Reader::new(cluster.config.clone(), &credentials, options).unwrap();
     let restore = async {
         retries.recv().await;
         drop(gateway);
-        cluster.add_restore();
-        cluster.start_node(Role::Gateway, 0, |_, request| {
-            let Request::LookUp { batch } = request else { return Vec::new() };
-            let statuses = batch.iter().map(|_| IdStatus::NotSeen { as_of: Position(2) });
-            vec![Response::LookUp(statuses.collect())]
-        })
+        end_epoch(&mut cluster);
+        start_lookup_gateway(&cluster, 0, later_status)
     };
-    let (statuses, _gateway) = tokio::join!(reader.look_up_ids(None, &[b"a", b"b"]), restore);
-    assert_ne!(statuses.unwrap()[0], discarded, "the lookup kept a discarded position");
+    let ids = Vec::from_iter((0..id_count).map(|index| index.to_string()));
+    let (statuses, _gateway) = tokio::join!(reader.look_up_ids(None, &ids), restore);
+    statuses.unwrap()
+}
+
+#[tokio::test]
+async fn lookup_keeps_no_conclusive_status_from_before_a_restore() {
+    for end_epoch in [MockCluster::add_restore, MockCluster::add_recovery] {
+        for id_count in [2, LOOKUP_ID_COUNT_MAX + 1] {
+            let statuses = look_up_across_epochs(end_epoch, id_count, Some(NOT_SEEN));
+            assert!(statuses.await == vec![NOT_SEEN; id_count], "id_count={id_count}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn lookup_keeps_no_status_if_the_next_epoch_does_not_answer() {
+    let statuses = look_up_across_epochs(MockCluster::add_recovery, 2, None).await;
+    assert_eq!(statuses, [IdStatus::Unavailable; 2]);
+}
+
+#[tokio::test]
+async fn lookup_asks_no_gateway_of_an_earlier_epoch() {
+    let mut cluster = MockCluster::new(0);
+    let earlier_config = cluster.config.clone();
+    cluster.add_recovery();
+    let gateway = start_lookup_gateway(&cluster, 0, Some(NOT_SEEN));
+    let (credentials, options) = (load_operator(&cluster), ClientOptions::default());
+    let mut reader = Reader::new(cluster.config.clone(), &credentials, options).unwrap();
+    assert_eq!(reader.look_up_ids(None, &[b"a"]).await.unwrap(), [NOT_SEEN]);
+    drop(gateway);
+    let _current_gateway = start_lookup_gateway(&cluster, 2, Some(NOT_SEEN));
+    cluster.config = earlier_config;
+    let _outdated_gateways =
+        [0, 1].map(|rank| start_lookup_gateway(&cluster, rank, Some(DISCARDED_STATUS)));
+    assert_eq!(reader.look_up_ids(None, &[b"a"]).await.unwrap(), [NOT_SEEN]);
 }

@@ -299,7 +299,7 @@ impl Acceptor {
             Source::Node(.., Some(hash)) if hash != PeerChanges::compute_hash(&view.config) => {
                 HelloReply::AcceptedWithChanges(PeerChanges::new(&view.config))
             }
-            Source::Pipeline | Source::Delegate { is_for_submissions: true, .. } => {
+            Source::Pipeline | Source::Delegate { .. } => {
                 HelloReply::AcceptedInEpoch(*claim.epoch.insert(Epoch(view.config.get_epoch())))
             }
             _ => HelloReply::Accepted,

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{QuotedBytes, Record, Row, parse_id};
-use lanecast_protocol::{ClientId, ErrorKind, IdStatus};
+use lanecast_protocol::{ClientId, Epoch, ErrorKind, IdStatus};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::posting_input::{Input, InputFlags, RowReceiver};
@@ -31,7 +31,9 @@ const COLUMNS: &[&str] = &[
 ];
 
 #[derive(clap::Args)]
-#[command(after_help = "Exits with 1 unless every ID is final.")]
+#[command(
+    after_help = "Exits with 1 unless every ID is final, and with 2 if a restore voids printed answers."
+)]
 pub struct Arguments {
     /// The transaction IDs. Without them and --file, standard input is read.
     #[arg(value_name = "ID", conflicts_with = "file")]
@@ -62,6 +64,7 @@ async fn print_statuses(arguments: Arguments) -> anyhow::Result<ExitCode> {
         printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
         progress: ProgressBar::hidden(),
         is_all_final: true,
+        printed_epoch: None,
     };
     if arguments.ids.is_empty() {
         let input = Input::open(arguments.file.as_deref())?;
@@ -85,6 +88,8 @@ struct Lookup {
     printer: AnswerPrinter,
     progress: ProgressBar,
     is_all_final: bool,
+    /// The epoch of the printed statuses, unless all are `Unavailable`.
+    printed_epoch: Option<Epoch>,
 }
 
 impl Lookup {
@@ -113,6 +118,14 @@ impl Lookup {
                 result => break result?,
             }
         };
+        let epoch = self.reader.get_lookup_epoch();
+        ensure!(
+            self.printed_epoch.is_none() || self.printed_epoch == epoch,
+            "the cluster was restored, so the answers above may be void; look up all IDs again"
+        );
+        if statuses.iter().any(|&status| status != IdStatus::Unavailable) {
+            self.printed_epoch = epoch;
+        }
         let mut statuses = statuses.into_iter();
         self.is_all_final &= ids.len() == rows.len();
         self.progress.suspend(|| {

@@ -644,7 +644,7 @@ async fn a_node_with_an_old_file_is_isolated_once_a_peer_refuses_its_certificate
 
 #[tokio::test]
 async fn a_recovery_ends_the_sessions_of_pipelines() {
-    for is_delegated in [false, true] {
+    for (is_delegated, is_for_submissions) in [(false, true), (true, true), (true, false)] {
         let mut cluster = TestCluster::create();
         cluster.commit_change(|config| {
             config.nodes[2].roles.push(Role::Http);
@@ -656,7 +656,10 @@ async fn a_recovery_ends_the_sessions_of_pipelines() {
             let watch = cluster.start_role(HTTP_NODE).network.watch_view();
             let certificate = load_certificate(cluster.directory.get_client_path("bank-1"));
             let client = watch.borrow().authenticate_client(&certificate).unwrap();
-            let credentials = ClientCredentials::delegate(watch, client).with_submission_limit();
+            let mut credentials = ClientCredentials::delegate(watch, client);
+            if is_for_submissions {
+                credentials = credentials.with_submission_limit();
+            }
             connector = Connector::new(cluster.config.clone(), &credentials).unwrap();
         }
         let ((mut reader, _writer), epoch) =
