@@ -10,6 +10,9 @@ pub enum ArchiveError {
     /// The message of `object_store` includes those of its sources.
     #[error("cannot access the archive: {0}")]
     Store(object_store::Error),
+    /// A repetition would fail in the same way.
+    #[error("cannot access the archive: {error}; {cause}")]
+    Misconfigured { error: object_store::Error, cause: String },
     /// The segment, or a block that it lists, is missing or is not what the chain requires.
     #[error("{} is invalid: {cause}", crate::names::format_segment_name(*sequence))]
     InvalidSegment { sequence: u64, cause: String },
@@ -34,6 +37,10 @@ impl ArchiveError {
 
 impl From<object_store::Error> for ArchiveError {
     fn from(error: object_store::Error) -> ArchiveError {
+        #[cfg(feature = "io")]
+        if let Some(cause) = crate::store_failure::find_permanent_cause(&error) {
+            return ArchiveError::Misconfigured { error, cause };
+        }
         ArchiveError::Store(error)
     }
 }

@@ -16,6 +16,8 @@ mod restore;
 mod scan;
 mod segment;
 mod store;
+#[cfg(feature = "io")]
+mod store_failure;
 mod transfer;
 mod verify;
 #[cfg(feature = "io")]

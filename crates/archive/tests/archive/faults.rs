@@ -38,9 +38,13 @@ async fn open_mock_bucket(
             _ = stream.write_all(&[response.as_bytes(), &body].concat()).await;
         }
     });
+    open_bucket(&endpoint, "true")
+}
+
+fn open_bucket(endpoint: &str, allows_http: &str) -> Archive {
     let variables = [
-        ("AWS_ENDPOINT", &*endpoint),
-        ("AWS_ALLOW_HTTP", "true"),
+        ("AWS_ENDPOINT", endpoint),
+        ("AWS_ALLOW_HTTP", allows_http),
         ("AWS_ACCESS_KEY_ID", "key"),
         ("AWS_SECRET_ACCESS_KEY", "secret"),
     ];
@@ -84,6 +88,60 @@ async fn store_that_has_every_segment_is_a_failure() {
     let archive = open_mock_bucket(|_, _| (200, Vec::new())).await;
     let error = archive.count_segments().await.unwrap_err();
     assert!(error.to_string().contains("reports a segment with sequence="), "{error}");
+}
+
+/// Returns the error of a request to `archive`, which must not be repeated.
+async fn fetch_permanent_error(archive: &Archive) -> String {
+    let attempt_count = AtomicU32::new(0);
+    let result = archive.retry_request(|| {
+        assert_eq!(attempt_count.fetch_add(1, Ordering::Relaxed), 0, "the request is repeated");
+        archive.count_segments()
+    });
+    result.await.unwrap_err().to_string()
+}
+
+#[tokio::test]
+async fn permanent_status_fails_at_once_with_its_cause() {
+    for (status, expected) in [(301, "AWS_REGION"), (400, "expired"), (405, "an S3 service")] {
+        let archive = open_mock_bucket(move |_, _| (status, Vec::new())).await;
+        let message = fetch_permanent_error(&archive).await;
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn endpoint_with_the_wrong_scheme_fails_at_once_with_its_cause() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            _ = stream.write_all(b"HTTP/1.1 400 Bad Request\r\n\r\n").await;
+            _ = stream.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    for (scheme, expected) in [("http", "AWS_ALLOW_HTTP=true"), ("https", "TLS has failed")] {
+        let archive = open_bucket(&format!("{scheme}://{address}"), "false");
+        let message = fetch_permanent_error(&archive).await;
+        assert!(message.contains(expected), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn timeout_and_throttling_are_retried() {
+    for (status, body) in [(400, "<Error><Code>RequestTimeout</Code></Error>"), (429, "")] {
+        let request_count = AtomicU32::new(0);
+        let failure_count = if status == 400 { 1 } else { 5 };
+        let test = TestArchive::create(CLUSTER_ID, 1).await;
+        let root = test.get_path("");
+        let archive = open_mock_bucket(move |_, key| {
+            match request_count.fetch_add(1, Ordering::Relaxed) < failure_count {
+                true => (status, body.into()),
+                false => (200, fs::read(root.join(key)).unwrap()),
+            }
+        })
+        .await;
+        archive.retry_request(|| archive.read_segment(Some(CLUSTER_ID), 0)).await.unwrap();
+    }
 }
 
 #[tokio::test]
