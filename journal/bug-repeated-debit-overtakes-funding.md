@@ -1,5 +1,7 @@
 # A repeated debit did not wait for its funding
 
+**Closed:** [`submit` retries each row itself](submit-retries.md), and the rules for repetitions are deleted.
+
 - **Found by** a model testing the clients.
 - **How it showed:** on a pipe, 40 debits were `unavailable`. Each was repeated after a new credit that funds it, and all ended as `overdraft_limit_exceeded`.
 - **Cause:** a repetition took the rank of its failed copy, and waited only for lower ranks.

@@ -25,7 +25,6 @@ mod id_conflicts;
 mod json_input;
 mod line_reader;
 mod posting;
-mod recent_keys;
 mod record;
 mod row_reader;
 mod schedule;

@@ -59,15 +59,20 @@ pub struct ClientFlags {
     /// Prefer the nodes of this region [default: the client's home region].
     #[arg(long, value_name = "REGION")]
     region: Option<String>,
-    /// Give up on a call after this many seconds.
-    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_timeout)]
-    timeout: Duration,
+    /// Give up on a call after this many seconds [default: 30, but submit retries without a limit].
+    #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
+    pub timeout: Option<Duration>,
 }
 
 impl ClientFlags {
     pub fn build_options(&self) -> ClientOptions {
         let gateway_region = self.region.clone();
-        ClientOptions { deadline: self.timeout, gateway_region, ..ClientOptions::default() }
+        let defaults = ClientOptions::default();
+        ClientOptions {
+            deadline: self.timeout.unwrap_or(defaults.deadline),
+            gateway_region,
+            ..defaults
+        }
     }
 
     pub fn open_reader(&self) -> anyhow::Result<Reader> {

@@ -34,6 +34,7 @@ As JSON Lines:
 
 Submitting a row again is safe: its ID is ordered at most once.
 Nothing of a file is submitted if a row is invalid, or an ID has two payloads.
+A row is retried until it has a final status. With --timeout, a stall ends the command with 2.
 Exits with 1 unless every row is acknowledged and has its result from the ledger."#)]
 pub struct Arguments {
     /// A CSV or JSON Lines file. Without it, or with -, standard input is read.
@@ -67,8 +68,7 @@ pub struct Arguments {
     /// Ignore all CSV columns and JSON fields that are not part of a posting.
     #[arg(long)]
     ignore_unknown_fields: bool,
-    /// Accept a last CSV row that ends in a number or an ID without a line break, and so may be
-    /// truncated.
+    /// Accept a last CSV row without a line break, although its last cell may be truncated.
     #[arg(long)]
     trust_last_row: bool,
     #[command(flatten)]

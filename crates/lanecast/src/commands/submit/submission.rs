@@ -1,21 +1,23 @@
 //! Keeps a window of rows in flight, and prints their outcomes in input order.
+//!
+//! A row whose call times out is submitted again, and no further row enters the window meanwhile. No
+//! row is answered with a transient status unless the command is ending, so the writer of a pipe never
+//! has to repeat one, and `Schedule` sees each row once, in input order.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, bail};
 use indicatif::ProgressBar;
-use lanecast_client::{
-    ClientError, Event, EventReceiver, Outcome, StallDetector, Submitter, TrySubmitError,
-};
+use lanecast_client::{ClientError, Event, EventReceiver, Outcome, Submitter, TrySubmitError};
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
 
 use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
 use crate::commands::posting_input::{InputRow, RowReceiver};
-use crate::commands::row_output::AnswerPrinter;
+use crate::commands::row_output::{AnswerPrinter, print_message};
 
 /// The most rows that wait to be printed.
 const WINDOW_ROW_COUNT_MAX: usize = 1 << 17;
@@ -27,6 +29,7 @@ const WAITING_BYTES_MAX: usize = 32 << 20;
 enum SkipReason {
     Dependency { line_number: u64 },
     InvalidRow { line_number: u64 },
+    Timeout { line_number: u64 },
 }
 
 impl SkipReason {
@@ -37,6 +40,9 @@ impl SkipReason {
             }
             SkipReason::InvalidRow { line_number } => {
                 format!("line {line_number} is invalid; to submit later rows, pass --no-precheck")
+            }
+            SkipReason::Timeout { line_number } => {
+                format!("line {line_number} was not acknowledged within --timeout")
             }
         }
     }
@@ -58,12 +64,13 @@ impl WindowRow {
 
 pub struct Submission {
     submitter: Submitter,
-    stall_detector: StallDetector,
     schedule: Schedule,
     is_sequential: bool,
     is_regular_file: bool,
-    /// Whether a row was answered without `schedule` during a stall. Any later row may depend on it.
-    has_skipped_row: bool,
+    /// Whether the user has set `deadline`, after which a stall ends the command.
+    has_timeout: bool,
+    /// The line whose timeout is ending the command. Nothing more is submitted.
+    timed_out_line_number: Option<u64>,
     /// The rows of a CSV stream share their units and layout, so an invalid one makes all of them
     /// suspect. With `is_sequential`, every later row depends on an invalid one.
     stops_at_invalid_row: bool,
@@ -73,8 +80,10 @@ pub struct Submission {
     /// They have consecutive tags from `first_tag`.
     window_rows: VecDeque<WindowRow>,
     first_tag: u64,
-    /// The rows of a file that have timed out while others got positions, as on a link that has slowed down.
-    timed_out_tags: VecDeque<u64>,
+    /// The unfinished rows of which a call has timed out.
+    retried_tags: BTreeSet<u64>,
+    /// Those of `retried_tags` that wait for their next call.
+    due_tags: BTreeSet<u64>,
     latest_position_time: Option<Instant>,
     deadline: Duration,
     /// The size of the payloads in `window_rows` that have never been submitted.
@@ -99,20 +108,21 @@ impl Submission {
         submitter.stop_at_restore(build_restore_error());
         Ok(Submission {
             submitter,
-            stall_detector: StallDetector::new(Instant::now(), deadline),
             schedule: match arguments.sequential {
                 true => Schedule::new_sequential(),
                 false => Schedule::new(arguments.unordered),
             },
             is_sequential: arguments.sequential,
             is_regular_file,
-            has_skipped_row: false,
+            has_timeout: arguments.client.timeout.is_some(),
+            timed_out_line_number: None,
             stops_at_invalid_row: !arguments.no_precheck,
             withholding: None,
             queued_rows: VecDeque::new(),
             window_rows: VecDeque::new(),
             first_tag: 0,
-            timed_out_tags: VecDeque::new(),
+            retried_tags: BTreeSet::new(),
+            due_tags: BTreeSet::new(),
             latest_position_time: None,
             deadline,
             waiting_bytes: 0,
@@ -150,33 +160,28 @@ impl Submission {
                 progress.suspend(|| self.print_finished_rows())?;
                 return Ok(start_outcome?);
             }
-            // A stream would otherwise repeat the withheld rows without end.
-            if let Some(line_number) = self.schedule.get_permanent_blocker_label()
-                && is_input_open
-                && !self.is_regular_file
-            {
-                is_input_open = false;
-                input_outcome = Err(anyhow!(
-                    "too many rows are unacknowledged to release those that depend on line \
-                     {line_number}; start again from the first unacknowledged row"
-                ));
-            }
+            // The rest of a file is still answered. A stream may never end.
+            is_input_open &= self.is_regular_file || self.timed_out_line_number.is_none();
             let needs_rows = is_input_open && self.queued_rows.is_empty();
             tokio::select! {
-                            row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
-                                is_input_open = row_count > 0;
-                                for row in new_rows.drain(..) {
-                                    input_outcome = row.map(|row| self.queued_rows.push_back(row)).map_err(Into::into);
-                                }
-                            }
-                            event_count = receiver.receive(&mut events), if self.call_count > 0 => {
-                                event_count?;
-                                let now = Instant::now();
-            events.drain(..).for_each(|event| self.handle_event(now, event));
-                            }
-                            else => return input_outcome.context("the rest of the input was not submitted"),
-                        }
+                row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
+                    is_input_open = row_count > 0;
+                    for row in new_rows.drain(..) {
+                        input_outcome = row.map(|row| self.queued_rows.push_back(row));
+                    }
+                }
+                event_count = receiver.receive(&mut events), if self.call_count > 0 => {
+                    event_count?;
+                    self.handle_events(&mut events, progress);
+                }
+                else => break,
+            }
         }
+        if let Some(line_number) = self.timed_out_line_number {
+            let cause = SkipReason::Timeout { line_number }.format_message();
+            bail!("{cause}; submit again from the first row without a result");
+        }
+        input_outcome.context("the rest of the input was not submitted")
     }
 
     /// Moves rows from `queued_rows` to `window_rows` while the window has capacity, and submits
@@ -184,6 +189,7 @@ impl Submission {
     fn start_calls(&mut self) -> Result<(), TrySubmitError> {
         let row_count_max = if self.is_sequential { 1 } else { WINDOW_ROW_COUNT_MAX };
         while self.apply_decisions()?
+            && self.retried_tags.is_empty()
             && self.window_rows.len() < row_count_max
             && self.waiting_bytes < WAITING_BYTES_MAX
             && let Some(input) = self.queued_rows.pop_front()
@@ -195,9 +201,8 @@ impl Submission {
 
     fn add_row(&mut self, mut input: InputRow<Posting>) {
         let (line_number, mut is_finished) = (input.row.line_number, true);
-        let is_stalled = self.is_stalled();
         match &mut input.row.content {
-            Ok(posting) if self.withholding.is_some() || is_stalled => posting.payload = Vec::new(),
+            Ok(posting) if self.withholding.is_some() => posting.payload = Vec::new(),
             Ok(posting) => {
                 let tag = self.first_tag + self.window_rows.len() as u64;
                 self.schedule.add_posting(tag, line_number, posting);
@@ -209,7 +214,6 @@ impl Submission {
             }
             Err(_) => {}
         }
-        self.has_skipped_row |= is_stalled;
         let outcome = Outcome { status: SubmitStatus::Refused(Refusal::Unavailable), result: None };
         let withholding = self.withholding;
         self.window_rows.push_back(WindowRow { input, outcome, withholding, is_finished });
@@ -219,31 +223,31 @@ impl Submission {
         self.submitter.get_stop_reason().is_some_and(|reason| reason == build_restore_error())
     }
 
-    /// A stream never stalls: its later rows may arrive after the cluster has recovered.
-    fn is_stalled(&self) -> bool {
-        self.is_regular_file && (self.has_skipped_row || self.stall_detector.is_stalled())
-    }
-
-    /// Submits the rows that have timed out, and then submits or withholds each row that `schedule`
-    /// releases. Returns false if the pipeline is full or has no credit.
+    /// Submits the rows that have timed out, in input order, and then submits or withholds each row
+    /// that `schedule` releases. Returns false if the pipeline is full or has no credit.
     fn apply_decisions(&mut self) -> Result<bool, TrySubmitError> {
-        while let Some(&tag) = self.timed_out_tags.front() {
-            if !self.has_recent_position(Instant::now(), self.deadline) {
+        while let Some(&tag) = self.due_tags.first() {
+            if self.timed_out_line_number.is_some() {
                 self.finish_row(tag);
             } else if !self.submit_row(tag)? {
                 return Ok(false);
             }
-            self.timed_out_tags.pop_front();
+            self.due_tags.pop_first();
         }
         while let Some((tag, decision)) = self.schedule.peek_decision() {
             let payload_bytes = self.get_row(tag).get_posting().payload.len();
-            match decision {
-                Decision::Submit if !self.submit_row(tag)? => return Ok(false),
-                Decision::Submit => {}
-                Decision::Withhold { blocker_label: line_number } => {
-                    self.get_row(tag).withholding = Some(SkipReason::Dependency { line_number });
-                    self.finish_row(tag);
+            let withholding = match (decision, self.timed_out_line_number) {
+                (Decision::Withhold { blocker_label: line_number }, _) => {
+                    Some(SkipReason::Dependency { line_number })
                 }
+                (Decision::Submit, Some(line_number)) => Some(SkipReason::Timeout { line_number }),
+                (Decision::Submit, None) => None,
+            };
+            if withholding.is_some() {
+                self.get_row(tag).withholding = withholding;
+                self.finish_row(tag);
+            } else if !self.submit_row(tag)? {
+                return Ok(false);
             }
             self.waiting_bytes -= payload_bytes;
             self.schedule.consume_decision();
@@ -253,10 +257,6 @@ impl Submission {
 
     fn get_row(&mut self, tag: u64) -> &mut WindowRow {
         &mut self.window_rows[(tag - self.first_tag) as usize]
-    }
-
-    fn has_recent_position(&self, now: Instant, age_max: Duration) -> bool {
-        self.latest_position_time.is_some_and(|time| now - time < age_max)
     }
 
     /// Returns false if the pipeline is full or has no credit.
@@ -269,9 +269,6 @@ impl Submission {
             // An empty pipeline is never full. A failed one still ends its calls.
             return if self.call_count == 0 { Err(error) } else { Ok(false) };
         }
-        if !self.is_regular_file {
-            posting.payload = Vec::new();
-        }
         self.call_count += 1;
         Ok(true)
     }
@@ -281,11 +278,27 @@ impl Submission {
         let row = &mut self.window_rows[(tag - self.first_tag) as usize];
         let status = row.outcome.status;
         (row.is_finished, row.get_posting().payload) = (true, Vec::new());
+        self.retried_tags.remove(&tag);
         if !status.is_acknowledged() {
             // A program that streams JSON Lines cannot undo a final refusal by repeating the row.
             let is_json_stream = !self.is_regular_file && !row.input.is_csv;
             let releases_dependents = status.is_final() && is_json_stream && !self.is_sequential;
-            self.schedule.record_status(tag, &row.get_posting().id, releases_dependents);
+            self.schedule.record_status(tag, releases_dependents);
+        }
+    }
+
+    fn handle_events(&mut self, events: &mut Vec<Event>, progress: &ProgressBar) {
+        let (now, was_retrying) = (Instant::now(), !self.retried_tags.is_empty());
+        events.drain(..).for_each(|event| self.handle_event(now, event));
+        if !was_retrying
+            && self.timed_out_line_number.is_none()
+            && let Some(&tag) = self.retried_tags.first()
+            && self.submitter.get_stop_reason().is_none()
+        {
+            let WindowRow { input, outcome, .. } = self.get_row(tag);
+            let (line_number, status) = (input.row.line_number, outcome.status.get_name());
+            let note = format!("note: line {line_number} timed out with status {status}; retrying");
+            print_message(progress, &note);
         }
     }
 
@@ -304,7 +317,7 @@ impl Submission {
                         self.latest_position_time = Some(now);
                     }
                     if status.is_acknowledged() {
-                        self.schedule.record_status(tag, &row.get_posting().id, true);
+                        self.schedule.record_status(tag, true);
                     }
                 }
                 if status.is_acknowledged() {
@@ -318,17 +331,27 @@ impl Submission {
             }
         };
         self.call_count -= 1;
-        if is_timed_out && self.is_regular_file && self.has_recent_position(now, self.deadline / 2)
-        {
-            self.timed_out_tags.push_back(tag);
-        } else {
-            self.finish_row(tag);
+        // A call that times out while others get positions is only late, as on a link that has slowed down.
+        let has_progress =
+            self.latest_position_time.is_some_and(|time| now - time < self.deadline / 2);
+        // No row waits for a result, so a missing one does not stop the command.
+        let needs_status = !row.outcome.status.is_acknowledged();
+        if is_timed_out && (has_progress || (needs_status && !self.has_timeout)) {
+            self.retried_tags.insert(tag);
+            self.due_tags.insert(tag);
+            return;
         }
+        // A pipeline that has stopped ends its calls before their deadline.
+        if is_timed_out && needs_status && self.submitter.get_stop_reason().is_none() {
+            let line_number = *self.timed_out_line_number.get_or_insert(row.input.row.line_number);
+            self.withholding.get_or_insert(SkipReason::Timeout { line_number });
+        }
+        self.finish_row(tag);
     }
 
     /// Prints the finished rows before the first unfinished one, and returns their `read_bytes`.
     fn print_finished_rows(&mut self) -> io::Result<u64> {
-        let (now, mut read_bytes) = (Instant::now(), 0);
+        let mut read_bytes = 0;
         let is_cluster_restored = self.is_cluster_restored();
         while let Some(mut row) = self.window_rows.pop_front_if(|row| row.is_finished) {
             if is_cluster_restored && row.outcome.status.get_position().is_some() {
@@ -336,9 +359,6 @@ impl Submission {
             }
             self.first_tag += 1;
             read_bytes = row.input.read_bytes;
-            if row.input.row.content.is_ok() && row.withholding.is_none() {
-                self.stall_detector.record_status(now, row.outcome.status);
-            }
             self.print_row(&row)?;
         }
         self.printer.writer.flush().map(|()| read_bytes)

@@ -1,0 +1,21 @@
+# `submit` retries each row itself
+
+**Problem.** On a pipe, `submit` answered `unavailable` at the deadline and left the retry to the writer. It then had to guess whether a repeated debit belonged at its first
+index or its new one. [Four rules later](bug-repeated-debit-overtakes-funding.md), a debit could still pass its funding and end as an overdraft. The proof that no rule works assumes
+that the writer repeats rows.
+
+**Mechanism.** A row keeps its index until it has a final status. Rows whose calls time out are sent again in input order, and no row enters the window meanwhile, so the pipe blocks.
+A transient status is printed only when the command is ending. `Schedule` therefore treats a copy like any other row, and a failure as permanent.
+
+| Option for `--timeout` | Verdict |
+|---|---|
+| Keep the default of 30 s, and exit | Safe, but every long outage ends the pipe's writer too |
+| Exit at the first call that times out | Fails a file on a link that slows down, where calls time out while rows still get positions |
+| Exit if no row got a position in the last half of the timeout | Alone, a trickle of independent rows postpones the exit until the window of 131,072 rows is full |
+| The same, and read no row during a retry | Chosen: only the rows in the window can postpone it |
+
+A missing result is not retried without progress. No row depends on it, and a result that no replica has would block the command for good.
+
+**Deleted.** The repetition keys, logical times and failure index of `schedule.rs`, `recent_keys.rs`, and the command's stall detection: about 290 lines, against 40 new ones.
+
+**Cost.** Without `--timeout`, the command waits for as long as the outage lasts, also for a file. A pipe's payloads are kept until their answers, within the pipeline's 32 MiB.
