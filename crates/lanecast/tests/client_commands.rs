@@ -3,7 +3,9 @@
 #[path = "../../client/tests/mock_cluster/mod.rs"]
 mod mock_cluster;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::{Arc, Mutex};
@@ -257,6 +259,30 @@ fn submit_sends_no_row_to_a_cluster_that_was_restored_meanwhile() {
 }
 
 #[test]
+fn lookup_fails_if_a_restore_voids_its_printed_answers() {
+    let Fixture { _nodes: nodes, mut cluster, order } = Fixture::start();
+    drop(nodes);
+    let start_gateway = |cluster: &MockCluster| {
+        let status = IdStatus::NotSeen { as_of: Position(1) };
+        cluster.start_node(Role::Gateway, 0, move |_, _| vec![Response::LookUp(vec![status])])
+    };
+    let _nodes = [start_gateway(&cluster), cluster.start_node(Role::Replica, 0, |_, _| Vec::new())];
+    let fixture = Fixture { _nodes, cluster, order };
+    let mut child = fixture.spawn_command("lookup");
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    child.stdin.as_ref().unwrap().write_all(b"first\n").unwrap();
+    assert!(lines.next().unwrap().unwrap().contains("not_seen"));
+    drop(fixture._nodes);
+    cluster = fixture.cluster;
+    cluster.add_restore();
+    let _gateway = start_gateway(&cluster);
+    child.stdin.take().unwrap().write_all(b"second\n").unwrap();
+    let output = child.wait_with_output().unwrap();
+    assert_eq!((output.status.code(), lines.count()), (Some(2), 0));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("look up all IDs again"));
+}
+
+#[test]
 fn submit_refuses_a_whole_file_with_an_invalid_row() {
     let fixture = Fixture::start_with_inputs();
     assert_eq!(fixture.submit_rows("excel-major-units.csv", "", 1, "line"), [2, 4]);
@@ -340,6 +366,116 @@ fn export_to_a_file_descriptor_keeps_the_earlier_content() {
     assert_eq!(std::fs::read_to_string(path).unwrap().lines().count(), 2);
 }
 
+/// Runs `script` in a shell, in which `$0` is the command.
+fn run_shell(fixture: &Fixture, script: &str, stdin: impl Into<Stdio>) -> Output {
+    let mut command = Command::new("sh");
+    command.args(["-c", script, env!("CARGO_BIN_EXE_lanecast")]).stdin(stdin);
+    command.env("LANECAST_CLUSTER", "cluster.toml").env_remove("LANECAST_CLIENT");
+    command.current_dir(fixture.get_path("")).output().unwrap()
+}
+
+#[test]
+fn export_to_an_inherited_file_overwrites_no_other_write() {
+    let fixture = Fixture::start();
+    let rows = read_stdout(&fixture.run_command("export --format jsonl", ""), 0).to_owned();
+    for descriptor in [1, 2, 3] {
+        let mut names = vec![format!("/dev/fd/{descriptor}"), "link".into(), "rows".into()];
+        names.push(format!("/proc/self/fd/{descriptor}"));
+        names.extend(["/dev/stdout", "/dev/stderr"].get(descriptor - 1).map(|&name| name.into()));
+        for (name, operator) in names.iter().flat_map(|name| [(name, ">"), (name, ">>")]) {
+            let script = format!(
+                "rm -f rows; ln -sfn /dev/fd/{descriptor} link; exec {descriptor}{operator}rows; \
+                 echo before >&{descriptor}; $0 export --format jsonl -o {name} && echo after >&{descriptor}"
+            );
+            read_stdout(&run_shell(&fixture, &script, Stdio::null()), 0);
+            let text = std::fs::read_to_string(fixture.get_path("rows")).unwrap();
+            let is_intact =
+                text.starts_with(&format!("before\n{rows}")) && text.ends_with("\nafter\n");
+            assert!(is_intact, "{script}: {text}");
+        }
+    }
+}
+
+#[test]
+fn messages_overwrite_no_row_of_a_file_that_is_opened_twice() {
+    let fixture = Fixture::start();
+    for (command, expected) in [
+        ("$0 export --format jsonl >rows", r#"{"position":0,"#),
+        ("$0 export --format jsonl -o /dev/fd/3 3>rows", r#"{"position":0,"#),
+        (&format!("echo '{OPENING}' | $0 submit >rows"), "\"open\" duplicate at position 0"),
+    ] {
+        read_stdout(&run_shell(&fixture, &format!("{command} 2>rows"), Stdio::null()), 0);
+        let text = std::fs::read_to_string(fixture.get_path("rows")).unwrap();
+        assert!(text.starts_with(expected) && text.lines().count() == 2, "{command}: {text}");
+    }
+}
+
+#[test]
+fn rows_are_not_written_to_a_descriptor_that_is_closed_or_read_only() {
+    let fixture = Fixture::start();
+    std::fs::write(fixture.get_path("rows"), "input").unwrap();
+    let exports =
+        ["export -o /dev/stdin <rows", "export -o /dev/fd/3 3<rows", "export -o /dev/fd/9"];
+    let others = ["export 1<rows", "tail --no-follow 1<rows", "balance 1 1<rows"];
+    for arguments in exports.iter().chain(&others) {
+        read_stdout(&run_shell(&fixture, &format!("$0 {arguments}"), Stdio::null()), 2);
+    }
+    assert_eq!(std::fs::read_to_string(fixture.get_path("rows")).unwrap(), "input");
+    // As with `flock FILE`, a descriptor that only reads does not prevent the replacement.
+    read_stdout(&run_shell(&fixture, "$0 export -o rows 3<rows", Stdio::null()), 0);
+    assert!(std::fs::read_to_string(fixture.get_path("rows")).unwrap().starts_with("position,"));
+}
+
+/// The rows exceed the buffer of each stream, which is non-blocking and read only once it is full.
+#[test]
+fn rows_reach_an_inherited_pipe_socket_or_terminal() {
+    use rustix::event::{PollFd, PollFlags, Timespec, poll};
+    use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
+
+    let open_streams = || -> [(OwnedFd, OwnedFd); 3] {
+        let (pipe, socket) = (std::io::pipe().unwrap(), UnixStream::pair().unwrap());
+        let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+        let terminal = openpt(flags).unwrap();
+        unlockpt(&terminal).unwrap();
+        let peer = ioctl_tiocgptpeer(&terminal, flags).unwrap();
+        [(pipe.0.into(), pipe.1.into()), (socket.0.into(), socket.1.into()), (terminal, peer)]
+    };
+    let fixture = Fixture::start();
+    let memo = "m".repeat(20_000);
+    let rows: String = (0..30).map(|index| format!("row-{index},1,2,1,{memo}\n")).collect();
+    fixture.submit_rows(
+        "-",
+        &format!("transaction_id,debit,credit,amount,memo\n{rows}"),
+        0,
+        "line",
+    );
+    let expected = read_stdout(&fixture.run_command("export", ""), 0).replace('\r', "");
+    for script in ["$0 export -o /dev/fd/3 3>&0", "$0 tail --no-follow --format csv >&0"] {
+        for (reader, writer) in open_streams() {
+            rustix::io::ioctl_fionbio(&writer, true).unwrap();
+            let monitored_writer = writer.try_clone().unwrap();
+            let bytes = std::thread::scope(|scope| {
+                let command = scope.spawn(|| run_shell(&fixture, script, writer));
+                let is_writable = || {
+                    let mut descriptors = [PollFd::new(&monitored_writer, PollFlags::OUT)];
+                    poll(&mut descriptors, Some(&Timespec::default())) == Ok(1)
+                };
+                // A terminal can have free space while its writer waits.
+                for _ in (0..200).take_while(|_| is_writable() && !command.is_finished()) {
+                    std::thread::sleep(std::time::Duration::from_millis(10));
+                }
+                drop(monitored_writer);
+                let mut bytes = Vec::new();
+                // A terminal ends with an error.
+                _ = std::fs::File::from(reader).read_to_end(&mut bytes);
+                read_stdout(&command.join().unwrap(), 0);
+                bytes
+            });
+            assert!(String::from_utf8(bytes).unwrap().replace('\r', "") == expected, "{script}");
+        }
+    }
+}
+
 #[test]
 fn submit_refuses_an_unknown_column() {
     let fixture = Fixture::start_with_inputs();
@@ -361,7 +497,7 @@ fn submit_withholds_the_rows_whose_funding_is_not_acknowledged() {
     let fixture = Fixture::start_with_inputs();
     fixture.order.lock().unwrap().refused_id = Some(b"fund-720");
     let input = include_str!("inputs/fund-then-pay.csv").to_owned() + "other,700,101,5,x\n";
-    let errors = fixture.submit_rows("--timeout 3", &input, 1, "error");
+    let errors = fixture.submit_rows("--timeout 3", &input, 2, "error");
     assert_eq!(errors[1..11], ["it depends on line 2, which was not acknowledged"; 10]);
     assert_eq!(fixture.get_balance(101), 5);
     fixture.order.lock().unwrap().refused_id = None;
@@ -373,14 +509,68 @@ fn sequential_submit_sends_no_row_after_an_unacknowledged_one() {
     let fixture = Fixture::start();
     fixture.order.lock().unwrap().refused_id = Some(b"rent");
     fixture.submit_rows("-", &format_transfer("paid", 1), 0, "status");
-    for (id, expected) in [("rent", "unavailable"), ("paid", "conflict"), ("", "invalid")] {
+    let cases = [("rent", "unavailable", 2), ("paid", "conflict", 1), ("", "invalid", 1)];
+    for (id, expected, exit_code) in cases {
         let input = format_transfer(id, 2) + &format_transfer("bonus", 50);
-        let statuses = fixture.submit_rows("--sequential --timeout 2", &input, 1, "status");
+        let statuses = fixture.submit_rows("--sequential --timeout 2", &input, exit_code, "status");
         assert_eq!(statuses[1], "unavailable", "id={id}");
         // A repeated call that is in flight at its deadline ends as `unknown`.
         assert!(statuses[0] == expected || (id == "rent" && statuses[0] == "unknown"));
     }
     assert_eq!(fixture.get_balance(2), 1);
+}
+
+/// The debit is written twice, as by a bank that has no answer yet.
+#[test]
+fn submit_retries_a_row_beyond_the_deadline_of_its_call() {
+    let fixture = Fixture::start_with_inputs();
+    fixture.order.lock().unwrap().refused_id = Some(b"funding");
+    let mut child = fixture.spawn_command("submit --client bank-1 --format jsonl");
+    let input = "transaction_id,debit,credit,amount\nfunding,700,720,5\ndebit,720,100,5\n";
+    child.stdin.as_ref().unwrap().write_all(input.as_bytes()).unwrap();
+    let mut messages = BufReader::new(child.stderr.take().unwrap()).lines();
+    let note = messages.next().unwrap().unwrap();
+    assert!(note.starts_with("note: line 2 timed out") && note.ends_with("retrying"), "{note}");
+    child.stdin.take().unwrap().write_all(b"debit,720,100,5\n").unwrap();
+    fixture.order.lock().unwrap().refused_id = None;
+    let answers = read_objects(&child.wait_with_output().unwrap(), 0);
+    assert_eq!(Vec::from_iter(answers.iter().map(|answer| &answer["result"])), ["posted"; 3]);
+    assert_eq!(fixture.get_balance(100), 5);
+}
+
+/// Other rows keep getting positions, which must not postpone the exit without end.
+#[test]
+fn submit_exits_at_its_timeout_while_its_pipe_is_open() {
+    let fixture = Fixture::start_with_inputs();
+    fixture.order.lock().unwrap().refused_id = Some(b"funding");
+    let mut child = fixture.spawn_command("submit --client bank-1 --format jsonl --timeout 2");
+    let mut stdin = child.stdin.take().unwrap();
+    stdin.write_all(b"transaction_id,debit,credit,amount\nfunding,700,720,5\n").unwrap();
+    for index in 0.. {
+        assert!(index < 600, "the command has not exited");
+        let rows = format!("debit,720,100,5\nother-{index},700,101,1\n");
+        if stdin.write_all(rows.as_bytes()).is_err() {
+            break;
+        }
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    let output = child.wait_with_output().unwrap();
+    let answers = read_objects(&output, 2);
+    assert!(String::from_utf8_lossy(&output.stderr).contains("line 2 was not acknowledged within"));
+    let posted_count = answers.iter().filter(|answer| answer["result"] == "posted").count();
+    assert_eq!(fixture.get_balance(101), posted_count);
+    assert!(fixture.order.lock().unwrap().iter_transactions().all(|(_, row)| row.id != b"debit"));
+}
+
+#[test]
+fn submit_answers_every_row_of_a_file_after_its_timeout() {
+    let fixture = Fixture::start();
+    fixture.order.lock().unwrap().refused_id = Some(b"row-0");
+    let rows: String = (0..5000).map(|index| format_transfer(&format!("row-{index}"), 1)).collect();
+    std::fs::write(fixture.get_path("rows.jsonl"), rows).unwrap();
+    let errors = fixture.submit_rows("rows.jsonl --sequential --timeout 1", "", 2, "error");
+    assert_eq!(errors[1..], ["line 1 was not acknowledged within --timeout"; 4999]);
+    assert_eq!(fixture.get_balance(2), 0);
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! `lanecast accounts`: lists accounts with their balances.
 
-use std::io;
 use std::process::ExitCode;
 
 use lanecast_ledger::AccountListQuery;
@@ -9,6 +8,7 @@ use lanecast_protocol::ClientId;
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
+use super::output_stream::OutputStream;
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
 const COLUMNS: &[&str] = &["account", "owner", "balance", "overdraft_limit", "position"];
@@ -32,7 +32,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 async fn print_accounts(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let mut reader = arguments.client.open_reader()?;
     let head = reader.fetch_head_position().await?;
-    let mut writer = RowWriter::new(io::stdout().lock(), arguments.format, COLUMNS)?;
+    let mut writer =
+        RowWriter::new(OutputStream::open_standard_output()?, arguments.format, COLUMNS)?;
     let mut next_query =
         Some(AccountListQuery { owner: arguments.owner.map(ClientId), ..Default::default() });
     while let Some(query) = next_query {

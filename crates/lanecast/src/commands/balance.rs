@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::{Format, escape_message, ignore_closed_pipe, write_json_line, write_table};
+use super::output_stream::OutputStream;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -62,7 +63,8 @@ async fn print_balances(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let balances = decode_balance_response(&answer.response)
         .context("the replica's answer is not a list of balances")?;
 
-    let (position, mut output) = (answer.position, io::stdout().lock());
+    let (position, mut output) =
+        (answer.position, io::BufWriter::new(OutputStream::open_standard_output()?));
     match arguments.format {
         Format::Jsonl => {
             for balance in balances {
@@ -85,5 +87,6 @@ async fn print_balances(arguments: Arguments) -> anyhow::Result<ExitCode> {
             writeln!(output, "At position {position}: all lower positions are applied.")?;
         }
     }
+    output.flush()?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,5 +1,6 @@
 //! `lanecast bench`: runs a workload on a local or an existing cluster, or merges partial reports.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -19,6 +20,8 @@ use lanecast_transport::{ClusterDirectory, load_cluster_config};
 use serde::de::DeserializeOwned;
 
 use crate::memory::prefault_memory;
+
+use super::output_stream::OutputStream;
 
 /// As in a shell, the exit code after a signal is this plus the signal's number.
 const SIGNAL_EXIT_CODE_BASE: u8 = 128;
@@ -196,7 +199,13 @@ fn print_summary(report: &Report, saved: Result<()>) -> Result<ExitCode> {
 
 pub fn write_output(path: Option<&Path>, text: &str) -> Result<()> {
     let Some(path) = path else { return Ok(()) };
-    fs::write(path, format!("{text}\n")).with_context(|| format!("cannot write {}", path.display()))
+    let write_text = |stream: Option<OutputStream>| match stream {
+        Some(mut stream) => writeln!(stream, "{text}"),
+        None => fs::write(path, format!("{text}\n")),
+    };
+    OutputStream::open_path(path)
+        .and_then(write_text)
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Creates the directory of `path`, so that a bad path fails before the run instead of after it.

@@ -19,6 +19,7 @@ use rustix::io::retry_on_intr;
 use rustix::net::AddressFamily;
 
 use super::client_flags::ClientFlags;
+use super::output_stream::{OutputStream, write_stderr_line};
 use super::row_output::{RowFormat, RowWriter, start_progress_bar};
 use super::tail::{StartFlags, write_transactions};
 
@@ -37,7 +38,7 @@ static SIGNAL_NUMBER: OnceLock<u8> = OnceLock::new();
 
 /// Splits writes, so that `has_progress` distinguishes a slow reader from a blocked one.
 struct ProgressWriter {
-    stream: File,
+    stream: OutputStream,
     is_terminal: bool,
     write_bytes_max: usize,
     /// Whether a write has ended since the last check.
@@ -45,8 +46,8 @@ struct ProgressWriter {
 }
 
 impl ProgressWriter {
-    fn new(stream: File) -> ProgressWriter {
-        let is_terminal = stream.is_terminal();
+    fn new(stream: OutputStream) -> ProgressWriter {
+        let is_terminal = stream.as_fd().is_terminal();
         let is_unix_socket =
             rustix::net::sockopt::socket_domain(&stream) == Ok(AddressFamily::UNIX);
         let write_bytes_max =
@@ -149,12 +150,8 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let (from, to) = (arguments.start.from, arguments.to.unwrap_or(u64::MAX));
     ensure!(from <= to, "--to {to} is below --from {from}");
     ensure!(!arguments.bom || arguments.get_format() == RowFormat::Csv, "--bom requires CSV");
-    let end = match arguments
-        .output
-        .as_deref()
-        .filter(|&path| path != "-" && !is_standard_output(path))
-    {
-        None => export_to_stream(&arguments, io::stdout()),
+    let end = match arguments.output.as_deref().filter(|&path| path != "-") {
+        None => export_to_stream(&arguments, OutputStream::open_standard_output()?),
         Some(path) => {
             export_to_path(&arguments, path).with_context(|| format!("cannot export to {path:?}"))
         }
@@ -162,38 +159,30 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     end.map(|RangeEnd { position, epoch }| {
         let epoch_flag =
             if epoch == Epoch(0) { String::new() } else { format!(" --epoch {epoch}") };
-        eprintln!("exported from position {from}; continue with --from {position}{epoch_flag}");
+        let message =
+            format!("exported from position {from}; continue with --from {position}{epoch_flag}");
+        write_stderr_line(&message);
         ExitCode::SUCCESS
     })
 }
 
-/// Opening that file again would give it a second offset, so writes could overwrite each other.
-fn is_standard_output(path: &Path) -> bool {
-    let identify_file = |status: rustix::fs::Stat| (status.st_dev, status.st_ino);
-    let output = rustix::fs::fstat(io::stdout()).map(identify_file);
-    output.is_ok() && rustix::fs::stat(path).map(identify_file) == output
-}
-
 fn export_to_path(arguments: &Arguments, path: &Path) -> anyhow::Result<RangeEnd> {
-    // A rename would replace a device, a pipe or the file behind a descriptor, instead of writing to it.
-    let is_descriptor =
-        ["/dev/stderr", "/dev/fd", "/proc"].iter().any(|prefix| path.starts_with(prefix));
-    if is_descriptor || fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
-        return export_to_stream(arguments, File::options().append(true).open(path)?);
+    if let Some(stream) = OutputStream::open_path(path)? {
+        return export_to_stream(arguments, stream);
     }
     let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
     let directory = path.parent().context("the path has no parent directory")?;
     let mut builder = tempfile::Builder::new();
     let mut file = builder.prefix(".lanecast-export-").suffix(".partial").tempfile_in(directory)?;
-    let end = export_until_interrupted(arguments, &mut file)?;
+    let end = export_until_interrupted(arguments, &mut file, false)?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
     File::open(directory)?.sync_all()?;
     Ok(end)
 }
 
-fn export_to_stream(arguments: &Arguments, output: impl AsFd) -> anyhow::Result<RangeEnd> {
-    let writer = Arc::new(ProgressWriter::new(output.as_fd().try_clone_to_owned()?.into()));
+fn export_to_stream(arguments: &Arguments, stream: OutputStream) -> anyhow::Result<RangeEnd> {
+    let writer = Arc::new(ProgressWriter::new(stream));
     let (mut output, monitored_writer) = (&*writer, writer.clone());
     // A write to a full pipe blocks this thread, and with it the handling of signals.
     std::thread::spawn(move || {
@@ -206,7 +195,7 @@ fn export_to_stream(arguments: &Arguments, output: impl AsFd) -> anyhow::Result<
             std::process::exit(2);
         }
     });
-    export_until_interrupted(arguments, &mut output).inspect_err(|_| {
+    export_until_interrupted(arguments, &mut output, writer.is_terminal).inspect_err(|_| {
         // If this write fails too, only the exit code reports the failure.
         let _ = output.write_all(FAILURE_LINE);
     })
@@ -215,8 +204,9 @@ fn export_to_stream(arguments: &Arguments, output: impl AsFd) -> anyhow::Result<
 fn export_until_interrupted(
     arguments: &Arguments,
     output: &mut dyn Write,
+    is_terminal: bool,
 ) -> anyhow::Result<RangeEnd> {
-    match run_until_interrupted(write_range(arguments, output))? {
+    match run_until_interrupted(write_range(arguments, output, is_terminal))? {
         Completion::Finished(end) => Ok(end),
         Completion::Interrupted { signal_number } => Err(build_signal_error(signal_number)),
     }
@@ -226,7 +216,11 @@ fn build_signal_error(signal_number: u8) -> anyhow::Error {
     anyhow::anyhow!("interrupted by signal {signal_number}")
 }
 
-async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::Result<RangeEnd> {
+async fn write_range(
+    arguments: &Arguments,
+    output: &mut dyn Write,
+    is_terminal: bool,
+) -> anyhow::Result<RangeEnd> {
     let reader = arguments.client.open_reader()?;
     let mut tail = arguments.start.open_tail(&reader);
     let start = tail.get_next_position();
@@ -241,11 +235,8 @@ async fn write_range(arguments: &Arguments, output: &mut dyn Write) -> anyhow::R
         output.write_all("\u{feff}".as_bytes())?;
     }
     let mut writer = RowWriter::new(output, arguments.get_format(), TRANSACTION_COLUMNS)?;
-    let progress = if arguments.output.is_none() && io::stdout().is_terminal() {
-        ProgressBar::hidden()
-    } else {
-        start_progress_bar(end.0 - start.0)
-    };
+    let progress =
+        if is_terminal { ProgressBar::hidden() } else { start_progress_bar(end.0 - start.0) };
     let check_signal =
         || SIGNAL_NUMBER.get().map_or(Ok(()), |&number| Err(build_signal_error(number)));
     write_transactions(&mut tail, end, u64::MAX, &mut writer, &progress, check_signal).await?;
@@ -265,7 +256,7 @@ mod tests {
     /// Fills `stream`, and requires progress after each read of 1,200 bytes.
     fn check_small_reads_are_progress(reader: OwnedFd, stream: OwnedFd) {
         let (mut reader, writer) =
-            (File::from(reader), Arc::new(ProgressWriter::new(stream.into())));
+            (File::from(reader), Arc::new(ProgressWriter::new(OutputStream::new(stream).unwrap())));
         let output = writer.clone();
         // The write fails once `reader` is dropped.
         std::thread::spawn(move || (&*output).write_all(&vec![b'a'; 64 << 20]));

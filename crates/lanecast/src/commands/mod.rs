@@ -15,6 +15,7 @@ pub mod lookup;
 pub mod node;
 pub mod operator;
 mod output;
+mod output_stream;
 pub mod plot;
 mod posting_input;
 mod row_output;

@@ -1,7 +1,7 @@
 //! The rows that the client commands write, in each format.
 
 use std::collections::BTreeMap;
-use std::io::{self, BufWriter, Stdout, Write};
+use std::io::{self, BufWriter, Write};
 
 use indicatif::{ProgressBar, ProgressStyle};
 use lanecast_ledger::Leg;
@@ -9,6 +9,8 @@ use lanecast_postings::{
     CsvWriter, IntegerStyle, InvalidPosting, QuotedBytes, Record, Value, escape_message,
     write_json_line,
 };
+
+use super::output_stream::{OutputStream, write_stderr_line};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum RowFormat {
@@ -88,13 +90,13 @@ pub fn write_text_value(output: &mut impl Write, value: Value<'_>) -> io::Result
 /// Prints one answer per input row, and counts the statuses. Call its `print_*` methods while the
 /// progress bar is suspended or finished.
 pub struct AnswerPrinter {
-    pub writer: RowWriter<Stdout>,
+    pub writer: RowWriter<OutputStream>,
     status_counts: BTreeMap<&'static str, u64>,
 }
 
 impl AnswerPrinter {
     pub fn new(format: RowFormat, columns: &'static [&str]) -> io::Result<AnswerPrinter> {
-        let writer = RowWriter::new(io::stdout(), format, columns)?;
+        let writer = RowWriter::new(OutputStream::open_standard_output()?, format, columns)?;
         Ok(AnswerPrinter { writer, status_counts: BTreeMap::new() })
     }
 
@@ -103,7 +105,7 @@ impl AnswerPrinter {
         line_number: u64,
         status: &'static str,
         mut record: Record<'_>,
-        write_text: impl FnOnce(&mut BufWriter<Stdout>) -> io::Result<()>,
+        write_text: impl FnOnce(&mut BufWriter<OutputStream>) -> io::Result<()>,
     ) -> io::Result<()> {
         *self.status_counts.entry(status).or_default() += 1;
         record.0.insert(0, ("line", line_number.into()));
@@ -138,9 +140,4 @@ pub fn start_progress_bar(length: u64) -> ProgressBar {
 
 pub fn print_message(progress: &ProgressBar, message: &str) {
     progress.suspend(|| write_stderr_line(message));
-}
-
-fn write_stderr_line(message: &str) {
-    // The exit code still reports a failure if standard error is closed.
-    let _ = writeln!(io::stderr(), "{message}");
 }

@@ -1,6 +1,6 @@
 //! `lanecast statement`: writes the entries of accounts between their opening and closing balances.
 
-use std::io::{self, Write};
+use std::io::Write;
 use std::ops::Range;
 use std::process::ExitCode;
 
@@ -12,6 +12,7 @@ use lanecast_protocol::{CommitTime, Epoch, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
+use super::output_stream::OutputStream;
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
 const COLUMNS: &[&str] = &[
@@ -65,7 +66,7 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
         |account| StatementQuery { from, to, since, until, ..StatementQuery::new(account) };
     let mut next_list = accounts.is_empty().then(AccountListQuery::default);
     let mut accounts: Vec<_> = accounts.into_iter().map(AccountId).collect();
-    let mut writer = RowWriter::new(io::stdout().lock(), format, COLUMNS)?;
+    let mut writer = RowWriter::new(OutputStream::open_standard_output()?, format, COLUMNS)?;
     // All accounts have one range, however long the command runs.
     let mut range = None;
     loop {

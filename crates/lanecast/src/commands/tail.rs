@@ -10,6 +10,7 @@ use lanecast_protocol::{Epoch, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
+use super::output_stream::OutputStream;
 use super::row_output::{RowFormat, RowWriter, write_text_value};
 
 #[derive(clap::Args)]
@@ -61,7 +62,8 @@ async fn print_transactions(arguments: Arguments) -> anyhow::Result<ExitCode> {
     if no_follow {
         end = end.min(reader.fetch_head_position().await?);
     }
-    let mut writer = RowWriter::new(io::stdout().lock(), format, TRANSACTION_COLUMNS)?;
+    let mut writer =
+        RowWriter::new(OutputStream::open_standard_output()?, format, TRANSACTION_COLUMNS)?;
     let (mut tail, count) = (start.open_tail(&reader), count.unwrap_or(u64::MAX));
     write_transactions(&mut tail, end, count, &mut writer, &ProgressBar::hidden(), || Ok(()))
         .await?;
