@@ -8,6 +8,9 @@
 //!
 //! Blocks may be *missing*: skipped by a snapshot, or damaged. A result that could be in such a
 //! block is unknown; it is never reported as a success.
+//!
+//! The blocks in memory are verified at each use. A damaged cached block is read again. A damaged unwritten
+//! block stops the process, whose restart recomputes it from the last snapshot and the lanes' logs.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -16,7 +19,7 @@ use std::sync::Arc;
 
 use lanecast_protocol::{CommitTime, Position, ResultCode};
 use lanecast_storage::disk::{DiskFile, is_media_error};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use crate::result_record::{
     RECORD_BYTES, Record, decode_position, decode_rejection, encode_rejection, encode_time,
@@ -35,10 +38,39 @@ pub(crate) struct BatchResults {
     pub time: Option<CommitTime>,
 }
 
+/// The records after the last full block.
+#[derive(Default)]
+struct UnwrittenBlock {
+    records: Vec<Record>,
+    /// Has hashed each record as it was added.
+    hasher: Xxh3Default,
+}
+
+impl UnwrittenBlock {
+    fn push_record(&mut self, record: Record) {
+        self.hasher.update(&record);
+        self.records.push(record);
+    }
+
+    fn replace_records(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.records.clear();
+        self.hasher.reset();
+        records.into_iter().for_each(|record| self.push_record(record));
+    }
+
+    fn get_verified_records(&self) -> &[Record] {
+        assert!(
+            xxh3_64(self.records.as_flattened()) == self.hasher.digest(),
+            "the unwritten block of the result log does not match its checksum; check this machine's memory"
+        );
+        &self.records
+    }
+}
+
 pub(crate) struct ResultLog {
     file: Arc<dyn DiskFile>,
     block_count: u64,
-    unwritten: Vec<Record>,
+    unwritten: UnwrittenBlock,
     /// The commit time of the last applied position.
     time: Option<CommitTime>,
     /// Ascending, and neither empty nor adjacent.
@@ -47,8 +79,8 @@ pub(crate) struct ResultLog {
     missing_end: Position,
     /// The first position of the blocks that searches have read.
     index: BTreeMap<u64, Position>,
-    cached_block_index: Option<u64>,
-    cached_block: Vec<Record>,
+    /// The last block that was read, with its checksum, which also identifies its index.
+    cached_block: Option<Box<[u8; BLOCK_BYTES]>>,
     /// If present, receives each full block with its index, instead of `file`.
     recomputed_blocks: Option<Vec<(u64, Vec<u8>)>>,
 }
@@ -59,13 +91,12 @@ impl ResultLog {
         ResultLog {
             file,
             block_count: 0,
-            unwritten: Vec::with_capacity(BLOCK_RECORD_COUNT),
+            unwritten: UnwrittenBlock::default(),
             time: None,
             missing_blocks: Vec::new(),
             missing_end: Position(0),
             index: BTreeMap::new(),
-            cached_block_index: None,
-            cached_block: vec![Record::default(); BLOCK_RECORD_COUNT],
+            cached_block: None,
             recomputed_blocks: None,
         }
     }
@@ -103,9 +134,9 @@ impl ResultLog {
         blocks: Range<u64>,
         last_records: &[(u64, u16)],
     ) {
-        self.unwritten = last_records.iter().copied().map(join_fields).collect();
-        self.time = find_last_time(&self.unwritten);
-        (self.index, self.cached_block_index) = (BTreeMap::new(), None);
+        self.unwritten.replace_records(last_records.iter().copied().map(join_fields));
+        self.time = find_last_time(self.unwritten.get_verified_records());
+        (self.index, self.cached_block) = (BTreeMap::new(), None);
         (self.block_count, self.missing_end) = (blocks.end, position);
         self.missing_blocks = Vec::from_iter(Some(blocks).filter(|blocks| !blocks.is_empty()));
     }
@@ -115,7 +146,7 @@ impl ResultLog {
     }
 
     pub fn list_last_records(&self) -> Vec<(u64, u16)> {
-        self.unwritten.iter().map(split_fields).collect()
+        self.unwritten.get_verified_records().iter().map(split_fields).collect()
     }
 
     /// Returns the first range of missing blocks, which is empty if there is none.
@@ -215,18 +246,17 @@ impl ResultLog {
 
     /// No later record may have a position below `next_position`.
     fn append_record(&mut self, record: Record, next_position: Position) -> io::Result<()> {
-        self.unwritten.push(record);
-        if self.unwritten.len() == BLOCK_RECORD_COUNT {
-            let records = self.unwritten.as_flattened();
+        self.unwritten.push_record(record);
+        if self.unwritten.records.len() == BLOCK_RECORD_COUNT {
+            let records = self.unwritten.get_verified_records().as_flattened();
             let block = [records, &compute_checksum(records, self.block_count)].concat();
             match &mut self.recomputed_blocks {
                 Some(blocks) => blocks.push((self.block_count, block)),
                 None => self.file.write_at(&block, self.block_count * BLOCK_BYTES as u64)?,
             }
             self.block_count += 1;
-            self.unwritten.clear();
-            self.unwritten
-                .extend(self.time.iter().flat_map(|&time| encode_time(next_position, time)));
+            let records = self.time.iter().flat_map(|&time| encode_time(next_position, time));
+            self.unwritten.replace_records(records);
         }
         Ok(())
     }
@@ -312,21 +342,21 @@ impl ResultLog {
     /// Returns a written block, or the unwritten one if `block_index` equals `block_count`.
     fn read_block(&mut self, block_index: u64) -> Result<&[Record], ReadError> {
         if block_index == self.block_count {
-            return Ok(&self.unwritten);
+            return Ok(self.unwritten.get_verified_records());
         }
         if self.find_missing_blocks(block_index).is_some_and(|blocks| blocks.start == block_index) {
             return Err(ReadError::MissingBlock);
         }
-        if self.cached_block_index != Some(block_index) {
-            let block = read_valid_block(&*self.file, block_index).map_err(ReadError::Io)?;
-            let block = block
-                .ok_or(ReadError::MissingBlock)
-                .inspect_err(|_| self.record_damage(block_index))?;
-            let records = &block[..BLOCK_BYTES - CHECKSUM_BYTES];
-            self.cached_block.as_flattened_mut().copy_from_slice(records);
-            self.cached_block_index = Some(block_index);
-        }
-        Ok(&self.cached_block)
+        let block =
+            match self.cached_block.take().filter(|block| is_valid_block(block, block_index)) {
+                Some(block) => block,
+                None => read_valid_block(&*self.file, block_index)
+                    .map_err(ReadError::Io)?
+                    .map(Box::new)
+                    .ok_or(ReadError::MissingBlock)
+                    .inspect_err(|_| self.record_damage(block_index))?,
+            };
+        Ok(self.cached_block.insert(block)[..BLOCK_BYTES - CHECKSUM_BYTES].as_chunks().0)
     }
 }
 
@@ -361,6 +391,7 @@ fn compute_checksum(records: &[u8], block_index: u64) -> [u8; CHECKSUM_BYTES] {
 
 #[cfg(test)]
 mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
     use std::path::Path;
 
     use lanecast_storage::disk::{Disk, MemoryDisk, OpenMode};
@@ -480,6 +511,31 @@ mod tests {
     }
 
     #[test]
+    fn damaged_cached_block_is_read_again() {
+        let (mut log, mut results) = (build_log(POSITION_COUNT), BatchResults::default());
+        assert!(log.read_results(Position(12), 1, &mut results).unwrap());
+        log.cached_block.as_mut().unwrap()[..RECORD_BYTES].fill(0);
+        assert!(log.read_results(Position(12), 1, &mut results).unwrap());
+        assert_eq!(results.codes, [compute_expected_result(12)]);
+    }
+
+    #[test]
+    fn damaged_unwritten_block_is_neither_read_nor_stored() {
+        let operations: [fn(&mut ResultLog); 3] = [
+            |log| _ = log.read_results(Position(12), 1, &mut BatchResults::default()),
+            |log| _ = log.list_last_records(),
+            |log| append_results(log, 100..2000),
+        ];
+        for (index, operation) in operations.into_iter().enumerate() {
+            let mut log = build_log(100);
+            log.unwritten.records[0][RECORD_BYTES - 1] ^= 1;
+            let result = catch_unwind(AssertUnwindSafe(|| operation(&mut log)));
+            assert!(result.is_err(), "index={index}");
+            assert_eq!(log.file.get_length().unwrap(), 0);
+        }
+    }
+
+    #[test]
     fn time_and_results_survive_a_restore_at_every_record_of_a_block() {
         let mut donor = build_log(0);
         let append_position = |log: &mut ResultLog, position: u64| {
@@ -495,7 +551,7 @@ mod tests {
             log.restore_end(Position(position), blocks, &donor.list_last_records());
             append_position(&mut log, position);
             append_position(&mut donor, position);
-            assert_eq!(log.unwritten, donor.unwritten, "position={position}");
+            assert_eq!(log.unwritten.records, donor.unwritten.records, "position={position}");
             assert!(log.read_results(Position(position), 1, &mut results).unwrap());
             assert_eq!(results.time, CommitTime::from_unix_ms(position / 2 + 1));
             assert_eq!(results.codes == [ResultCode::SUCCESS], position.is_multiple_of(7));
