@@ -32,9 +32,10 @@ pub fn check_frames(input: &[u8]) -> bool {
 
 fn decode_frames(stream: &[u8], read_bytes: usize) -> (Vec<Bytes>, bool) {
     let mut decoder = FrameDecoder::new(FRAME_BYTES_MAX);
+    decoder.enable_checksums();
     let result = stream.chunks(read_bytes).try_for_each(|bytes| decoder.push_bytes(bytes));
     let is_at_boundary = result.is_ok() && decoder.is_at_frame_boundary();
-    (std::iter::from_fn(|| decoder.pop_frame()).collect(), is_at_boundary)
+    (std::iter::from_fn(|| decoder.pop_frame().unwrap()).collect(), is_at_boundary)
 }
 
 /// Checks that no hello makes a peer more than its certificate and `config` state. Requires that

@@ -66,7 +66,10 @@ impl InboundConnection {
             Peer::Node { channel, .. } => TrafficClass::from(*channel),
             Peer::Client(_) => TrafficClass::Session,
         };
-        let connection = connection.attach_to_runtime()?;
+        let mut connection = connection.attach_to_runtime()?;
+        if matches!(peer, Peer::Client(_)) {
+            connection.enable_checksums();
+        }
         class_poller.add_socket(class, connection.get_stream())?;
         let shared = Arc::<SharedConnection>::default();
         shared.lock_state().connection = Some(connection);

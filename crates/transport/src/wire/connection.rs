@@ -112,6 +112,11 @@ impl Connection {
         self.decoder.frame_bytes_max = frame_bytes_max;
     }
 
+    /// Checksums the input from its decryption until `take_frame`, for messages that have no checksum of their own.
+    pub fn enable_checksums(&mut self) {
+        self.decoder.enable_checksums();
+    }
+
     /// Completes the TLS handshake, and returns the peer's verified certificate. A client's
     /// last flight stays pending, to share a write with its first frame.
     pub async fn complete_handshake(&mut self) -> Result<Certificate, ConnectError> {
@@ -130,7 +135,7 @@ impl Connection {
     /// Returns the next frame that has already been read, or the end of the input as `Ok(None)`
     /// or an error. Returns `Pending`, without registering a waker, if a read is needed.
     pub fn take_frame(&mut self) -> Poll<Result<Option<Bytes>, ReadError>> {
-        if let Some(frame) = self.decoder.pop_frame() {
+        if let Some(frame) = self.decoder.pop_frame()? {
             return Poll::Ready(Ok(Some(frame)));
         }
         match &mut self.input_end {

@@ -1,14 +1,16 @@
 //! Framing: a little-endian `u32` length, followed by that many bytes of one encoded message.
 
 use std::collections::VecDeque;
-use std::mem;
+use std::{io, mem};
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use crc_fast::{CrcAlgorithm, Digest, checksum};
 use lanecast_protocol::{Message, encode_message};
 
 use crate::ReadError;
 
 const LENGTH_BYTES: usize = 4;
+const CRC_ALGORITHM: CrcAlgorithm = CrcAlgorithm::Crc32Iscsi;
 /// A smaller batch is copied next to its neighbors, which costs less than a TLS record of its own.
 const SHARED_BATCH_BYTES_MIN: usize = 8 << 10;
 /// The queue's contiguous tail becomes a chunk at this size, so that it is never reallocated much.
@@ -27,6 +29,10 @@ pub(crate) struct FrameDecoder {
     frames: VecDeque<Bytes>,
     /// The complete frames that follow `frames`, each after its length.
     encoded_frames: BytesMut,
+    /// Has read the bytes of the incomplete frame, if checksums are enabled.
+    digest: Option<Box<Digest>>,
+    /// One element per complete frame.
+    checksums: VecDeque<Option<u32>>,
 }
 
 enum DecoderState {
@@ -41,8 +47,17 @@ impl DecoderState {
 
 impl FrameDecoder {
     pub fn new(frame_bytes_max: usize) -> FrameDecoder {
-        let (frames, encoded_frames) = Default::default();
-        FrameDecoder { frame_bytes_max, state: DecoderState::FRAME_START, frames, encoded_frames }
+        let (frames, encoded_frames, digest, checksums) = Default::default();
+        let state = DecoderState::FRAME_START;
+        FrameDecoder { frame_bytes_max, state, frames, encoded_frames, digest, checksums }
+    }
+
+    /// Makes `pop_frame` verify that a frame has not changed in memory since `push_bytes`.
+    pub fn enable_checksums(&mut self) {
+        let digest = self.digest.insert(Box::new(Digest::new(CRC_ALGORITHM)));
+        if let DecoderState::Body { bytes, .. } = &self.state {
+            digest.update(bytes);
+        }
     }
 
     /// Consumes `input`. After an error, the frames that preceded it can still be popped.
@@ -67,10 +82,14 @@ impl FrameDecoder {
                 DecoderState::Body { bytes, frame_bytes } => {
                     let body;
                     (body, input) = input.split_at(input.len().min(*frame_bytes - bytes.len()));
+                    self.digest.iter_mut().for_each(|digest| digest.update(body));
                     bytes.extend_from_slice(body);
                     if bytes.len() < *frame_bytes {
                         return Ok(());
                     }
+                    let checksum =
+                        self.digest.as_mut().map(|digest| digest.finalize_reset() as u32);
+                    self.checksums.push_back(checksum);
                     if self.frames.len() < DECODED_FRAME_COUNT_MAX && self.encoded_frames.is_empty()
                     {
                         self.frames.push_back(mem::take(bytes).into());
@@ -84,12 +103,25 @@ impl FrameDecoder {
         }
     }
 
-    pub fn pop_frame(&mut self) -> Option<Bytes> {
+    /// A damaged frame is an I/O error, so that its sender takes the connection for lost and sends it again.
+    pub fn pop_frame(&mut self) -> io::Result<Option<Bytes>> {
         let frame = self.frames.pop_front().or_else(|| self.pop_encoded_frame());
+        let expected = self.checksums.pop_front().flatten();
+        if self.checksums.is_empty() {
+            self.checksums.shrink_to(IDLE_FRAME_COUNT_MAX);
+        }
         if self.frames.is_empty() {
             self.frames.shrink_to(IDLE_FRAME_COUNT_MAX);
         }
-        frame
+        if let Some((frame, expected)) = frame.as_ref().zip(expected)
+            && checksum(CRC_ALGORITHM, frame) as u32 != expected
+        {
+            let message =
+                "a received frame does not match its checksum; check this machine's memory";
+            tracing::error!(frame_bytes = frame.len(), "{message}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(frame)
     }
 
     fn pop_encoded_frame(&mut self) -> Option<Bytes> {
@@ -192,6 +224,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn frame_that_changes_while_it_is_incomplete_is_an_error() {
+        let mut decoder = FrameDecoder::new(3);
+        decoder.push_bytes(&[3, 0, 0, 0, 1]).unwrap();
+        decoder.enable_checksums();
+        decoder.push_bytes(&[2, 3, 3, 0, 0, 0, 1, 2]).unwrap();
+        let DecoderState::Body { bytes, .. } = &mut decoder.state else { unreachable!() };
+        bytes[0] ^= 1;
+        decoder.push_bytes(&[3]).unwrap();
+        assert_eq!(decoder.pop_frame().unwrap().unwrap()[..], [1, 2, 3]);
+        assert_eq!(decoder.pop_frame().unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[test]
+    fn frame_that_changes_while_it_is_queued_is_an_error() {
+        let mut decoder = FrameDecoder::new(1);
+        decoder.enable_checksums();
+        decoder.push_bytes(&[1, 0, 0, 0, 7].repeat(DECODED_FRAME_COUNT_MAX + 2)).unwrap();
+        decoder.frames[1] = Bytes::from_static(&[6]);
+        *decoder.encoded_frames.last_mut().unwrap() ^= 1;
+        let indexes = (0..DECODED_FRAME_COUNT_MAX + 2).filter(|_| decoder.pop_frame().is_err());
+        assert_eq!(Vec::from_iter(indexes), [1, DECODED_FRAME_COUNT_MAX + 1]);
+    }
+
+    #[test]
     fn allocates_few_of_many_tiny_frames_and_keeps_their_order() {
         let mut decoder = FrameDecoder::new(2);
         let push_frame = |decoder: &mut FrameDecoder, index: u16| {
@@ -201,7 +257,7 @@ mod tests {
         assert_eq!(decoder.frames.len(), DECODED_FRAME_COUNT_MAX);
         for index in 0..7000 {
             assert!(decoder.has_frames());
-            assert_eq!(decoder.pop_frame().unwrap().get_u16_le(), index);
+            assert_eq!(decoder.pop_frame().unwrap().unwrap().get_u16_le(), index);
             if index < 2000 {
                 push_frame(&mut decoder, 5000 + index);
             }
