@@ -6,10 +6,12 @@ import os
 import shutil
 import struct
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from random import Random
 
 IMAGE_BYTES = 4 << 30
+PROOF_BYTES = 32
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 
@@ -56,6 +58,16 @@ class Disk:
     def restore_power(self) -> None:
         self.unmount_image()
         self._mount_image()
+
+    def remove_proof(self) -> None:
+        """Remove the file in memory that proves this disk to be current, as a reboot does."""
+        root = Path(os.environ.get("LANECAST_VOLATILE_DIRECTORY", "/dev/shm"))
+        name = bytes(self.data_directory.resolve()) + b"\0"
+        for path in (root / f"lanecast-{os.geteuid()}").glob("*"):
+            # Other nodes remove stale files meanwhile.
+            with suppress(FileNotFoundError):
+                if path.read_bytes()[PROOF_BYTES:].startswith(name):
+                    path.unlink()
 
     def wipe_files(self) -> None:
         shutil.rmtree(self.data_directory)

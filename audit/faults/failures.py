@@ -191,4 +191,21 @@ def inject_short_fault(context: Context, names: list[str]) -> None:
         stop_nodes = local.kill_nodes if kind == "kill" else local.power_off_nodes
         stop_nodes(targets)
         context.hold_fault(kind, targets, None, duration_s=duration_s)
+        log_length = len(local.read_log(targets[0]))
         local.start_nodes(targets)
+        if kind == "power loss" and targets[0] in local.cluster.read_nodes("lane"):
+            _confirm_disk_if_waiting(context, targets[0], log_length)
+
+
+def _confirm_disk_if_waiting(context: Context, name: str, log_length: int) -> None:
+    """A concurrent procedure may have stopped or emptied another member of the node's lanes."""
+
+    def require_end_of_check() -> None:
+        log = context.local.read_log(name)[log_length:]
+        if "disk check finished" in log or "no longer has this node" in log:
+            return
+        if "this node has no proof" in log:
+            context.local.cluster.run_command("node", "confirm-disk", name)
+        raise ProcedureError(f"{name} has not finished its disk check")
+
+    retry_until_success(require_end_of_check)

@@ -132,7 +132,7 @@ class LocalCluster:
             self._processes.pop(name).wait()
 
     def power_off_nodes(self, names: list[str]) -> None:
-        """Kill the nodes, and discard their unsynced writes if they have disk images."""
+        """Kill the nodes, and discard their disk proofs, and unsynced writes to disk images."""
         disks = [self.disks[name] for name in names if self.has_images]
         self.signal_nodes(names, signal.SIGSTOP)
         for disk in disks:
@@ -140,6 +140,11 @@ class LocalCluster:
         self.kill_nodes(names)
         for disk in disks:
             disk.restore_power()
+        for name in names:
+            self.disks[name].remove_proof()
+
+    def read_log(self, name: str) -> str:
+        return (self._directory / "logs" / f"{name}.log").read_text(errors="replace")
 
     def wait_for_clean_exit(self, name: str) -> None:
         with suppress(subprocess.TimeoutExpired):

@@ -209,6 +209,15 @@ pub async fn request_id_expiry(
     fetch_status_after(connector, endpoint, Some(Request::ExpireIds { horizon })).await
 }
 
+/// States to a lane node that its disk was not rolled back before its start, which requires the
+/// operator's credentials. Returns its status afterwards.
+pub async fn confirm_disk(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Result<RoleStatus, ClientError> {
+    fetch_status_after(connector, endpoint, Some(Request::ConfirmDisk)).await
+}
+
 /// Asks a gateway or a lane node for the last committed entry of each lane that its summaries have named.
 pub async fn fetch_frontiers(
     connector: &Connector,

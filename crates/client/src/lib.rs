@@ -38,7 +38,7 @@ mod statement_discovery;
 
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
-    FullStatus, fetch_frontiers, fetch_full_status, fetch_lane_batches, fetch_status,
+    FullStatus, confirm_disk, fetch_frontiers, fetch_full_status, fetch_lane_batches, fetch_status,
     request_id_expiry, request_snapshot,
 };
 pub use error::{ClientError, TrySubmitError};

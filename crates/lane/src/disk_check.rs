@@ -7,37 +7,37 @@
 //! - A copy never votes under its old incarnation. It takes a new one as soon as one of its lanes has
 //!   a majority without it, and stays unchanged until then, so that the operator can restore it.
 //! - A directory that was never used counts as a copy, unless it is an initial member of the generation.
-//! - If a recovery peer saw the node claim more records than the disk has, the disk was rolled back in
-//!   place. The node takes a new incarnation.
-//! - Otherwise it votes once a quorum of recovery peers has answered; see [`DiskCheck::has_quorum`]. No
-//!   timeout replaces those answers. While a member of the lane is away, one of them must come from a
-//!   *witness*: an aggregator or a replica that has followed the lane to about the end of this disk.
+//! - If the [`DiskProof`] or a recovery peer states more records than the disk has, the disk was rolled
+//!   back in place. The node takes a new incarnation.
+//! - A disk that matches its proof votes once a quorum of recovery peers has answered; see
+//!   [`DiskCheck::has_quorum`]. Those answers catch the rollback of a machine together with its memory.
+//! - Without a proof, as after a reboot, each lane must also pass its [`PeerCheck`], or the operator
+//!   must confirm the disk. No timeout replaces that.
 //!
 //! In every case the node then helps to elect only logs that hold the recovery peers' committed frontiers.
-//! For [`LONGEST_LOG_TIMEOUT`] it requires the longest log of its peers too: an entry is acknowledged
-//! before any member records its commit.
+
+mod peer_check;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, LaneId, LogEnd, LogIndex, MemberProbeReply, NodeConfig, NodeId,
-    Outbox, RecoveryProbeReply, Role, SyncedRecords, Term, Timestamp, VoterStatus,
+    ClusterConfig, ConsensusMessage, Endpoint, Incarnation, LaneId, LaneMessage, LogEnd, MemberId,
+    MemberProbeReply, NodeConfig, NodeId, Outbox, Readiness, RecoveryProbeReply, Role,
+    SyncedRecords, Term, Timestamp, VoterStatus,
 };
 
+use self::peer_check::list_required_peers;
+pub(crate) use self::peer_check::skip_elections;
+pub use self::peer_check::{PeerAnswers, PeerCheck, compute_skipped_term};
 use crate::LaneRecovery;
 use crate::consensus::Member;
 
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// How long a node that has its quorum still waits for the other recovery peers, from its start.
 const OPTIONAL_PEER_TIMEOUT: Duration = Duration::from_millis(700);
-/// The time for the holder of the longest log to be elected. It may have failed since its answer.
-pub const LONGEST_LOG_TIMEOUT: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
-/// How far a witness may be behind the disk's last order point: twice the longest interval at which a
-/// replica stores its frontiers.
-const WITNESS_LAG_MAX: Duration = Duration::from_secs(4);
 const REGION_REPLICA_COUNT_MAX: usize = 3;
 
 /// Whether the data directory is an initial member of the node's generation. It is set once that is known,
@@ -55,17 +55,38 @@ pub enum DiskOrigin {
     Lost,
 }
 
+/// What a process knows about its disk, for the next one. It is kept in memory that no rollback of the
+/// disk affects, and that a reboot clears.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskProof {
+    pub incarnation: Incarnation,
+    /// The records that the process has seen synced. None of its votes, replies or marks needs more.
+    pub record_count_min: u64,
+    /// The records that it has queued. A disk with more has been used without this proof since.
+    pub record_count_max: u64,
+}
+
+/// What a member without a proof adopts before it votes.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerBound {
+    pub term: Term,
+    /// The least up-to-date log that it may help to elect.
+    pub log_end: LogEnd,
+}
+
 pub struct DiskCheck {
+    /// The proof that the process found, whether or not the disk matches it.
+    proof: Option<DiskProof>,
+    is_proven: bool,
+    /// Whether the operator has stated to this process that the disk was not rolled back.
+    is_confirmed: bool,
+    peer_checks: BTreeMap<LaneId, PeerCheck>,
     origin: DiskOrigin,
     initial_member_flag: InitialMemberFlag,
     synced_records: SyncedRecords,
     nonce: u64,
     /// The aggregators and replicas, each with whether it has answered.
     observers: BTreeMap<Endpoint, bool>,
-    /// The highest index of each lane among the observers that can be witnesses.
-    witnessed_indexes: BTreeMap<LaneId, LogIndex>,
-    /// [`WITNESS_LAG_MAX`] in entries, of which a round has at most one.
-    witness_lag_count: u64,
     /// The latest answer of each lane node.
     peer_answers: BTreeMap<NodeId, Vec<MemberProbeReply>>,
     frontiers: BTreeMap<LaneId, LogEnd>,
@@ -78,13 +99,15 @@ impl DiskCheck {
     /// `nonce` is random, so that replies to an earlier process are ignored.
     pub fn new(recovery: &LaneRecovery, nonce: u64, now: Timestamp) -> DiskCheck {
         DiskCheck {
+            proof: recovery.disk_proof,
+            is_proven: recovery.is_disk_proven(),
+            is_confirmed: false,
+            peer_checks: BTreeMap::new(),
             origin: recovery.get_disk_origin(),
             initial_member_flag: recovery.get_initial_member_flag(),
             synced_records: recovery.synced_records,
             nonce,
             observers: BTreeMap::new(),
-            witnessed_indexes: BTreeMap::new(),
-            witness_lag_count: 0,
             peer_answers: BTreeMap::new(),
             frontiers: BTreeMap::new(),
             next_request: now,
@@ -95,8 +118,6 @@ impl DiskCheck {
 
     /// Selects the aggregators and replicas to ask. Call it before [`DiskCheck::poll`].
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
-        self.witness_lag_count =
-            WITNESS_LAG_MAX.div_duration_f64(config.get_round_duration()) as u64;
         let mut replica_counts = vec![0; config.regions.len()];
         let replicas = config.rank_endpoints_for_node(Role::Replica, node).into_iter();
         let replicas = replicas.filter(|replica| {
@@ -122,8 +143,15 @@ impl DiskCheck {
         }
         let peers: BTreeSet<NodeId> =
             members.iter().flat_map(|member| member.iter_peers()).collect();
+        let fences = self.evaluate_peer_checks(members);
         if now >= self.next_request {
-            self.send_requests(now, &peers, outbox);
+            fences.into_iter().for_each(|(peer, fence)| outbox.send_message(peer, fence));
+            // An old log may not name all voters.
+            let later_voters = (members.iter()).flat_map(|member| {
+                list_required_peers(member, &self.get_answers(member.get_lane()))
+            });
+            let all_peers = peers.iter().copied().chain(later_voters).collect();
+            self.send_requests(now, &all_peers, outbox);
         }
         let is_finished = match self.origin {
             DiskOrigin::Lost => true,
@@ -134,13 +162,13 @@ impl DiskCheck {
             DiskOrigin::Same | DiskOrigin::Unused | DiskOrigin::Copy => {
                 let has_all_answers = self.observers.values().all(|&has_answered| has_answered)
                     && peers.iter().all(|peer| self.peer_answers.contains_key(peer));
-                members.iter().all(|member| self.has_quorum(member))
+                members.iter().all(|member| self.has_quorum(member) && self.is_bounded(member))
                     && (has_all_answers || now >= self.optional_peer_deadline)
             }
         };
         if !is_finished && now >= self.next_warning {
             self.next_warning = now + WARNING_INTERVAL;
-            self.log_blocker();
+            self.log_blocker(members);
         }
         is_finished.then_some(self.origin)
     }
@@ -162,14 +190,7 @@ impl DiskCheck {
             tracing::warn!(recovery_peer = %source.node, published_count, record_count, "the disk is old");
             self.origin = DiskOrigin::Lost;
         }
-        // An aggregator that has had no mark of this node knows only what the other members told it.
-        let may_witness = source.role == Role::Replica
-            || (source.role == Role::Aggregator && probe_reply.record_count > 0);
         for (lane, frontier) in probe_reply.frontiers {
-            if may_witness && frontier.index > LogIndex(0) {
-                let index = self.witnessed_indexes.entry(lane).or_default();
-                *index = frontier.index.max(*index);
-            }
             let known = self.frontiers.entry(lane).or_default();
             *known = frontier.max(*known);
         }
@@ -189,14 +210,69 @@ impl DiskCheck {
         self.frontiers.get(&lane).copied().unwrap_or_default()
     }
 
-    /// Returns the most up-to-date log among the peers that can be elected.
-    pub fn find_longest_log(&self, lane: LaneId) -> LogEnd {
-        let answers = self.iter_answers(lane).map(|(_, answer)| answer);
-        let voters = answers.filter(|answer| answer.voter_status != VoterStatus::NonVoter);
-        voters.map(|answer| answer.last).max().unwrap_or_default()
+    /// Returns the status of each member that is a voter according to its log.
+    pub fn get_voter_status(&self) -> VoterStatus {
+        match self.is_proven || self.is_confirmed {
+            _ if self.is_disk_unreliable() => VoterStatus::NonVoter,
+            true => VoterStatus::UncheckedVoter,
+            false => VoterStatus::Unproven,
+        }
     }
 
-    /// All are asked again: a peer's voter status changes, and an observer may become a witness.
+    pub fn get_proof(&self) -> Option<DiskProof> {
+        self.proof
+    }
+
+    /// Takes the operator's statement in place of the peer checks. It cannot override a known rollback.
+    pub fn confirm_disk(&mut self) {
+        self.is_confirmed = true;
+    }
+
+    /// Returns what `member` must adopt, if anything. Requires a conclusion.
+    pub fn find_peer_bound(&self, member: &Member) -> Option<PeerBound> {
+        if self.is_proven || self.is_disk_unreliable() || member.is_retired() {
+            return None;
+        }
+        // A confirmed disk leaves its term too, since the peers' checks rely on that.
+        let term = compute_skipped_term(member, &self.get_answers(member.get_lane()));
+        let log_end = self.find_required_end(member).filter(|_| !self.is_confirmed);
+        Some(PeerBound { term, log_end: log_end.unwrap_or_default() })
+    }
+
+    fn find_required_end(&self, member: &Member) -> Option<LogEnd> {
+        self.peer_checks.get(&member.get_lane())?.get_required_end()
+    }
+
+    /// Returns whether `member` has forgotten nothing, or knows a bound of what it has forgotten.
+    fn is_bounded(&self, member: &Member) -> bool {
+        self.is_proven || self.is_confirmed || self.find_required_end(member).is_some()
+    }
+
+    /// Returns the messages that move the peers to their fences.
+    fn evaluate_peer_checks(&mut self, members: &[&Member]) -> Vec<(Endpoint, LaneMessage)> {
+        let mut messages = Vec::new();
+        if self.get_voter_status() != VoterStatus::Unproven {
+            return messages;
+        }
+        for member in members {
+            let lane = member.get_lane();
+            let mut check = self.peer_checks.remove(&lane).unwrap_or_default();
+            for (node, term) in check.evaluate_answers(member, &self.get_answers(lane)) {
+                let message = LaneMessage::Consensus {
+                    lane,
+                    synced_records: self.synced_records,
+                    incarnation: member.get_id().incarnation,
+                    readiness: Readiness::CopyingIds,
+                    message: ConsensusMessage::NewerTerm { term, has_leader: false },
+                };
+                messages.push((Endpoint { node, role: Role::Lane }, message));
+            }
+            self.peer_checks.insert(lane, check);
+        }
+        messages
+    }
+
+    /// All are asked again, since their terms, logs and voter statuses change.
     fn send_requests(&mut self, now: Timestamp, peers: &BTreeSet<NodeId>, outbox: &mut Outbox) {
         // After a pause of this process, the recovery peers' timeout restarts.
         let delay = now.duration_since(self.next_request);
@@ -211,6 +287,10 @@ impl DiskCheck {
         }
     }
 
+    fn get_answers(&self, lane: LaneId) -> PeerAnswers<'_> {
+        self.iter_answers(lane).collect()
+    }
+
     fn iter_answers(&self, lane: LaneId) -> impl Iterator<Item = (NodeId, &MemberProbeReply)> {
         self.peer_answers.iter().filter_map(move |(&node, answers)| {
             Some((node, answers.iter().find(|answer| answer.lane == lane)?))
@@ -221,26 +301,19 @@ impl DiskCheck {
     fn has_other_majority(&self, member: &Member) -> bool {
         let answers = self.iter_answers(member.get_lane());
         let voters: BTreeMap<_, _> = answers
-            .filter(|(_, answer)| answer.voter_status == VoterStatus::CheckedVoter)
+            .filter(|&(node, answer)| {
+                let id = MemberId { node, incarnation: answer.incarnation };
+                answer.disk_status == VoterStatus::CheckedVoter
+                    && answer.weighted_voters.contains(&id)
+            })
             .collect();
         let is_voting = |node: &NodeId| voters.contains_key(node);
         voters.values().any(|answer| is_node_majority(answer.voter_nodes.iter(), is_voting))
     }
 
-    /// A lane keeps committing while another one stalls the order. Replicas do not follow it there, so
-    /// the rounds after the log's last order point, of at most one entry each, do not count.
-    fn has_witness(&self, member: &Member) -> bool {
-        let (last, point) = (member.get_log().get_last(), member.get_log().find_last_order_point());
-        let end_index = last.id.index.0.saturating_sub(last.round.0.saturating_sub(point.round.0));
-        (self.witnessed_indexes.get(&member.get_lane()))
-            .is_some_and(|index| index.0.saturating_add(self.witness_lag_count) >= end_index)
-    }
-
-    /// Returns whether `member` has enough probe replies to vote. A lane that runs without it, or
-    /// whose members have held no election, depends on nothing that it may have forgotten. Otherwise
-    /// it needs the processes without which nothing is delivered: a majority of the lane, an
-    /// aggregator and a replica. A member that is away may hold what it forgot, so a witness must
-    /// then answer in its place.
+    /// Returns whether a lane that runs without `member` has answered, or else the processes without
+    /// which nothing is delivered: a majority of the lane, an aggregator and a replica. A lane that
+    /// has held no election needs only its members.
     fn has_quorum(&self, member: &Member) -> bool {
         let (lane, own_node) = (member.get_lane(), member.get_id().node);
         let has_answered = |node: &NodeId| {
@@ -255,15 +328,13 @@ impl DiskCheck {
             let mut observers = self.observers.iter().filter(|(observer, _)| observer.role == role);
             observers.clone().next().is_none() || observers.any(|(_, &has_answered)| has_answered)
         });
-        let is_confirmed = match member.iter_peers().all(|peer| has_answered(&peer)) {
-            true => is_new_lane || has_observers,
-            false => has_observers && (is_new_lane || self.has_witness(member)),
-        };
-        self.has_other_majority(member) || (has_lane_majority && is_confirmed)
+        self.has_other_majority(member) || (has_lane_majority && (is_new_lane || has_observers))
     }
 
-    fn log_blocker(&self) {
+    fn log_blocker(&self, members: &[&Member]) {
         let lane_peers = Vec::from_iter(self.peer_answers.keys().map(|node| node.0));
+        let unbounded_members = members.iter().filter(|member| !self.is_bounded(member));
+        let lanes = Vec::from_iter(unbounded_members.map(|member| member.get_lane().0));
         if self.origin == DiskOrigin::Copy {
             tracing::error!(
                 ?lane_peers,
@@ -272,11 +343,18 @@ impl DiskCheck {
                  If that has run and most members are empty or copies, run `lanecast lane recover` on \
                  the member with the latest log"
             );
+        } else if !lanes.is_empty() {
+            tracing::error!(
+                ?lanes,
+                ?lane_peers,
+                "this node has no proof that its disk was not rolled back, as after a reboot, and \
+                 another member is absent or empty. Start all members with their disks; or, if this \
+                 disk is current, run `lanecast node confirm-disk`"
+            );
         } else {
             tracing::warn!(
                 ?lane_peers,
-                "waiting for answers from a majority of each lane, an aggregator and a replica; and \
-                 from all members, unless one of those two has followed the lane until it stopped"
+                "waiting for answers from a majority of each lane, an aggregator and a replica"
             );
         }
     }

@@ -15,15 +15,7 @@ use self::position_check::RemainingLogs;
 pub(crate) use self::position_check::list_lane_batches;
 use crate::LaneRecovery;
 use crate::consensus::{Log, Member};
-use crate::disk_check::{DiskOrigin, is_node_majority};
-
-/// The number of elections by which the remaining member's new term exceeds all known terms, so
-/// that it also exceeds those that only lost voters reached.
-const SKIPPED_ELECTION_COUNT: u32 = 1000;
-
-fn skip_elections(term: Term, owner: NodeId) -> Term {
-    (0..SKIPPED_ELECTION_COUNT).fold(term, |term, _| term.advance_to_owner(owner))
-}
+use crate::disk_check::{DiskOrigin, is_node_majority, skip_elections};
 
 /// A leader records its commit index with an order point, so at least every 200 complete rounds.
 const UNCONFIRMED_ROUND_COUNT_MAX: u64 = 400;
@@ -98,14 +90,15 @@ impl ClusterLogState {
     }
 
     /// Returns whether the lane of `member` has a leader, or if any log could be elected: a majority of its
-    /// voters has no later one.
-    fn has_majority(&self, member: &Member) -> bool {
-        let own_status = member.build_membership_status(VoterStatus::CheckedVoter);
+    /// voters has no later one. A member that waits for a proof of its disk does not count.
+    fn has_majority(&self, member: &Member, disk_status: VoterStatus) -> bool {
+        let own_status = member.build_membership_status(disk_status);
         let mut peers = self.iter_peers(member.get_lane());
         let statuses = peers.clone().map(|(node, peer)| (*node, &peer.membership));
         let statuses = statuses.chain([(member.get_id().node, &own_status)]);
-        let voters =
-            statuses.clone().filter(|(_, status)| status.voter_status > VoterStatus::NonVoter);
+        let voters = statuses.clone().filter(|(_, status)| {
+            matches!(status.voter_status, VoterStatus::UncheckedVoter | VoterStatus::CheckedVoter)
+        });
         peers.any(|(node, peer)| peer.leader == Some(*node))
             || statuses.clone().any(|(_, candidate)| {
                 let can_vote = |node: &NodeId| {
@@ -214,6 +207,8 @@ pub struct RecoveryPlan {
     pub confirmed_end: Position,
     /// Whether the data directory is a copy. The node then loses its votes in all other lanes.
     pub is_copy: bool,
+    /// The incarnation under which the disk is known to be current, if any.
+    pub proven_incarnation: Option<Incarnation>,
     /// Append these to the write-ahead log in one sync.
     pub records: Vec<WalRecord>,
     /// The remaining member's logs of `lanes` and of `conflicts`.
@@ -259,6 +254,9 @@ impl LaneRecovery {
     ) -> RecoveryPlan {
         let is_copy = self.get_disk_origin() != DiskOrigin::Same;
         let mut plan = RecoveryPlan { is_copy, ..RecoveryPlan::default() };
+        // A new incarnation has promised nothing.
+        let is_proven = is_copy || self.is_disk_proven();
+        let disk_status = if is_proven { VoterStatus::CheckedVoter } else { VoterStatus::Unproven };
         if is_copy {
             let directory_fingerprint = self.directory.fingerprint;
             let identity =
@@ -266,6 +264,7 @@ impl LaneRecovery {
             self.restore_record(identity.clone(), &mut Vec::new());
             plan.records.push(identity);
         }
+        plan.proven_incarnation = is_proven.then(|| self.get_incarnation());
         for member in self.iter_members() {
             let (node, point) = (member.get_id().node, member.get_log().find_last_order_point());
             log_state.complete_rounds.push((node, point.round));
@@ -276,7 +275,7 @@ impl LaneRecovery {
         let mut confirmed_round = Round(u64::MAX);
         for member in self
             .iter_members()
-            .filter(|member| !member.is_retired() && !log_state.has_majority(member))
+            .filter(|member| !member.is_retired() && !log_state.has_majority(member, disk_status))
         {
             let (lane, id) = (member.get_lane(), member.get_id());
             plan.logs.push((lane, member.get_log().clone()));

@@ -47,6 +47,8 @@ pub struct LaneHost {
     clock: CalibratedClock,
     /// Present until the node may vote.
     disk_check: Option<DiskCheck>,
+    /// Whether the synced records alone make the votes safe, so that the next process needs no peer.
+    has_disk_proof: bool,
     directory_fingerprint: u64,
     is_disk_full: bool,
     record_counts: RecordCountTable,
@@ -92,6 +94,7 @@ impl LaneHost {
         let mut host = LaneHost {
             clock: CalibratedClock::new(&config, node, now),
             disk_check: Some(disk_check),
+            has_disk_proof: false,
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
             record_counts: RecordCountTable::default(),

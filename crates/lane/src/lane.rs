@@ -15,7 +15,7 @@ use self::leadership::Leadership;
 pub use self::membership::configure_member;
 use self::succession::classify_transfer;
 use crate::consensus::{Member, MemberOutput};
-use crate::disk_check::{DiskCheck, LONGEST_LOG_TIMEOUT};
+use crate::disk_check::{DiskCheck, PeerBound};
 use crate::effects::{Consumer, Effects, LaneWrite};
 use crate::host_context::HostContext;
 use crate::id_backfill::IdBackfill;
@@ -43,8 +43,10 @@ pub struct Lane {
     is_replaced: bool,
     /// From [`lanecast_protocol::LaneConfig::compute_member_ranks`].
     member_ranks: std::collections::BTreeMap<lanecast_protocol::NodeId, usize>,
-    /// When the member stops requiring the longest log that its disk check saw, and what it requires then.
-    final_requirement: Option<(Timestamp, LogEnd)>,
+    /// What a member without a disk proof has adopted, until its disk holds as much.
+    peer_bound: Option<PeerBound>,
+    /// The committed entry that the recovery peers knew at the start.
+    recovery_frontier: LogEnd,
 }
 
 impl Lane {
@@ -59,7 +61,8 @@ impl Lane {
             next_voters_request: now + membership::get_first_request_delay(&member),
             is_replaced: false,
             member_ranks: Default::default(),
-            final_requirement: None,
+            peer_bound: None,
+            recovery_frontier: LogEnd::default(),
             liveness: Liveness::new(&member, now),
             member,
             output: MemberOutput::default(),
@@ -156,23 +159,36 @@ impl Lane {
 
     /// Applies what the disk check found, and starts the timers.
     pub fn start_voting(&mut self, now: Timestamp, incarnation: Incarnation, check: &DiskCheck) {
-        let lane = self.member.get_lane();
-        let frontier = check.get_frontier(lane);
+        self.recovery_frontier = check.get_frontier(self.member.get_lane());
+        self.peer_bound = check.find_peer_bound(&self.member);
         self.member.set_incarnation(incarnation);
-        self.member.raise_required_log_end(frontier.max(check.find_longest_log(lane)));
-        self.final_requirement = Some((now + LONGEST_LOG_TIMEOUT, frontier));
+        self.member.raise_required_log_end(self.recovery_frontier);
+        if let Some(PeerBound { term, log_end }) = self.peer_bound {
+            self.member.raise_term(term, &mut self.output);
+            self.member.raise_required_log_end(log_end);
+        }
         self.liveness = Liveness::new(&self.member, now);
     }
 
-    pub fn expire_longest_log(&mut self, now: Timestamp) {
-        if let Some((_, frontier)) = self.final_requirement.take_if(|(end, _)| now >= *end) {
-            self.member.lower_required_log_end(frontier);
+    /// Returns whether the member's votes no longer depend on a bound that only this process knows.
+    pub fn has_reached_peer_bound(&self) -> bool {
+        self.peer_bound.is_none_or(|PeerBound { term, log_end }| {
+            self.member.has_synced(term, log_end) || self.is_dormant()
+        })
+    }
+
+    /// Stops requiring the peers' longest log, whose holder may have been lost since it answered.
+    pub fn confirm_disk(&mut self) {
+        if let Some(bound) = &mut self.peer_bound {
+            bound.log_end = LogEnd::default();
+            self.member.lower_required_log_end(self.recovery_frontier);
         }
     }
 
     pub(crate) fn handle_synced(&mut self, write: LaneWrite) {
         self.unsynced_bytes -= write.byte_count;
         self.member.handle_synced(write.token, &mut self.output);
+        self.peer_bound.take_if(|bound| self.member.has_synced(bound.term, bound.log_end));
     }
 
     pub fn handle_trimmed(&mut self, first_index: LogIndex) {
@@ -229,6 +245,11 @@ impl Lane {
         disk_voter_status: VoterStatus,
     ) -> MemberStatus {
         let log = self.member.get_log();
+        let lacks_peer_log = self.member.is_leaderless()
+            && !self.is_dormant()
+            && self.peer_bound.is_some_and(|bound| bound.log_end > log.get_last().to_log_end());
+        let disk_voter_status =
+            if lacks_peer_log { VoterStatus::Unproven } else { disk_voter_status };
         MemberStatus {
             lane: self.member.get_lane(),
             term: self.member.get_term(),

@@ -43,7 +43,7 @@ mod tick_schedule;
 mod transfer_command;
 mod wall_clock;
 
-pub use disk_check::InitialMemberFlag;
+pub use disk_check::{DiskProof, InitialMemberFlag, PeerAnswers, PeerCheck, compute_skipped_term};
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
 pub use expiry::find_logged_horizon;
 pub use forced_recovery::{ClusterLogState, Conflict, RecoveryPlan};

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use lanecast_protocol::{
-    ClusterConfig, Entry, LaneCheckpoint, LaneId, LogIndex, NodeId, SyncedRecords, Term, WalRecord,
+    ClusterConfig, Entry, Incarnation, LaneCheckpoint, LaneId, LogIndex, NodeId, SyncedRecords,
+    Term, WalRecord,
 };
 
 use crate::consensus::Member;
-use crate::disk_check::{DiskOrigin, InitialMemberFlag};
+use crate::disk_check::{DiskOrigin, DiskProof, InitialMemberFlag};
 use crate::id_command::IdCommand;
 use crate::id_tracker::IdTracker;
 use crate::lane::configure_member;
@@ -32,6 +33,7 @@ pub struct LaneRecovery {
     pub(crate) limits: LaneLimits,
     pub(crate) synced_records: SyncedRecords,
     pub(crate) directory: DirectoryState,
+    pub(crate) disk_proof: Option<DiskProof>,
     recorded_fingerprint: Option<u64>,
     initial_member_flag: InitialMemberFlag,
     forgotten_terms: BTreeMap<LaneId, Term>,
@@ -64,6 +66,7 @@ impl LaneRecovery {
             limits,
             synced_records,
             directory,
+            disk_proof: None,
             recorded_fingerprint: None,
             initial_member_flag: InitialMemberFlag::default(),
             forgotten_terms: BTreeMap::new(),
@@ -110,6 +113,27 @@ impl LaneRecovery {
     /// States the number of records that the log has ever had.
     pub fn set_record_count(&mut self, record_count: u64) {
         self.synced_records.record_count = record_count;
+    }
+
+    /// States the proof that an earlier process has left for a directory with this fingerprint.
+    pub fn set_disk_proof(&mut self, proof: Option<DiskProof>) {
+        self.disk_proof = proof;
+    }
+
+    /// Returns whether the disk is as the last process on this machine has left it.
+    pub fn is_disk_proven(&self) -> bool {
+        self.find_own_proof().is_some_and(|proof| {
+            (proof.record_count_min..=proof.record_count_max)
+                .contains(&self.synced_records.record_count)
+        })
+    }
+
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.synced_records.incarnation
+    }
+
+    fn find_own_proof(&self) -> Option<DiskProof> {
+        self.disk_proof.filter(|proof| proof.incarnation == self.get_incarnation())
     }
 
     /// Ends the replay of a hosted `lane`, whose log starts after `base`, and whose ID index is now
@@ -174,12 +198,18 @@ impl LaneRecovery {
             let forgotten_term = self.forgotten_terms.get(&member.get_lane());
             member.is_voter() && forgotten_term >= Some(&member.get_log().get_last().term)
         });
+        let is_rolled_back = (self.find_own_proof())
+            .is_some_and(|proof| proof.record_count_min > self.synced_records.record_count);
         match self.recorded_fingerprint {
             Some(fingerprint) if fingerprint == self.directory.fingerprint && !may_lack_entries => {
-                DiskOrigin::Same
+                if is_rolled_back {
+                    DiskOrigin::Lost
+                } else {
+                    DiskOrigin::Same
+                }
             }
             Some(_) => DiskOrigin::Copy,
-            None if self.directory.is_replacement => DiskOrigin::Lost,
+            None if self.directory.is_replacement || is_rolled_back => DiskOrigin::Lost,
             None => DiskOrigin::Unused,
         }
     }

@@ -92,6 +92,7 @@ impl SerialOrder {
             | Request::TailPong
             | Request::Frontiers
             | Request::LaneBatches
+            | Request::ConfirmDisk
             | Request::ReplicaList
             | Request::Query { .. }
             | Request::LookUp { .. } => {

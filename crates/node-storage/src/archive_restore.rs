@@ -224,7 +224,9 @@ impl<'a> LaneRestore<'a> {
             wal.append(WalRecord::Checkpoint(checkpoint.into()));
         }
         id_store.flush_batches()?;
-        Ok(wal.sync()?)
+        wal.sync()?;
+        self.storage.store_disk_proof(self.recovery.get_incarnation());
+        Ok(())
     }
 
     /// [`LaneRestore::finish_restore`] removes `nonce`, so a directory that has it has not voted since.

@@ -4,17 +4,18 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanecast_lane::{DirectoryState, IdStore, LaneRecovery, execute_id_commands};
-use lanecast_protocol::{ClusterConfig, IdHasher, LaneId, NodeId};
+use lanecast_lane::{DirectoryState, DiskProof, IdStore, LaneRecovery, execute_id_commands};
+use lanecast_protocol::{ClusterConfig, IdHasher, Incarnation, LaneId, NodeId};
 use lanecast_storage::disk::{Disk, SystemDisk};
 use lanecast_storage::{
-    DataDirectory, IdIndexOptions, NodeIdentity, Wal, WalMaintainer, WalOptions, WalReader,
+    DataDirectory, GenerationFile, IdIndexOptions, NodeIdentity, StoredGeneration, Wal,
+    WalMaintainer, WalOptions, WalReader,
 };
 
 use crate::archive_restore::check_no_restore;
 use crate::id_index_key::verify_index_key;
 use crate::id_store::build_system_options;
-use crate::{DiskIdStore, StorageError};
+use crate::{DiskIdStore, ProofStore, StorageError};
 
 /// The size of each read while the ID index is rebuilt.
 pub(crate) const REBUILD_READ_BYTES: usize = 8 << 20;
@@ -55,6 +56,17 @@ pub struct LaneStorage {
     pub wal_reader: WalReader,
     pub wal_maintainer: WalMaintainer,
     pub id_store: DiskIdStore,
+    pub proof_store: ProofStore,
+}
+
+impl LaneStorage {
+    /// Lets the next process on this machine vote as `incarnation` with the records synced so far. Requires
+    /// that the caller has made them safe to vote with.
+    pub fn store_disk_proof(&self, incarnation: Incarnation) {
+        let count = self.wal.get_record_count();
+        let proof = DiskProof { incarnation, record_count_min: count, record_count_max: count };
+        self.proof_store.store_proof(Some(proof));
+    }
 }
 
 /// Replays the write-ahead log into the members, and into the ID store what that lacks.
@@ -105,6 +117,16 @@ pub fn replay_directory(
     let mut recovery =
         LaneRecovery::new(config, node, state, |lane| id_store.get_indexed_through(lane));
     let mut storage = replay_log(directory, options, id_store, &mut recovery)?;
+    // A directory without a token is in no generation yet. If it is an older state of one that is, it
+    // joins as a copy.
+    let generation_file = GenerationFile::new(options.disk.clone(), options.path);
+    if storage.wal.get_record_count() == 0
+        && storage.proof_store.load_proof().is_none()
+        && generation_file.load_generation()? == StoredGeneration::Missing
+    {
+        storage.store_disk_proof(recovery.get_incarnation());
+    }
+    recovery.set_disk_proof(storage.proof_store.load_proof());
     if let Some(fingerprint) = recovery.get_recorded_fingerprint()
         && storage.directory.has_legacy_fingerprint(fingerprint)?
     {
@@ -135,7 +157,9 @@ fn replay_log(
     index_result?;
     recovery.set_record_count(wal.get_record_count());
     let wal_maintainer = wal.take_maintainer();
-    Ok(LaneStorage { directory, wal, wal_reader, wal_maintainer, id_store })
+    let fingerprint = recovery.get_directory().fingerprint;
+    let proof_store = ProofStore::open(&*options.disk, options.path, fingerprint);
+    Ok(LaneStorage { directory, wal, wal_reader, wal_maintainer, id_store, proof_store })
 }
 
 /// Inserts into the ID store the missing IDs of those entries of `lane` that replay has skipped.

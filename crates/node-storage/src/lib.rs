@@ -9,6 +9,7 @@ mod id_index_key;
 mod id_store;
 mod lane_disk_work;
 mod lane_recovery;
+mod proof_store;
 mod replica_error;
 mod restore;
 mod restored_logs;
@@ -22,6 +23,7 @@ pub use id_index_key::set_aside_id_index;
 pub use id_store::{DiskIdStore, DiskTransferStore};
 pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
+pub use proof_store::ProofStore;
 pub use replica_error::ReplicaError;
 pub use restore::{BackupDirectory, StoredEpochs, find_replicated_order_point};
 pub use restored_logs::{

@@ -215,6 +215,7 @@ impl BackupDirectory {
             }
             storage.wal.append(record);
             storage.wal.sync()?;
+            storage.store_disk_proof(recovery.get_incarnation());
         }
         let generation = Some(Generation::Restored { id: generation_id });
         self.generation_file.store_generation(&GenerationRecord { nonce: 0, generation })?;

@@ -277,7 +277,9 @@ impl BackupCheck {
                 _ if restored.committed_bound.is_some() => LogState::Committed,
                 _ if status.last != restored.end => LogState::Continued,
                 VoterStatus::NonVoter => LogState::NonVoter,
-                VoterStatus::UncheckedVoter | VoterStatus::CheckedVoter => LogState::Voter,
+                VoterStatus::UncheckedVoter | VoterStatus::CheckedVoter | VoterStatus::Unproven => {
+                    LogState::Voter
+                }
             };
             let (log, mut points) = (member.get_log(), Vec::new());
             if matches!(state, LogState::Voter | LogState::Continued) {

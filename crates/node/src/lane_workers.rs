@@ -14,7 +14,7 @@ use lanecast_lane::{
     Completion, DiskRead, Effects, IdCommand, LaneHost, Maintenance, TransferCommand, WalWrite,
 };
 use lanecast_metrics::Monitor;
-use lanecast_node_storage::{LaneStorage, execute_maintenance, execute_read};
+use lanecast_node_storage::{LaneStorage, ProofStore, execute_maintenance, execute_read};
 use lanecast_protocol::{IdHasher, Input, RoleCore, Schedule, Timestamp};
 use lanecast_storage::DataDirectory;
 use lanecast_transport::Bus;
@@ -40,6 +40,7 @@ pub struct LaneWorkers {
     /// Empty between steps; kept for its capacity.
     completions: Vec<Completion>,
     effects: Effects,
+    proof_store: ProofStore,
     backup_check: Option<BackupCheck>,
 }
 
@@ -51,7 +52,14 @@ impl LaneWorkers {
         threads: &Threads,
         monitor: Arc<Monitor>,
     ) -> Result<LaneWorkers, NodeError> {
-        let LaneStorage { directory, mut wal, wal_reader, mut wal_maintainer, id_store } = storage;
+        let LaneStorage {
+            directory,
+            mut wal,
+            wal_reader,
+            mut wal_maintainer,
+            id_store,
+            proof_store,
+        } = storage;
         monitor.attach_id_index(id_store.0.share_statistics());
         let completion_queue = Arc::<CompletionQueue>::default();
         let queue = completion_queue.clone();
@@ -119,6 +127,7 @@ impl LaneWorkers {
             completion_queue,
             completions: Vec::new(),
             effects: Effects::default(),
+            proof_store,
             backup_check,
         })
     }
@@ -167,6 +176,7 @@ impl Executor<LaneHost> for LaneWorkers {
         if let Some(check) = &mut self.backup_check {
             check.filter_outputs(&mut self.effects.outbox.messages, check_message_count)?;
         }
+        self.proof_store.store_proof(host.build_disk_proof());
         self.submit_work();
         bus.send(&mut self.effects.outbox);
         Ok(schedule)

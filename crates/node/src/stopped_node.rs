@@ -46,6 +46,7 @@ impl StoppedNode {
         if !plan.lanes.is_empty() {
             plan.records.iter().for_each(|record| self.storage.wal.append(record.clone()));
             self.storage.wal.sync().map_err(NodeError::from)?;
+            plan.proven_incarnation.inspect(|&id| self.storage.store_disk_proof(id));
         }
         Ok(plan)
     }

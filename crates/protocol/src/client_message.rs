@@ -71,6 +71,9 @@ pub enum Request {
     ReplicaList,
     /// From the operator to a lane node: asks for the recent batches of its logs.
     LaneBatches,
+    /// From the operator to a lane node, without a response: its disk was not rolled back before this
+    /// start. See [`crate::VoterStatus::Unproven`].
+    ConfirmDisk,
 }
 
 /// A frame from a node to a client.

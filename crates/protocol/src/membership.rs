@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LaneConfig, LaneId, LogEnd, NodeId, OrderPoint, Term, VoterStatus};
+use crate::{
+    Incarnation, LaneConfig, LaneId, LogEnd, MemberId, NodeId, OrderPoint, Term, VoterStatus,
+};
 
 /// The replacement of one member of a lane by another node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,13 +73,20 @@ pub enum Readiness {
 }
 
 /// One member's answer to the disk check of a peer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemberProbeReply {
     pub lane: LaneId,
+    pub incarnation: Incarnation,
+    /// The status that the member has if it is a voter.
+    pub disk_status: VoterStatus,
     pub term: Term,
+    pub is_leader: bool,
+    /// Whether `term` and `last` are on disk.
+    pub is_fully_synced: bool,
     /// The end of the member's log, committed or not.
     pub last: LogEnd,
-    pub voter_status: VoterStatus,
+    /// The last [`crate::Entry::voters`] of that log.
+    pub weighted_voters: Vec<MemberId>,
     /// The nodes that vote according to the member's log, or whose removal is not committed.
     pub voter_nodes: BTreeSet<NodeId>,
 }

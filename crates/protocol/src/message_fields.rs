@@ -50,10 +50,8 @@ pub struct RecoveryProbeReply {
     pub member_terms: Vec<MemberProbeReply>,
 }
 
-/// Whether a member votes, in ascending order.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+/// Whether a member votes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VoterStatus {
     /// The member is not a voter according to its own log, or its disk is old or a copy.
     #[default]
@@ -62,6 +60,8 @@ pub enum VoterStatus {
     UncheckedVoter,
     /// The member is a voter according to its own log, and has finished its disk check.
     CheckedVoter,
+    /// The member waits, because nothing proves that its disk was not rolled back.
+    Unproven,
 }
 
 /// An entry without its content.

@@ -15,6 +15,12 @@ pub fn compute_round_lag(round: Round, head: Round, round_duration: Duration) ->
     round_duration * u32::try_from(head.0.saturating_sub(round.0)).unwrap_or(u32::MAX)
 }
 
+impl MemberStatus {
+    pub fn is_disk_unproven(&self) -> bool {
+        self.membership.voter_status == crate::VoterStatus::Unproven
+    }
+}
+
 impl RoleStatus {
     /// Describes what the role has not received for too long, if it is cut off or the order is stalled.
     pub fn describe_silence(
@@ -48,6 +54,11 @@ pub fn check_readiness(
         _ if process.is_stopping => Err("the node is stopping".to_owned()),
         RoleStatus::Replica(replica) if replica.halt_reason.is_some() => {
             Err("the replica has halted".to_owned())
+        }
+        RoleStatus::Lane(members) if members.iter().any(MemberStatus::is_disk_unproven) => {
+            Err("no proof that the disk was not rolled back, as after a reboot; start all other \
+             members, or run `lanecast node confirm-disk`"
+                .to_owned())
         }
         _ if let Some(reason) = status.describe_silence(process, round_duration) => Err(reason),
         RoleStatus::Lane(members) => members.iter().try_for_each(|member| {

@@ -136,6 +136,9 @@ impl Outbox {
             Request::LaneBatches => {
                 refuse("only a lane node accepts a LaneBatches request, and only from the operator")
             }
+            Request::ConfirmDisk => {
+                refuse("only a lane node accepts a ConfirmDisk request, and only from the operator")
+            }
             Request::Head => refuse("only a gateway accepts a Head request"),
             Request::Query { .. } | Request::EpochQuery { .. } => {
                 refuse("only a replica accepts a Query request")

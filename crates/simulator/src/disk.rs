@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use lanecast_lane::{
-    Completion, DiskRead, Effects, IdCommand, Maintenance, TransferCommand, WalWrite,
+    Completion, DiskProof, DiskRead, Effects, IdCommand, Maintenance, TransferCommand, WalWrite,
     execute_id_commands,
 };
 use lanecast_node_storage::{
@@ -174,6 +174,10 @@ impl DiskWorkers {
 
     pub fn is_syncing(&self) -> bool {
         !self.writes.running.is_empty()
+    }
+
+    pub fn store_proof(&self, proof: Option<DiskProof>) {
+        self.storage.proof_store.store_proof(proof);
     }
 
     pub fn submit_work(&mut self, effects: &mut Effects) {

@@ -28,7 +28,8 @@
 //!   a majority without it could be disjoint from a joint quorum of common voters.
 
 use lanecast_protocol::{
-    LogEnd, LogIndex, MemberId, MembershipStatus, NodeId, VoterStatus, WalRecord,
+    LogEnd, LogIndex, MemberId, MemberProbeReply, MembershipStatus, NodeId, Term, VoterStatus,
+    WalRecord,
 };
 
 use super::{Log, Member, MemberOutput, MemberState};
@@ -109,14 +110,44 @@ impl Member {
     pub fn build_membership_status(&self, voter_status: VoterStatus) -> MembershipStatus {
         let commit = self.log.get_point(self.log.get_commit_index());
         let weighted_voters = self.log.get_weighted_voters().iter();
+        // A log that may have been rolled back cannot show that its member is no voter.
+        let may_vote = self.is_voter() || voter_status == VoterStatus::Unproven;
         MembershipStatus {
-            voter_status: if self.is_voter() { voter_status } else { VoterStatus::NonVoter },
+            voter_status: if may_vote { voter_status } else { VoterStatus::NonVoter },
             voter_nodes: self.log.list_voter_nodes(),
             weighted_voter_nodes: weighted_voters.map(|voter| voter.node).collect(),
             last: self.log.get_last().to_log_end(),
             commit: commit.expect("commit_index is cached").to_log_end(),
             order_point: self.log.find_last_order_point(),
         }
+    }
+
+    /// Returns the answer to a peer's disk check. `disk_status` is that of this member's node.
+    pub fn build_probe_reply(&self, disk_status: VoterStatus) -> MemberProbeReply {
+        MemberProbeReply {
+            lane: self.lane,
+            incarnation: self.id.incarnation,
+            disk_status,
+            term: self.term,
+            is_leader: self.is_leader(),
+            is_fully_synced: self.is_fully_synced(),
+            last: self.log.get_last().to_log_end(),
+            weighted_voters: self.log.get_weighted_voters().to_vec(),
+            voter_nodes: self.log.list_voter_nodes(),
+        }
+    }
+
+    /// Rejects all terms before `term` from now on, as if this member had voted in it.
+    pub fn raise_term(&mut self, term: Term, output: &mut MemberOutput) {
+        if term > self.term {
+            self.enter_term(term, output);
+        }
+    }
+
+    /// Returns whether the disk holds at least `term`, and a log that reaches `log_end`.
+    pub fn has_synced(&self, term: Term, log_end: LogEnd) -> bool {
+        let synced_point = self.log.get_point(self.log.get_synced_index());
+        self.synced_term >= term && synced_point.is_some_and(|point| point.to_log_end() >= log_end)
     }
 
     pub(super) fn set_nonce(&mut self, nonce: u64) {

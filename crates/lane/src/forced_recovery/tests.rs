@@ -26,6 +26,7 @@ fn replay_node(node: u16, entry_count: u64) -> LaneRecovery {
     let mut recovery = LaneRecovery::new(&build_config(), NodeId(node), directory, |_| LogIndex(0));
     let identity = WalRecord::Identity { incarnation: Incarnation(0), directory_fingerprint: 1 };
     recovery.restore_record(identity, &mut Vec::new());
+    recovery.set_disk_proof(Some(crate::DiskProof::default()));
     for round in (1..=entry_count).map(Round) {
         let previous = recovery.lanes[0].0.get_log().get_last().id;
         let entry = Entry::new(LANE, Term(1), previous, round, None, Batch::default());
@@ -58,6 +59,18 @@ fn only_the_latest_log_of_a_minority_continues() {
     assert_eq!(plan_recovery(build_peer_state(&[5])), Ok(true));
     assert_eq!(plan_recovery(build_peer_state(&[6])), Err(Conflict::LaterLog));
     assert_eq!(plan_recovery(build_peer_state(&[4, 4])), Ok(false));
+}
+
+#[test]
+fn member_that_waits_for_a_disk_proof_completes_no_majority() {
+    let mut log_state = build_peer_state(&[4, 4]);
+    log_state.members[0].1.membership.voter_status = VoterStatus::Unproven;
+    assert_eq!(plan_recovery(log_state), Ok(true));
+
+    let mut recovery = replay_node(0, 5);
+    recovery.set_disk_proof(None);
+    let plan = recovery.plan_forced_recovery(build_peer_state(&[4, 4]), 1, Incarnation(7));
+    assert_eq!((plan.lanes.len(), plan.proven_incarnation), (1, None));
 }
 
 #[test]

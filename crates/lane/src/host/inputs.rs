@@ -42,6 +42,11 @@ impl LaneHost {
                     .outbox
                     .send_response(session, lanecast_protocol::Response::LaneBatches(logs));
             }
+            Input::Request { session, request: Request::ConfirmDisk }
+                if self.operator_sessions.contains_session(session) =>
+            {
+                self.confirm_disk();
+            }
             Input::Request { session, request } => {
                 let get_status = || RoleStatus::Lane(self.iter_statuses().collect());
                 effects.outbox.answer_status_request(session, &request, get_status);

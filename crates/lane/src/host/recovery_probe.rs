@@ -1,11 +1,11 @@
 //! Runs this node's disk check, and answers those of its peers.
 
 use lanecast_protocol::{
-    Incarnation, MemberId, MemberProbeReply, RecoveryProbeReply, Timestamp, VoterStatus, WalRecord,
+    Incarnation, MemberId, RecoveryProbeReply, Timestamp, VoterStatus, WalRecord,
 };
 
 use super::LaneHost;
-use crate::disk_check::DiskOrigin;
+use crate::disk_check::{DiskOrigin, DiskProof};
 use crate::effects::Effects;
 
 impl LaneHost {
@@ -16,7 +16,7 @@ impl LaneHost {
         effects: &mut Effects,
     ) -> Option<WalRecord> {
         let Some(disk_check) = &mut self.disk_check else {
-            self.lanes.iter_mut().for_each(|lane| lane.expire_longest_log(now));
+            self.update_disk_proof();
             return None;
         };
         let members = self.lanes.iter().map(|lane| lane.get_member());
@@ -32,37 +32,49 @@ impl LaneHost {
         }
         self.disk_check = None;
         self.join_lanes(now);
+        self.update_disk_proof();
         let directory_fingerprint = self.directory_fingerprint;
         (origin != DiskOrigin::Same)
             .then_some(WalRecord::Identity { incarnation, directory_fingerprint })
     }
 
+    fn update_disk_proof(&mut self) {
+        self.has_disk_proof =
+            self.has_disk_proof || self.lanes.iter().all(|lane| lane.has_reached_peer_bound());
+    }
+
+    /// Returns the proof to store before the effects of the last step are executed.
+    pub fn build_disk_proof(&self) -> Option<DiskProof> {
+        if let Some(disk_check) = &self.disk_check {
+            return disk_check.get_proof();
+        }
+        self.has_disk_proof.then_some(DiskProof {
+            incarnation: self.context.synced_records.incarnation,
+            record_count_min: self.context.synced_records.record_count,
+            record_count_max: self.context.record_count,
+        })
+    }
+
+    /// Takes the operator's statement that the disk was not rolled back before this start.
+    pub(super) fn confirm_disk(&mut self) {
+        tracing::warn!("the operator has confirmed that the disk was not rolled back");
+        self.disk_check.iter_mut().for_each(|check| check.confirm_disk());
+        self.lanes.iter_mut().for_each(|lane| lane.confirm_disk());
+    }
+
     /// Returns the voter status of each member that is a voter according to its log.
     pub fn get_disk_voter_status(&self) -> VoterStatus {
-        self.disk_check.as_ref().map_or(VoterStatus::CheckedVoter, |check| {
-            if check.is_disk_unreliable() {
-                VoterStatus::NonVoter
-            } else {
-                VoterStatus::UncheckedVoter
-            }
-        })
+        self.disk_check.as_ref().map_or(VoterStatus::CheckedVoter, |check| check.get_voter_status())
     }
 
     pub(super) fn build_probe_reply(&self, subject: MemberId) -> RecoveryProbeReply {
         let record_count = self.record_counts.get_record_count(subject.node, subject.incarnation);
         let mut probe_reply = RecoveryProbeReply { record_count, ..RecoveryProbeReply::default() };
         for member in self.iter_members() {
-            let (lane, term) = (member.get_lane(), member.get_term());
-            let status = member.build_membership_status(self.get_disk_voter_status());
-            let (voter_status, voter_nodes) = (status.voter_status, status.voter_nodes);
-            probe_reply.frontiers.push((lane, status.commit));
-            probe_reply.member_terms.push(MemberProbeReply {
-                lane,
-                term,
-                last: member.get_log().get_last().to_log_end(),
-                voter_status,
-                voter_nodes,
-            });
+            let disk_status = self.get_disk_voter_status();
+            let commit = member.build_membership_status(disk_status).commit;
+            probe_reply.frontiers.push((member.get_lane(), commit));
+            probe_reply.member_terms.push(member.build_probe_reply(disk_status));
         }
         probe_reply
     }

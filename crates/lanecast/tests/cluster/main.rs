@@ -14,6 +14,7 @@ mod commands;
 mod corruption;
 mod credentials;
 mod deduplication;
+mod disk_proofs;
 mod distributed_bench;
 mod doc_examples;
 mod epochs;

@@ -92,10 +92,12 @@ async fn write_that_was_replayed_after_a_crash_survives_a_power_loss() {
 
     // `faulty_node` confirms that write and later ones, loses power, and is then their only holder.
     scenario.resume_node(holder).unwrap();
+    scenario.confirm_waiting_disk(faulty_node).await;
     load.wait_for_acknowledgements(3 * PROGRESS_COUNT).await;
     scenario.cut_power(&[faulty_node, holder]).unwrap();
     scenario.restart_node(faulty_node).unwrap();
     scenario.restart_node(stopped_node).unwrap();
+    scenario.confirm_waiting_disk(faulty_node).await;
     scenario.finish_load(load).await;
     scenario.restart_node(holder).unwrap();
     scenario.verify_history().await;

@@ -113,6 +113,7 @@ impl<S: StateMachine> Replica<S> {
             | Request::ProcessStatus
             | Request::Frontiers
             | Request::LaneBatches
+            | Request::ConfirmDisk
             | Request::EnableReceipts
             | Request::Head => {
                 let get_status = || RoleStatus::Replica(self.build_status());

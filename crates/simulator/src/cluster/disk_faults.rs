@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use lanecast_protocol::NodeId;
+use lanecast_protocol::{MemberStatus, NodeId, Request};
 use lanecast_storage::ID_INDEX_DIRECTORY_NAME;
 use lanecast_storage::disk::MemoryDisk;
 use rand::RngExt;
@@ -104,10 +104,23 @@ impl Cluster {
         tracing::info!(%node, ?mode, "disk restored");
         let copy_id = (mode == RestoreMode::Copy).then(|| self.random.random());
         let disk = self.change_disk(node);
-        disk.files = snapshot.files.copy_disk(copy_id);
+        let old_files = std::mem::replace(&mut disk.files, snapshot.files.copy_disk(copy_id));
+        disk.files.inherit_volatile_words(&old_files);
         disk.is_damaged = snapshot.is_damaged;
         disk.reset_failure();
         self.oracle.replace_disk(node, Some(snapshot.logs.clone()));
+    }
+
+    /// Returns whether `node` runs, and waits for a proof that its disk was not rolled back.
+    pub fn is_disk_unproven(&self, node: NodeId) -> bool {
+        let is_unproven = |status: MemberStatus| status.is_disk_unproven();
+        self.find_lane_role(node).is_some_and(|lane| lane.host.iter_statuses().any(is_unproven))
+    }
+
+    /// Does what `lanecast node confirm-disk` does.
+    pub fn confirm_disk(&mut self, node: NodeId) {
+        tracing::info!(%node, "disk confirmed");
+        self.send_operator_request(node, Request::ConfirmDisk);
     }
 
     /// Returns the path and length of each file in the `wal` directory of `node`, in order of name.

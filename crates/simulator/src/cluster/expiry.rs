@@ -63,12 +63,17 @@ impl Cluster {
 
     /// Delivers one request of `lanecast expire-ids` to `node`, if that has a process.
     pub fn request_expiry(&mut self, node: NodeId, horizon: IdTime) {
+        self.oracle.observe_expiry_request(horizon);
+        self.send_operator_request(node, Request::ExpireIds { horizon });
+    }
+
+    /// Delivers `request` to the lane role of `node`, if that has a process.
+    pub(super) fn send_operator_request(&mut self, node: NodeId, request: Request) {
         let (session, home_region) = (OPERATOR_SESSION, self.config.regions[0].clone());
         let identity = ClientIdentity { client_id: ClientId::OPERATOR, home_region };
-        self.oracle.observe_expiry_request(horizon);
         for input in [
             Input::SessionOpened { session, identity },
-            Input::Request { session, request: Request::ExpireIds { horizon } },
+            Input::Request { session, request },
             Input::SessionClosed { session },
         ] {
             self.deliver_input(Endpoint { node, role: Role::Lane }, input);

@@ -200,7 +200,7 @@ impl Cluster {
         self.nodes[to_index(node)].process.as_deref()
     }
 
-    fn find_lane_role(&self, node: NodeId) -> Option<&LaneRole> {
+    pub(super) fn find_lane_role(&self, node: NodeId) -> Option<&LaneRole> {
         self.find_process(node)?.lane.as_ref()
     }
 }

@@ -220,6 +220,7 @@ impl Cluster {
                 let completions = lane.workers.completions.drain(..);
                 let result = lane.host.run_step(now, &mut inputs, completions, effects);
                 lane.check_step(node, effects, &mut self.oracle);
+                lane.workers.store_proof(lane.host.build_disk_proof());
                 lane.workers.submit_work(effects);
                 lane.workers.start_work(&machine.disk, &mut self.scheduler, &mut self.random);
                 result

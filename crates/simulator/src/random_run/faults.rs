@@ -6,7 +6,6 @@ use lanecast_protocol::{HistoryPolicy, NodeId, Role, TransferStatus};
 use rand::{RngExt, SeedableRng};
 
 use super::injector::FaultInjector;
-use super::liveness::CONVERGENCE_TIMEOUT;
 use super::{choose_item, draw_duration};
 use crate::{
     Delivery, Host, LinkState, NetworkFaults, NodeLimits, NodeState, Random, RestoreMode, Stutter,
@@ -73,7 +72,13 @@ fn interrupt_sync(injector: &mut FaultInjector<'_>, node: NodeId) {
 
 fn cut_power(injector: &mut FaultInjector<'_>, node: NodeId) {
     injector.cluster.cut_power(node);
-    schedule_start(injector, node);
+    let is_confirmed = injector.random.random_bool(0.2);
+    injector.schedule_repair(move |injector| {
+        injector.cluster.start_node(node);
+        if is_confirmed {
+            injector.confirm_intact_disk(node);
+        }
+    });
 }
 
 fn cut_all_power(injector: &mut FaultInjector<'_>, node: NodeId) {
@@ -283,28 +288,14 @@ fn restore_copy(injector: &mut FaultInjector<'_>, node: NodeId) {
     }
 }
 
-/// A rollback in place is detected only by a reachable recovery peer that has received the node's last
-/// messages, so no other fault lasts from before it until the end of the disk check.
+/// Rolls the disk back during any other faults. With a reboot only the peers can tell, and a power loss
+/// of all nodes also makes them forget the node's record count.
 fn roll_back_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
-    if !injector.snapshots.contains_key(&node) || injector.random.random() {
+    if !injector.snapshots.contains_key(&node) || !injector.try_lose_data(node) {
         return;
     }
-    injector.end_faults();
-    let cluster = &mut *injector.cluster;
-    let lane_nodes = cluster.list_nodes_with_role(Role::Lane);
-    cluster.wait_until(CONVERGENCE_TIMEOUT, "all members vote", |cluster| {
-        lane_nodes.iter().all(|&node| cluster.is_full_voter(node))
-    });
-    cluster.run_for(Duration::from_millis(2 * MESSAGE_DELAY_MS_MAX));
-    if injector.try_lose_data(node) {
-        let cluster = &mut *injector.cluster;
-        cluster.restore_disk(node, &injector.snapshots[&node], RestoreMode::InPlace);
-        cluster.run_for(Duration::from_millis(100));
-        cluster.start_node(node);
-        cluster.wait_until(CONVERGENCE_TIMEOUT, "the disk is checked", |cluster| {
-            cluster.is_disk_checked(node)
-        });
-    }
+    choose_item(injector.random, &[crash_node, cut_power, cut_all_power])(injector, node);
+    injector.cluster.restore_disk(node, &injector.snapshots[&node], RestoreMode::InPlace);
 }
 
 /// Submits more than a pushed vote, a message or a batch can hold, and stops `node` soon after.

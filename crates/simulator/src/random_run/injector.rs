@@ -31,6 +31,8 @@ pub struct FaultInjector<'a> {
     repair_count: usize,
     /// The nodes that have lost data or have never voted, and are not voters yet.
     pub lost_nodes: BTreeSet<NodeId>,
+    /// Those of `lost_nodes` that have lost data.
+    lossy_nodes: BTreeSet<NodeId>,
     /// The nodes with damage that no recovery has seen yet.
     pub damaged_nodes: BTreeSet<NodeId>,
     pub has_sent_burst: bool,
@@ -45,6 +47,7 @@ impl<'a> FaultInjector<'a> {
             random,
             repairs: BTreeMap::new(),
             repair_count: 0,
+            lossy_nodes: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
             has_sent_burst: false,
             snapshots: BTreeMap::new(),
@@ -87,6 +90,22 @@ impl<'a> FaultInjector<'a> {
             repair(self);
         }
         self.cluster.heal_all();
+        // In all other lanes, the return of every member must end the wait.
+        self.update_lost_nodes();
+        for lane in self.cluster.get_config().lanes.clone() {
+            if lane.members.len() == 1
+                || lane.iter_holders().any(|node| self.lossy_nodes.contains(&node))
+            {
+                lane.iter_holders().for_each(|node| self.confirm_intact_disk(node));
+            }
+        }
+    }
+
+    /// Does what a truthful operator does about a node that waits for a proof of its disk.
+    pub fn confirm_intact_disk(&mut self, node: NodeId) {
+        if !self.lossy_nodes.contains(&node) && self.cluster.is_disk_unproven(node) {
+            self.cluster.confirm_disk(node);
+        }
     }
 
     /// Counts `node` as lost and returns true, if all of its lanes keep an intact majority.
@@ -100,6 +119,7 @@ impl<'a> FaultInjector<'a> {
             !holders.contains(&node) || lost_count <= lane.members.len() / 2
         }) && self.cluster.list_nodes_with_role(Role::Lane).contains(&node);
         self.lost_nodes.extend(is_allowed.then_some(node));
+        self.lossy_nodes.extend(is_allowed.then_some(node));
         is_allowed
     }
 
@@ -109,6 +129,7 @@ impl<'a> FaultInjector<'a> {
                 || self.cluster.has_unverified_damage(node)
                 || !self.cluster.is_full_voter(node)
         });
+        self.lossy_nodes.retain(|node| self.lost_nodes.contains(node));
     }
 
     fn take_snapshot(&mut self) {

@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
-use lanecast_protocol::{
-    ConsensusMessage, LaneMessage, NodeId, NodeMessage, Refusal, Role, SubmitStatus,
-};
-use lanecast_simulator::{Cluster, Delivery, Load, NodeState, RareState, RestoreMode, Topology};
+use lanecast_protocol::{NodeId, Refusal, Role, SubmitStatus};
+use lanecast_simulator::{Cluster, Load, NodeState, RareState, RestoreMode, Topology};
 
 use crate::support::*;
 
@@ -102,135 +100,6 @@ fn disk_rolled_back_in_place_elects_nobody_while_the_replicas_start_late() {
         assert_no_election(&mut cluster, &[lagging, holder]);
     }
     assert_recovery(&mut cluster);
-}
-
-/// When the replicas stop, before a power loss that follows a posting on the leader and one follower.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Replicas {
-    Intact,
-    /// With the power loss, and they lose their disks.
-    Emptied,
-    /// This long before the follower's older state.
-    StoppedBefore(Duration),
-}
-
-/// Starts all nodes but the leader, and returns whether the other two members elect one of them.
-fn is_elected_after_power_loss(replicas: Replicas, is_rolled_back: bool) -> bool {
-    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
-    let [leader, lagging, holder] = get_members(&cluster);
-    let replica_nodes = cluster.list_nodes_with_role(Role::Replica);
-    cluster.run_for(Duration::from_secs(1));
-    if let Replicas::StoppedBefore(duration) = replicas {
-        replica_nodes.iter().for_each(|&node| cluster.crash_node(node));
-        cluster.run_for(duration);
-    }
-    cluster.isolate_host(lagging);
-    cluster.run_for(Duration::from_millis(200));
-    let snapshot = cluster.take_disk_snapshot(holder);
-    let call = cluster.submit_to_lane(LANE);
-    cluster.run_for(Duration::from_secs(1));
-    assert!(cluster.find_position(call).is_some());
-    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
-    if is_rolled_back {
-        cluster.restore_disk(holder, &snapshot, RestoreMode::InPlace);
-    }
-    if replicas == Replicas::Emptied {
-        replica_nodes.iter().for_each(|&node| cluster.wipe_disk(node));
-    }
-    cluster.run_for(Duration::from_secs(1));
-    cluster.reconnect_host(lagging);
-
-    // At the second start, the replicas have stored what the two members told them.
-    let nodes = Vec::from_iter(cluster.list_nodes().into_iter().filter(|&node| node != leader));
-    let is_elected = (0..2).any(|_| {
-        nodes.iter().for_each(|&node| cluster.restart_node(node));
-        cluster.run_until(Duration::from_secs(3), |cluster| cluster.find_leader(LANE).is_some())
-    });
-    assert!(!(is_elected && is_rolled_back), "a disk that lacks an acknowledged posting has voted");
-    assert_recovery(&mut cluster);
-    is_elected
-}
-
-#[test]
-fn intact_majority_continues_after_a_power_loss_without_the_third_member() {
-    assert!(is_elected_after_power_loss(Replicas::Intact, false));
-}
-
-#[test]
-fn replicas_are_witnesses_after_a_stall_of_the_order() {
-    let topology = Topology { lane_count: 2, ..Topology::default() };
-    let mut cluster = Cluster::start(separate_roles(topology), 1);
-    cluster.run_for(Duration::from_secs(1));
-    let filter = cluster.add_filter(|envelope| match envelope.message {
-        NodeMessage::Lane(LaneMessage::Consensus { lane, .. }) if lane != LANE => Delivery::Drop,
-        _ => Delivery::Deliver,
-    });
-    cluster.run_for(Duration::from_secs(30));
-    cluster.stop_all_nodes();
-    cluster.remove_filter(filter);
-    let [absent_node, ..] = get_members(&cluster);
-    let nodes = cluster.list_nodes().into_iter().filter(|&node| node != absent_node);
-    nodes.for_each(|node| cluster.start_node(node));
-    cluster
-        .wait_until(TIMEOUT, "a leader is elected", |cluster| cluster.find_leader(LANE).is_some());
-}
-
-#[test]
-fn empty_replicas_and_restarted_aggregators_confirm_no_disk() {
-    assert!(!is_elected_after_power_loss(Replicas::Emptied, true));
-}
-
-#[test]
-fn replicas_that_stopped_long_before_the_end_of_a_disk_do_not_confirm_it() {
-    assert!(!is_elected_after_power_loss(Replicas::StoppedBefore(Duration::from_secs(20)), true));
-}
-
-/// No member has recorded the commit of the posting, and no replica has stored it. All members return,
-/// and the one that holds the posting is the last to campaign.
-#[test]
-fn member_that_lost_its_last_sync_elects_no_shorter_log_than_that_of_a_running_peer() {
-    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
-    let [leader, lagging, holder] = get_members(&cluster);
-    cluster
-        .list_nodes_with_role(Role::Replica)
-        .into_iter()
-        .for_each(|node| cluster.pause_node(node));
-    let snapshot = cluster.take_disk_snapshot(holder);
-    let call = cluster.submit_to_lane(LANE);
-    let filter = cluster.add_filter(move |envelope| match envelope.message {
-        NodeMessage::Lane(LaneMessage::Consensus { .. }) if envelope.destination.node != holder => {
-            Delivery::Drop
-        }
-        _ => Delivery::Deliver,
-    });
-    let status = cluster.wait_for_status(call, TIMEOUT);
-    assert!(matches!(status, SubmitStatus::Ordered(_)), "status={status:?}");
-    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
-    cluster.restore_disk(holder, &snapshot, RestoreMode::InPlace);
-    cluster.run_for(Duration::from_secs(1));
-    cluster.remove_filter(filter);
-
-    let filter = cluster.add_filter(move |envelope| match envelope.message {
-        NodeMessage::Lane(LaneMessage::Consensus {
-            message: ConsensusMessage::PreVoteRequest { .. } | ConsensusMessage::Vote { .. },
-            ..
-        }) if envelope.source.node == leader => Delivery::Drop,
-        _ => Delivery::Deliver,
-    });
-    cluster.list_nodes().into_iter().for_each(|node| cluster.start_node(node));
-    let is_elected = cluster.run_until(Duration::from_millis(900), |cluster| {
-        [lagging, holder].map(Some).contains(&cluster.find_leader(LANE))
-    });
-    assert!(!is_elected, "a log without the posting was elected");
-    cluster.remove_filter(filter);
-    assert_recovery(&mut cluster);
-}
-
-/// An open bug: no node can tell this from an intact majority; see `journal/bug-old-disk-votes.md`.
-#[test]
-#[should_panic(expected = "a disk that lacks an acknowledged posting has voted")]
-fn rollback_to_where_all_witnesses_stopped_elects_nobody() {
-    is_elected_after_power_loss(Replicas::StoppedBefore(Duration::ZERO), true);
 }
 
 /// Commits a posting on the leader and one follower, and restores that follower from an older copy.

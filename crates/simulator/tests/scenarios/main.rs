@@ -10,6 +10,7 @@ mod clocks;
 mod commit_times;
 mod compression;
 mod corruption;
+mod disk_proofs;
 mod disks;
 mod drain;
 mod elections;

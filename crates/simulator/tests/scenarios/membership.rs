@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ConsensusMessage, LaneMessage, MemberId, NodeId, NodeMessage, RetentionConfig, Role,
+    ConsensusMessage, LaneMessage, MemberId, NodeId, NodeMessage, RetentionConfig,
 };
 use lanecast_simulator::{
     Cluster, Delivery, Envelope, LinkState, Load, RareState, RestoreMode, Topology,
 };
 
+use crate::disk_proofs::confirm_waiting_disks;
 use crate::support::*;
 
 /// Returns the voters at the last, the synced and the committed index of each member's log.
@@ -52,6 +53,15 @@ fn interrupt_each_step(member_count: usize, wiped_count: usize) {
         }
         cluster.cut_power(members[0]);
         cluster.run_for(Duration::from_millis(500));
+        cluster.start_node(members[0]);
+        // The rebooted leader has no proof while a wiped member's old incarnation is a voter.
+        if !cluster.run_until(Duration::from_secs(2), |cluster| cluster.is_disk_checked(members[0]))
+        {
+            let voters = cluster.find_member(members[0], LANE).unwrap().get_log().get_voters();
+            let is_old_voter = |&node| voters.contains(&MemberId::new_initial_member(node));
+            assert!(wiped.iter().any(is_old_voter), "{cluster}");
+            confirm_waiting_disks(&mut cluster, &members[..1]);
+        }
         assert_recovery(&mut cluster);
         let coverage = cluster.get_coverage();
         assert!(coverage.get_count(RareState::MembershipChange) >= wiped_count as u64);
@@ -189,25 +199,4 @@ fn intact_leader_continues_after_a_second_disk_is_lost_during_a_catch_up() {
     cluster.start_node(second);
     let call = cluster.submit_to_lane(LANE);
     cluster.wait_until(TIMEOUT, "the lane delivers again", |cluster| cluster.is_delivered(call));
-}
-
-/// An open bug; see `journal/bug-lane-waits-for-a-witness.md`.
-#[test]
-#[should_panic(expected = "waiting until the intact majority elects a leader")]
-fn intact_majority_continues_without_a_witness() {
-    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
-    measure_delivery(&mut cluster);
-    let [absent_node, ..] = get_members(&cluster);
-    cluster.stop_all_nodes();
-    cluster
-        .list_nodes_with_role(Role::Replica)
-        .into_iter()
-        .for_each(|node| cluster.wipe_disk(node));
-    // A mark in flight would make an aggregator a witness.
-    cluster.run_for(Duration::from_secs(1));
-    let nodes = cluster.list_nodes().into_iter().filter(|&node| node != absent_node);
-    nodes.for_each(|node| cluster.start_node(node));
-    cluster.wait_until(TIMEOUT, "the intact majority elects a leader", |cluster| {
-        cluster.find_leader(LANE).is_some()
-    });
 }

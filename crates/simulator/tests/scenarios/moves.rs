@@ -8,6 +8,7 @@ use lanecast_protocol::{
 };
 use lanecast_simulator::{Cluster, Delivery, Load, RestoreMode, Topology};
 
+use crate::disk_proofs::confirm_waiting_disks;
 use crate::drain::measure_longest_stall;
 use crate::installation::*;
 use crate::support::*;
@@ -209,6 +210,7 @@ fn common_voters_restart_and_continue_without_the_region_of_a_move() {
     [from, to, second, third].into_iter().for_each(|node| cluster.cut_power(node));
     [second, third].into_iter().for_each(|node| cluster.start_node(node));
     assert!(cluster.find_member(second, LANE).unwrap().has_surplus_voter());
+    confirm_waiting_disks(&mut cluster, &[second, third]);
     cluster.wait_until(TIMEOUT, "the removal commits", Cluster::are_moves_complete);
     measure_delivery(&mut cluster);
     assert_ids_survive(&mut cluster);
@@ -393,6 +395,10 @@ fn copy_from_before_a_join_does_not_get_the_vote_back() {
     cluster.deliver_config(to);
     cluster.run_for(SECOND);
     assert_ne!(cluster.find_member(to, LANE).unwrap().get_id(), voter);
+    cluster.heal_all();
+    let mut intact_nodes = cluster.list_members(LANE);
+    intact_nodes.retain(|&node| node != to);
+    confirm_waiting_disks(&mut cluster, &intact_nodes);
     assert_ids_survive(&mut cluster);
 }
 
@@ -459,8 +465,8 @@ fn lane_elects_a_leader_when_only_the_removed_voter_holds_its_removal() {
     // 300 such transfers exceed the suffix of one vote.
     for transfer_count in [0, 300] {
         let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
-        let [leader, _, from] = get_members(&cluster);
-        start_move(&mut cluster, from);
+        let [leader, second, from] = get_members(&cluster);
+        let to = start_move(&mut cluster, from);
         replicate_change_to(&mut cluster, 3, from);
         cluster.wait_until(TIMEOUT, "the old member has its removal", |cluster| {
             !cluster.find_member(from, LANE).unwrap().is_voter()
@@ -477,6 +483,7 @@ fn lane_elects_a_leader_when_only_the_removed_voter_holds_its_removal() {
         cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
         cluster.wipe_disk(leader);
         cluster.heal_all();
+        confirm_waiting_disks(&mut cluster, &[second, from, to]);
         wait_until_moved(&mut cluster, from);
         assert_recovery(&mut cluster);
     }
@@ -497,6 +504,11 @@ fn two_copies_from_before_a_move_finish_their_disk_checks() {
     copies.iter().for_each(|(node, copy)| cluster.restore_disk(*node, copy, RestoreMode::Copy));
     // A message in flight would tell a recovery peer that the disks are old.
     cluster.run_for(SECOND);
+    // A copy's answer proves nothing, so the three intact members wait for the operator.
+    cluster.heal_all();
+    let mut intact_nodes = cluster.list_members(LANE);
+    intact_nodes.retain(|node| copies.iter().all(|copy| copy.0 != *node));
+    confirm_waiting_disks(&mut cluster, &intact_nodes);
     assert_recovery(&mut cluster);
     // The move takes two changes, and so does the replacement of each copy's incarnation.
     assert_eq!(count_changes(&cluster), 6);

@@ -5,11 +5,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, RngExt};
 
-use super::{BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES};
+use super::{
+    BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES,
+    VOLATILE_WORD_COUNT, VolatileWords,
+};
 
 /// A simulated [`Disk`]. Clones share their contents.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +35,13 @@ struct DiskState {
     unlinked_inodes: Vec<usize>,
     /// The number of modifications that still succeed, and the error of all later ones.
     failure: Option<(usize, ErrorKind)>,
+    volatile_words: BTreeMap<u64, Arc<[AtomicU64; VOLATILE_WORD_COUNT]>>,
+}
+
+impl VolatileWords for [AtomicU64; VOLATILE_WORD_COUNT] {
+    fn get_words(&self) -> &[AtomicU64; VOLATILE_WORD_COUNT] {
+        self
+    }
 }
 
 /// A create, or with `source` a rename, or without `inode` a removal.
@@ -196,6 +207,7 @@ impl MemoryDisk {
             link.apply_to(&mut state.durable_names);
         }
         state.names = state.durable_names.clone();
+        state.volatile_words.clear();
         for &inode in state.names.values() {
             state.inodes[inode].lose_power(rng);
         }
@@ -209,8 +221,15 @@ impl MemoryDisk {
         state.locked_directories.clear();
         state.inodes.iter_mut().for_each(|inode| inode.handle = Arc::default());
         state.failure = None;
+        state.volatile_words.clear();
         state.copy_id = copy_id.unwrap_or(state.copy_id);
         MemoryDisk { state: Arc::new(Mutex::new(state)) }
+    }
+
+    /// Takes over the volatile words of `old_disk`, which this disk replaces without a reboot.
+    pub fn inherit_volatile_words(&self, old_disk: &MemoryDisk) {
+        let words = old_disk.lock_state().volatile_words.clone();
+        self.lock_state().volatile_words = words;
     }
 
     /// Returns the contents of a file, including unsynced writes.
@@ -319,6 +338,14 @@ impl Disk for MemoryDisk {
         let state = self.lock_state();
         // A directory has no inode.
         Ok(state.find_inode(path).map_or(0, |inode| state.copy_id ^ inode as u64))
+    }
+
+    fn map_volatile_words(
+        &self,
+        key: u64,
+        _directory: &Path,
+    ) -> io::Result<Arc<dyn VolatileWords>> {
+        Ok(self.lock_state().volatile_words.entry(key).or_default().clone())
     }
 
     fn get_free_bytes(&self, _path: &Path) -> io::Result<u64> {

@@ -9,10 +9,13 @@ mod memory;
 mod overwrite_marker;
 mod system;
 mod tree_sync;
+mod volatile_file;
 
 use std::fmt::Debug;
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use rustix::io::Errno;
 
@@ -20,6 +23,7 @@ pub(crate) use aligned_buffer::AlignedBuffer;
 pub use memory::MemoryDisk;
 pub use system::SystemDisk;
 pub use tree_sync::sync_tree;
+pub use volatile_file::{VOLATILE_DIRECTORY_VARIABLE, remove_volatile_words};
 
 /// The unit of atomic writes, and the alignment of offsets and lengths in aligned I/O.
 pub const SECTOR_BYTES: usize = 512;
@@ -44,6 +48,13 @@ pub enum OpenMode {
 
 /// An exclusive lock, which is released when it is dropped or its process ends.
 pub type DirectoryLock = Box<dyn Debug + Send + Sync>;
+
+pub const VOLATILE_WORD_COUNT: usize = 4;
+
+/// Memory that outlives a process, but not a power loss. A new one holds zeros.
+pub trait VolatileWords: Debug + Send + Sync {
+    fn get_words(&self) -> &[AtomicU64; VOLATILE_WORD_COUNT];
+}
 
 /// A file system.
 pub trait Disk: Debug + Send + Sync {
@@ -77,6 +88,14 @@ pub trait Disk: Debug + Send + Sync {
     /// first marker, and another value after each overwrite.
     fn renew_overwrite_marker(&self, _path: &Path) -> io::Result<u64> {
         Ok(0)
+    }
+    /// Returns the machine's words for `key`, which describe `directory`. They are no part of the disk.
+    fn map_volatile_words(
+        &self,
+        _key: u64,
+        _directory: &Path,
+    ) -> io::Result<Arc<dyn VolatileWords>> {
+        Err(io::ErrorKind::Unsupported.into())
     }
     /// Returns the bytes that can still be written to the file system of `path`.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;

@@ -6,12 +6,15 @@ use std::num::NonZeroU64;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Instant, SystemTime};
 
 use crc_fast::{CrcAlgorithm, checksum};
 use rustix::fs::{Advice, AtFlags, OFlags, StatxFlags, fadvise, fcntl_setfl, statvfs, statx};
 
-use super::{BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES};
+use super::{
+    BUFFER_ALIGNMENT_BYTES, DirectoryLock, Disk, DiskFile, OpenMode, SECTOR_BYTES, VolatileWords,
+};
 
 const REMOVAL_STEP_BYTES: u64 = 2 << 20;
 
@@ -139,6 +142,10 @@ impl Disk for SystemDisk {
 
     fn renew_overwrite_marker(&self, path: &Path) -> io::Result<u64> {
         super::overwrite_marker::renew_marker(path)
+    }
+
+    fn map_volatile_words(&self, key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
+        super::volatile_file::map_words(key, directory)
     }
 
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {

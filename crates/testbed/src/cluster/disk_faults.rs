@@ -4,6 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use lanecast_storage::disk::remove_volatile_words;
 
 use super::directory::OpenDirectory;
 use super::files::{copy_entries, remove_entries};
@@ -75,8 +76,8 @@ impl LocalCluster {
             .with_context(|| format!("cannot restore {} from {}", path.display(), backup.display()))
     }
 
-    /// Kills the nodes at the same time, and discards all that they have not synced. A node may
-    /// already be dead. Requires [`VolumeKind::Ext4Image`].
+    /// Kills the nodes at the same time, and discards their disk proofs and all that they have not
+    /// synced. A node may already be dead. Requires [`VolumeKind::Ext4Image`].
     pub fn cut_power(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
         // A node that kept running would react to its file system's errors, which it never observes
         // in a real power loss.
@@ -93,6 +94,17 @@ impl LocalCluster {
         names.iter().try_for_each(|name| {
             let index = self.find_node_index(name.as_ref())?;
             self.volumes[index].remount_file_system()
+        })?;
+        self.reboot_machines(names)
+    }
+
+    /// Kills the nodes, and removes the disk proofs that a reboot loses. Their unsynced writes stay.
+    pub fn reboot_machines(&mut self, names: &[impl AsRef<str>]) -> Result<()> {
+        self.kill_nodes(names)?;
+        let paths = names.iter().map(|name| self.get_directory().get_node_data_path(name.as_ref()));
+        paths.filter(|path| path.exists()).try_for_each(|path| {
+            remove_volatile_words(&path)
+                .with_context(|| format!("cannot remove the disk proof of {}", path.display()))
         })
     }
 

@@ -5,6 +5,7 @@
 pub mod authority;
 pub mod certificate;
 pub mod client;
+mod confirm_disk;
 mod drain;
 pub mod lane;
 mod lost_majority;

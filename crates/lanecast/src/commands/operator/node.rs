@@ -22,8 +22,8 @@ use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_unti
 use super::removal::{list_incomplete_lanes, store_remaining_state};
 use super::statement_coverage::check_remaining_statements;
 use super::{
-    OperatorFlags, ValidityFlags, commit_and_report, drain, find_node, load_authority, print_table,
-    revoke_certificates,
+    OperatorFlags, ValidityFlags, commit_and_report, confirm_disk, drain, find_node,
+    load_authority, print_table, revoke_certificates,
 };
 use crate::commands::client_flags::parse_timeout;
 
@@ -63,6 +63,9 @@ pub enum Command {
         #[command(flatten)]
         flags: OperatorFlags,
     },
+    /// State that the disk of a rebooted lane node was not rolled back, so that it votes while another
+    /// member is away.
+    ConfirmDisk(confirm_disk::Arguments),
     /// List the nodes, and whether each runs with the latest cluster file and certificate.
     List(OperatorFlags),
     /// Wait until every node runs with the latest cluster file and certificate.
@@ -118,6 +121,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Drain(arguments) => return drain::drain_node(arguments),
         Command::Undrain { name, flags } => drop(drain::set_draining(&flags, &name, false)?),
+        Command::ConfirmDisk(arguments) => confirm_disk::confirm_disk(arguments)?,
         Command::List(flags) => list_nodes(&flags)?,
         Command::Wait { timeout, flags } => return wait_for_nodes(&flags, timeout),
     }

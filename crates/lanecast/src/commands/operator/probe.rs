@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use lanecast_client::{
-    ClientError, fetch_frontiers, fetch_lane_batches, fetch_status, request_snapshot,
+    ClientError, confirm_disk, fetch_frontiers, fetch_lane_batches, fetch_status, request_snapshot,
 };
 use lanecast_protocol::{
     ClusterConfig, Endpoint, EntryId, LaneId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
@@ -110,6 +110,11 @@ impl Prober {
         self.ask_roles(nodes, &[Role::Replica], async |connector, endpoint| {
             request_snapshot(connector, endpoint, round, timeout).await
         })
+    }
+
+    /// Does what [`Prober::fetch_statuses`] does for a lane node, after confirming its disk.
+    pub fn confirm_disk(&self, node: &NodeConfig) -> Result<(NodeId, RoleStatus), String> {
+        self.ask_roles(std::slice::from_ref(node), &[Role::Lane], confirm_disk).remove(0)
     }
 
     fn ask_roles<T>(

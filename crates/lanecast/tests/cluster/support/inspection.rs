@@ -50,12 +50,29 @@ impl TestCluster {
         .await;
     }
 
-    /// Waits until a cold backup would start without any one lane node: each replica is a witness of each lane.
+    /// Waits until the node has logged that it lacks a proof of its disk, which takes 5 s, and requires
+    /// that it still votes in no lane.
+    pub async fn wait_until_disk_is_unproven(&self, name: &str) {
+        let count_errors = || self.read_log(name).matches("this node has no proof").count();
+        let old_count = count_errors();
+        wait_until(&format!("{name} waits for a proof"), async || count_errors() > old_count).await;
+        let members = self.fetch_members(name).await;
+        let is_waiting = |member: &MemberStatus| member.is_disk_unproven() && !member.is_voter;
+        assert!(!members.is_empty() && members.iter().all(is_waiting), "{members:?}");
+    }
+
+    /// Requires that the node waits for a proof of its disk, and then runs `node confirm-disk`.
+    pub async fn confirm_waiting_disk(&self, name: &str) {
+        self.wait_until_disk_is_unproven(name).await;
+        run_command(&mut self.build_command(&format!("node confirm-disk {name}")), 0).await;
+    }
+
+    /// Waits until a cold backup would start without any one lane node: each replica has stored each frontier.
     pub async fn wait_until_backup_is_redundant(&self) {
         let config = self.get_config();
         for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica)) {
             let path = self.get_directory().get_node_data_path(&node.name);
-            wait_until("the replica is a witness of each lane", async || {
+            wait_until("the replica stores the frontier of each lane", async || {
                 let frontiers = load_stored_frontiers(config, &path);
                 frontiers.iter().map(|frontier| frontier.index.0).min() > Some(0)
             })

@@ -1,0 +1,130 @@
+//! Words in a shared memory file, which outlive their process but neither a reboot nor a container's
+//! own `/dev/shm`. No backup or rollback of a disk changes them.
+//!
+//! A file holds the words, and then the path of the directory that they describe. Its users hold a
+//! shared lock. Opening a file removes the unlocked ones whose directory no longer exists.
+
+use std::ffi::OsString;
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use memmap2::{MmapOptions, MmapRaw};
+use rustix::fs::statfs;
+use rustix::process::geteuid;
+
+use super::{VOLATILE_WORD_COUNT, VolatileWords};
+
+/// Names the tmpfs under which the files are kept, in place of `/dev/shm`.
+pub const VOLATILE_DIRECTORY_VARIABLE: &str = "LANECAST_VOLATILE_DIRECTORY";
+const WORDS_BYTES: usize = VOLATILE_WORD_COUNT * size_of::<u64>();
+
+#[derive(Debug)]
+struct VolatileFile {
+    mapping: MmapRaw,
+    _locked_file: File,
+}
+
+impl VolatileWords for VolatileFile {
+    #[expect(unsafe_code, reason = "a mapping has no safe view as atomics")]
+    fn get_words(&self) -> &[AtomicU64; VOLATILE_WORD_COUNT] {
+        // SAFETY: the mapping is page-aligned, has `WORDS_BYTES` bytes and lives as long as `self`. Its
+        // file is in a directory that only this user can write to, and is never truncated.
+        unsafe { &*self.mapping.as_mut_ptr().cast() }
+    }
+}
+
+/// See [`super::Disk::map_volatile_words`].
+pub(super) fn map_words(key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
+    let parent = open_parent_directory()?;
+    remove_files(&parent, |file, directory| {
+        matches!(directory.try_exists(), Ok(false)) && file.try_lock().is_ok()
+    })?;
+    let path = parent.join(format!("{key:016x}"));
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock_shared()?;
+    // The write allocates the page, so a full tmpfs fails here and not with SIGBUS at a store.
+    let mut name = fs::canonicalize(directory)?.into_os_string().into_vec();
+    name.push(0);
+    file.write_all_at(&name, WORDS_BYTES as u64)?;
+    let mapping = MmapOptions::new().len(WORDS_BYTES).map_raw(&file)?;
+    Ok(Arc::new(VolatileFile { mapping, _locked_file: file }))
+}
+
+/// Removes the words that describe `directory`, as a reboot does. Its node must be stopped.
+pub fn remove_volatile_words(directory: &Path) -> io::Result<()> {
+    let expected = fs::canonicalize(directory)?;
+    remove_files(&open_parent_directory()?, |_, directory| directory == expected)
+}
+
+/// Returns this user's directory, which must be in memory and closed to other users.
+fn open_parent_directory() -> io::Result<PathBuf> {
+    let root = std::env::var_os(VOLATILE_DIRECTORY_VARIABLE).unwrap_or(OsString::from("/dev/shm"));
+    let user_id = geteuid().as_raw();
+    let path = Path::new(&root).join(format!("lanecast-{user_id}"));
+    let refuse = |cause: String| io::Error::other(format!("{}: {cause}", path.display()));
+    if statfs(&root).map_err(|error| refuse(error.to_string()))?.f_type != libc::TMPFS_MAGIC {
+        return Err(refuse("the file system is not a tmpfs".to_owned()));
+    }
+    match DirBuilder::new().mode(0o700).create(&path) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(refuse(error.to_string()))?,
+        _ => {}
+    }
+    let metadata = fs::symlink_metadata(&path)?;
+    if !metadata.is_dir() || metadata.uid() != user_id || metadata.mode() & 0o077 != 0 {
+        return Err(refuse(format!("expected a directory of user {user_id} with mode 0700")));
+    }
+    Ok(path)
+}
+
+/// Removes each file in `parent` for which `is_selected(file, described_directory)` holds.
+fn remove_files(parent: &Path, is_selected: impl Fn(&File, &Path) -> bool) -> io::Result<()> {
+    for entry in fs::read_dir(parent)? {
+        let path = entry?.path();
+        // Another process may be creating or removing the file.
+        let (Ok(file), Ok(bytes)) = (File::open(&path), fs::read(&path)) else { continue };
+        let name = bytes.get(WORDS_BYTES..).and_then(|name| name.split(|&byte| byte == 0).next());
+        if name.is_some_and(|name| is_selected(&file, std::ffi::OsStr::from_bytes(name).as_ref())) {
+            let _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::Ordering::SeqCst;
+
+    use super::*;
+
+    fn read_first_word(key: u64, directory: &Path) -> u64 {
+        map_words(key, directory).unwrap().get_words()[0].load(SeqCst)
+    }
+
+    #[test]
+    fn words_outlive_their_mapping_until_they_are_removed() {
+        let (key, directory) = (rand::random(), tempfile::tempdir().unwrap());
+        map_words(key, directory.path()).unwrap().get_words()[0].store(7, SeqCst);
+        assert_eq!(read_first_word(key, directory.path()), 7);
+        remove_volatile_words(directory.path()).unwrap();
+        assert_eq!(read_first_word(key, directory.path()), 0);
+    }
+
+    #[test]
+    fn file_of_a_removed_directory_is_removed_once_it_is_unused() {
+        let [removed, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let (key, other_key): (u64, u64) = rand::random();
+        let path = open_parent_directory().unwrap().join(format!("{key:016x}"));
+        let words = map_words(key, removed.path()).unwrap();
+        drop(removed);
+        map_words(other_key, other.path()).unwrap();
+        assert!(path.exists());
+        drop(words);
+        map_words(other_key, other.path()).unwrap();
+        assert!(!path.exists());
+    }
+}
