@@ -1,8 +1,9 @@
 """`submit` on a pipe must post every row in its order across an outage beyond a call's deadline.
 
-During the outage, one writer streams 270,000 transfers, and then a funding and its debit, each twice.
-Another writes two debits with `--sequential`, of which the account covers only the first. A third has
-`--timeout`, so it must exit with 2 and never send its second debit. The control has no outage.
+During the outage, one writer streams a funding, 270,000 transfers and a debit, and repeats the
+funding and the debit. Another writes two debits with `--sequential`, of which the account covers
+only the first. A third has `--timeout`, so it must exit with 2 and never send its second debit.
+The control has no outage.
 """
 
 import json
