@@ -27,7 +27,7 @@ async fn reboot_without_a_member_waits_for_its_return_or_for_confirm_disk() {
     let mut cluster = TestCluster::start().await;
     let mut calls = submit_transfers(&cluster, "first").await;
     let mut command = cluster.build_command("node confirm-disk lane-east-1");
-    assert!(run_command(&mut command, 1).await.1.contains("waits for no proof"));
+    assert!(run_command(&mut command, 2).await.1.contains("waits for no proof"));
     cluster.kill_node(ABSENT).unwrap();
     NAMES.iter().for_each(|name| cluster.restart_node(name).unwrap());
     calls.extend(submit_transfers(&cluster, "restarted").await);
@@ -60,7 +60,7 @@ async fn disk_that_contradicts_its_proof_cannot_be_confirmed() {
     })
     .await;
     let mut command = cluster.build_command("node confirm-disk lane-east-1");
-    assert!(run_command(&mut command, 1).await.1.contains("waits for no proof"));
+    assert!(run_command(&mut command, 2).await.1.contains("waits for no proof"));
     cluster.restart_all_processes().await;
     cluster.verify_order(&calls).await;
 }
