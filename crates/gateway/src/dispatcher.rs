@@ -56,6 +56,8 @@ struct SentRequest {
 }
 
 pub struct Dispatcher {
+    /// This machine's wall clock, which each request carries.
+    pub unix_ms: u64,
     leaderships: Vec<Leadership>,
     queues: BTreeMap<NodeId, LeaderQueue>,
     requests: BTreeMap<u64, SentRequest>,
@@ -72,6 +74,7 @@ pub struct Dispatcher {
 impl Dispatcher {
     pub fn new(lane_count: usize, first_request_id: u64) -> Dispatcher {
         Dispatcher {
+            unix_ms: 0,
             leaderships: vec![Leadership::default(); lane_count],
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -227,7 +230,8 @@ impl Dispatcher {
         let attempts: Vec<_> = queue.attempts.drain(..).collect();
         let lanes = attempts.iter().map(|&(lane, _)| lane).collect();
         let (checksum, batch) = (std::mem::take(&mut queue.checksum), queue.batch.take_batch());
-        let message = LaneMessage::Forward { request_id, lanes, checksum, batch };
+        let message =
+            LaneMessage::Forward { request_id, unix_ms: self.unix_ms, lanes, checksum, batch };
         outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
         self.requests
             .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });

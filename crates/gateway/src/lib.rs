@@ -132,6 +132,12 @@ impl Gateway {
         }
     }
 
+    /// Sets the reading of this machine's wall clock, from which a leader learns that its own clocks have
+    /// stopped. Call it before each step.
+    pub fn set_wall_clock(&mut self, time_since_epoch: Duration) {
+        self.dispatcher.unix_ms = time_since_epoch.as_millis() as u64;
+    }
+
     /// Returns when [`Gateway::poll`] must next be called, if nothing arrives before.
     pub fn get_next_poll(&self) -> Timestamp {
         self.clock.convert_deadline(

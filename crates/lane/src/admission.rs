@@ -97,11 +97,12 @@ impl Admission {
         self.pending.prefetch_bucket(key);
     }
 
-    /// Decides on a transaction that the lookup `lookup_sequence` did not find in the index.
+    /// Decides on a transaction that the lookup `lookup_sequence` did not find in the index. With `None`,
+    /// only a pending ID is not refused.
     #[inline]
     pub fn admit_transaction(
         &mut self,
-        lookup_sequence: u64,
+        lookup_sequence: Option<u64>,
         transaction: Transaction<'_>,
         (key, payload_hash): (IdKey, PayloadHash),
     ) -> AdmissionResult {
@@ -110,7 +111,7 @@ impl Admission {
             let duplicate_status = compare_payloads(original_hash, payload_hash);
             return AdmissionResult::Pending { duplicate_status, term, index, offset };
         }
-        if lookup_sequence < self.first_lookup_sequence {
+        if lookup_sequence.is_none_or(|sequence| sequence < self.first_lookup_sequence) {
             return AdmissionResult::Refused(Refusal::Unavailable);
         }
         let open_bytes = self.open_batch.get_byte_count() + transaction.get_record_bytes();
@@ -207,7 +208,7 @@ mod tests {
         let id = id.to_le_bytes();
         let transaction = build_transaction(&id);
         let hashes = IdHasher::new(&[0; 16]).hash_transaction(transaction);
-        admission.admit_transaction(0, transaction, hashes)
+        admission.admit_transaction(Some(0), transaction, hashes)
     }
 
     /// Admits IDs from `first_id` until one is `busy`, sealing a batch after each, and returns how

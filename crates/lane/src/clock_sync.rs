@@ -141,18 +141,16 @@ impl ClockSync {
         outbox.send_message(peer.aggregator, request);
     }
 
-    /// Returns whether `reply` was used.
-    pub fn handle_reply(&mut self, now: Timestamp, source: Endpoint, reply: &ClockReply) -> bool {
+    pub fn handle_reply(&mut self, now: Timestamp, source: Endpoint, reply: &ClockReply) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.aggregator == source) else {
-            return false;
+            return;
         };
         // A reply to an earlier process measures no round trip, and may be from before a reboot.
         if !(self.started_at..=now).contains(&reply.sent_at) {
-            return false;
+            return;
         }
         peer.round_trip.record_sample(reply.sent_at, now);
         self.clock.follow_peer(now, reply.clock_us, peer.round_trip.get_shortest_us().unwrap_or(0));
         self.delays.record_round_trips(source.node, peer.region, &reply.round_trips_us);
-        true
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, IdHasher, NodeId, NodeMessage, SyncedRecords, Timestamp, WalRecord,
+    ClockStamp, ClusterConfig, Endpoint, IdHasher, NodeId, NodeMessage, SyncedRecords, Timestamp,
+    WalRecord,
 };
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -71,6 +72,24 @@ impl HostContext {
             record_count: self.record_count,
             queued_at: now,
         });
+    }
+
+    /// Records that the wall clock of `source` showed `unix_ms` after it had received `echoed_stamp`.
+    pub fn record_clock_sample(
+        &mut self,
+        now: Timestamp,
+        source: NodeId,
+        echoed_stamp: ClockStamp,
+        unix_ms: u64,
+    ) {
+        let one_way_delay = self.get_round_trip_to(source) / 2;
+        self.wall_clock.record_sample(now, source, echoed_stamp, unix_ms, one_way_delay);
+    }
+
+    /// Decides whether the wall clocks agree at `now`. Each tick and each admission requires it.
+    pub fn update_commit_time(&mut self, now: Timestamp) {
+        let find_reported_ms = |node| Some(self.peers.find_live_report(node)?.stamp.unix_ms);
+        self.wall_clock.update_time(now, find_reported_ms);
     }
 
     /// Returns a random number other than 0, which initial members use.

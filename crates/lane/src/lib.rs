@@ -17,7 +17,6 @@ mod estimators;
 mod expiry;
 mod forced_recovery;
 mod forward_filter;
-mod gap_detector;
 mod group_commit;
 mod health;
 mod host;

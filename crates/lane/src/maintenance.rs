@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, LaneId, LogIndex, NodeCheckpoint, NodeId, SyncedRecords, Timestamp, TrimLimits,
-    WalRecord,
+    ClusterConfig, CommitTime, LaneId, LogIndex, NodeCheckpoint, NodeId, SyncedRecords, Timestamp,
+    TrimLimits, WalRecord,
 };
 
 use crate::consensus::Member;
@@ -77,11 +77,12 @@ impl MaintenanceScheduler {
         }
     }
 
-    /// Requires that the disk check has finished, and that `lanes` have no undrained output.
+    /// Requires that the disk check has finished, and that `lanes` have no undrained output. Nothing is
+    /// trimmed before the wall clocks have first agreed on a `time`.
     pub fn poll<'a>(
         &mut self,
         now: Timestamp,
-        unix_ms: u64,
+        time: Option<CommitTime>,
         node: NodeState,
         lanes: impl Iterator<Item = &'a Lane> + Clone,
         effects: &mut Effects,
@@ -96,8 +97,9 @@ impl MaintenanceScheduler {
             let low_watermarks =
                 members.clone().map(|member| member.get_log().get_totals().low_watermark.round);
             self.retention.remove_expired_holds(now);
+            let round = low_watermarks.max().unwrap_or_default();
             let mut trim_limits =
-                self.retention.compute_limits(low_watermarks.max().unwrap_or_default(), unix_ms);
+                time.and_then(|time| self.retention.compute_limits(round, time.to_unix_ms()));
             if let Some(limits) = &mut trim_limits {
                 self.id_quorum.publish_report(&self.build_id_report(lanes), &mut effects.outbox);
                 members.clone().for_each(|member| self.id_quorum.lower_limit(member, limits));

@@ -322,6 +322,7 @@ impl PeerMonitor {
                 let report = HealthReport {
                     interval_us: report.interval_us + convert_to_us(delay),
                     receiver_lateness_us: convert_to_us(peer.get_lateness(time, self.timeout_min)),
+                    echoed_stamp: peer.report.as_ref().map(|report| report.stamp),
                     ..report.clone()
                 };
                 let destination = Endpoint { node, role: Role::Lane };

@@ -105,11 +105,9 @@ impl ReplicationMonitor {
     }
 
     /// Keeps one record per member, notes their progress, and probes the followers that make none.
-    /// While the leader `is_waiting` for their reports, having synced all entries is no progress.
     pub fn update_records(
         &mut self,
         context: &HostContext,
-        is_waiting: bool,
         member: &mut Member,
         output: &mut MemberOutput,
     ) {
@@ -136,8 +134,7 @@ impl ReplicationMonitor {
             let follower = member.find_follower(record.node);
             let own_index = member.get_log().get_synced_index();
             let synced_index = follower.map_or(own_index, |follower| follower.synced_index);
-            let is_idle = synced_index == last_index && (!is_waiting || record.node == own_node);
-            if synced_index > record.synced_index || is_idle {
+            if synced_index > record.synced_index || synced_index == last_index {
                 record.advanced_at = time;
             }
             record.synced_index = synced_index;

@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::time::Duration;
 
 use lanecast_protocol::{
     AggregatorMessage, AggregatorStatus, ClockReply, ClusterConfig, Deferral, Endpoint, Input,
@@ -48,7 +47,6 @@ pub struct Aggregator {
     subscribers: Subscribers,
     /// Relays logical time between the lane nodes.
     round_clock: RoundClock,
-    unix_ms: u64,
     round_trips: RoundTripTable,
     record_counts: RecordCountTable,
     completion_estimator: CompletionEstimator,
@@ -64,16 +62,10 @@ impl Aggregator {
             log: SummaryLog::new(config.lanes.len()),
             subscribers: Subscribers::default(),
             round_clock: RoundClock::new(config.get_round_duration(), Default::default(), now),
-            unix_ms: 0,
             round_trips: RoundTripTable::new(config),
             record_counts: RecordCountTable::default(),
             completion_estimator: CompletionEstimator::new(config.get_round_duration()),
         }
-    }
-
-    /// Sets the reading of this machine's wall clock, which clock replies carry. Call it before each step.
-    pub fn set_wall_clock(&mut self, time_since_epoch: Duration) {
-        self.unix_ms = time_since_epoch.as_millis() as u64;
     }
 
     pub fn handle_input(
@@ -232,7 +224,7 @@ impl Aggregator {
                 self.round_trips.record_round_trip(source.node, round_trip_us);
                 let (clock_us, round_trips_us) =
                     (self.round_clock.read_us(now), self.round_trips.list_medians());
-                let reply = ClockReply { clock_us, unix_ms: self.unix_ms, sent_at, round_trips_us };
+                let reply = ClockReply { clock_us, sent_at, round_trips_us };
                 outbox.send_message(source, LaneMessage::ClockReply(reply));
             }
             (&AggregatorMessage::RateReply { sent_at, time }, _) => {

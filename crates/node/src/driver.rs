@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use lanecast_merge::Aggregator;
+use lanecast_gateway::Gateway;
 use lanecast_protocol::{
     Deferral, Input, Outbox, RoleCore, Schedule, Timestamp, discard_malformed_messages,
 };
@@ -47,20 +47,20 @@ impl<Core: RoleCore> Executor<Core> for Outbox {
     }
 }
 
-/// Sets the wall clock of an aggregator before each step.
+/// Sets the wall clock of a gateway before each step.
 #[derive(Default)]
-pub(crate) struct AggregatorExecutor(Outbox);
+pub(crate) struct GatewayExecutor(Outbox);
 
-impl Executor<Aggregator> for AggregatorExecutor {
+impl Executor<Gateway> for GatewayExecutor {
     fn execute_step(
         &mut self,
-        aggregator: &mut Aggregator,
+        gateway: &mut Gateway,
         now: Timestamp,
         inputs: &mut Vec<Input>,
         bus: &mut Bus,
     ) -> Result<Schedule, NodeError> {
-        aggregator.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
-        self.0.execute_step(aggregator, now, inputs, bus)
+        gateway.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
+        self.0.execute_step(gateway, now, inputs, bus)
     }
 }
 

@@ -28,7 +28,7 @@ use lanecast_transport::{
 
 pub use self::shutdown::is_terminating;
 use crate::backup_check::BackupCheck;
-use crate::driver::AggregatorExecutor;
+use crate::driver::GatewayExecutor;
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
 use lanecast_node_storage::{
@@ -223,11 +223,11 @@ fn run_future<F: Future>(future: F) -> std::io::Result<F::Output> {
 
 fn run_aggregator(bus: BusHandle) -> Result<(), NodeError> {
     let aggregator = Aggregator::new(&bus.get_view().config, &bus.get_view().node, read_clock());
-    drive_role(bus, aggregator, AggregatorExecutor::default(), Duration::ZERO)
+    drive_role(bus, aggregator, Outbox::default(), Duration::ZERO)
 }
 
 fn run_gateway(bus: BusHandle) -> Result<(), NodeError> {
     let (view, first_request_id) = (bus.get_view(), rand::random::<u64>() >> 1);
     let gateway = Gateway::new(view.config.clone(), &view.node, first_request_id, read_clock());
-    drive_role(bus, gateway, Outbox::default(), Duration::ZERO)
+    drive_role(bus, gateway, GatewayExecutor::default(), Duration::ZERO)
 }

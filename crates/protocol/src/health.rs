@@ -1,10 +1,17 @@
-//! What a lane node states about its own timeliness, and why leaders change. None of it affects safety.
+//! What a lane node states about its own timeliness, and why leaders change. None of it affects the order.
 
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LaneId, MemberStatus, NodeId, Round};
+use crate::{LaneId, MemberStatus, NodeId, Round, Timestamp};
+
+/// One reading of both clocks of a lane node. A peer echoes it, to bound the age of its own wall clock reading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStamp {
+    pub time: Timestamp,
+    pub unix_ms: u64,
+}
 
 /// Lane to lane. It follows the sender's appends on their connection, so it is as late as they are.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,13 +45,18 @@ pub struct HealthReport {
     pub healthy_ms: Option<u32>,
     /// The lane nodes that the sender finds silent or late.
     pub suspects: Vec<NodeId>,
-    /// The sender's wall clock, from which only commit times are derived.
-    pub unix_ms: u64,
+    /// The sender's clocks, from which only commit times are derived.
+    pub stamp: ClockStamp,
+    /// The `stamp` of the receiver's last report.
+    pub echoed_stamp: Option<ClockStamp>,
+    /// Whether the sender lacks a commit time, because the wall clocks that it hears do not agree.
+    pub is_clock_unconfirmed: bool,
     /// The lanes that the sender leads.
     pub led_lanes: Vec<LaneId>,
 }
 
-/// The part of a lane node's work that is late. A later variant can cause the earlier ones.
+/// The part of a lane node's work that is late, or the fault of its wall clock. Through `Cpu`, a later
+/// variant can cause the earlier ones.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DegradationCause {
@@ -62,16 +74,22 @@ pub enum DegradationCause {
     Disk,
     /// Its ticks: it is paused or lacks CPU time.
     Cpu,
+    /// The wall clocks that it hears do not agree, or it hears none. It admits no transaction.
+    UnconfirmedClock,
+    /// Its wall clock differs from those that agree, whose time it uses.
+    WrongClock,
 }
 
 impl DegradationCause {
-    pub const ALL: [DegradationCause; 6] = [
+    pub const ALL: [DegradationCause; 8] = [
         DegradationCause::Network,
         DegradationCause::Sending,
         DegradationCause::Receiving,
         DegradationCause::IdIndex,
         DegradationCause::Disk,
         DegradationCause::Cpu,
+        DegradationCause::UnconfirmedClock,
+        DegradationCause::WrongClock,
     ];
 }
 

@@ -64,7 +64,8 @@ pub use forward_checksum::{ForwardChecksum, RecordChecksum};
 pub use generation::{Generation, GenerationState};
 pub use header_queue::HeaderQueue;
 pub use health::{
-    Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth, count_elections,
+    ClockStamp, Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth,
+    count_elections,
 };
 pub use history_index::{BackfillRequest, HistoryBatch, HistoryIndex};
 pub use id_key::{IdHasher, IdKey, IdLookup, IdRecord, PayloadHash};

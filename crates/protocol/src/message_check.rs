@@ -114,6 +114,8 @@ impl LaneMessage {
         match self {
             Consensus { .. }
             | Health(_)
+            | WallClockProbe(_)
+            | WallClockReply { .. }
             | TickRequest { .. }
             | VotersRequest { .. }
             | Voters { .. }

@@ -14,8 +14,6 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReply {
     pub clock_us: u64,
-    /// The sender's wall clock.
-    pub unix_ms: u64,
     /// Echoes the request.
     pub sent_at: Timestamp,
     /// For each region of the cluster file, the typical round trip that its lane nodes report.

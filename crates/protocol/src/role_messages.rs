@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    AdmissionResult, Batch, ClockReply, CommitTime, ConsensusMessage, FeedCursor, FeedEntries,
-    HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime, Incarnation, LaneId,
-    LogIndex, MarkReport, MemberId, NodeId, OrderPoint, PeerStanding, Position, Readiness,
+    AdmissionResult, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage, FeedCursor,
+    FeedEntries, HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime, Incarnation,
+    LaneId, LogIndex, MarkReport, MemberId, NodeId, OrderPoint, PeerStanding, Position, Readiness,
     RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
     SyncedRecords, Term, Timestamp,
 };
@@ -47,8 +47,10 @@ pub enum LaneMessage {
 
     /// From a gateway: `lanes` has one element per transaction of `batch`. `request_id` rises within
     /// a gateway process, and a lane process ignores a request that does not follow the last one.
+    /// `unix_ms` is the gateway's wall clock.
     Forward {
         request_id: u64,
+        unix_ms: u64,
         lanes: Vec<LaneId>,
         checksum: crate::ForwardChecksum,
         #[serde(skip)]
@@ -79,6 +81,11 @@ pub enum LaneMessage {
     RateReply { sent_at: Timestamp, time: Timestamp },
     /// The reply to [`GatewayMessage::LinkProbe`].
     LinkReply,
+
+    /// From a lane node whose health reports have brought no recent sample of the receiver's wall clock.
+    WallClockProbe(ClockStamp),
+    /// The reply: the sender's wall clock, and the stamp of the probe.
+    WallClockReply { echoed_stamp: ClockStamp, unix_ms: u64 },
 }
 
 /// A message to a gateway.

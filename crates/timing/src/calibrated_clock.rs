@@ -175,10 +175,6 @@ impl CalibratedClock {
         }));
     }
 
-    pub fn is_probing(&self, endpoint: Endpoint) -> bool {
-        self.peers.iter().flatten().any(|peer| peer.endpoint == endpoint)
-    }
-
     /// Returns the calibrated time, which never decreases.
     pub fn read_time(&self, raw_now: Timestamp) -> Timestamp {
         let elapsed_us = raw_now.0.saturating_sub(self.raw_origin.0) as f64 * self.scale;

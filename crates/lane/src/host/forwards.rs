@@ -91,13 +91,16 @@ impl LaneHost {
             }
         }
         let mut admission_results = Vec::with_capacity(records.len());
+        // The process may have been paused since the last tick.
+        self.context.update_commit_time(now);
         let header_count_max = self.context.limits.header_count;
+        let sequence = self.context.wall_clock.has_time().then_some(request.sequence);
         for (index, transaction) in request.batch.iter().enumerate() {
             let lane = self.find_lane(request.lanes[index]);
             let (hashes, record) = (hashes[index], records[index]);
             admission_results.push(decide_admission_result(
                 lane,
-                request.sequence,
+                sequence,
                 transaction,
                 hashes,
                 record,
@@ -117,11 +120,12 @@ impl LaneHost {
 }
 
 /// Admits `transaction` to `lane` if its ID is new and this node leads. `record` is what the lookup
-/// numbered `sequence` found in the ID index.
+/// numbered `sequence` found in the ID index. Without a commit time, `sequence` is `None` and a new ID
+/// is refused.
 #[inline]
 fn decide_admission_result(
     lane: Option<&mut Lane>,
-    sequence: u64,
+    sequence: Option<u64>,
     transaction: Transaction<'_>,
     hashes @ (_, payload_hash): (IdKey, PayloadHash),
     record: Option<IdRecord>,

@@ -8,7 +8,6 @@ use lanecast_protocol::{
 use super::LaneHost;
 use crate::effects::Effects;
 use crate::forced_recovery::list_lane_batches;
-use crate::gap_detector::{ClockSample, SampleKind};
 use crate::id_query::ClientLookup;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 
@@ -96,7 +95,8 @@ impl LaneHost {
                     disk_check.handle_probe_reply(source, nonce, probe_reply);
                 }
             }
-            LaneMessage::Forward { request_id, lanes, checksum, batch } => {
+            LaneMessage::Forward { request_id, unix_ms, lanes, checksum, batch } => {
+                self.context.wall_clock.record_gateway_time(source.node, unix_ms);
                 self.handle_forward(source, request_id, lanes, checksum, batch, effects);
             }
             LaneMessage::IdQuery(query) => {
@@ -108,11 +108,7 @@ impl LaneHost {
                 self.context.order.handle_summary(now, source, &summary);
             }
             LaneMessage::ClockReply(reply) => {
-                if self.context.clock_sync.handle_reply(now, source, &reply)
-                    && source.node != self.node
-                {
-                    self.context.wall_clock.record_round_clock_sync(&reply);
-                }
+                self.context.clock_sync.handle_reply(now, source, &reply);
                 self.context.ticks.follow_clock(now, &self.context.clock_sync);
             }
             LaneMessage::TickRequest { round } => {
@@ -178,21 +174,18 @@ impl LaneHost {
             LaneMessage::LinkReply => {
                 self.context.links.record_reply(self.context.peers.get_time(), source.node);
             }
+            LaneMessage::WallClockProbe(echoed_stamp) => {
+                let unix_ms = self.context.wall_clock.local_unix_ms;
+                let reply = LaneMessage::WallClockReply { echoed_stamp, unix_ms };
+                effects.outbox.send_message(source, reply);
+            }
+            LaneMessage::WallClockReply { echoed_stamp, unix_ms } => {
+                self.context.record_clock_sample(now, source.node, echoed_stamp, unix_ms);
+            }
             LaneMessage::RateProbe { sent_at } => {
-                let sample = ClockSample { local_time: now, peer_time: sent_at };
-                self.context.wall_clock.gaps.record_sample(source.node, SampleKind::Probe, sample);
                 effects.outbox.send_rate_reply(source, sent_at, raw_now)
             }
             LaneMessage::RateReply { sent_at, time } => {
-                if let Some(round_trip_us) = raw_now.0.checked_sub(sent_at.0) {
-                    let local_time = Timestamp(now.0.saturating_sub(round_trip_us));
-                    let sample = ClockSample { local_time, peer_time: time };
-                    self.context.wall_clock.gaps.record_sample(
-                        source.node,
-                        SampleKind::Reply,
-                        sample,
-                    );
-                }
                 if self.clock.handle_reply(raw_now, source, sent_at, time) {
                     self.discard_measurements(now);
                 }

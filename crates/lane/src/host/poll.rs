@@ -71,8 +71,7 @@ impl LaneHost {
         self.context.is_write_urgent = !self.context.wal_write.records.is_empty()
             && self.context.group_commit.get_deadline().is_none();
         self.context.compression_budget.start_round(&self.context.config.settings);
-        let clock_us = self.context.clock_sync.read_clock_us(now);
-        self.context.wall_clock.update_estimate(now, clock_us, &self.context.config);
+        self.context.update_commit_time(now);
         self.adapt_feed_rate(now, ended_round);
         // The round's appends are sent first. Their sync causes the poll that starts the reads.
         self.refill_catch_up_budget();
@@ -92,7 +91,7 @@ impl LaneHost {
         clock_sync.poll(now, &mut effects.outbox);
         order.poll(now, &mut effects.outbox);
         self.poll_links(&mut effects.outbox);
-        self.send_clock_probes(now, &mut effects.outbox);
+        self.context.wall_clock.send_probes(now, &mut effects.outbox);
         self.poll_maintenance(now, effects);
         self.id_queries.start_lookup(now, &mut self.context, effects);
         effects.outbox.messages.append(&mut self.context.deferred_messages);
@@ -190,7 +189,7 @@ impl LaneHost {
             let node = NodeState { synced_records, record_count, directory_fingerprint };
             self.maintenance.poll(
                 now,
-                self.context.wall_clock.get_unix_ms(),
+                self.context.wall_clock.get_last_time(),
                 node,
                 self.lanes.iter(),
                 effects,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::DegradationCause::{Cpu, Disk, IdIndex, Receiving, Sending};
-use lanecast_protocol::{Endpoint, HealthReport, LaneMessage, NodeId, Outbox, Role, Timestamp};
+use lanecast_protocol::{HealthReport, NodeId, Outbox, Timestamp};
 
 use super::LaneHost;
 use crate::estimators::QueueTimer;
@@ -32,7 +32,9 @@ impl LaneHost {
         let age_us = context.clock_sync.read_clock_us(now).saturating_sub(report.clock_us);
         let one_way_delay = context.get_round_trip_to(source) / 2;
         let delay = Duration::from_micros(age_us).saturating_sub(one_way_delay);
-        context.wall_clock.record_reading(now, source, report.unix_ms, one_way_delay, delay);
+        if let Some(echoed_stamp) = report.echoed_stamp {
+            context.record_clock_sample(now, source, echoed_stamp, report.stamp.unix_ms);
+        }
         context.peers.advance_clock(now, context.ticks.get_interval());
         context.peers.record_report(source, report, delay);
     }
@@ -62,17 +64,6 @@ impl LaneHost {
         let HostContext { links, peers, order, config, .. } = &mut self.context;
         links.send_probes(peers.get_time(), &self.gateways, order.get_low_watermark(), outbox);
         links.update_state(order.get_end().round, config, peers);
-    }
-
-    /// Reads the monotonic clocks that the wall clock needs and the calibration does not read.
-    pub(super) fn send_clock_probes(&mut self, now: Timestamp, outbox: &mut Outbox) {
-        let sent_at = self.clock.convert_deadline(now);
-        for node in self.context.wall_clock.poll_probes(now) {
-            let peer = Endpoint { node, role: Role::Lane };
-            if !self.clock.is_probing(peer) {
-                outbox.send_message(peer, LaneMessage::RateProbe { sent_at });
-            }
-        }
     }
 
     /// Records the lateness of the tick at `now`. Returns whether the node's health has changed.
@@ -139,7 +130,8 @@ impl LaneHost {
             is_disconnected: links.is_disconnected(),
             healthy_ms: health.get_healthy_time().map(|time| convert_to_us(time) / 1000),
             led_lanes: led_members.map(|member| member.get_lane()).collect(),
-            unix_ms: wall_clock.local_unix_ms,
+            stamp: wall_clock.build_stamp(now),
+            is_clock_unconfirmed: wall_clock.is_unconfirmed(),
             ..HealthReport::default()
         };
         peers.send_reports(now, report, is_tick, is_frequent, outbox);

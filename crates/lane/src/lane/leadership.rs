@@ -42,10 +42,10 @@ pub(super) struct Leadership {
 }
 
 impl Lane {
-    /// Lets this member admit transactions, if it leads, has all IDs and can give them a commit time.
+    /// Lets this member admit transactions, if it leads, has all IDs and has had a commit time.
     pub fn update_admission(&mut self, context: &HostContext) {
         if self.has_all_ids()
-            && context.wall_clock.is_initialized()
+            && context.wall_clock.get_last_time().is_some()
             && let Some(admission) = self.get_admission()
         {
             admission.start_admitting(context.lookup_count);
@@ -153,25 +153,15 @@ impl Lane {
         {
             (*lookahead, *lookahead_expiry) = (lag, now + LOOKAHEAD_HOLD_TIME);
         }
-        // After a pause, the next reports bring a time. Without those of its followers, this leader resigns.
-        let lacks_time = context.wall_clock.is_waiting();
-        if !lacks_time {
-            let ahead = *lookahead + self.start_term_change(now, context).unwrap_or_default();
-            let round_us = context.config.get_round_duration().as_micros();
-            let round =
-                Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64);
-            if round > self.member.get_log().get_last().round {
-                self.close_round(round, context);
-            }
+        let ahead = *lookahead + self.start_term_change(now, context).unwrap_or_default();
+        let round_us = context.config.get_round_duration().as_micros();
+        let round = Round(ended_round.0 + ((ahead.as_micros() + round_us / 2) / round_us) as u64);
+        if round > self.member.get_log().get_last().round {
+            self.close_round(round, context);
         }
         self.member.send_heartbeats(&mut self.output);
         let leadership = self.leadership.as_mut().expect("this member leads");
-        leadership.replication.update_records(
-            context,
-            lacks_time,
-            &mut self.member,
-            &mut self.output,
-        );
+        leadership.replication.update_records(context, &mut self.member, &mut self.output);
     }
 
     pub(super) fn build_measurements(
@@ -212,7 +202,7 @@ impl Lane {
             .replication
             .find_removable(&self.member, &self.member_ranks)
             .filter(|_| self.has_all_ids());
-        let time = context.wall_clock.get_time();
+        let time = context.wall_clock.get_last_time();
         let entry = NewEntry { round, progress, batch, time, promotable, replaced, removable };
         self.member.append_entry(entry, &mut self.output);
     }

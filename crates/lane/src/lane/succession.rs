@@ -66,23 +66,23 @@ impl Lane {
             }
             readiness => readiness,
         };
-        let is_disconnected = context.links.is_disconnected();
-        let cause = classify_transfer(
-            readiness,
-            is_disconnected || context.health.is_shedding_lanes(peers),
-        );
+        let is_refusing = context.links.is_disconnected() || context.wall_clock.is_unconfirmed();
+        let cause =
+            classify_transfer(readiness, is_refusing || context.health.is_shedding_lanes(peers));
         let is_ready = |node| {
             members.contains(&node)
                 && !member.is_draining(node)
                 && replication.get_readiness(node) == Readiness::Ready
         };
-        let is_serving = !is_disconnected && cause != ElectionCause::MissingIds;
+        let is_serving = !is_refusing && cause != ElectionCause::MissingIds;
         let compare_regions = |node| self.compare_gateway_regions(node, context);
         let can_lead = |node| {
             replication.can_lead(member, node)
                 && (!is_serving || compare_regions(node).is_ge())
                 && peers.find_suspicion(node).is_none()
-                && peers.find_report(node).is_some_and(|report| !report.is_disconnected)
+                && peers
+                    .find_report(node)
+                    .is_some_and(|report| !report.is_disconnected && !report.is_clock_unconfirmed)
         };
         if is_serving
             && context.links.lacks_region()

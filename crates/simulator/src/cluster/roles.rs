@@ -227,11 +227,11 @@ impl Cluster {
             }
             Role::Gateway => {
                 let gateway = process.gateway.as_mut().expect("the node has the role");
+                gateway.set_wall_clock(wall_time);
                 gateway.run_step(now, &mut inputs, [], &mut effects.outbox)
             }
             Role::Aggregator => {
                 let aggregator = process.aggregator.as_mut().expect("the node has the role");
-                aggregator.set_wall_clock(wall_time);
                 let result = aggregator.run_step(now, &mut inputs, [], &mut effects.outbox);
                 process.observe_summaries(&effects.outbox, &mut self.oracle);
                 result

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use lanecast_client::ClientError;
 use lanecast_protocol::{
-    ArchiveStatus, ClusterConfig, Degradation, ElectionCause, ForwarderStatus, HttpStatus,
-    NodeHealth, Position, RoleStatus, Round, count_elections,
+    ArchiveStatus, ClusterConfig, Degradation, DegradationCause, ElectionCause, ForwarderStatus,
+    HttpStatus, NodeHealth, Position, RoleStatus, Round, count_elections,
 };
 use serde::Serialize;
 
@@ -163,7 +163,12 @@ pub fn describe_role(report: &RoleReport) -> String {
                 let Degradation { cause, duration_ms, remaining_hold_off_ms } = degradation;
                 let (duration_s, hold_off_s) =
                     (duration_ms / 1000, remaining_hold_off_ms.div_ceil(1000));
-                format!("; DEGRADED for {duration_s} s, cause={cause}, hold-off {hold_off_s} s")
+                let detail = match cause {
+                    DegradationCause::UnconfirmedClock => "refuses new transactions".to_owned(),
+                    DegradationCause::WrongClock => "uses the time of its peers".to_owned(),
+                    _ => format!("hold-off {hold_off_s} s"),
+                };
+                format!("; DEGRADED for {duration_s} s, cause={cause}, {detail}")
             });
             let copy_text = id_copy_percent.map_or(String::new(), |percent| {
                 format!(", copies the IDs of {copying_lane_count} ({percent}%)")
