@@ -85,11 +85,25 @@ groups:
           summary: "Lane {{ $labels.lane }} had more than 10 elections in 10 minutes."
 
       - alert: LanecastNodeDegraded
-        expr: lanecast_degraded == 1
+        expr: lanecast_degraded{cause!~".*_clock"} == 1
         for: 5m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} has been too slow to lead for 5 minutes; cause={{ $labels.cause }}."
+
+      - alert: LanecastClockUnconfirmed
+        expr: lanecast_degraded{cause="unconfirmed_clock"} == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} refuses new transactions: the wall clocks of the lane nodes that it hears do not agree."
+
+      - alert: LanecastClockWrong
+        expr: lanecast_degraded{cause="wrong_clock"} == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The wall clock of {{ $labels.node }} differs from those of the other lane nodes by over 2 s."
 
       - alert: LanecastFalseSuspicions
         expr: max by (node) (increase(lanecast_lane_false_suspicions_total[10m])) > 3

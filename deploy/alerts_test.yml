@@ -161,6 +161,25 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_degraded{node="a",cause="unconfirmed_clock"}', values: 0+0x15 1+0x15 }
+      - { series: 'lanecast_degraded{node="b",cause="wrong_clock"}', values: 0+0x15 1+0x15 }
+    alert_rule_test:
+      - { alertname: LanecastClockUnconfirmed, eval_time: 15m, exp_alerts: [] }
+      - { alertname: LanecastClockWrong, eval_time: 15m, exp_alerts: [] }
+      - { alertname: LanecastNodeDegraded, eval_time: 31m, exp_alerts: [] }
+      - alertname: LanecastClockUnconfirmed
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { severity: critical, node: a, cause: unconfirmed_clock }
+            exp_annotations: { summary: "a refuses new transactions: the wall clocks of the lane nodes that it hears do not agree." }
+      - alertname: LanecastClockWrong
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: b, cause: wrong_clock }
+            exp_annotations: { summary: "The wall clock of b differs from those of the other lane nodes by over 2 s." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_lane_false_suspicions_total{node="a",lane="7"}', values: 0+0x15 0+1x15 }
     alert_rule_test:
       - { alertname: LanecastFalseSuspicions, eval_time: 15m, exp_alerts: [] }

@@ -17,6 +17,10 @@ pub(crate) fn set_context(now: Timestamp, endpoint: Option<Endpoint>) {
     CONTEXT.set((now, endpoint));
 }
 
+pub(crate) fn get_time() -> Timestamp {
+    CONTEXT.get().0
+}
+
 pub(crate) fn format_context() -> String {
     let (now, endpoint) = CONTEXT.get();
     let name =

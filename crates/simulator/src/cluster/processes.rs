@@ -188,6 +188,10 @@ impl Cluster {
     pub fn set_wall_clock_origin(&mut self, node: NodeId, origin: Duration) {
         tracing::info!(%node, ?origin, "wall clock step");
         self.nodes[to_index(node)].wall_clock_origin = origin;
+        let lane_nodes = self.list_nodes_with_role(Role::Lane);
+        if origin != WALL_CLOCK_ORIGIN && lane_nodes.contains(&node) {
+            self.oracle.wrong_clocks.record_node(node, lane_nodes.len());
+        }
     }
 
     /// Makes the monotonic clock of `node` jump forward.

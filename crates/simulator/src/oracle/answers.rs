@@ -7,6 +7,7 @@ use lanecast_protocol::{
 };
 
 use super::Oracle;
+use super::commit_times::read_true_unix_ms;
 use crate::RareState;
 
 /// Identifies one payload under one transaction ID.
@@ -29,6 +30,7 @@ struct IdObservations {
     position: Option<Position>,
     /// The end of the acknowledged positions when the ID was first submitted.
     position_min: Position,
+    submitted_ms: u64,
     has_ordered_status: bool,
 }
 
@@ -49,6 +51,7 @@ impl Submissions {
                 postings: Vec::new(),
                 position: None,
                 position_min: self.acknowledged_end,
+                submitted_ms: read_true_unix_ms(),
                 has_ordered_status: false,
             });
             self.ids.len() - 1
@@ -97,7 +100,8 @@ impl Submissions {
         self.update_posting(key, |posting| posting.is_committed = true);
     }
 
-    pub fn record_position(&mut self, transaction: Transaction<'_>, position: Position) {
+    /// Returns the true time at which the ID of `transaction` was first submitted, in milliseconds.
+    pub fn record_position(&mut self, transaction: Transaction<'_>, position: Position) -> u64 {
         let key = self.intern_posting(transaction);
         let history = &mut self.ids[key.0];
         history.position = Some(position);
@@ -107,6 +111,7 @@ impl Submissions {
             "P6",
             "{name} has position={position}, but {position_min} were acknowledged before it"
         );
+        history.submitted_ms
     }
 }
 

@@ -16,6 +16,7 @@ macro_rules! require {
 }
 
 mod answers;
+mod commit_times;
 mod disks;
 mod expiry;
 mod history;
@@ -41,6 +42,7 @@ pub use order::OrderedTransaction;
 #[derive(Clone)]
 pub(crate) struct Oracle {
     pub coverage: Coverage,
+    pub wrong_clocks: commit_times::WrongClocks,
     lanes: Vec<logs::LaneObservations>,
     /// Indexed by node ID.
     disks: Vec<disks::DiskObservations>,
@@ -61,6 +63,7 @@ impl Oracle {
         let lane_count = config.lanes.len();
         Oracle {
             coverage: Coverage::default(),
+            wrong_clocks: Default::default(),
             lanes: config
                 .lanes
                 .iter()
@@ -83,7 +86,8 @@ impl Oracle {
 
     /// Forgets the history since `earlier`, as the restore of a backup of that time does.
     pub fn roll_back(&mut self, earlier: Oracle) {
-        *self = Oracle { coverage: self.coverage.clone(), digest: self.digest, ..earlier };
+        let (coverage, wrong_clocks) = (self.coverage.clone(), self.wrong_clocks.clone());
+        *self = Oracle { coverage, wrong_clocks, digest: self.digest, ..earlier };
     }
 
     /// Takes a later revision of the cluster file.

@@ -73,7 +73,8 @@ impl Oracle {
             time.into_iter().for_each(|time| self.order.ledger.set_commit_time(time));
             for transaction in entry.batch.to_batch().iter() {
                 let position = Position(self.order.transactions.len() as u64);
-                self.submissions.record_position(transaction, position);
+                let submitted_ms = self.submissions.record_position(transaction, position);
+                self.wrong_clocks.check_time(position, time, submitted_ms);
                 let (batch, mut results) = (Batch::from_iter([transaction]), Vec::new());
                 self.order.digests.push(self.order.ledger.compute_digest());
                 self.order.ledger.apply_batch(position, &batch, &mut results);

@@ -9,6 +9,7 @@ use super::injector::FaultInjector;
 use super::{choose_item, draw_duration};
 use crate::{
     Delivery, Host, LinkState, NetworkFaults, NodeLimits, NodeState, Random, RestoreMode, Stutter,
+    WALL_CLOCK_ORIGIN,
 };
 
 /// No fault delays a message by more than this, on top of its link's delay.
@@ -32,6 +33,7 @@ pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     inject_message_fault,
     filter_messages,
     inject_clock_fault,
+    step_wall_clock,
     inject_disk_fault,
     limit_capacity,
     limit_capacity,
@@ -185,6 +187,29 @@ fn inject_clock_fault(injector: &mut FaultInjector<'_>, node: NodeId) {
     }
     injector.cluster.set_clock_rate(node, choose_item(injector.random, &[0.0, 0.3, 0.9, 1.1, 2.0]));
     injector.schedule_repair(move |injector| injector.cluster.set_clock_rate(node, 1.0));
+}
+
+/// Steps the wall clock of `node`, or that of the run's one lane node whose clock may be wrong. The step may
+/// fall into a pause or a suspension, and equal its length.
+fn step_wall_clock(injector: &mut FaultInjector<'_>, mut node: NodeId) {
+    if injector.cluster.list_nodes_with_role(Role::Lane).contains(&node) {
+        node = *injector.wrong_clock_node.get_or_insert(node);
+    }
+    let error_ms_max = choose_item(injector.random, &[6400, 6400, 86_400_000]);
+    let error = draw_duration(injector.random, 400, error_ms_max);
+    let origin =
+        choose_item(injector.random, &[WALL_CLOCK_ORIGIN - error, WALL_CLOCK_ORIGIN + error]);
+    injector.cluster.set_wall_clock_origin(node, origin);
+    if error_ms_max == 6400 && injector.random.random() {
+        injector.cluster.pause_node(node);
+        injector.cluster.set_clock_rate(node, choose_item(injector.random, &[0.0, 1.0]));
+        injector.run_until(error, |_| false);
+        injector.cluster.set_clock_rate(node, 1.0);
+        injector.cluster.resume_node(node);
+    }
+    injector.schedule_repair(move |injector| {
+        injector.cluster.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN);
+    });
 }
 
 fn inject_disk_fault(injector: &mut FaultInjector<'_>, node: NodeId) {

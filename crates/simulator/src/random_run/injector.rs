@@ -36,6 +36,8 @@ pub struct FaultInjector<'a> {
     /// The nodes with damage that no recovery has seen yet.
     pub damaged_nodes: BTreeSet<NodeId>,
     pub has_sent_burst: bool,
+    /// The only lane node whose wall clock is ever wrong.
+    pub wrong_clock_node: Option<NodeId>,
     pub snapshots: BTreeMap<NodeId, DiskSnapshot>,
 }
 
@@ -50,6 +52,7 @@ impl<'a> FaultInjector<'a> {
             lossy_nodes: BTreeSet::new(),
             damaged_nodes: BTreeSet::new(),
             has_sent_burst: false,
+            wrong_clock_node: None,
             snapshots: BTreeMap::new(),
         }
     }

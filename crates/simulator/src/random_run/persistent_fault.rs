@@ -2,7 +2,7 @@
 //!
 //! A cut separates two sets of hosts, so it has two *components*: all working hosts but one of those
 //! sets. A component must progress if it has a gateway, an aggregator and, for each lane, one member
-//! of a connected majority.
+//! of a connected majority. That member needs the wall clock of a second lane node.
 
 use std::time::Duration;
 
@@ -39,7 +39,11 @@ impl Faults {
         });
         let list_majority_members = |lane: LaneId| {
             let members = cluster.list_members(lane);
-            let groups = components.iter().map(|hosts| select_nodes(members.clone(), hosts));
+            let groups = (components.iter())
+                .filter(|hosts| {
+                    select_nodes(cluster.list_nodes_with_role(Role::Lane), hosts).len() > 1
+                })
+                .map(|hosts| select_nodes(members.clone(), hosts));
             Vec::from_iter(groups.filter(|group| group.len() > members.len() / 2).flatten())
         };
         let required_groups = (cluster.list_lanes().into_iter().map(list_majority_members)).chain(

@@ -1,10 +1,11 @@
 //! Commit times under wrong wall clocks. The oracle checks in every run that replicas, tails,
-//! lookups and the archive have the same ones.
+//! lookups and the archive have the same ones, and that they are within the tolerance of the true time.
 
 use std::time::Duration;
 
+use lanecast_protocol::DegradationCause::{self, UnconfirmedClock, WrongClock};
 use lanecast_protocol::{LaneMessage, NodeId, NodeMessage, Role};
-use lanecast_simulator::{Cluster, Delivery, Load, Topology, WALL_CLOCK_ORIGIN};
+use lanecast_simulator::{Cluster, Delivery, LinkState, Load, Topology, WALL_CLOCK_ORIGIN};
 
 use crate::support::*;
 
@@ -38,6 +39,29 @@ fn assert_correct_times(cluster: &mut Cluster) {
     assert!(cluster.get_order().len() > initial_count + 100, "the order has not advanced");
 }
 
+fn find_degradation_cause(cluster: &Cluster, node: NodeId) -> Option<DegradationCause> {
+    let health = cluster.find_member_status(node, LANE).unwrap().measurements.node_health;
+    health.degradation.map(|degradation| degradation.cause)
+}
+
+/// Requires that the leader orders nothing under load for 4 s, closes rounds meanwhile, and reports its clock.
+/// After `repair`, delivery must resume within 2 s, with correct times.
+#[track_caller]
+fn assert_wait_until_repair(cluster: &mut Cluster, repair: impl FnOnce(&mut Cluster)) {
+    let (count, round) = (cluster.get_order().len(), cluster.get_complete_round());
+    cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+    cluster.run_for(Duration::from_secs(4));
+    assert_eq!(cluster.get_order().len(), count, "the order has advanced");
+    assert!(cluster.get_complete_round().0 > round.0 + 400, "the leader closes no rounds");
+    assert_eq!(find_degradation_cause(cluster, cluster.get_leader(LANE)), Some(UnconfirmedClock));
+    let repaired_ms = read_true_unix_ms(cluster);
+    repair(cluster);
+    measure_delivery(cluster);
+    let time_ms = cluster.get_order()[count].time.unwrap().to_unix_ms();
+    assert!(time_ms + ERROR_MAX_MS >= repaired_ms, "time_ms={time_ms} repaired_ms={repaired_ms}");
+    assert_correct_times(cluster);
+}
+
 fn start_loaded_cluster(topology: Topology) -> Cluster {
     let mut cluster = Cluster::start(topology, 1);
     cluster.start_load(Load::default());
@@ -55,8 +79,10 @@ fn wrong_wall_clock_of_a_leader_changes_no_commit_time() {
         topologies.iter().flat_map(|build| WRONG_ORIGINS.map(|origin| (build, origin)))
     {
         let mut cluster = start_loaded_cluster(build_topology());
-        cluster.set_wall_clock_origin(cluster.get_leader(LANE), origin);
+        let leader = cluster.get_leader(LANE);
+        cluster.set_wall_clock_origin(leader, origin);
         assert_correct_times(&mut cluster);
+        assert_eq!(find_degradation_cause(&cluster, leader), Some(WrongClock));
         assert!(cluster.get_order().iter().all(|transaction| transaction.time.is_some()));
     }
 }
@@ -69,7 +95,9 @@ fn wrong_wall_clock_changes_no_commit_time_while_only_one_other_node_runs() {
         cluster.set_wall_clock_origin(leader, origin);
         cluster
             .pause_node(get_members(&cluster).into_iter().rfind(|&node| node != leader).unwrap());
-        assert_correct_times(&mut cluster);
+        // The paused node's last sample can decide until it expires.
+        cluster.run_for(Duration::from_millis(2000 + DELAY_MAX_MS));
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
         assert_correct_times(&mut cluster);
     }
 }
@@ -232,10 +260,7 @@ fn sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
         fault(&mut cluster, leader);
         cluster.run_for(Duration::from_secs(3));
         recover(&mut cluster, leader);
-        for _ in 0..3 {
-            let call = cluster.submit_to_lane(LANE);
-            cluster.wait_until_delivered(call, TIMEOUT);
-        }
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
         assert_times_follow_submissions(&mut cluster, call_count);
     }
 }
@@ -251,8 +276,7 @@ fn wrong_clock_of_a_sole_member_that_hears_no_lane_node_changes_no_commit_time()
             None => cluster.step_clock(leader, Duration::from_hours(24)),
         }
         cluster.run_for(Duration::from_secs(2));
-        cluster.start_load(Load::default());
-        assert_correct_times(&mut cluster);
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
     }
 }
 
@@ -264,7 +288,9 @@ fn sole_member_that_starts_without_a_second_clock_admits_nothing() {
     measure_delivery(&mut cluster);
     let (leader, call_count) = (cluster.get_leader(LANE), cluster.iter_calls().count());
     let filter = cluster.add_filter(|envelope| match envelope.message {
-        NodeMessage::Lane(LaneMessage::Health(_)) => Delivery::Drop,
+        NodeMessage::Lane(LaneMessage::Health(_) | LaneMessage::WallClockReply { .. }) => {
+            Delivery::Drop
+        }
         _ => Delivery::Deliver,
     });
     cluster.crash_node(leader);
@@ -292,8 +318,10 @@ fn wrong_wall_clock_of_one_of_two_nodes_is_not_taken_after_a_pause() {
         cluster.run_for(Duration::from_secs(3));
         cluster.resume_node(members[paused_index]);
         // The batches from before the pause keep their times.
-        measure_delivery(&mut cluster);
-        assert_correct_times(&mut cluster);
+        cluster.run_for(DELIVERY_TIME_MAX);
+        assert_wait_until_repair(&mut cluster, |cluster| {
+            cluster.set_wall_clock_origin(members[0], WALL_CLOCK_ORIGIN);
+        });
     }
 }
 
@@ -331,10 +359,7 @@ fn suspended_sole_member_that_hears_no_lane_node_gives_no_early_commit_time() {
     cluster.run_for(Duration::from_secs(10));
     cluster.set_clock_rate(leader, 1.0);
     cluster.resume_node(leader);
-    for _ in 0..3 {
-        let call = cluster.submit_to_lane(LANE);
-        cluster.wait_until_delivered(call, TIMEOUT);
-    }
+    assert_wait_until_repair(&mut cluster, Cluster::heal_all);
     assert_times_follow_submissions(&mut cluster, call_count);
 }
 
@@ -483,7 +508,7 @@ fn aggregator_that_starts_after_a_suspension_makes_no_commit_time_early() {
 
 /// The stepped aggregators stand for those on the member's machine.
 #[test]
-fn one_correct_aggregator_refutes_a_forward_step_of_a_sole_member() {
+fn aggregators_confirm_no_forward_step_of_a_sole_member() {
     for correct_index in 0..3 {
         let (mut cluster, leader, others) = start_sole_member();
         others.into_iter().for_each(|node| cluster.crash_node(node));
@@ -492,14 +517,11 @@ fn one_correct_aggregator_refutes_a_forward_step_of_a_sole_member() {
         let origin = WALL_CLOCK_ORIGIN + Duration::from_secs(3);
         nodes.into_iter().for_each(|node| cluster.set_wall_clock_origin(node, origin));
         cluster.run_for(Duration::from_secs(2));
-        cluster.start_load(Load::default());
-        assert_correct_times(&mut cluster);
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
     }
 }
 
-/// An open bug: see `journal/bug-early-commit-time.md`.
 #[test]
-#[should_panic(expected = "time_ms=")]
 fn stop_of_both_clocks_of_all_aggregators_makes_no_commit_time_early() {
     let (mut cluster, leader, others) = start_sole_member();
     others.into_iter().for_each(|node| cluster.pause_node(node));
@@ -514,9 +536,7 @@ fn stop_of_both_clocks_of_the_only_peer_during_a_pause_makes_no_commit_time_earl
     check_stopped_clocks_during_pause(separate_roles(build_single_lane_topology()));
 }
 
-/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
 #[test]
-#[should_panic(expected = "time_ms=")]
 fn stop_of_both_clocks_of_the_only_other_machine_makes_no_commit_time_early() {
     check_stopped_clocks_during_pause(build_single_lane_topology());
 }
@@ -592,8 +612,7 @@ fn isolated_member_follows_no_backward_step_after_a_gap() {
         cluster.run_for(Duration::from_millis(delay_ms));
         cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(3));
         cluster.run_for(Duration::from_secs(2));
-        cluster.start_load(Load::default());
-        assert_correct_times(&mut cluster);
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
     }
 }
 
@@ -607,8 +626,7 @@ fn check_steps_of_isolated_member(origins: &[Duration], pause_duration: Duration
         cluster.resume_node(leader);
         cluster.run_for(Duration::from_secs(2));
     }
-    cluster.start_load(Load::default());
-    assert_correct_times(&mut cluster);
+    assert_wait_until_repair(&mut cluster, Cluster::heal_all);
 }
 
 #[test]
@@ -616,29 +634,25 @@ fn isolated_member_follows_no_backward_step_that_exceeds_its_pause() {
     check_steps_of_isolated_member(&[WRONG_ORIGINS[1]], Duration::from_secs(4));
 }
 
-/// An open bug: see `journal/bug-slow-clock-wins-after-pause.md`.
 #[test]
-#[should_panic(expected = "Some(CommitTime(")]
 fn isolated_member_follows_no_backward_step_within_its_pause() {
     let origin = WALL_CLOCK_ORIGIN - Duration::from_secs(3);
     check_steps_of_isolated_member(&[origin], Duration::from_secs(4));
 }
 
 #[test]
-fn isolated_member_orders_once_its_wall_clock_is_corrected() {
+fn isolated_member_waits_for_a_peer_after_its_wall_clock_is_corrected() {
     for origin in WRONG_ORIGINS {
         check_steps_of_isolated_member(&[origin, WALL_CLOCK_ORIGIN], Duration::ZERO);
     }
 }
 
-/// An open bug: see `journal/bug-forward-step-stops-sole-member.md`.
 #[test]
-#[should_panic(expected = "the order has not advanced")]
-fn isolated_member_orders_while_its_wall_clock_is_ahead() {
+fn isolated_member_waits_while_its_wall_clock_is_ahead() {
     check_steps_of_isolated_member(&[WALL_CLOCK_ORIGIN + Duration::from_secs(12)], Duration::ZERO);
 }
 
-/// The member's clocks show the same as in `isolated_member_orders_while_its_wall_clock_is_ahead`.
+/// The member's clocks show the same as in `isolated_member_waits_while_its_wall_clock_is_ahead`.
 #[test]
 fn suspended_isolated_member_gives_no_early_commit_time() {
     let (mut cluster, leader) = start_isolated_member();
@@ -659,6 +673,9 @@ fn restart_with_a_slightly_slow_wall_clock_makes_no_later_commit_time_early() {
     for clock_error_ms in [1500, 2500] {
         cluster.set_wall_clock_origin(leader, compute_origin(clock_error_ms));
         cluster.run_for(Duration::from_secs(5));
+        if clock_error_ms > 2000 {
+            assert_wait_until_repair(&mut cluster, Cluster::heal_all);
+        }
         let submitted_ms = read_true_unix_ms(&cluster);
         let call = cluster.submit_to_lane(LANE);
         cluster.wait_until_delivered(call, TIMEOUT);
@@ -685,7 +702,6 @@ fn sole_member_with_a_slightly_slow_wall_clock_continues_the_time_of_its_last_pe
 }
 
 #[test]
-#[should_panic(expected = "the order has not advanced")]
 fn sole_member_that_started_with_a_slow_wall_clock_follows_its_correction() {
     let (mut cluster, leader, others) = start_sole_member();
     others.into_iter().chain([leader]).for_each(|node| cluster.crash_node(node));
@@ -694,8 +710,7 @@ fn sole_member_that_started_with_a_slow_wall_clock_follows_its_correction() {
     cluster.run_for(Duration::from_secs(5));
     cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN);
     cluster.run_for(Duration::from_secs(2));
-    cluster.start_load(Load::default());
-    assert_correct_times(&mut cluster);
+    assert_wait_until_repair(&mut cluster, Cluster::heal_all);
 }
 
 /// Returns a sole member that hears no lane node, beside aggregators whose wall clocks have `origin`.
@@ -709,15 +724,13 @@ fn start_with_aggregator_origin(origin: Duration) -> (Cluster, NodeId, Vec<NodeI
 }
 
 #[test]
-#[should_panic(expected = "the order has not advanced")]
-fn aggregator_with_a_constant_clock_error_refutes_a_forward_step() {
+fn aggregator_with_a_constant_clock_error_confirms_no_forward_step() {
     let error = Duration::from_secs(60);
     for origin in [WALL_CLOCK_ORIGIN - error, WALL_CLOCK_ORIGIN + error] {
         let (mut cluster, leader, _) = start_with_aggregator_origin(origin);
         cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(12));
         cluster.run_for(Duration::from_secs(2));
-        cluster.start_load(Load::default());
-        assert_correct_times(&mut cluster);
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
     }
 }
 
@@ -730,7 +743,6 @@ fn suspended_aggregator_with_a_constant_clock_error_makes_no_commit_time_early()
 }
 
 #[test]
-#[should_panic(expected = "Some(CommitTime(")]
 fn sole_member_that_started_with_a_slow_wall_clock_follows_a_correction_that_overshoots() {
     let (mut cluster, leader, others) = start_sole_member();
     others.into_iter().chain([leader]).for_each(|node| cluster.crash_node(node));
@@ -741,6 +753,128 @@ fn sole_member_that_started_with_a_slow_wall_clock_follows_a_correction_that_ove
         cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_secs(lead_s));
     }
     cluster.run_for(Duration::from_secs(2));
-    cluster.start_load(Load::default());
+    assert_wait_until_repair(&mut cluster, Cluster::heal_all);
+}
+
+/// The reports of the other regions arrive after the replies of the leader's own.
+#[test]
+fn step_of_all_wall_clocks_of_a_region_changes_no_commit_time() {
+    for origin in WRONG_ORIGINS {
+        let mut cluster =
+            start_loaded_cluster(Topology { lane_node_count: 9, ..Topology::default() });
+        cluster.run_for(Duration::from_secs(1));
+        let config = cluster.get_config().clone();
+        let region = &config.find_node(cluster.get_leader(LANE)).unwrap().region;
+        for node in config.nodes.iter().filter(|node| node.region == *region) {
+            cluster.set_wall_clock_origin(node.id, origin);
+        }
+        assert_correct_times(&mut cluster);
+    }
+}
+
+#[test]
+fn step_of_any_wall_clock_keeps_the_delivery_bound() {
+    for (index, origin) in (0..3).flat_map(|index| WRONG_ORIGINS.map(|origin| (index, origin))) {
+        let mut cluster = start_loaded_cluster(Topology::default());
+        let node = get_members(&cluster)[index];
+        let times = [origin, WALL_CLOCK_ORIGIN].map(|origin| {
+            cluster.set_wall_clock_origin(node, origin);
+            assert_continuous_delivery(&mut cluster, Duration::from_secs(3))
+        });
+        println!("index={index} times={times:?}");
+        assert_eq!(find_degradation_cause(&cluster, node), None);
+    }
+}
+
+/// The leader hears only the follower whose clock is wrong. That follower hears two clocks that agree.
+#[test]
+fn leader_without_a_commit_time_transfers_its_lane() {
+    let mut cluster = start_loaded_cluster(separate_roles(build_single_lane_topology()));
+    let [leader, follower, third] = get_members(&cluster);
+    cluster.set_link(leader, third, LinkState::Down);
+    cluster.set_link(third, leader, LinkState::Down);
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(3));
+    assert_eq!(cluster.get_leader(LANE), leader);
+    cluster.set_wall_clock_origin(follower, WRONG_ORIGINS[0]);
+    println!("time={:?}", assert_continuous_delivery(&mut cluster, Duration::from_secs(4)));
+    assert_eq!(find_degradation_cause(&cluster, leader), Some(UnconfirmedClock));
+    for _ in 0..2 {
+        assert_correct_times(&mut cluster);
+        assert_eq!(cluster.get_leader(LANE), follower);
+    }
+}
+
+/// The sole member is paused at each phase between a submission and the closing of its round. An idle tick
+/// takes 24 ms.
+#[test]
+fn batch_that_is_open_when_the_agreement_ends_gets_a_time_after_its_submission() {
+    let mut admitted_count = 0;
+    for delay_ms in 0..30 {
+        let (mut cluster, leader, others) = start_sole_member();
+        cluster.run_for(Duration::from_secs(2));
+        let call_count = cluster.iter_calls().count();
+        let calls = [(); 3].map(|()| cluster.submit_to_lane(LANE));
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let batch_count =
+            cluster.find_member_status(leader, LANE).unwrap().measurements.batch_count;
+        others.into_iter().chain([leader]).for_each(|node| cluster.pause_node(node));
+        cluster.run_for(Duration::from_secs(3));
+        cluster.resume_node(leader);
+        cluster.run_for(Duration::from_secs(1));
+        let measurements = cluster.find_member_status(leader, LANE).unwrap().measurements;
+        if measurements.batch_count > batch_count {
+            assert!(calls.iter().any(|&call| cluster.find_position(call).is_some()));
+            admitted_count += 1;
+        }
+        assert_times_follow_submissions(&mut cluster, call_count);
+    }
+    assert!(admitted_count > 0, "no batch was open at a pause");
+}
+
+/// The samples have aged on neither of the leader's clocks, and no peer refutes them.
+#[test]
+fn stop_of_both_clocks_of_a_leader_makes_no_commit_time_early() {
+    let (mut cluster, leader, others) = start_sole_member();
+    others.into_iter().for_each(|node| cluster.pause_node(node));
+    cluster.pause_node(leader);
+    cluster.set_clock_rate(leader, 0.0);
+    cluster.run_for(Duration::from_secs(3));
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(3 + 12));
+    check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
+}
+
+#[test]
+fn wrong_wall_clock_of_a_gateway_keeps_the_delivery_bound() {
+    for origin in WRONG_ORIGINS {
+        let mut cluster = start_loaded_cluster(separate_roles(Topology::default()));
+        let gateway = cluster.list_nodes_with_role(Role::Gateway)[0];
+        cluster.set_wall_clock_origin(gateway, origin);
+        assert_continuous_delivery(&mut cluster, Duration::from_secs(1));
+        assert_correct_times(&mut cluster);
+    }
+}
+
+#[test]
+fn healthy_cluster_sends_no_wall_clock_probe() {
+    let mut cluster = start_loaded_cluster(Topology { lane_node_count: 9, ..Topology::default() });
+    cluster.run_for(Duration::from_secs(1));
+    cluster.add_filter(|envelope| {
+        assert!(!matches!(envelope.message, NodeMessage::Lane(LaneMessage::WallClockProbe(_))));
+        Delivery::Deliver
+    });
     assert_correct_times(&mut cluster);
+    cluster.stop_load();
+    cluster.run_for(Duration::from_secs(5));
+}
+
+/// Health reports wait behind the appends on a saturated link, and probes do not.
+#[test]
+fn probes_replace_health_reports_that_are_seconds_late() {
+    let (mut cluster, ..) = start_sole_member();
+    cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Health(_)) => Delivery::Delay(Duration::from_millis(1500)),
+        _ => Delivery::Deliver,
+    });
+    cluster.start_load(Load::default());
+    assert_continuous_delivery(&mut cluster, Duration::from_secs(8));
 }
