@@ -1,4 +1,6 @@
-# A constant error of an aggregator's wall clock stops a sole member (open)
+# A constant error of an aggregator's wall clock stops a sole member
+
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
 
 **Found by** a model testing the fixes of restores and commit times.
 

@@ -1,5 +1,7 @@
 # Commit times before the submission, with correct clocks
 
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
+
 **Found by** two models, one testing replicas and one checking a record of clients' requests.
 
 **How it showed.** After a pause of all lane nodes for 3 s, a posting had a commit time 3 s before its submission, or that of the last earlier batch, however old.

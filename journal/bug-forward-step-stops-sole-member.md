@@ -1,5 +1,7 @@
 # A forward step of the wall clock stopped a sole member
 
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
+
 **Found by** a model testing the fixes of commit times.
 
 **How it showed.** A lane had one member, and all other lane nodes and aggregators were down. After its wall clock stepped forward by over 2 s, it ordered nothing until one

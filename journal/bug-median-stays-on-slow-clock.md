@@ -1,5 +1,7 @@
 # The median stayed on a slow clock after a restart
 
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
+
 **Found by** a model testing the fixes of the backup check and of commit times.
 
 **How it shows.** Two lane nodes run, and the leader restarts with its wall clock 1.5 s behind. Commit times are correct until the error exceeds 2 s. At an error of 2.5 s,

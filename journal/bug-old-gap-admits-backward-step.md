@@ -1,5 +1,7 @@
 # A sole member followed a backward step long after a pause
 
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
+
 **Found by** a model testing the fixes of commit times.
 
 **How it showed.** A sole member that heard no other lane node was paused for 1.3 s. When its wall clock stepped back seconds later, commit times stood still.

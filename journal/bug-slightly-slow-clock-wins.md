@@ -1,5 +1,7 @@
 # A wall clock that was under 2 s behind won after a pause
 
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
+
 **Found by** a model testing the fixes of commit times.
 
 **How it showed.** Two lane nodes ran, and one's clock was 1.5 s behind. After a pause of the leader for 3 s, all later commit times were 1.5 s early.

@@ -1,5 +1,7 @@
 # A wall clock that was behind won after a pause
 
+**Closed:** [agreement without history](clock-agreement.md) has replaced the mechanism below.
+
 **Found by** a model checking a record of clients' requests.
 
 **How it showed.** One of three lane nodes was down, and another's clock was 10 minutes behind. After a pause of 3 s or a cut of 5 s, commit times stood still.

@@ -1,5 +1,7 @@
 # A commit time for each position
 
+The choice between clocks that this entry describes has been [replaced](clock-agreement.md).
+
 ## Problem
 
 A statement for March, and the refusal of a mistyped business date, need a time that every replica agrees on. Rounds give none: the round
