@@ -164,7 +164,7 @@ impl LaneHost {
         let lanes = self.lanes.iter().filter(|lane| !lane.get_member().is_retired());
         let HostContext { order, health, peers, wall_clock, .. } = &self.context;
         let (head_round, mut health) = (order.get_end().round, health.build_status(peers));
-        health.degradation = wall_clock.find_fault().or(health.degradation);
+        health.degradation = wall_clock.get_fault().or(health.degradation);
         lanes.map(move |lane| lane.get_status(head_round, health, self.get_disk_voter_status()))
     }
 

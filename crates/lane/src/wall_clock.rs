@@ -11,9 +11,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use lanecast_protocol::DegradationCause::{UnconfirmedClock, WrongClock};
 use lanecast_protocol::{
-    ClockStamp, CommitTime, Degradation, DegradationCause, Endpoint, LaneMessage, NodeId, Outbox,
-    Role, Timestamp,
+    ClockStamp, CommitTime, Degradation, Endpoint, LaneMessage, NodeId, Outbox, Role, Timestamp,
 };
 
 /// Clocks agree within this difference, and a sample expires at this age.
@@ -68,11 +68,12 @@ pub struct WallClock {
     peers: BTreeMap<NodeId, Peer>,
     /// How far each gateway's clock was ahead of the local one at its last request.
     gateway_leads_ms: BTreeMap<NodeId, u64>,
-    /// Whether the clocks agreed at the last `update_time`.
-    has_time: bool,
     last_time: Option<CommitTime>,
-    /// What was wrong at the last `update_time`, since when, and for how long.
-    fault: Option<(DegradationCause, Timestamp, Duration)>,
+    /// Since when the clocks have not agreed.
+    unconfirmed_since: Option<Timestamp>,
+    /// Since when the clocks have not agreed, or the local clock has differed from their time.
+    faulty_since: Option<Timestamp>,
+    fault: Option<Degradation>,
 }
 
 impl WallClock {
@@ -88,7 +89,7 @@ impl WallClock {
 
     /// Returns whether the clocks agreed at the last `update_time`.
     pub fn has_time(&self) -> bool {
-        self.has_time
+        self.unconfirmed_since.is_none() && self.last_time.is_some()
     }
 
     /// Returns the time at the last `update_time` at which the clocks agreed. Each admission follows such
@@ -98,15 +99,13 @@ impl WallClock {
     }
 
     /// Returns the fault that has lasted for `FAULT_DURATION_MIN`, if any.
-    pub fn find_fault(&self) -> Option<Degradation> {
-        let (cause, _, duration) = self.fault.filter(|fault| fault.2 >= FAULT_DURATION_MIN)?;
-        let duration_ms = duration.as_millis() as u64;
-        Some(Degradation { cause, duration_ms, remaining_hold_off_ms: 0 })
+    pub fn get_fault(&self) -> Option<Degradation> {
+        self.fault
     }
 
     /// Returns whether the clocks have not agreed for `FAULT_DURATION_MIN`.
     pub fn is_unconfirmed(&self) -> bool {
-        !self.has_time && self.find_fault().is_some()
+        self.fault.is_some_and(|fault| fault.cause == UnconfirmedClock)
     }
 
     /// Records that the clock of `source` showed `unix_ms` after `requested_at`, at least about
@@ -170,19 +169,21 @@ impl WallClock {
     ) {
         let unix_ms = self.find_agreed_unix_ms(self.build_stamp(now), find_reported_ms);
         let time = unix_ms.and_then(CommitTime::from_unix_ms);
-        (self.has_time, self.last_time) = (time.is_some(), time.or(self.last_time));
+        self.last_time = time.or(self.last_time);
 
-        let cause = match time.map(|time| time.to_unix_ms().abs_diff(self.local_unix_ms)) {
-            None => Some(DegradationCause::UnconfirmedClock),
-            Some(error_ms) => (error_ms > TOLERANCE_MS).then_some(DegradationCause::WrongClock),
-        };
-        let find_cause = |clock: &WallClock| clock.find_fault().map(|fault| fault.cause);
-        let previous_cause = find_cause(self);
-        self.fault = cause.map(|cause| {
-            let start = self.fault.filter(|fault| fault.0 == cause).map_or(now, |fault| fault.1);
-            (cause, start, now.duration_since(start))
+        let is_faulty =
+            time.is_none_or(|time| time.to_unix_ms().abs_diff(self.local_unix_ms) > TOLERANCE_MS);
+        self.unconfirmed_since = time.is_none().then(|| self.unconfirmed_since.unwrap_or(now));
+        self.faulty_since = is_faulty.then(|| self.faulty_since.unwrap_or(now));
+        let starts = [(UnconfirmedClock, self.unconfirmed_since), (WrongClock, self.faulty_since)];
+        let fault = starts.into_iter().find_map(|(cause, start)| {
+            let duration = now.duration_since(start?);
+            let duration_ms = duration.as_millis() as u64;
+            let fault = Degradation { cause, duration_ms, remaining_hold_off_ms: 0 };
+            (duration >= FAULT_DURATION_MIN).then_some(fault)
         });
-        match find_cause(self) {
+        let previous_cause = std::mem::replace(&mut self.fault, fault).map(|fault| fault.cause);
+        match fault.map(|fault| fault.cause) {
             cause if cause == previous_cause => {}
             Some(cause) => {
                 tracing::warn!(%cause, self.local_unix_ms, agreed_unix_ms = unix_ms, "clock fault")
