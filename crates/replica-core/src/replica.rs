@@ -21,7 +21,6 @@ pub(crate) mod retention_reports;
 mod sessions;
 mod snapshot_service;
 mod standing_service;
-mod witness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -89,7 +88,6 @@ pub struct Replica<S> {
     catch_up_position: Option<Position>,
     /// Each lane's committed frontier before this start.
     restored_frontiers: Vec<LogEnd>,
-    witness: witness::Witness,
     gateways: Subscribers,
     /// Whether the state machine is the cluster's `settings.state_machine`.
     is_primary: bool,
@@ -176,7 +174,6 @@ impl<S: StateMachine> Replica<S> {
             head: None,
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
-            witness: witness::Witness::new(&vec![LogEnd::default(); config.lanes.len()]),
             gateways: Subscribers::default(),
             is_primary,
             comparator,
@@ -220,12 +217,7 @@ impl<S: StateMachine> Replica<S> {
         pairs.map(|(committed, &restored)| committed.max(restored)).collect()
     }
 
-    /// Returns the frontiers to store, and to report to a restarted lane node.
-    pub fn build_witnessed_frontiers(&self) -> Vec<LogEnd> {
-        self.witness.filter_frontiers(self.build_frontiers())
-    }
-
-    /// Takes what `build_witnessed_frontiers` returned before a restart. Call it before the first input.
+    /// Takes what `build_frontiers` returned before a restart. Call it before the first input.
     pub fn restore_frontiers(&mut self, mut frontiers: Vec<LogEnd>) {
         assert_eq!(
             frontiers.len(),
@@ -237,10 +229,9 @@ impl<S: StateMachine> Replica<S> {
             restores.any(|restore| restore.generation_id.is_some() && restore.epoch > stored.epoch)
         });
         if is_restored {
-            // The backup may lack these entries. In term 0 they still witness, but bar no log from an election.
+            // The backup may lack these entries. In term 0 they bar no log from an election.
             frontiers.iter_mut().for_each(|frontier| frontier.term = Term(0));
         }
-        self.witness = witness::Witness::new(&frontiers);
         self.restored_frontiers = frontiers;
     }
 

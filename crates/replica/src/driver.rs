@@ -262,7 +262,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
             replica.take_archive_requests().for_each(|request| worker.submit_request(request));
         }
         bus.send(&mut self.outbox);
-        self.frontier_writer.poll_write(now, || replica.build_witnessed_frontiers());
+        self.frontier_writer.poll_write(now, || replica.build_frontiers());
         if replica.get_cursor_table().take_write_request() {
             self.cursor_writer.schedule_write();
         }

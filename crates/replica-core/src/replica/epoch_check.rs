@@ -17,7 +17,6 @@ use lanecast_protocol::{
 };
 use lanecast_topology::FanOutPlan;
 
-use super::witness::Witness;
 use super::{Replica, ReplicaHost};
 use crate::archiver::{EntryRequester, HeadProbe};
 use crate::result_log::BatchResults;
@@ -227,7 +226,6 @@ impl<S: StateMachine> Replica<S> {
             self.tails.cursor_table.remove_cursors_from(cursor.order_point.round);
             self.continue_from_cursor(now, cursor, outbox);
             self.restored_frontiers.fill(LogEnd::default());
-            self.witness = Witness::new(&self.restored_frontiers);
             self.start_epoch_check(now, check.fallback);
         } else if check.probe.is_confirmed() || check.is_confirmed_by_peer {
             self.accept_local_state(check.fallback);

@@ -29,7 +29,7 @@ impl<S: StateMachine> Replica<S> {
                 self.handle_relay_message(now, source, message, outbox)
             }
             ReplicaMessage::RecoveryProbe { nonce } => {
-                let frontiers = (0..).map(LaneId).zip(self.build_witnessed_frontiers()).collect();
+                let frontiers = (0..).map(LaneId).zip(self.build_frontiers()).collect();
                 let probe_reply = RecoveryProbeReply { frontiers, ..RecoveryProbeReply::default() };
                 outbox.send_message(source, LaneMessage::RecoveryProbeReply { nonce, probe_reply });
             }
@@ -127,7 +127,6 @@ impl<S: StateMachine> Replica<S> {
         if !summary.frontiers.contains(&EntryId::default()) {
             self.catch_up_position.get_or_insert(summary.end.position);
         }
-        self.witness.handle_summary(summary);
         self.epoch_check.iter_mut().for_each(|check| check.handle_summary(summary));
         self.stream.handle_summary(summary);
         self.forwarder.handle_summary(summary);

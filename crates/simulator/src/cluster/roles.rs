@@ -244,7 +244,7 @@ impl Cluster {
                     role.run_step((time, now), &mut inputs, replies, &machine.disk, outbox, oracle);
                 if result.is_ok() && now >= process.next_frontier_write {
                     process.next_frontier_write = now + FRONTIER_WRITE_INTERVAL;
-                    machine.disk.frontiers = Some(role.replica.build_witnessed_frontiers());
+                    machine.disk.frontiers = Some(role.replica.build_frontiers());
                 }
                 result
             }
