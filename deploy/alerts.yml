@@ -23,6 +23,13 @@ groups:
         annotations:
           summary: "The order waits for lane {{ $labels.lane }}; lanecast status names the machine."
 
+      - alert: LanecastDiskUnproven
+        expr: max by (node) (lanecast_lane_disk_unproven) > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} cannot prove that its disk is current; start all members of its lanes, or run lanecast node confirm-disk."
+
       - alert: LanecastNoAggregator
         expr: absent(lanecast_lane_lag_seconds)
         for: 15s

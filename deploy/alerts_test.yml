@@ -51,6 +51,18 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_lane_disk_unproven{node="a",lane="7"}', values: 0+0x15 1+0x15 }
+      - { series: 'lanecast_lane_disk_unproven{node="a",lane="8"}', values: 0+0x15 1+0x15 }
+    alert_rule_test:
+      - { alertname: LanecastDiskUnproven, eval_time: 15m, exp_alerts: [] }
+      - alertname: LanecastDiskUnproven
+        eval_time: 17m
+        exp_alerts:
+          - exp_labels: { severity: critical, node: a }
+            exp_annotations: { summary: "a cannot prove that its disk is current; start all members of its lanes, or run lanecast node confirm-disk." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_lane_members{node="a",lane="7"}', values: 3+0x31 }
       # One scrape sees both nodes of a move as voters.
       - { series: 'lanecast_lane_voter{node="moved",lane="7"}', values: 1 0+0x30 }

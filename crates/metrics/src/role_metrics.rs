@@ -177,6 +177,8 @@ fn add_member_metrics(set: &mut MetricSet, member: &MemberStatus, round_duration
     let lag = compute_round_lag(values.synced_round, values.head_round, round_duration);
     let lookahead = Duration::from_micros(values.lookahead_us);
     set.add_gauge("lane_voter", "Whether this member votes.", member.is_voter);
+    let help = "Whether this member waits for proof that its disk was not rolled back.";
+    set.add_gauge("lane_disk_unproven", help, member.is_disk_unproven());
     set.add_duration("lane_member_lag_seconds", "From the synced log to the head.", lag);
     set.add_duration("lane_lookahead_seconds", "How early this leader closes rounds.", lookahead);
     set.add_counter("lane_batches", "Batches appended as the leader.", values.batch_count);

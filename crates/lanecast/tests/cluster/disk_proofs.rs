@@ -2,6 +2,7 @@
 
 use lanecast_testbed::cluster::RestoreMode;
 
+use crate::monitoring::fetch_page;
 use crate::support::*;
 
 const NAMES: [&str; 2] = ["lane-east-1", "lane-central-1"];
@@ -35,6 +36,10 @@ async fn reboot_without_a_member_waits_for_its_return_or_for_confirm_disk() {
     reboot_and_require_a_wait(&mut cluster).await;
     let status = run_command(&mut cluster.build_command("status"), 1).await.0;
     assert_eq!(status.matches("run `lanecast node confirm-disk`").count(), 2, "{status}");
+    let metrics = fetch_page(&cluster, NAMES[0], "/metrics").await.unwrap().1;
+    let is_set =
+        |line: &str| line.starts_with("lanecast_lane_disk_unproven{") && line.ends_with(" 1");
+    assert!(metrics.lines().any(is_set), "{metrics}");
     tokio::join!(cluster.confirm_waiting_disk(NAMES[0]), cluster.confirm_waiting_disk(NAMES[1]));
     calls.extend(submit_transfers(&cluster, "confirmed").await);
 
