@@ -2,7 +2,8 @@
 //! own `/dev/shm`. No backup or rollback of a disk changes them.
 //!
 //! A file holds the words, and then the path of the directory that they describe. Its users hold a
-//! shared lock. Opening a file removes the unlocked ones whose directory no longer exists.
+//! shared lock. Once there are many files, opening one removes the unlocked ones whose directory no
+//! longer exists.
 
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
@@ -22,6 +23,8 @@ use super::{VOLATILE_WORD_COUNT, VolatileWords};
 /// Names the tmpfs under which the files are kept, in place of `/dev/shm`.
 pub const VOLATILE_DIRECTORY_VARIABLE: &str = "LANECAST_VOLATILE_DIRECTORY";
 const WORDS_BYTES: usize = VOLATILE_WORD_COUNT * size_of::<u64>();
+/// Up to this many files of one page are kept, since a missing directory may only be unmounted or renamed.
+const KEPT_FILE_COUNT: usize = 1024;
 
 #[derive(Debug)]
 struct VolatileFile {
@@ -41,9 +44,19 @@ impl VolatileWords for VolatileFile {
 /// See [`super::Disk::map_volatile_words`].
 pub(super) fn map_words(key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
     let parent = open_parent_directory()?;
-    remove_files(&parent, |file, directory| {
+    if fs::read_dir(&parent)?.count() > KEPT_FILE_COUNT {
+        remove_stale_files(&parent)?;
+    }
+    map_file(&parent, key, directory)
+}
+
+fn remove_stale_files(parent: &Path) -> io::Result<()> {
+    remove_files(parent, |file, directory| {
         matches!(directory.try_exists(), Ok(false)) && file.try_lock().is_ok()
-    })?;
+    })
+}
+
+fn map_file(parent: &Path, key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
     let path = parent.join(format!("{key:016x}"));
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     file.lock_shared()?;
@@ -116,15 +129,16 @@ mod tests {
 
     #[test]
     fn file_of_a_removed_directory_is_removed_once_it_is_unused() {
-        let [removed, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let (key, other_key): (u64, u64) = rand::random();
-        let path = open_parent_directory().unwrap().join(format!("{key:016x}"));
-        let words = map_words(key, removed.path()).unwrap();
+        let [parent, removed, kept] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let count_remaining_files = || {
+            remove_stale_files(parent.path()).unwrap();
+            fs::read_dir(parent.path()).unwrap().count()
+        };
+        map_file(parent.path(), 1, kept.path()).unwrap();
+        let words = map_file(parent.path(), 2, removed.path()).unwrap();
         drop(removed);
-        map_words(other_key, other.path()).unwrap();
-        assert!(path.exists());
+        assert_eq!(count_remaining_files(), 2);
         drop(words);
-        map_words(other_key, other.path()).unwrap();
-        assert!(!path.exists());
+        assert_eq!(count_remaining_files(), 1);
     }
 }
