@@ -1,6 +1,7 @@
 //! The configurations that are checked. Each one concentrates its budget on one concern.
 
 mod moves;
+mod rollbacks;
 
 use lanecast_protocol::NodeId;
 
@@ -21,6 +22,7 @@ const DEFAULT: Configuration = Configuration {
         splits_appends: false,
     },
     faulty_disk: None,
+    is_rolled_back_in_place: false,
     second_faulty_disk: None,
     restarting_node: None,
     has_term_replies: false,
@@ -51,7 +53,17 @@ const EVICTING: NodeOptions = NodeOptions { has_commit_notices: true, ..DEFAULT.
 const ALL_OPTIONS: NodeOptions = NodeOptions { has_commit_notices: true, ..ASYNCHRONOUS };
 
 pub fn list_configurations() -> Vec<Configuration> {
-    [FAILOVER, RESTART, MEMBERSHIP, INSTALLATION, FIVE_MEMBER, SIMULATION, moves::MOVES].concat()
+    [
+        FAILOVER,
+        RESTART,
+        MEMBERSHIP,
+        INSTALLATION,
+        FIVE_MEMBER,
+        SIMULATION,
+        moves::MOVES,
+        rollbacks::ROLLBACKS,
+    ]
+    .concat()
 }
 
 const FAILOVER: &[Configuration] = &[

@@ -66,6 +66,9 @@ pub struct Configuration {
     pub(crate) options: NodeOptions,
     /// The node that wipes, disk swaps and old copies affect.
     pub(crate) faulty_disk: Option<NodeId>,
+    /// Whether an old copy is a rollback that neither the node nor a record count reveals. A restart of
+    /// `faulty_disk` would repeat its check, so `restarting_node` must be another one.
+    pub(crate) is_rolled_back_in_place: bool,
     /// The node that wipes affect instead of `faulty_disk`. Requires a budget without disk swaps.
     pub(crate) second_faulty_disk: Option<NodeId>,
     /// The only node that restarts, if not all do.

@@ -9,6 +9,7 @@ mod history;
 mod learner;
 mod model;
 mod node;
+mod rollback;
 mod state;
 
 pub use catalog::list_configurations;

@@ -8,6 +8,7 @@ use crate::configuration::{Budget, Configuration, Search, Start};
 use crate::hashed::Hashed;
 use crate::history::{Event, EventSet, Violation};
 use crate::node::{Input, compute_transition};
+use crate::rollback::RollbackCheck;
 use crate::state::{DiskState, State};
 
 #[derive(Clone, Debug, PartialEq)]
@@ -16,7 +17,12 @@ pub enum Action {
     /// The node restarts from its other disk, as the incarnation that is recorded there.
     SwapDisk(NodeId),
     /// The node restarts from a copy of its disk that was made in the initial state, as a new incarnation.
+    /// With `Configuration::is_rolled_back_in_place` it keeps its incarnation, and starts its disk check.
     RestoreCopy(NodeId),
+    /// This peer answers the disk check.
+    AnswerProbe(NodeId),
+    /// This peer receives the disk check's fence.
+    EnterFence(NodeId),
 }
 
 /// The outcome of a search.
@@ -105,6 +111,12 @@ impl Model for Configuration {
         }
         for id in self.iter_nodes() {
             let has_faulty_disk = self.faulty_disk == Some(id);
+            if let DiskState::Checking(check) = &state.disk {
+                if has_faulty_disk {
+                    continue;
+                }
+                actions.extend(check.list_actions(id, &state.get_node(id).member));
+            }
             self.list_inputs(state, id, |input| actions.push(Action::Step(id, input)));
             if has_faulty_disk && matches!(state.disk, DiskState::HasSpare(_)) {
                 actions.extend([Action::SwapDisk(id), Action::RestoreCopy(id)]);
@@ -125,6 +137,24 @@ impl Model for Configuration {
                 let is_removed = state.history.iter().any(|entry| entry.voter_count.is_some());
                 next.events.insert_if(Event::RemovedIncarnationReturned, is_removed);
                 swap_disk(&mut next, id);
+            }
+            Action::RestoreCopy(id) if self.is_rolled_back_in_place => {
+                swap_disk(&mut next, id);
+                next.disk = DiskState::Checking(RollbackCheck::default());
+            }
+            Action::AnswerProbe(peer) | Action::EnterFence(peer) => {
+                let (DiskState::Checking(check), Some(id)) = (&mut next.disk, self.faulty_disk)
+                else {
+                    unreachable!("action={action:?} requires a disk check");
+                };
+                let member = &state.get_node(id).member;
+                if action == Action::EnterFence(peer) {
+                    let input = check.build_fence_input(member, peer);
+                    self.apply_input(&mut next, peer, &input);
+                } else if let Some(input) = check.add_answer(member, &state.get_node(peer).member) {
+                    next.disk = DiskState::Copied;
+                    self.apply_input(&mut next, id, &input);
+                }
             }
             Action::RestoreCopy(id) => {
                 swap_disk(&mut next, id);
@@ -285,8 +315,11 @@ impl Budget {
         let remaining = match action {
             Action::SwapDisk(_) => &mut self.disk_swaps,
             Action::RestoreCopy(_) => &mut self.old_copies,
+            Action::AnswerProbe(_) | Action::EnterFence(_) => return Some(self),
             Action::Step(_, input) => match input {
-                Input::Deliver(_) | Input::Sync | Input::Renew(_) => return Some(self),
+                Input::Deliver(_) | Input::Sync | Input::Renew(_) | Input::AdoptBound(..) => {
+                    return Some(self);
+                }
                 Input::AppendBatch => &mut self.batches,
                 Input::AppendSkip => &mut self.skips,
                 Input::Promote(_) | Input::AddUnweighted(_) => &mut self.promotion_steps,

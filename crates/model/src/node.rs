@@ -7,8 +7,8 @@ use std::rc::Rc;
 
 use lanecast_lane::consensus::{Member, MemberOutput, NewEntry, SyncToken};
 use lanecast_protocol::{
-    Batch, ClientId, ConsensusMessage, Incarnation, LaneCheckpoint, LaneId, LogIndex, MarkReport,
-    MemberId, NodeId, Progress, Round, Term, Transaction, WalRecord,
+    Batch, ClientId, ConsensusMessage, Incarnation, LaneCheckpoint, LaneId, LogEnd, LogIndex,
+    MarkReport, MemberId, NodeId, Progress, Round, Term, Transaction, WalRecord,
 };
 
 use crate::hashed::{Hashed, compute_hash};
@@ -63,6 +63,8 @@ pub enum Input {
     Wipe(Incarnation),
     /// Ends the check of a copied disk, which makes the node this incarnation.
     Renew(Incarnation),
+    /// Ends the check of a disk without a proof: the member enters this term, and requires this log.
+    AdoptBound(Term, LogEnd),
 }
 
 #[derive(Clone, Hash)]
@@ -266,6 +268,10 @@ impl Node {
                 let mut durable = create_member(id.node, self.member.get_members());
                 durable.set_incarnation(incarnation);
                 *self = Node::from_empty_disk(durable, self.options);
+            }
+            Input::AdoptBound(term, log_end) => {
+                self.member.raise_term(term, output);
+                self.member.raise_required_log_end(log_end);
             }
             Input::Renew(incarnation) => {
                 self.durable.set_incarnation(incarnation);

@@ -10,6 +10,7 @@ use crate::hashed::Hashed;
 use crate::history::{EntrySummary, Event, EventSet, Violation, is_consistent};
 use crate::learner::{PublishedMark, learn_from_marks};
 use crate::node::{Effects, Envelope, Node};
+use crate::rollback::RollbackCheck;
 
 /// What has happened to the disk of `Configuration::faulty_disk`.
 #[derive(Clone, PartialEq, Hash)]
@@ -17,6 +18,8 @@ pub enum DiskState {
     Intact,
     /// The node has another disk, as which it can restart.
     HasSpare(Hashed<Node>),
+    /// The disk was rolled back in place, and the node waits for its peers' answers.
+    Checking(RollbackCheck),
     /// The node has restarted from an old copy.
     Copied,
 }
