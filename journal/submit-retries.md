@@ -16,6 +16,14 @@ A transient status is printed only when the command is ending. `Schedule` theref
 
 A missing result is not retried without progress. No row depends on it, and a result that no replica has would block the command for good.
 
-**Deleted.** The repetition keys, logical times and failure index of `schedule.rs`, `recent_keys.rs`, and the command's stall detection: about 290 lines, against 40 new ones.
+**Deleted.** The repetition keys, logical times and failure index of `schedule.rs`, `recent_keys.rs`, and the command's stall detection: 362 lines removed and 153 added.
 
 **Cost.** Without `--timeout`, the command waits for as long as the outage lasts, also for a file. A pipe's payloads are kept until their answers, within the pipeline's 32 MiB.
+
+**Throughput.** One million transfers with skewed accounts, all posted; release builds, alternating, each on a new cluster of 3 lanes with 3 members and 3 replicas. The client and all
+nodes shared 4 cores of a busy AMD EPYC machine, so the wall times are within their noise. In one new run, 18,301 rows were resent and reported as `duplicate`.
+
+| Input | Wall time before (s) | After | Client's CPU time before (s) | After |
+|---|---|---|---|---|
+| File | 5.19, 4.88, 5.63 | 4.18, 5.13, 5.04 | 4.94, 4.66, 4.75 | 4.37, 4.28, 4.17 |
+| Pipe | 4.11, 4.82, 4.57 | 3.46, 4.09, 5.07 | 3.51, 3.32, 3.24 | 2.73, 2.81, 3.25 |
