@@ -32,6 +32,7 @@ pub const FAULT_KINDS: &[fn(&mut FaultInjector<'_>, NodeId)] = &[
     delay_links,
     inject_message_fault,
     filter_messages,
+    damage_aggregator,
     inject_clock_fault,
     step_wall_clock,
     inject_disk_fault,
@@ -179,6 +180,15 @@ fn filter_messages(injector: &mut FaultInjector<'_>, node: NodeId) {
         injector.cluster.remove_filter(filter);
         injector.cluster.release_held_messages();
     });
+}
+
+/// Changes marks and summaries in the memory of one aggregator.
+fn damage_aggregator(injector: &mut FaultInjector<'_>, _: NodeId) {
+    let aggregators = injector.cluster.list_nodes_with_role(Role::Aggregator);
+    let node = choose_item(injector.random, &aggregators);
+    let duration = draw_duration(injector.random, 25, 800);
+    let damage_ratio = choose_item(injector.random, &[0.03, 0.3, 1.0]);
+    injector.cluster.run_with_damaged_aggregator(node, duration, damage_ratio);
 }
 
 fn inject_clock_fault(injector: &mut FaultInjector<'_>, node: NodeId) {
