@@ -1,5 +1,7 @@
 # A mark that omitted a header shifted all later positions
 
+The count is replaced by [checksums from the lanes](summary-checksums.md).
+
 **Found by** a model that mutated messages in the simulator. It needs a node with damaged memory; no other cause is known.
 
 **Cause.** A root took the headers of the first mark that covered a round, and had nothing to compare them with. It then stated wrong positions.

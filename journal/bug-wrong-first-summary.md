@@ -1,5 +1,7 @@
 # A receiver without an order took one root's wrong positions
 
+Closed by [checksums from the lanes](summary-checksums.md), which replace the rules below.
+
 **Found by** a model reading the code. It needs a root with damaged memory, and the other roots silent for 300 ms.
 
 **Cause.** A gateway, lane node or leaf cannot check the first position of a summary if it has no order, or has fallen behind the low watermark. In the first case it waited
