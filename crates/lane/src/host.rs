@@ -49,6 +49,8 @@ pub struct LaneHost {
     disk_check: Option<DiskCheck>,
     /// Whether the synced records alone make the votes safe, so that the next process needs no peer.
     has_disk_proof: bool,
+    /// Reached by the write that holds the identities that the disk check has renewed.
+    proven_record_count_min: u64,
     directory_fingerprint: u64,
     is_disk_full: bool,
     record_counts: RecordCountTable,
@@ -95,6 +97,7 @@ impl LaneHost {
             clock: CalibratedClock::new(&config, node, now),
             disk_check: Some(disk_check),
             has_disk_proof: false,
+            proven_record_count_min: 0,
             directory_fingerprint: recovery.directory.fingerprint,
             is_disk_full: false,
             record_counts: RecordCountTable::default(),

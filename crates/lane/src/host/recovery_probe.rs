@@ -29,6 +29,13 @@ impl LaneHost {
         tracing::info!(?origin, %incarnation, "disk check finished");
         for lane in &mut self.lanes {
             lane.start_voting(now, incarnation, disk_check);
+            // No peer was asked about this lane, which may have added the member again since.
+            if lane.get_member().is_retired()
+                && disk_check.get_voter_status() == VoterStatus::Unproven
+            {
+                lane.renew_identity(&mut self.context);
+                self.proven_record_count_min = self.context.record_count + 1;
+            }
         }
         self.disk_check = None;
         self.join_lanes(now);
@@ -39,8 +46,9 @@ impl LaneHost {
     }
 
     fn update_disk_proof(&mut self) {
-        self.has_disk_proof =
-            self.has_disk_proof || self.lanes.iter().all(|lane| lane.has_reached_peer_bound());
+        self.has_disk_proof = self.has_disk_proof
+            || (self.context.synced_records.record_count >= self.proven_record_count_min
+                && self.lanes.iter().all(|lane| lane.has_reached_peer_bound()));
     }
 
     /// Returns the proof to store before the effects of the last step are executed.

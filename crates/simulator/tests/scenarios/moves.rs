@@ -583,3 +583,32 @@ fn move_of_the_leader_ends_although_all_members_are_draining() {
     assert_continuous_delivery(&mut cluster, 3 * SECOND);
     assert_eq!(cluster.count_elections(), election_count);
 }
+
+/// The disk and its cluster file are from the time between the two moves, so the member waits for no peer.
+#[test]
+fn member_that_is_rolled_back_to_its_retirement_does_not_get_the_vote_back() {
+    let mut cluster = start_cluster(HistoryPolicy::Keep);
+    let [_, _, node] = get_members(&cluster);
+    let other_node = start_move(&mut cluster, node);
+    wait_until_moved(&mut cluster, node);
+    cluster.run_for(SECOND);
+    let (old_config, snapshot) = (cluster.get_config().clone(), cluster.take_disk_snapshot(node));
+    cluster.move_member(LANE, other_node, node);
+    cluster.distribute_config();
+    wait_until_moved(&mut cluster, other_node);
+    let voter = cluster.find_member(node, LANE).unwrap().get_id();
+
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.restore_disk(node, &snapshot, RestoreMode::InPlace);
+    for _ in 0..2 {
+        cluster.restart_with_config(node, &old_config);
+        cluster.run_for(SECOND);
+        assert!(cluster.is_disk_checked(node));
+        assert_ne!(cluster.find_member(node, LANE).unwrap().get_id(), voter);
+    }
+    cluster.heal_all();
+    let mut intact_nodes = cluster.list_members(LANE);
+    intact_nodes.retain(|&member| member != node);
+    confirm_waiting_disks(&mut cluster, &intact_nodes);
+    assert_ids_survive(&mut cluster);
+}
