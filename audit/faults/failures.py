@@ -66,8 +66,14 @@ def _prepare_data_loss(
     ]
     if allow_damage:
         kinds.append(("damaged files", None, lambda: disk.flip_bits(context.rng)))
+
+    def roll_back_and_reboot() -> None:
+        disk.restore_image()
+        disk.remove_proof()
+
     if local.has_images:
         kinds.append(("rollback in place", disk.save_image, disk.restore_image))
+        kinds.append(("rollback in place with a reboot", disk.save_image, roll_back_and_reboot))
     description, save_state, lose_data = context.rng.choice(kinds)
     if save_state:
         local.kill_nodes([name])

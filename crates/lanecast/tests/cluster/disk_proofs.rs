@@ -38,7 +38,7 @@ async fn reboot_without_a_member_waits_for_its_return_or_for_confirm_disk() {
     assert_eq!(status.matches("run `lanecast node confirm-disk`").count(), 2, "{status}");
     let metrics = fetch_page(&cluster, NAMES[0], "/metrics").await.unwrap().1;
     let is_set =
-        |line: &str| line.starts_with("lanecast_lane_disk_unproven{") && line.ends_with(" 1");
+        |line: &str| line.starts_with("lanecast_lane_disk_unproven{") && line.ends_with(" 1.0");
     assert!(metrics.lines().any(is_set), "{metrics}");
     tokio::join!(cluster.confirm_waiting_disk(NAMES[0]), cluster.confirm_waiting_disk(NAMES[1]));
     calls.extend(submit_transfers(&cluster, "confirmed").await);

@@ -63,11 +63,22 @@ async fn copy_of_an_old_disk_elects_nobody_until_the_other_holder_returns() {
     .await;
 }
 
-/// The directory looks intact, and only the replicas know that more was committed.
+/// The directory looks intact, but contradicts its proof.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "slow"]
 async fn disk_rolled_back_in_place_elects_nobody_until_the_other_holder_returns() {
     lose_one_copy_and_isolate_the_other(|cluster, name| {
+        cluster.restore_node(name, RestoreMode::InPlace).unwrap();
+    })
+    .await;
+}
+
+/// The directory looks intact, and its proof is gone.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn disk_rolled_back_with_a_reboot_elects_nobody_until_the_other_holder_returns() {
+    lose_one_copy_and_isolate_the_other(|cluster, name| {
+        cluster.reboot_machines(&[name]).unwrap();
         cluster.restore_node(name, RestoreMode::InPlace).unwrap();
     })
     .await;
