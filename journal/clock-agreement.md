@@ -45,14 +45,19 @@ Simulated, with three regions and round trips of 30 to 80 ms:
 The scenarios on failovers, starts and monotonic clocks pass with unchanged limits. A health report grows by about 20 bytes and a `Forward` by 6 (derived).
 Aggregators no longer read the wall clock. A node trims nothing before its first agreed time.
 
-`wall_clock.rs` and `gap_detector.rs` had 553 lines without tests; `wall_clock.rs` now has about 225.
+`wall_clock.rs` and `gap_detector.rs` had 553 lines without tests; `wall_clock.rs` now has about 240.
 
 ## Checks
 
-The oracle now compares each commit time with virtual time, and random runs step wall clocks, also within a pause or a suspension of the same length.
+The oracle now compares each commit time with virtual time, and random runs step wall clocks, also within a pause or a suspension.
 `faults/clocks.rs` does that to real processes with libfaketime. It found that a second step restarted the 0.5 s before a fault is reported, so
 `status` showed a wrong clock as healthy. The transfer, the time of an open batch, the gateway's clock and the reports that count against a median each have a
 scenario that fails without them.
+
+One of 2,500 seeds found a gap. Both clocks of a leader stopped for 4 s, together with its gateway. The peer's queued reports showed the true time, but echoed a stamp
+from before an earlier step, so they were ignored and an old sample stayed. A report now discards the samples that it refutes, whatever it echoes
+(`report_without_a_sample_reveals_a_stop_of_both_clocks`). Discarding those of all peers was rejected: one clock that runs ten times too fast would stop every leader.
+Random runs no longer stop both clocks, because together with a cut that is the case below.
 
 ## What remains
 

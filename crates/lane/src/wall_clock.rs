@@ -133,6 +133,18 @@ impl WallClock {
         peer.samples.push(Sample { requested_at, received_at: now, unix_ms });
     }
 
+    /// Discards the samples of `source` if its clock has already shown `unix_ms`, which is too late for them.
+    /// A report proves that even if its echo has expired.
+    pub fn discard_refuted_samples(&mut self, now: Timestamp, source: NodeId, unix_ms: u64) {
+        let now = self.build_stamp(now);
+        if let Some(peer) = self.peers.get_mut(&source) {
+            peer.samples.retain(|sample| {
+                let sample_ms = sample.extrapolate_unix_ms(now);
+                sample_ms.is_some_and(|sample_ms| unix_ms.saturating_sub(sample_ms) <= TOLERANCE_MS)
+            });
+        }
+    }
+
     /// Records the clock of `gateway`, which it read after it had received the transactions of a request.
     ///
     /// If both local clocks have stopped for a while, the samples are older than they appear. The gateway's

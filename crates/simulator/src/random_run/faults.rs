@@ -212,7 +212,8 @@ fn step_wall_clock(injector: &mut FaultInjector<'_>, mut node: NodeId) {
     injector.cluster.set_wall_clock_origin(node, origin);
     if error_ms_max == 6400 && injector.random.random() {
         injector.cluster.pause_node(node);
-        injector.cluster.set_clock_rate(node, choose_item(injector.random, &[0.0, 1.0]));
+        // A stop of both clocks behind a cut is outside the fault model.
+        injector.cluster.set_clock_rate(node, if origin > WALL_CLOCK_ORIGIN { 0.0 } else { 1.0 });
         injector.run_until(error, |_| false);
         injector.cluster.set_clock_rate(node, 1.0);
         injector.cluster.resume_node(node);

@@ -3,9 +3,12 @@
 
 use std::time::Duration;
 
+use lanecast_client_core::ClientOptions;
 use lanecast_protocol::DegradationCause::{self, UnconfirmedClock, WrongClock};
-use lanecast_protocol::{LaneMessage, NodeId, NodeMessage, Role};
-use lanecast_simulator::{Cluster, Delivery, LinkState, Load, Topology, WALL_CLOCK_ORIGIN};
+use lanecast_protocol::{ClientId, LaneMessage, NodeId, NodeMessage, Role};
+use lanecast_simulator::{
+    ClientSetup, Cluster, Delivery, LinkState, Load, Topology, WALL_CLOCK_ORIGIN,
+};
 
 use crate::support::*;
 
@@ -843,6 +846,41 @@ fn stop_of_both_clocks_of_a_leader_makes_no_commit_time_early() {
     check_calls_during_pause(&mut cluster, &[leader], 0.0, Duration::ZERO);
 }
 
+/// The gateway stops with the leader, and the peer's queued reports echo no stamp that the leader accepts.
+#[test]
+fn report_without_a_sample_reveals_a_stop_of_both_clocks() {
+    let topology = Topology { member_count: 1, lane_node_count: 2, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(topology, 1);
+    cluster.run_for(Duration::from_secs(1));
+    let leader = cluster.get_leader(LANE);
+    let options = ClientOptions::default();
+    let client =
+        cluster.add_client(ClientSetup { client_id: ClientId(1), gateway: Some(leader), options });
+    // The peer's last report from the leader has a stamp that is an hour ahead.
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN + Duration::from_hours(1));
+    cluster.run_for(Duration::from_millis(500));
+    let filter = cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Health(_)) if envelope.source.node == leader => {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN);
+    cluster.run_for(Duration::from_millis(300));
+    cluster.pause_node(leader);
+    cluster.set_clock_rate(leader, 0.0);
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - Duration::from_secs(4));
+    cluster.run_for(Duration::from_secs(4));
+    cluster.set_clock_rate(leader, 1.0);
+    cluster.resume_node(leader);
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.find_position(call), None);
+    cluster.remove_filter(filter);
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN);
+    cluster.wait_until_delivered(call, DELIVERY_TIME_MAX);
+}
+
 #[test]
 fn wrong_wall_clock_of_a_gateway_keeps_the_delivery_bound() {
     for origin in WRONG_ORIGINS {
@@ -877,4 +915,26 @@ fn probes_replace_health_reports_that_are_seconds_late() {
     });
     cluster.start_load(Load::default());
     assert_continuous_delivery(&mut cluster, Duration::from_secs(8));
+}
+
+/// One of two clocks drifts by 70 ms per 100 ms, so no single step exceeds the tolerance.
+#[test]
+fn diverging_wall_clock_is_followed_only_within_the_tolerance() {
+    for (index, is_ahead) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut cluster = start_loaded_cluster(separate_roles(build_single_lane_topology()));
+        let members = get_members(&cluster);
+        cluster.crash_node(members[2]);
+        cluster.run_for(Duration::from_secs(3));
+        for error in (1..=72).map(|step| Duration::from_millis(70 * step)) {
+            let origin =
+                if is_ahead { WALL_CLOCK_ORIGIN + error } else { WALL_CLOCK_ORIGIN - error };
+            cluster.set_wall_clock_origin(members[index], origin);
+            cluster.run_for(Duration::from_millis(100));
+            let time_ms = cluster.get_order().last().unwrap().time.unwrap().to_unix_ms();
+            let lead_ms = time_ms.saturating_sub(read_true_unix_ms(&cluster));
+            let lead_ms_max = if is_ahead { 2000 + ERROR_MAX_MS } else { 0 };
+            assert!(lead_ms <= lead_ms_max, "index={index} lead_ms={lead_ms}");
+        }
+        assert_wait_until_repair(&mut cluster, Cluster::heal_all);
+    }
 }
