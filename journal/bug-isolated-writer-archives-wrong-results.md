@@ -1,6 +1,6 @@
 # A diverged writer without peers archives wrong results
 
-This bug is open.
+Closed by [the confirmation of results](result-confirmation.md).
 
 - **Found by** a model that recorded clients' requests, in one run.
 - **Symptom.** Replicas with a flipped memory bit were cut off from their peers. After their repair, tails showed 60 posted transfers as `account_not_owned`, and `verify` failed.

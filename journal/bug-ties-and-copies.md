@@ -1,5 +1,7 @@
 # A restart ended a tie, a halt did not, and a copy voted with its donor
 
+[The confirmation of results](result-confirmation.md) has removed the limit below, and replaced the rule by which a copy serves.
+
 - **Found by** models testing the [fix for differing replicas](bug-differing-replicas-serve.md).
 - **Symptoms.**
   - A tied replica that restarted while its opponent was silent served and donated its state.

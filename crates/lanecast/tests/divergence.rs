@@ -37,6 +37,10 @@ impl StateMachine for AlteredLedger {
         self.ledger.compute_digest()
     }
 
+    fn has_incremental_digest(&self) -> bool {
+        self.ledger.has_incremental_digest()
+    }
+
     fn verify_next_part(&mut self) -> Result<(), String> {
         if self.is_triggered.swap(false, Ordering::Relaxed) {
             let mut payload = Vec::new();
@@ -91,6 +95,16 @@ fn list_halted_nodes(report: &Value) -> Vec<&str> {
 
 /// Starts a cluster with two accounts in `directory`, and alters one of its replicas.
 fn start_altered_cluster(directory: &tempfile::TempDir, replica_count: usize) -> LocalCluster {
+    let (cluster, is_triggered) = start_cluster(directory, replica_count);
+    is_triggered.store(true, Ordering::Relaxed);
+    cluster
+}
+
+/// Starts a cluster with two accounts in `directory`. The flag alters one replica, which then resets it.
+fn start_cluster(
+    directory: &tempfile::TempDir,
+    replica_count: usize,
+) -> (LocalCluster, Arc<AtomicBool>) {
     let topology =
         Topology { lane_count: 3, lane_node_count: 3, replica_count, ..Topology::default() };
     let options = ClusterOptions::new(BINARY, directory.path());
@@ -113,9 +127,34 @@ fn start_altered_cluster(directory: &tempfile::TempDir, replica_count: usize) ->
         report["is_healthy"] == true
             && replicas.all(|replica| replica["roles"]["replica"]["position"] == 1)
     });
+    (cluster, is_triggered)
+}
 
+#[test]
+fn altered_replica_without_peers_gives_no_balance_or_result() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut cluster, is_triggered) = start_cluster(&directory, 3);
+    let peers = ["replica-central-1", "replica-west-1"];
+    peers.iter().for_each(|peer| cluster.kill_node(peer).unwrap());
     is_triggered.store(true, Ordering::Relaxed);
-    cluster
+    wait_for_status(&cluster, |_| !is_triggered.load(Ordering::Relaxed));
+    let output = run_command(&cluster, "balance 1 --client bank-1 --timeout 3");
+    assert!(!output.status.success() && output.stdout.is_empty(), "{output:?}");
+
+    // Only the altered balance is too low for this transfer.
+    let transfer =
+        r#"{"transaction_id":"pay","operation":"transfer","debit":1,"credit":2,"amount":100}"#;
+    std::fs::write(directory.path().join("transfer.jsonl"), transfer).unwrap();
+    for command in ["submit transfer.jsonl", "lookup pay", "tail --from 1 --no-follow"] {
+        let output = run_command(&cluster, &format!("{command} --client bank-1 --timeout 3"));
+        let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+        println!("{text}");
+        assert!(!text.contains("overdraft_limit_exceeded") && !text.contains("Usage"), "{text}");
+    }
+    peers.iter().for_each(|peer| cluster.restart_node(peer).unwrap());
+    let output = run_command(&cluster, "submit transfer.jsonl --client bank-1");
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(text.contains("duplicate") && text.contains("posted"), "{text}");
 }
 
 #[test]

@@ -286,6 +286,10 @@ impl StateMachine for Ledger {
         self.state.compute_digest()
     }
 
+    fn has_incremental_digest(&self) -> bool {
+        true
+    }
+
     fn verify_next_part(&mut self) -> Result<(), String> {
         (0..VERIFIED_BLOCK_COUNT).try_for_each(|_| self.state.accounts.verify_next_block())
     }

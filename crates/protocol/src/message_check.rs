@@ -168,9 +168,12 @@ impl ReplicaMessage {
             Relay(message) => message.list_senders(),
             Summary(_) => &[Role::Aggregator],
             ResultsRequest | ResultLookup(_) => &[Role::Gateway],
-            SampleRequest { .. } | SampleReply { .. } | Snapshot(_) | Archive(_) => {
-                &[Role::Replica]
-            }
+            SampleRequest { .. }
+            | SampleReply { .. }
+            | HashesRequest { .. }
+            | Hashes { .. }
+            | Snapshot(_)
+            | Archive(_) => &[Role::Replica],
             RecoveryProbe { .. } | ExpiryHorizon(_) => &[Role::Lane],
         }
     }

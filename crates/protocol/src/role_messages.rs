@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use strum::IntoStaticStr;
 
 use crate::{
-    AdmissionResult, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage, FeedCursor,
-    FeedEntries, HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime, Incarnation,
-    LaneId, LogIndex, MarkReport, MemberId, NodeId, OrderPoint, PeerStanding, Position, Readiness,
+    AdmissionResult, AppliedHashes, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage,
+    FeedCursor, FeedEntries, HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime,
+    Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, OrderPoint, Position, Readiness,
     RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
     SyncedRecords, Term, Timestamp,
 };
@@ -112,7 +112,7 @@ pub enum GatewayMessage {
         rejections: Vec<(Position, ResultCode)>,
         checksum: ResultChecksum,
     },
-    /// The reply to [`ReplicaMessage::ResultLookup`], for the positions that the replica has applied.
+    /// The reply to [`ReplicaMessage::ResultLookup`], for the positions that the replica has released.
     ResultLookupReply {
         results: Vec<(Position, ResultCode, Option<CommitTime>)>,
         checksum: ResultChecksum,
@@ -150,7 +150,7 @@ pub enum ReplicaMessage {
     Relay(RelayMessage),
     /// From an aggregator to its subscribers.
     Summary(Summary),
-    /// From a gateway: subscribes to the results of what is applied from now on. Each request is
+    /// From a gateway: subscribes to the results that are released from now on. Each request is
     /// answered at once, with an empty range if need be.
     ResultsRequest,
     /// From a gateway: asks for older results.
@@ -162,7 +162,10 @@ pub enum ReplicaMessage {
     SampleReply {
         sample: Option<StateSample>,
         latest_position: Option<Position>,
-        standing: PeerStanding,
+        /// The node of the [`crate::StateOrigin`], if the sender's state is an unconfirmed copy.
+        origin: Option<NodeId>,
+        /// Whether the sender has halted, or has no state of the requested state machine and cannot compute one.
+        has_withdrawn: bool,
     },
     /// From a replica.
     Snapshot(SnapshotMessage),
@@ -172,6 +175,11 @@ pub enum ReplicaMessage {
     Archive(ArchiveMessage),
     /// The reply to [`LaneMessage::RetentionReport`] of a node that has committed a horizon.
     ExpiryHorizon(IdTime),
+    /// From a replica: subscribes to the hashes of what is applied from now on. Each request is answered
+    /// at once with the latest ones.
+    HashesRequest { state_machine: String },
+    /// From a replica: its hashes after the last rounds, ascending. `origin` is as in `SampleReply`.
+    Hashes { state_machine: String, origin: Option<NodeId>, hashes: Vec<AppliedHashes> },
 }
 
 /// What replicas tell each other about the archive.

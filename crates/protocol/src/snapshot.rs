@@ -107,6 +107,10 @@ pub struct SnapshotOffer {
     pub is_near_head: bool,
     /// The sender's own hashes at the position of `selected`, if it has them.
     pub sample: Option<StateSample>,
+    /// An independent replica has confirmed the sender's states through this position.
+    pub confirmed_position: Position,
+    /// Whether one other than the receiver runs, and so would confirm a later snapshot.
+    pub has_confirming_peer: bool,
     /// Present if the sender's state is an unconfirmed copy.
     pub origin: Option<StateOrigin>,
     /// The last samples at or before `applied_position` of the states that the sender's descends from.
@@ -120,15 +124,18 @@ pub struct StateOrigin {
     pub position: Position,
 }
 
-/// What a replica says about the weight of its own samples.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PeerStanding {
-    /// The node of the [`StateOrigin`], if the sender's state is an unconfirmed copy.
-    pub origin: Option<NodeId>,
-    /// Whether the sender serves nothing until a peer agrees with it.
-    pub is_suspended: bool,
-    /// Whether the sender has halted, or has no state of the requested state machine and cannot compute one.
-    pub has_withdrawn: bool,
+/// A replica's hashes at the end of a round. `state_digest` is missing if it was not computed there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedHashes {
+    pub position: Position,
+    pub chain_hash: [u8; 32],
+    pub state_digest: Option<StateDigest>,
+}
+
+impl From<StateSample> for AppliedHashes {
+    fn from(StateSample { position, chain_hash, state_digest }: StateSample) -> AppliedHashes {
+        AppliedHashes { position, chain_hash, state_digest: Some(state_digest) }
+    }
 }
 
 /// What a replica reports about its snapshots.

@@ -55,6 +55,12 @@ pub trait StateMachine: Send + 'static {
     /// batch, so a large state should maintain it incrementally.
     fn compute_digest(&self) -> StateDigest;
 
+    /// Returns whether `compute_digest` takes only microseconds. It then runs after every round. Otherwise
+    /// the answer to a query waits up to 250 ms for a digest that another replica can confirm.
+    fn has_incremental_digest(&self) -> bool {
+        false
+    }
+
     /// Checks the next part of the state for damage that an incremental digest does not show. It
     /// runs once per round, and should take about 50 µs. An error stops the replica from serving.
     fn verify_next_part(&mut self) -> Result<(), String> {

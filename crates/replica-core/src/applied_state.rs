@@ -67,6 +67,10 @@ impl<S: StateMachine> AppliedState<S> {
         self.position
     }
 
+    pub fn get_chain_hash(&self) -> [u8; 32] {
+        self.chain.hash
+    }
+
     pub fn build_sample(&self) -> StateSample {
         let state_digest = self.state_machine.compute_digest();
         StateSample { position: self.position, chain_hash: self.chain.hash, state_digest }

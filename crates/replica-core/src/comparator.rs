@@ -6,16 +6,16 @@
 //! - A replica is outvoted only if more than half of those compared, itself included, differ from
 //!   it. That takes at least two peers, so one faulty peer halts no replica.
 //! - An unconfirmed copy has no vote besides its origin's, unless the two differ.
-//! - A tie lasts, also across a restart, until a majority agrees or each opponent has agreed or withdrawn its
-//!   state. The silence of an opponent does not show who was right.
+//! - A tie lasts, also across a restart, until a majority agrees or each disagreeing peer has agreed or withdrawn its
+//!   state. The silence of such a peer does not show who was right.
 //! - It is outvoted before the last attempt only if no missing answer could change the outcome.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, NodeId, Outbox, PeerStanding, Position, ReplicaMessage, Role, Round,
-    StateOrigin, StateSample, Timestamp,
+    ClusterConfig, Endpoint, NodeId, Outbox, Position, ReplicaMessage, Role, Round, StateOrigin,
+    StateSample, Timestamp,
 };
 
 use crate::sample_log::SampleLog;
@@ -57,7 +57,6 @@ pub(crate) struct Comparator {
     peers: Vec<Peer>,
     comparison: Option<Comparison>,
     next_request: Timestamp,
-    undisputed_position: Position,
     node: NodeId,
     pub standing: Standing,
     /// Whether the lanes are yet to confirm that the state is of this epoch's order.
@@ -76,7 +75,6 @@ impl Comparator {
             peers: Vec::new(),
             comparison: None,
             next_request: now,
-            undisputed_position: Position(0),
             node,
             standing,
             is_epoch_unchecked: false,
@@ -87,15 +85,12 @@ impl Comparator {
 
     /// The peers are the replicas that follow `node` in the cluster file, cyclically, so that each
     /// replica asks and is asked by the same bounded number. Those that remain keep their votes.
-    /// The origin of an unconfirmed copy is a peer too, since all others may run another state machine.
     pub fn update_peers(&mut self, config: &ClusterConfig, node: NodeId) {
         let mut previous_peers = std::mem::take(&mut self.peers);
         let replicas = config.nodes.iter().filter(|peer| peer.roles.contains(&Role::Replica));
         let successors = replicas.clone().skip_while(|peer| peer.id != node).skip(1);
         let peers = successors.chain(replicas.take_while(|peer| peer.id != node));
-        let origin = self.get_origin();
-        let origin = peers.clone().skip(PEER_COUNT_MAX).find(|peer| peer.id == origin);
-        for peer in peers.take(PEER_COUNT_MAX).chain(origin) {
+        for peer in peers.take(PEER_COUNT_MAX) {
             let previous =
                 previous_peers.extract_if(.., |previous| previous.node == peer.id).next();
             if previous.is_none()
@@ -113,16 +108,11 @@ impl Comparator {
                 is_differing: false,
             }));
         }
-        self.remove_opponents(|opponent| {
-            config.find_node(opponent).is_none_or(|peer| !peer.roles.contains(&Role::Replica))
+        self.remove_disagreeing_peers(|disagreeing_peer| {
+            config
+                .find_node(disagreeing_peer)
+                .is_none_or(|peer| !peer.roles.contains(&Role::Replica))
         });
-        self.standing.is_unvouched &= self.peers.len() > 1;
-    }
-
-    /// Returns the position of the latest comparison in which more replicas agreed with this one,
-    /// itself included, than differed.
-    pub fn get_undisputed_position(&self) -> Position {
-        self.undisputed_position
     }
 
     /// Returns why the replica must serve nothing for now, if it must.
@@ -133,8 +123,8 @@ impl Comparator {
             )
         } else if self.standing.dispute.is_some() {
             Some("the replica's hashes differ from a peer's, and no majority has confirmed them")
-        } else if self.standing.is_unvouched {
-            Some("the replica has restored a snapshot that no serving peer has confirmed yet")
+        } else if self.standing.origin.is_some() {
+            Some("the replica has restored a snapshot that no independent peer has confirmed yet")
         } else {
             None
         }
@@ -151,11 +141,11 @@ impl Comparator {
     }
 
     /// Records that a peer's snapshot has replaced the state, of which the history below
-    /// `confirmed_position` remains. With one peer, no other opinion than the donor's is to be had.
+    /// `confirmed_position` remains.
     pub fn replace_state(&mut self, confirmed_position: Position, origin: Option<StateOrigin>) {
-        let is_unvouched = origin.is_some() && self.peers.len() > 1;
-        self.standing =
-            Standing { confirmed_position, origin, is_unvouched, dispute: None, ..self.standing };
+        let standing = &mut self.standing;
+        (standing.confirmed_position, standing.origin, standing.dispute) =
+            (confirmed_position, origin, None);
     }
 
     pub fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
@@ -164,52 +154,33 @@ impl Comparator {
 
     pub fn list_differing_peers(&self) -> Vec<NodeId> {
         let differing = self.peers.iter().filter(|peer| peer.is_differing).map(|peer| peer.node);
-        let opponents = self.standing.dispute.iter().flat_map(|dispute| dispute.opponents.clone());
-        Vec::from_iter(BTreeSet::from_iter(differing.chain(opponents)))
+        let disagreeing_peers =
+            self.standing.dispute.iter().flat_map(|dispute| dispute.disagreeing_peers.clone());
+        Vec::from_iter(BTreeSet::from_iter(differing.chain(disagreeing_peers)))
     }
 
-    /// Returns the position of `sample` if this replica has the same one.
+    /// `origin` is `source`, unless its state is an unconfirmed copy.
     pub fn handle_reply(
         &mut self,
-        source: NodeId,
+        (source, origin): (NodeId, NodeId),
         sample: Option<StateSample>,
         latest_position: Option<Position>,
-        standing: PeerStanding,
-    ) -> Option<Position> {
-        let origin = standing.origin.unwrap_or(source);
+        has_withdrawn: bool,
+    ) {
         self.record_vote((source, origin), sample, latest_position);
         let equal_sample =
             sample.filter(|&sample| self.samples.find_sample(sample.position) == Some(sample));
         let position = equal_sample.map(|sample| sample.position);
         let disputed_position = self.standing.dispute.as_ref().map(|dispute| dispute.position);
-        if standing.has_withdrawn || position >= disputed_position {
-            self.remove_opponents(|opponent| opponent == source);
+        if has_withdrawn || position >= disputed_position {
+            self.remove_disagreeing_peers(|disagreeing_peer| disagreeing_peer == source);
         }
-        // An origin that was removed, or is this replica, cannot agree. Then it suffices that no peer objects.
-        let own_origin = self.get_origin();
-        self.standing.is_unvouched &= self.comparison.is_none()
-            || (self.peers.iter()).any(|peer| {
-                peer.node == own_origin || matches!(peer.vote, Vote::Pending | Vote::Differs)
-            });
-        let confirmed_position = position?;
-        // Once all peers agree, no other state is left for the copies to outvote.
-        let is_independent =
-            origin != self.get_origin() || self.peers.iter().all(|peer| peer.vote == Vote::Agrees);
-        let own = &mut self.standing;
-        own.confirmed_position = own.confirmed_position.max(confirmed_position);
-        own.origin.take_if(|_| is_independent);
-        own.is_unvouched &= standing.is_suspended && !is_independent;
-        position
     }
 
-    fn get_origin(&self) -> NodeId {
-        self.standing.origin.map_or(self.node, |origin| origin.node)
-    }
-
-    fn remove_opponents(&mut self, is_removed: impl Fn(NodeId) -> bool) {
+    fn remove_disagreeing_peers(&mut self, is_removed: impl Fn(NodeId) -> bool) {
         self.standing.dispute.take_if(|dispute| {
-            dispute.opponents.retain(|&opponent| !is_removed(opponent));
-            dispute.opponents.is_empty()
+            dispute.disagreeing_peers.retain(|&disagreeing_peer| !is_removed(disagreeing_peer));
+            dispute.disagreeing_peers.is_empty()
         });
     }
 
@@ -267,9 +238,6 @@ impl Comparator {
             }
             if is_due && (pending_count == 0 || agreeing_count > differing_count + pending_count) {
                 self.comparison = None;
-                if !self.is_suspended() {
-                    self.undisputed_position = self.undisputed_position.max(sample.position);
-                }
             }
         }
         if is_due {
@@ -282,7 +250,7 @@ impl Comparator {
     /// Returns the node and the origin of each replica that has `vote`. This one agrees.
     fn list_voters(&self, vote: Vote) -> Vec<(NodeId, NodeId)> {
         let peers = self.peers.iter().filter(|peer| peer.vote == vote);
-        let own = (vote == Vote::Agrees).then(|| (self.node, self.get_origin()));
+        let own = (vote == Vote::Agrees).then(|| (self.node, self.standing.get_origin(self.node)));
         peers.map(|peer| (peer.node, peer.origin)).chain(own).collect()
     }
 
@@ -299,11 +267,12 @@ impl Comparator {
     fn record_tie(&mut self, position: Position) {
         let differing = self.list_voters(Vote::Differs).into_iter().map(|(node, _)| node);
         let earlier = self.standing.dispute.take();
-        let Dispute { position: earlier_position, opponents } =
-            earlier.unwrap_or(Dispute { position, opponents: Vec::new() });
-        let opponents = Vec::from_iter(BTreeSet::from_iter(differing.chain(opponents)));
+        let Dispute { position: earlier_position, disagreeing_peers } =
+            earlier.unwrap_or(Dispute { position, disagreeing_peers: Vec::new() });
+        let disagreeing_peers =
+            Vec::from_iter(BTreeSet::from_iter(differing.chain(disagreeing_peers)));
         self.standing.dispute =
-            Some(Dispute { position: position.min(earlier_position), opponents });
+            Some(Dispute { position: position.min(earlier_position), disagreeing_peers });
     }
 
     fn describe_divergence(&self, position: Position) -> String {
@@ -341,32 +310,5 @@ impl Comparator {
             .collect();
         reached.sort_by_key(|sample| std::cmp::Reverse(sample.position));
         Some(reached.get((reached.len() / 2).saturating_sub(1)).copied().unwrap_or(latest))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn copy_compares_with_an_origin_beyond_the_next_six_replicas() {
-        let replicas = String::from_iter((1..=8).map(|id| {
-            format!("{{ id = {id}, name = 'r{id}', region = 'east', address = '127.0.0.1:1{id}', roles = ['replica'] }},")
-        }));
-        let text = format!(
-            "format_version = 1
-            cluster_id = '00000000000000000000000000000000'
-            regions = ['east']
-            lanes = [{{ home_region = 'east', members = [0] }}]
-            nodes = [{{ id = 0, name = 'a', region = 'east', address = '127.0.0.1:1', roles = ['lane', 'gateway', 'aggregator'] }}, {replicas}]"
-        );
-        let config = ClusterConfig::from_toml(&text).unwrap();
-        let (node, donor) = (NodeId(8), NodeId(7));
-        let mut comparator = Comparator::new(Timestamp(0), &config, node, Standing::default());
-        assert!(comparator.iter_peers().all(|peer| peer != donor));
-        comparator
-            .replace_state(Position(0), Some(StateOrigin { node: donor, position: Position(5) }));
-        comparator.update_peers(&config, node);
-        assert!(comparator.iter_peers().any(|peer| peer == donor));
     }
 }

@@ -9,6 +9,7 @@
 mod applied_state;
 mod archiver;
 mod comparator;
+mod confirmer;
 mod cursor_table;
 mod field_file;
 mod forwarder;

@@ -1,5 +1,6 @@
 //! The queries of one session that wait for the replica to reach their `min_position`, or are
-//! *throttled*: they wait for a rate limit, or for their client to read earlier answers.
+//! *throttled*: they wait for a rate limit, or for their client to read earlier answers. An answer is
+//! then *held* until a peer has confirmed the state that it was read from.
 //!
 //! Every query gets exactly one response, in the order of the requests.
 
@@ -11,9 +12,12 @@ use lanecast_protocol::{
     ClientId, DeferredAnswer, ErrorKind, Position, QueryError, Response, StateMachine, Timestamp,
 };
 
-use crate::query_limiter::QueryLimiter;
+use crate::confirmer::Confirmer;
+use crate::query_limiter::{QueryLimiter, count_answer_bytes};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+/// A held answer becomes a refusal after this long, so that its client asks another replica.
+pub(crate) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
 const QUERY_COUNT_MAX: usize = 1024;
 const QUERY_BYTES_MAX: usize = 2 << 20;
 /// These hold what arrives before a read pause takes effect.
@@ -29,16 +33,24 @@ struct WaitingQuery {
     deferred: Option<(Position, DeferredAnswer)>,
 }
 
+struct HeldAnswer {
+    /// The position of the state that it was read from.
+    position: Position,
+    response: Response,
+    deadline: Timestamp,
+}
+
 /// The state from which queries are answered.
 pub(crate) struct QueryContext<'a, S> {
     pub state_machine: &'a S,
     pub position: Position,
+    pub confirmer: &'a Confirmer,
     /// Whether the replica has applied all that was ordered before it started.
     pub is_caught_up: bool,
     /// The reason why this session gets no answers, if there is one.
     pub refusal: Option<&'a str>,
-    /// Whether the client must read earlier answers before it gets another.
-    pub is_session_full: bool,
+    /// The size of the further answers after which the client must read earlier ones.
+    pub free_bytes: usize,
 }
 
 pub(crate) struct QueryQueue {
@@ -46,15 +58,35 @@ pub(crate) struct QueryQueue {
     queries: VecDeque<WaitingQuery>,
     request_bytes: usize,
     is_throttled: bool,
+    /// The answers to the queries before `queries`.
+    held_answers: VecDeque<HeldAnswer>,
+    held_bytes: usize,
 }
 
 impl QueryQueue {
     pub fn new(client_id: ClientId) -> QueryQueue {
-        QueryQueue { client_id, queries: VecDeque::new(), request_bytes: 0, is_throttled: false }
+        QueryQueue {
+            client_id,
+            queries: VecDeque::new(),
+            request_bytes: 0,
+            is_throttled: false,
+            held_answers: VecDeque::new(),
+            held_bytes: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queries.is_empty()
+        self.queries.is_empty() && self.held_answers.is_empty()
+    }
+
+    /// Refuses the held answers and repeats the deferred ones, since their state has been replaced.
+    pub fn discard_answers(&mut self) {
+        self.queries.iter_mut().for_each(|query| query.deferred = None);
+        self.held_bytes = 0;
+        for HeldAnswer { position, response, .. } in &mut self.held_answers {
+            *response = build_refusal(*position, "the replica has replaced its state".to_owned());
+            self.held_bytes += count_answer_bytes(response);
+        }
     }
 
     /// Returns whether the session should not be read, because many queries wait for a rate limit or
@@ -72,9 +104,50 @@ impl QueryQueue {
         self.queries.push_back(WaitingQuery { min_position, request, deadline, deferred: None });
     }
 
+    /// Returns the next response of the session, if it is due.
+    pub fn pop_response(
+        &mut self,
+        now: Timestamp,
+        context: &QueryContext<'_, impl StateMachine>,
+        limiter: &mut QueryLimiter,
+    ) -> Option<Response> {
+        loop {
+            if let Some(response) = self.pop_held_answer(now, context) {
+                return Some(response);
+            }
+            let response = self.answer_next_query(now, context, limiter)?;
+            self.held_bytes += count_answer_bytes(&response);
+            let (position, deadline) = (context.position, now + CONFIRMATION_TIMEOUT);
+            self.held_answers.push_back(HeldAnswer { position, response, deadline });
+        }
+    }
+
+    /// Other errors than `Unavailable` depend on the state, as an unknown account does, and are held too.
+    fn pop_held_answer<S>(
+        &mut self,
+        now: Timestamp,
+        context: &QueryContext<'_, S>,
+    ) -> Option<Response> {
+        let &HeldAnswer { position, ref response, deadline } = self.held_answers.front()?;
+        let refusal = if matches!(response, Response::Error { kind: ErrorKind::Unavailable, .. }) {
+            None
+        } else if let Some(refusal) = context.refusal {
+            Some(refusal.to_owned())
+        } else if context.confirmer.is_state_confirmed(position) {
+            None
+        } else if now >= deadline || self.held_answers.len() > THROTTLED_QUERY_COUNT_MAX {
+            Some(format!("no other replica has confirmed the state at position={position}"))
+        } else {
+            return None;
+        };
+        let response = self.held_answers.pop_front()?.response;
+        self.held_bytes -= count_answer_bytes(&response);
+        Some(refusal.map_or(response, |message| build_refusal(position, message)))
+    }
+
     /// Returns the response to the oldest query if it can be answered, has timed out, or must be
     /// removed because the queue is over its limits. A throttled query has no timeout.
-    pub fn pop_response(
+    fn answer_next_query(
         &mut self,
         now: Timestamp,
         context: &QueryContext<'_, impl StateMachine>,
@@ -83,15 +156,16 @@ impl QueryQueue {
         let (query_count, client_id) = (self.queries.len(), self.client_id);
         let query = self.queries.front_mut()?;
         let is_ready = context.is_caught_up && context.position >= query.min_position;
+        let is_session_full =
+            self.held_bytes >= context.free_bytes || self.held_answers.len() >= QUERY_COUNT_MAX;
         self.is_throttled = is_ready
             && context.refusal.is_none()
-            && (context.is_session_full || !limiter.has_answer_budget(now, client_id));
+            && (is_session_full || !limiter.has_answer_budget(now, client_id));
         let (count_max, bytes_max) = match self.is_throttled {
             true => (THROTTLED_QUERY_COUNT_MAX, THROTTLED_QUERY_BYTES_MAX),
             false => (QUERY_COUNT_MAX, QUERY_BYTES_MAX),
         };
-        let refuse_query =
-            |message| build_response(context.position, Err(QueryError::Unavailable(message)));
+        let refuse_query = |message| build_refusal(context.position, message);
         let response = if let Some(refusal) = context.refusal {
             refuse_query(refusal.to_owned())
         } else if is_ready
@@ -145,6 +219,10 @@ impl WaitingQuery {
             format!("the replica is catching up after its start, at position={position}")
         }
     }
+}
+
+fn build_refusal(position: Position, message: String) -> Response {
+    build_response(position, Err(QueryError::Unavailable(message)))
 }
 
 fn build_response(position: Position, answer: Result<Vec<u8>, QueryError>) -> Response {

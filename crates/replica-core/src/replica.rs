@@ -9,6 +9,7 @@
 
 mod apply;
 mod archive_replay;
+mod confirmation;
 mod cursor_copy;
 mod epoch_check;
 mod fan_out;
@@ -27,7 +28,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_merge::{Subscribers, SummarySubscription, rank_summary_sources};
+use lanecast_merge::{SummarySubscription, rank_summary_sources};
 use lanecast_protocol::{
     ClusterConfig, Input, LogEnd, NodeConfig, OrderPoint, Outbox, Position, ReplicaMessage,
     ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Term, Timestamp,
@@ -36,6 +37,7 @@ use lanecast_protocol::{
 use crate::applied_state::{AppliedBatch, AppliedState};
 use crate::archiver::Archiver;
 use crate::comparator::Comparator;
+use crate::confirmer::Confirmer;
 use crate::forwarder::Forwarder;
 use crate::query_limiter::QueryLimiter;
 use crate::query_queue::QueryQueue;
@@ -44,6 +46,7 @@ use crate::snapshot::catalog::{Catalog, Fallback};
 use crate::standing::Standing;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
+use confirmation::ResultPublisher;
 use cursor_copy::CursorCopy;
 use epoch_check::EpochCheck;
 use index_retention::IndexRetention;
@@ -88,10 +91,11 @@ pub struct Replica<S> {
     catch_up_position: Option<Position>,
     /// Each lane's committed frontier before this start.
     restored_frontiers: Vec<LogEnd>,
-    gateways: Subscribers,
+    publisher: ResultPublisher,
     /// Whether the state machine is the cluster's `settings.state_machine`.
     is_primary: bool,
     comparator: Comparator,
+    confirmer: Confirmer,
     standing_service: StandingService,
     /// While it is present, the replica applies nothing.
     epoch_check: Option<EpochCheck>,
@@ -158,6 +162,8 @@ impl<S: StateMachine> Replica<S> {
         }
         let stored = store.standing_file.load_standing();
         let standing = Standing::resume_at(stored.clone(), start.order_point.position, &config);
+        let released = stored.as_ref().map_or(Position(0), |_| standing.confirmed_position);
+        let confirmer = Confirmer::new(now, (&config, node), name, released);
         let mut comparator = Comparator::new(now, &config, node.id, standing);
         comparator.restart_at(start.order_point.round);
         let forwarder_id = first_stream_id.wrapping_add(FORWARDER_STREAM_ID_OFFSET);
@@ -174,9 +180,10 @@ impl<S: StateMachine> Replica<S> {
             head: None,
             catch_up_position: None,
             restored_frontiers: vec![LogEnd::default(); config.lanes.len()],
-            gateways: Subscribers::default(),
+            publisher: ResultPublisher::default(),
             is_primary,
             comparator,
+            confirmer,
             epoch_check: None,
             fallback: None,
             standing_service: StandingService { stored, pending_install: None },
@@ -319,7 +326,7 @@ impl<S: StateMachine> Replica<S> {
             return Ok(false);
         }
         if let Some(reason) = self.comparator.describe_suspension() {
-            self.gateways = Subscribers::default();
+            self.publisher.gateways = Default::default();
             self.tails.end_all_tails(reason, outbox);
         }
         let has_apply_work = if self.snapshots.fetcher.is_replay_suspended(now) {
@@ -334,8 +341,11 @@ impl<S: StateMachine> Replica<S> {
         if self.halt_reason.is_some() {
             return Ok(false);
         }
+        self.poll_confirmation(now, outbox);
         let has_new_entries =
             self.deliver_own_messages(now, outbox)? && self.forward_entries(now, outbox)?;
+        // Peers wait for the hashes, which must not wait for queries and tails.
+        host.flush_outbox(outbox);
         // Only the frontiers and the end of a summary are used, never its slots.
         self.aggregators.poll(now, Round(u64::MAX), outbox);
         self.poll_queries(now, host, outbox);

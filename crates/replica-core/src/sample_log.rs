@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{Position, Round, StateSample};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 const SAMPLE_COUNT_MAX: usize = 1024;
 
 pub(crate) struct SampleLog {

@@ -180,6 +180,10 @@ impl StateMachine for StatementLedger {
         }));
     }
 
+    fn has_incremental_digest(&self) -> bool {
+        self.ledger.has_incremental_digest()
+    }
+
     fn compute_digest(&self) -> StateDigest {
         self.ledger.compute_digest()
     }

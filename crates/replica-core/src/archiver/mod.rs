@@ -27,6 +27,7 @@ use lanecast_topology::FanOutPlan;
 
 use crate::applied_state::AppliedState;
 use crate::comparator::Comparator;
+use crate::confirmer::Confirmer;
 use crate::history::{HistoryReader, HistorySource};
 use crate::stream::OrderedStream;
 use block_checker::BlockChecker;
@@ -55,6 +56,7 @@ pub(crate) struct ArchiverContext<'a, S> {
     /// The stream that `state` has applied.
     pub stream: &'a OrderedStream,
     pub comparator: &'a Comparator,
+    pub confirmer: &'a Confirmer,
 }
 
 struct Schedule {

@@ -4,8 +4,8 @@
 //! - A writer is a cursor, not a queue. It reads the replica's recent batches, or the lanes' logs
 //!   while it is behind them, and stops reading while `uploads` has no room.
 //! - `unconfirmed`, `uploads` and then `open_batches` hold every position from the head's end and below `position`.
-//! - Blocks are uploaded at once, but a segment lists them only after the replica's peers had the
-//!   opportunity to dispute their results.
+//! - Blocks are uploaded at once, but a segment lists them only after an independent replica has
+//!   confirmed their results, and the digest of the segment's sample.
 
 use std::collections::VecDeque;
 use std::io;
@@ -24,7 +24,7 @@ use crate::stream::{OrderedBatch, StreamCursor};
 
 /// A boundary is due after this many blocks, even before the segment interval has passed.
 const BOUNDARY_BLOCK_COUNT: usize = 64;
-/// The most boundaries that wait for their blocks, their comparison or an earlier segment.
+/// The most boundaries that wait for their blocks, their confirmation or an earlier segment.
 const BOUNDARY_COUNT_MAX: usize = 8;
 /// What one pass reads, plus at most one batch. It exceeds what a pass applies.
 const READ_BYTES_MAX: usize = 4 << 20;
@@ -134,7 +134,7 @@ impl Writer {
         Ok(false)
     }
 
-    /// Removes and returns the longest segment whose blocks are durable and undisputed, without the
+    /// Removes and returns the longest segment whose blocks are durable and confirmed, without the
     /// fields that it takes over from the head.
     pub fn take_segment(
         &mut self,
@@ -142,7 +142,10 @@ impl Writer {
     ) -> Option<SegmentContents> {
         let is_ready = |boundary: &mut StreamCursor| {
             let position = boundary.order_point.position;
-            position <= context.comparator.get_undisputed_position()
+            let sample = context.comparator.samples.find_last_sample(position);
+            position <= context.confirmer.get_released_position()
+                && sample.is_none_or(|sample| context.confirmer.is_state_confirmed(sample.position))
+                && !context.comparator.is_suspended()
                 && self.uploads.is_durable_through(position)
         };
         let StreamCursor { order_point, entries } =

@@ -1,9 +1,10 @@
-//! Applies complete rounds, publishes their results, and halts the replica if it has diverged.
+//! Applies complete rounds, holds their results, and halts the replica if it has diverged.
 
 use std::io;
 
-use lanecast_protocol::{GatewayMessage, Outbox, ResultChecksum, Round, StateMachine, Timestamp};
+use lanecast_protocol::{Outbox, ResultChecksum, Round, StateMachine, Timestamp};
 
+use super::confirmation::HeldResults;
 use super::{Replica, ReplicaHost};
 use crate::snapshot::DiskTask;
 use crate::standing::Standing;
@@ -17,7 +18,7 @@ const LIGHT_LOAD_BYTES: usize = 128 << 10;
 const PUBLISHED_REJECTION_COUNT_MAX: usize = 1 << 16;
 
 impl<S: StateMachine> Replica<S> {
-    /// Applies the next complete rounds, up to `APPLY_BYTES_MAX`, and sends `Results` to the gateways.
+    /// Applies the next complete rounds, up to `APPLY_BYTES_MAX`, and holds their results for the gateways.
     pub(super) fn apply_rounds(
         &mut self,
         now: Timestamp,
@@ -34,9 +35,13 @@ impl<S: StateMachine> Replica<S> {
         self.tails.cursor_table.record_progress(entry_bytes, round, || self.stream.build_cursor());
         let mut start = self.state.get_position();
         let (mut rejections, mut checksum) = (Vec::new(), ResultChecksum::default());
+        let mut previous_round = None;
         while let Some(ordered) = self.batches.pop_front() {
             self.batches.front().into_iter().for_each(|next| next.batch.prefetch_start());
             self.advance_samples(ordered.round);
+            if previous_round.replace(ordered.round) != Some(ordered.round) {
+                self.record_hashes(now);
+            }
             let applied = self.state.apply_batch(ordered, &mut rejections)?;
             // Computed from the results that the hash chain covers, independently of `rejections`.
             checksum = checksum.add_results(applied.first_position, applied.results);
@@ -44,10 +49,7 @@ impl<S: StateMachine> Replica<S> {
             if self.batches.is_empty() || rejections.len() >= PUBLISHED_REJECTION_COUNT_MAX {
                 let end = self.state.get_position();
                 let checksum = std::mem::take(&mut checksum).add_range(start..end);
-                let results = GatewayMessage::Results { start, end, rejections, checksum };
-                for gateway in self.gateways.iter_live(now) {
-                    outbox.send_message(gateway, results.clone());
-                }
+                self.publisher.hold_results(HeldResults { start, end, rejections, checksum });
                 (start, rejections) = (end, Vec::new());
             }
         }
@@ -93,8 +95,14 @@ impl<S: StateMachine> Replica<S> {
         // A restart must not restore the diverged state.
         self.comparator.poll_comparison(now, name, outbox).inspect_err(|_| {
             self.snapshots.tasks.push(DiskTask::RejectAfter(Round(0)));
-            let Standing { epoch, index_detach_position, .. } = self.comparator.standing;
-            self.store_standing(Standing { epoch, index_detach_position, ..Standing::default() });
+            let Standing { epoch, index_detach_position, foreign_peers, .. } =
+                self.comparator.standing.clone();
+            self.store_standing(Standing {
+                epoch,
+                index_detach_position,
+                foreign_peers,
+                ..Standing::default()
+            });
         })
     }
 

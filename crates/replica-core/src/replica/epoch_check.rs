@@ -223,6 +223,7 @@ impl<S: StateMachine> Replica<S> {
             let standing = Some(self.comparator.standing.clone());
             self.comparator.standing =
                 Standing::resume_at(standing, cursor.order_point.position, &self.config);
+            self.discard_unreleased_output(outbox);
             self.tails.cursor_table.remove_cursors_from(cursor.order_point.round);
             self.continue_from_cursor(now, cursor, outbox);
             self.restored_frontiers.fill(LogEnd::default());

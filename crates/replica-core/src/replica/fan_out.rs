@@ -62,6 +62,7 @@ impl<S: StateMachine> Replica<S> {
         self.tails.history_source.update_config(config.clone());
         self.archiver.iter_mut().for_each(|archiver| archiver.update_config(&config, node));
         self.comparator.update_peers(&config, node.id);
+        self.confirmer.update_peers(now, &config, node);
         (self.node, self.config) = (node.clone(), config);
         self.update_snapshot_peers(outbox);
         if is_new_epoch {

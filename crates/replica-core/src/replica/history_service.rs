@@ -72,15 +72,16 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
         let applied_round = self.get_applied_order_point().round;
-        let Replica { stream, state, comparator, tails, archiver, head, .. } = self;
+        let Replica { stream, state, comparator, confirmer, tails, archiver, head, .. } = self;
         let mut has_work = false;
         if let Some(archiver) = archiver {
-            let context = ArchiverContext { state, stream, comparator };
+            let context = ArchiverContext { state, stream, comparator, confirmer };
             has_work = archiver.poll_archive(now, context, outbox)?;
         }
         let context = TailContext {
             state,
             applied_round,
+            released: confirmer.get_released_position(),
             head: head.unwrap_or_default().position,
             has_apply_backlog: stream.has_ready_batches(),
             archive: archiver.as_mut().map(|archiver| &mut archiver.link),

@@ -37,14 +37,7 @@ impl<S: StateMachine> Replica<S> {
                 self.handle_summary(now, source, &summary);
             }
             ReplicaMessage::ResultsRequest if has_results => {
-                self.gateways.renew_lease(now, source);
-                let end = self.state.get_position();
-                let (rejections, checksum) =
-                    (Vec::new(), ResultChecksum::from_rejections(end..end, &[]));
-                outbox.send_message(
-                    source,
-                    GatewayMessage::Results { start: end, end, rejections, checksum },
-                );
+                self.publisher.handle_request(now, source, self.get_released_position(), outbox);
             }
             ReplicaMessage::ResultLookup(positions) if has_results => {
                 outbox.send_message(source, self.look_up_results(&positions)?);
@@ -52,10 +45,24 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::SampleRequest { state_machine, position } => {
                 outbox.send_message(source, self.build_sample_reply(now, &state_machine, position));
             }
-            ReplicaMessage::SampleReply { sample, latest_position, standing } if is_serving => {
-                let end =
-                    self.comparator.handle_reply(source.node, sample, latest_position, standing);
-                end.into_iter().for_each(|end| self.record_confirmation(end));
+            ReplicaMessage::SampleReply { sample, latest_position, origin, has_withdrawn }
+                if is_serving =>
+            {
+                let peer = (source.node, origin.unwrap_or(source.node));
+                self.comparator.handle_reply(peer, sample, latest_position, has_withdrawn);
+                self.confirmer.push_peer_hashes(
+                    source.node,
+                    origin,
+                    sample.map(Into::into).as_slice(),
+                );
+            }
+            ReplicaMessage::HashesRequest { state_machine } if is_serving => {
+                let standing = &mut self.comparator.standing;
+                self.confirmer.record_state_machine(source.node, &state_machine, standing);
+                self.confirmer.handle_request(now, (source, &state_machine), standing, outbox);
+            }
+            ReplicaMessage::Hashes { state_machine, origin, hashes } if is_serving => {
+                self.handle_peer_hashes(now, (source, origin), (&state_machine, &hashes), outbox);
             }
             ReplicaMessage::Snapshot(message) if is_serving => {
                 self.handle_snapshot_message(now, source.node, message, outbox)?;
@@ -74,6 +81,8 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::ResultsRequest
             | ReplicaMessage::ResultLookup(_)
             | ReplicaMessage::SampleReply { .. }
+            | ReplicaMessage::HashesRequest { .. }
+            | ReplicaMessage::Hashes { .. }
             | ReplicaMessage::Snapshot(_) => {
                 tracing::debug!(?source, "ignored a message that this replica does not serve")
             }
@@ -134,7 +143,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     fn look_up_results(&mut self, positions: &[Position]) -> io::Result<GatewayMessage> {
-        let end = self.state.get_position();
+        let end = self.get_released_position();
         let (mut answers, mut results) = (Vec::new(), BatchResults::default());
         let mut checksum = ResultChecksum::default();
         for &position in

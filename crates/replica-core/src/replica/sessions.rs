@@ -231,14 +231,13 @@ impl<S: StateMachine> Replica<S> {
             let refusal = (client.describe_refusal(name, self.halt_reason.as_deref(), suspension))
                 .or_else(|| Some(format!("epoch={} has ended", ended_epoch?)));
             loop {
-                let (refusal, is_session_full) =
-                    (refusal.as_deref(), client.unwritten_bytes >= UNWRITTEN_BYTES_MAX);
                 let context = QueryContext {
                     state_machine,
                     position,
+                    confirmer: &self.confirmer,
                     is_caught_up,
-                    refusal,
-                    is_session_full,
+                    refusal: refusal.as_deref(),
+                    free_bytes: UNWRITTEN_BYTES_MAX.saturating_sub(client.unwritten_bytes),
                 };
                 let Some(response) = queue.pop_response(now, &context, limiter) else { break };
                 client.unwritten_bytes += count_answer_bytes(&response);

@@ -4,9 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, Outbox, Response, Role,
-    Round, SessionId, SnapshotManifest, SnapshotMessage, SnapshotOffer, SnapshotStatus,
-    StateMachine, Timestamp, TransferStatus,
+    ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, Outbox, Position,
+    Response, Role, Round, SessionId, SnapshotManifest, SnapshotMessage, SnapshotOffer,
+    SnapshotStatus, StateMachine, Timestamp, TransferStatus,
 };
 
 use super::index_retention::STORED_END_REQUEST;
@@ -139,7 +139,7 @@ impl<S: StateMachine> Replica<S> {
             None | Some(TransferStatus::WaitingForOffer) if self.get_replay().is_some() => {
                 Some(TransferStatus::ReplayingArchive)
             }
-            None if self.comparator.standing.is_unvouched || self.epoch_check.is_some() => {
+            None if self.comparator.standing.origin.is_some() || self.epoch_check.is_some() => {
                 Some(TransferStatus::WaitingForOffer)
             }
             transfer => transfer,
@@ -282,6 +282,12 @@ impl<S: StateMachine> Replica<S> {
                     is_current,
                     is_near_head,
                     sample,
+                    confirmed_position: match has_offers {
+                        true => self.comparator.standing.confirmed_position,
+                        false => Position(0),
+                    },
+                    has_confirming_peer: has_offers
+                        && self.confirmer.has_confirming_peer(now, peer),
                     origin,
                     ancestor_samples,
                 };
@@ -405,6 +411,7 @@ impl<S: StateMachine> Replica<S> {
         tracing::info!(position = %order_point.position, "restored a peer's snapshot");
         host.record_restore(order_point.position);
         self.discard_unconfirmed_history(confirmed_history, &snapshot.manifest, origin)?;
+        self.discard_unreleased_output(outbox);
         self.open_history_index();
         self.continue_from_cursor(now, StreamCursor::from(&snapshot.manifest), outbox);
         self.snapshots.producer.commit_snapshot(snapshot, &self.state, &mut self.snapshots.tasks);

@@ -4,8 +4,8 @@
 use std::io;
 
 use lanecast_protocol::{
-    PeerStanding, Position, ReplicaMessage, Round, SnapshotManifest, StateMachine, StateOrigin,
-    StateSample, Timestamp,
+    Position, ReplicaMessage, Round, SnapshotManifest, StateMachine, StateOrigin, StateSample,
+    Timestamp,
 };
 
 use super::Replica;
@@ -44,18 +44,9 @@ impl<S: StateMachine> Replica<S> {
             sample: samples.and_then(|samples| samples.find_sample(position)),
             latest_position: samples
                 .and_then(|samples| Some(samples.get_latest_sample()?.position)),
-            standing: PeerStanding {
-                origin: self.comparator.standing.origin.map(|origin| origin.node),
-                is_suspended: self.comparator.describe_suspension().is_some(),
-                has_withdrawn: is_halted || is_stateless || !is_comparable,
-            },
+            origin: self.comparator.standing.origin.map(|origin| origin.node),
+            has_withdrawn: is_halted || is_stateless || !is_comparable,
         }
-    }
-
-    /// Records that a peer has this replica's hashes at `end`, in the present epoch.
-    pub(super) fn record_confirmation(&mut self, end: Position) {
-        self.comparator.standing.epoch = self.config.get_epoch();
-        self.confirm_indexed_positions(end);
     }
 
     /// Stores the standing of the state that a restart would continue from, if it has changed.
@@ -132,11 +123,10 @@ impl<S: StateMachine> Replica<S> {
         }
         self.record_detached_index(position);
         self.comparator.replace_state(position, origin);
-        self.comparator.update_peers(&self.config, self.node.id);
         // A tie stays in the file until the replaced state is gone from the disk.
-        let Standing { origin, is_unvouched, index_detach_position, .. } = self.comparator.standing;
+        let Standing { origin, index_detach_position, .. } = self.comparator.standing;
         let stored = self.standing_service.stored.clone().unwrap_or_default();
-        self.store_standing(Standing { origin, is_unvouched, index_detach_position, ..stored });
+        self.store_standing(Standing { origin, index_detach_position, ..stored });
         let earlier = self.standing_service.pending_install.map(|(_, position)| position);
         self.standing_service.pending_install =
             Some((manifest.get_round(), earlier.unwrap_or(position)));

@@ -203,6 +203,15 @@ impl Fetcher {
             is_valid_manifest(manifest, self.config.lanes.len())
                 && manifest.state_machine == self.state_machine
         });
+        if !self.is_trimmed {
+            // A replay can confirm the donor's results, which a copy of its unconfirmed state cannot.
+            offer.manifests.retain(|manifest| {
+                offer.has_confirming_peer
+                    || manifest.order_point.position <= offer.confirmed_position
+            });
+            offer.is_current &= offer.has_confirming_peer;
+            offer.is_near_head &= offer.has_confirming_peer;
+        }
         search.offers.record_offer(now, peer, offer);
     }
 

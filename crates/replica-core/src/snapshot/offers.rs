@@ -94,20 +94,22 @@ impl Offers {
     }
 
     /// Returns how many independent states have the hashes of `manifest` at its position, and how many peers
-    /// have others.
+    /// have others. A state that its replica has had confirmed counts as two.
     pub fn count_votes(&self, manifest: &SnapshotManifest) -> (usize, usize) {
         let expected = manifest.to_sample();
         let (mut agreeing_origins, mut differing_count) = (BTreeSet::new(), 0);
+        let mut is_confirmed = false;
         for (peer, offer) in self.iter_offers() {
             match find_sample(offer, expected.position) {
                 Some(sample) if sample == expected => {
                     agreeing_origins.insert(offer.origin.map_or(peer.node, |origin| origin.node));
+                    is_confirmed |= expected.position <= offer.confirmed_position;
                 }
                 Some(_) => differing_count += 1,
                 None => {}
             }
         }
-        (agreeing_origins.len(), differing_count)
+        (agreeing_origins.len().max(2 * usize::from(is_confirmed)), differing_count)
     }
 
     /// Returns samples of the states that the one of `manifest` descends from.

@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 
 use lanecast_protocol::{Position, StateMachine};
 
@@ -25,10 +26,11 @@ impl LiveChunks {
         }
     }
 
-    /// Returns the chunk that holds the recent `position`, unless the result log lacks its results.
+    /// Returns the chunk that holds the recent `position`, unless the result log lacks its results. A new
+    /// chunk has no batch that starts at or after `end`.
     pub fn get_or_build_chunk(
         &mut self,
-        position: Position,
+        Range { start: position, end }: Range<Position>,
         state: &mut AppliedState<impl StateMachine>,
     ) -> io::Result<Option<&mut Chunk>> {
         let is_in_last =
@@ -38,7 +40,7 @@ impl LiveChunks {
             false => self.chunks.partition_point(|chunk| chunk.get_positions().end <= position),
         };
         let gap_end =
-            self.chunks.get(index).map_or(state.get_position(), |next| next.get_positions().start);
+            self.chunks.get(index).map_or(end, |next| next.get_positions().start.min(end));
         if position < gap_end {
             let (mut chunk, mut next_position) = (Chunk::default(), position);
             while next_position < gap_end && chunk.get_byte_count() < CHUNK_BYTES {

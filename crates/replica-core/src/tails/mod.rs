@@ -62,6 +62,8 @@ const UNREAD_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct TailContext<'a, S> {
     pub state: &'a mut AppliedState<S>,
     pub applied_round: Round,
+    /// Tails pass no position from this one on.
+    pub released: Position,
     /// The end of the order, as far as the replica knows.
     pub head: Position,
     pub has_apply_backlog: bool,
@@ -165,6 +167,12 @@ impl TailSet {
         }
     }
 
+    /// Drops the chunks, whose results are those of a state that has been replaced.
+    pub fn discard_chunks(&mut self, outbox: &mut Outbox) {
+        self.scans.close_scans(outbox);
+        self.live_chunks = LiveChunks::default();
+    }
+
     pub fn build_status(&self, state: &AppliedState<impl StateMachine>) -> TailStatus {
         let mut status = TailStatus {
             started_scan_count: self.scans.get_started_count(),
@@ -233,7 +241,8 @@ impl TailSet {
         context: TailContext<'_, impl StateMachine>,
         outbox: &mut Outbox,
     ) -> io::Result<bool> {
-        let TailContext { state, applied_round, head, archive, get_queued_bytes, .. } = context;
+        let TailContext { state, applied_round, released, head, archive, get_queued_bytes, .. } =
+            context;
         self.frame_pacer.has_apply_backlog = context.has_apply_backlog;
         state.recent.resize_window(now, applied_round, now < self.subscribed_until);
         let (recent_start, applied) = (state.get_recent_start(), state.get_position());
@@ -267,9 +276,9 @@ impl TailSet {
         let applied_state = (&mut *state, applied_round);
         let has_new_chunks =
             self.scans.poll_scans(now, &mut history_tails, applied_state, &mut history, outbox)?;
-        let has_unread_chunks = self.read_chunks(now, state, counts)?;
+        let has_unread_chunks = self.read_chunks(now, state, released, counts)?;
         self.send_frames(now, recent_start, head.max(applied), outbox);
-        self.end_failed_tails(now, recent_start, head, outbox);
+        self.end_failed_tails(now, recent_start.min(released), head, outbox);
         Ok(has_new_chunks || has_unread_chunks)
     }
 
@@ -278,15 +287,16 @@ impl TailSet {
         &mut self,
         now: Timestamp,
         state: &mut AppliedState<impl StateMachine>,
+        released: Position,
         counts: TailCounts,
     ) -> io::Result<bool> {
-        let (recent_start, applied) = (state.get_recent_start(), state.get_position());
+        let recent_start = state.get_recent_start();
         let frame_bytes_max =
             (TOTAL_FRAME_BYTES / counts.blocked.max(1)).clamp(LARGE_FRAME_BYTES, FRAME_BYTES_MAX);
         let (mut scanned_bytes, mut has_work) = (0, false);
         for sessions in list_rotation(self.next_reader) {
             for (&session, tail) in self.tails.range_mut(sessions) {
-                while !tail.is_blocked() && tail.get_position() < applied {
+                while !tail.is_blocked() && tail.get_position() < released {
                     if scanned_bytes >= SCAN_BYTES_MAX {
                         return Ok(true);
                     }
@@ -299,14 +309,17 @@ impl TailSet {
                         let Some(chunk) = self.scans.find_chunk(position) else { break };
                         (chunk, counts.history_banks)
                     } else if let Some(chunk) =
-                        self.live_chunks.get_or_build_chunk(position, state)?
+                        self.live_chunks.get_or_build_chunk(position..released, state)?
                     {
                         (chunk, counts.live_banks)
                     } else {
-                        let failure = TailFailure::from_missing_results(position..applied);
+                        let failure = TailFailure::from_missing_results(position..released);
                         tail.failure = Some((failure.kind, failure.message));
                         break;
                     };
+                    if chunk.get_positions().end > released {
+                        break;
+                    }
                     if bank_count >= INDEXED_READER_COUNT_MIN {
                         scanned_bytes += chunk.build_index(&state.state_machine);
                     }
@@ -347,7 +360,7 @@ impl TailSet {
     fn end_failed_tails(
         &mut self,
         now: Timestamp,
-        recent_start: Position,
+        history_end: Position,
         head: Position,
         outbox: &mut Outbox,
     ) {
@@ -357,7 +370,7 @@ impl TailSet {
                 outbox.closed_sessions.push(session);
                 return false;
             }
-            let is_in_history = tail.get_position() < recent_start;
+            let is_in_history = tail.get_position() < history_end;
             let timeout = if is_in_history { HISTORY_STALL_TIMEOUT } else { STALL_TIMEOUT };
             if !tail.is_blocked() && now >= tail.get_progress_time() + timeout {
                 let message = describe_stall(tail, timeout);
@@ -390,6 +403,6 @@ fn list_rotation(first: SessionId) -> [(Bound<SessionId>, Bound<SessionId>); 2] 
 fn describe_stall(tail: &Tail, timeout: Duration) -> String {
     let position = tail.get_position();
     format!(
-        "the replica has received no new round for the tail at position={position} for {timeout:?}"
+        "the replica has no new confirmed round for the tail at position={position} for {timeout:?}"
     )
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - All visible transactions from the requested position and below `position` are sent or in the
-//!   next frame, in order and once. Only applied transactions are sent.
+//!   next frame, in order and once. Only released transactions are sent.
 //! - A tail is a position, not a queue. It is *blocked*, and reads nothing, while its client does not
 //!   read, so it holds at most one frame.
 

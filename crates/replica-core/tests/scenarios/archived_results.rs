@@ -4,6 +4,7 @@ use lanecast_archive::{ArchiveReply, ArchiveRequest, encode_block};
 use lanecast_protocol::{ClusterId, HistoryPolicy, Outbox, Position, Timestamp};
 
 use crate::divergence::{Replicas, SECOND};
+use crate::unconfirmed_state::{copy_state, pause_all_except};
 
 /// Runs with a store that accepts the first replica's writes. Returns the end of the archive.
 fn run_with_archive(replicas: &mut Replicas, round_count: u64) -> Position {
@@ -24,16 +25,20 @@ fn run_with_archive(replicas: &mut Replicas, round_count: u64) -> Position {
             cluster.replica.handle_archive_reply(now, reply, &mut Outbox::default());
         }
     }
-    replicas.clusters[0].replica.build_status().archive.unwrap().end.unwrap().position
+    replicas.clusters[0].replica.build_status().archive.unwrap().end.unwrap_or_default().position
 }
 
-fn check_diverged_writer(are_peers_silent: bool) {
-    let mut replicas = Replicas::new(3);
+fn enable_archive(replicas: &mut Replicas) {
     replicas.clusters[0].update_config(|config| {
         config.retention.history = HistoryPolicy::Archive;
         config.retention.archive_url = Some("memory".to_owned());
     });
     replicas.clusters[0].restart_replica();
+}
+
+fn check_diverged_writer(are_peers_silent: bool) {
+    let mut replicas = Replicas::new(3);
+    enable_archive(&mut replicas);
     assert!(run_with_archive(&mut replicas, 3 * SECOND) > Position(0));
     let diverged_position = replicas.clusters[0].get_applied();
     replicas.clusters[0].counter.faults.lock().unwrap().is_next_result_wrong = true;
@@ -54,7 +59,27 @@ fn diverged_writer_with_answering_peers_archives_no_wrong_result() {
 }
 
 #[test]
-#[should_panic(expected = "a wrong result is archived")]
 fn diverged_writer_with_silent_peers_archives_no_wrong_result() {
     check_diverged_writer(true);
+}
+
+#[test]
+fn copy_of_a_diverged_writer_confirms_no_segment() {
+    let mut replicas = copy_state(true);
+    enable_archive(&mut replicas);
+    assert_eq!(run_with_archive(&mut replicas, 4 * SECOND), Position(0));
+}
+
+#[test]
+fn writer_needs_one_peer_of_its_state_machine_if_the_cluster_has_any() {
+    let cases: [(&[&str], &[usize]); 3] =
+        [(&["counter"], &[0]), (&["counter"; 3], &[0, 2]), (&["counter", "other", "other"], &[0])];
+    for (names, running) in cases {
+        let mut replicas = Replicas::from_names(names);
+        replicas.run_rounds(SECOND);
+        pause_all_except(&mut replicas, running);
+        enable_archive(&mut replicas);
+        let expected = replicas.clusters[0].get_head();
+        assert!(run_with_archive(&mut replicas, 3 * SECOND) > expected, "names={names:?}");
+    }
 }

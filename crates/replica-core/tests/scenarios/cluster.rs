@@ -44,6 +44,7 @@ pub struct Faults {
     pub digest_offset: u8,
     pub is_next_result_wrong: bool,
     pub is_damaged: bool,
+    pub has_slow_digest: bool,
     pub lacks_initial_state: bool,
     /// The confirmed end of the history index at its last discard.
     pub kept_index_end: Option<Position>,
@@ -146,6 +147,10 @@ impl StateMachine for Counter {
         let mut digest: StateDigest = blake3::hash(&self.count.to_le_bytes()).into();
         digest[0] ^= self.faults.lock().unwrap().digest_offset;
         digest
+    }
+
+    fn has_incremental_digest(&self) -> bool {
+        !self.faults.lock().unwrap().has_slow_digest
     }
 
     fn verify_next_part(&mut self) -> Result<(), String> {

@@ -11,6 +11,8 @@ pub const SECOND: u64 = 1000 / ROUND_MS;
 /// Each replica has its own copy of the lanes, so that it can lag without the others.
 pub struct Replicas {
     pub clusters: Vec<Cluster>,
+    pub is_order_stalled: bool,
+    pub are_hashes_lost: bool,
     round_count: u64,
     request_count: usize,
 }
@@ -24,7 +26,13 @@ impl Replicas {
         let create_cluster =
             |(index, &name)| Cluster::with_peers(2, index, names.len(), Counter::new(name));
         let clusters = names.iter().enumerate().map(create_cluster).collect();
-        Replicas { clusters, round_count: 0, request_count: 0 }
+        Replicas {
+            clusters,
+            is_order_stalled: false,
+            are_hashes_lost: false,
+            round_count: 0,
+            request_count: 0,
+        }
     }
 
     pub fn run_rounds(&mut self, round_count: u64) {
@@ -32,7 +40,9 @@ impl Replicas {
             self.round_count += 1;
             // Rounds arrive in bursts of different lengths, so that passes divide the order differently.
             for (burst_length, cluster) in [1, 3, 7].into_iter().cycle().zip(&mut self.clusters) {
-                cluster.complete_round();
+                if !self.is_order_stalled {
+                    cluster.complete_round();
+                }
                 if self.round_count.is_multiple_of(burst_length) {
                     cluster.advance_time(burst_length * ROUND_MS);
                 }
@@ -44,7 +54,9 @@ impl Replicas {
                     self.request_count +=
                         usize::from(matches!(message, ReplicaMessage::SampleRequest { .. }));
                     let peer = &mut self.clusters[usize::from(peer.0 - FIRST_REPLICA_ID)];
-                    if !peer.is_replica_paused {
+                    let is_lost =
+                        self.are_hashes_lost && matches!(message, ReplicaMessage::Hashes { .. });
+                    if !peer.is_replica_paused && !is_lost {
                         peer.deliver_input(Input::Message { source, message });
                     }
                 }
@@ -52,7 +64,22 @@ impl Replicas {
         }
     }
 
-    fn alter_digest(&mut self, index: usize, offset: u8) {
+    /// Returns whether the replica at `index` answers a query, and runs until it has responded.
+    pub fn is_serving(&mut self, index: usize) -> bool {
+        let session = self.clusters[index].open_session(8, ClientId(1));
+        let query = Request::Query { min_position: Position(0), request: vec![1] };
+        self.clusters[index].send_request(session, query);
+        for _ in 0..3 * SECOND {
+            if let [response] = &self.clusters[index].take_responses(session)[..] {
+                self.clusters[index].deliver_input(Input::SessionClosed { session });
+                return matches!(response, Response::Query { .. });
+            }
+            self.run_rounds(1);
+        }
+        panic!("the replica at index={index} has not responded");
+    }
+
+    pub fn alter_digest(&mut self, index: usize, offset: u8) {
         self.clusters[index].counter.faults.lock().unwrap().digest_offset = offset;
     }
 
@@ -74,7 +101,7 @@ fn is_unavailable(response: &Response) -> bool {
     matches!(response, Response::Error { kind: ErrorKind::Unavailable, .. })
 }
 
-/// Returns whether the replica answers a query.
+/// Returns whether a replica without peers answers a query.
 pub fn is_serving(cluster: &mut Cluster) -> bool {
     let session = cluster.open_session(8, ClientId(1));
     cluster.send_request(session, Request::Query { min_position: Position(0), request: vec![1] });
@@ -316,7 +343,7 @@ fn disputed_replica_is_no_donor_after_its_restart() {
     replicas.run_rounds(2 * SECOND);
     let offer = request_offer(&mut replicas.clusters[1]).unwrap();
     assert!(offer.manifests.is_empty(), "the restart has ended the tie");
-    assert!(!is_serving(&mut replicas.clusters[1]));
+    assert!(!replicas.is_serving(1));
     assert_eq!(replicas.list_alarmed(), [0, 1]);
 }
 
@@ -346,7 +373,7 @@ fn unconfirmed_snapshot_is_not_served_from() {
     let session = cluster.open_session(1, ClientId(1));
     cluster.send_request(session, Request::Query { min_position: Position(0), request: vec![1] });
     assert!(
-        cluster.take_responses(session).iter().all(is_unavailable),
+        is_unavailable(&cluster.take_responses(session)[0]),
         "served from an unconfirmed snapshot"
     );
 }

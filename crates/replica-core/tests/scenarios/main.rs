@@ -2,6 +2,7 @@
 
 mod archived_results;
 mod cluster;
+mod confirmation;
 mod divergence;
 mod failover;
 mod index_requests;

@@ -29,7 +29,10 @@ pub fn check_results(cluster: &mut Cluster) -> u64 {
         results.iter().all(|&(position, result, _)| result == compute_expected_result(position))
     );
     let block_count = cluster.replica.build_status().snapshots.missing_result_block_count;
-    assert_eq!(results.len() as u64 == cluster.get_applied().0, block_count == 0);
+    // The peers' passes are at most 7 rounds of 6 transactions behind.
+    let released = cluster.replica.get_released_position();
+    assert!(released.0 + 42 >= cluster.get_applied().0, "released={released}");
+    assert_eq!(results.len() as u64 == released.0, block_count == 0);
     block_count
 }
 

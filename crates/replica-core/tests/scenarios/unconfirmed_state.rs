@@ -10,24 +10,24 @@ use crate::result_repair::check_results;
 const EPOCH_CHECK_STREAM_ID_OFFSET: u64 = 1 << 60;
 const BASE_TIME_MS: u64 = 1_800_000_000_000;
 
-fn start_replicas(replica_count: usize) -> Replicas {
+pub fn start_replicas(replica_count: usize) -> Replicas {
     let mut replicas = Replicas::new(replica_count);
     replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
     replicas
 }
 
-fn pause_all_except(replicas: &mut Replicas, running: &[usize]) {
+pub fn pause_all_except(replicas: &mut Replicas, running: &[usize]) {
     for (index, cluster) in replicas.clusters.iter_mut().enumerate() {
         cluster.is_replica_paused = !running.contains(&index);
     }
 }
 
-fn inject_wrong_result(cluster: &Cluster) {
+pub fn inject_wrong_result(cluster: &Cluster) {
     cluster.counter.faults.lock().unwrap().is_next_result_wrong = true;
 }
 
 /// Restarts the replica at `index`, and reports its log as trimmed until it has restored a peer's snapshot.
-fn restart_after_trim(replicas: &mut Replicas, index: usize) {
+pub fn restart_after_trim(replicas: &mut Replicas, index: usize) {
     let cluster = &mut replicas.clusters[index];
     cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
     cluster.restart_replica();
@@ -90,7 +90,7 @@ fn snapshot_that_continues_a_replicas_own_state_drops_none_of_its_earlier_histor
 }
 
 /// Returns replicas of which the second has just copied the first's state, while the third is paused.
-fn copy_state(is_donor_diverged: bool) -> Replicas {
+pub fn copy_state(is_donor_diverged: bool) -> Replicas {
     let mut replicas = start_replicas(3);
     pause_all_except(&mut replicas, &[0]);
     if is_donor_diverged {
@@ -103,17 +103,17 @@ fn copy_state(is_donor_diverged: bool) -> Replicas {
 }
 
 #[test]
-fn unconfirmed_copy_is_ready_only_once_its_donor_agrees_even_after_a_restart() {
+fn unconfirmed_copy_is_ready_only_once_an_independent_replica_agrees_even_after_a_restart() {
     let mut replicas = copy_state(false);
     pause_all_except(&mut replicas, &[1]);
     replicas.run_rounds(SECOND);
     replicas.clusters[1].restart_replica();
-    for is_donor_running in [false, true] {
-        replicas.clusters[0].is_replica_paused = !is_donor_running;
+    for (running, is_confirmed) in [(&[1][..], false), (&[0, 1], false), (&[1, 2], true)] {
+        pause_all_except(&mut replicas, running);
         replicas.run_rounds(3 * SECOND);
-        let copy = &mut replicas.clusters[1];
-        assert_eq!(is_serving(copy), is_donor_running);
-        assert_eq!(copy.replica.build_status().snapshots.transfer.is_none(), is_donor_running);
+        assert_eq!(replicas.is_serving(1), is_confirmed);
+        let status = replicas.clusters[1].replica.build_status();
+        assert_eq!(status.snapshots.transfer.is_none(), is_confirmed);
     }
 }
 
@@ -136,7 +136,7 @@ fn copy_serves_although_the_next_six_replicas_run_another_state_machine() {
     replicas.clusters[7].sources.iter_mut().for_each(|source| source.is_paused = false);
     pause_all_except(&mut replicas, &[0, 1, 2, 3, 4, 5, 6, 7]);
     replicas.run_rounds(3 * SECOND);
-    assert!(is_serving(&mut replicas.clusters[7]));
+    assert!(replicas.is_serving(7));
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn diverged_replica_and_its_copy_do_not_outvote_a_correct_one() {
     pause_all_except(&mut replicas, &[0, 1, 2]);
     replicas.run_rounds(5 * SECOND);
     assert_eq!(replicas.list_halted(), [0; 0]);
-    assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(is_serving)), [false; 3]);
+    assert_eq!([0, 1, 2].map(|index| replicas.is_serving(index)), [false; 3]);
 }
 
 #[test]
@@ -161,12 +161,12 @@ fn copy_has_its_own_vote_once_an_independent_replica_has_agreed() {
 }
 
 #[test]
-fn tie_ends_when_the_opponent_halts_or_has_no_state() {
+fn tie_ends_when_the_disagreeing_peer_halts_or_has_no_state() {
     for is_emptied in [false, true] {
         let mut replicas = start_replicas(2);
         inject_wrong_result(&replicas.clusters[1]);
         replicas.run_rounds(3 * SECOND);
-        assert!(!is_serving(&mut replicas.clusters[0]));
+        assert!(!replicas.is_serving(0));
         if is_emptied {
             replicas.clusters[1].disk = Default::default();
             restart_after_trim(&mut replicas, 1);
@@ -174,10 +174,11 @@ fn tie_ends_when_the_opponent_halts_or_has_no_state() {
             replicas.clusters[1].counter.faults.lock().unwrap().is_damaged = true;
         }
         replicas.run_rounds(2 * SECOND);
-        assert_eq!(
-            Vec::from_iter(replicas.clusters.iter_mut().map(is_serving)),
-            [true, is_emptied]
-        );
+        assert!(!replicas.clusters[0].replica.is_suspended());
+        assert_eq!([0, 1].map(|index| replicas.is_serving(index)), [is_emptied; 2]);
+        replicas.clusters[0]
+            .update_config(|config| config.nodes.retain(|node| node.id.0 != FIRST_REPLICA_ID + 1));
+        assert!(replicas.is_serving(0));
     }
 }
 
@@ -502,13 +503,16 @@ fn copies_serve_once_their_dead_donor_is_emptied_or_removed() {
         replicas.clusters.iter_mut().for_each(|cluster| cluster.set_snapshot_interval(SECOND));
         pause_all_except(&mut replicas, &[0]);
         replicas.run_rounds(2 * SECOND);
+        // The donor stops before the copies have compared their states with it.
+        replicas.are_hashes_lost = true;
         for index in 1..=copy_count {
             pause_all_except(&mut replicas, &[0, index]);
             restart_after_trim(&mut replicas, index);
         }
+        replicas.are_hashes_lost = false;
         pause_all_except(&mut replicas, &indexes[1..]);
         replicas.run_rounds(3 * SECOND);
-        assert!(!replicas.clusters[1..=copy_count].iter_mut().any(is_serving));
+        assert!(!(1..=copy_count).any(|index| replicas.is_serving(index)));
         if is_removed {
             for cluster in &mut replicas.clusters[1..] {
                 cluster.update_config(|config| {
@@ -523,7 +527,7 @@ fn copies_serve_once_their_dead_donor_is_emptied_or_removed() {
         }
         replicas.run_rounds(3 * SECOND);
         let are_serving =
-            replicas.clusters[usize::from(is_removed)..=copy_count].iter_mut().all(is_serving);
+            (usize::from(is_removed)..=copy_count).all(|index| replicas.is_serving(index));
         assert!(are_serving, "copy_count={copy_count} is_removed={is_removed}");
     }
 }

@@ -188,7 +188,7 @@ fn check_progress(cluster: &mut Cluster, faults: &Faults, random: &mut Random) {
 }
 
 /// The bank of each region in `components` submits to each of its lanes. It must get positions, and
-/// results if its component has a replica. Each replica there must apply those positions.
+/// results if its component has two replicas, or the only one. Each replica there must apply those positions.
 fn wait_for_probes(cluster: &mut Cluster, faults: &Faults, components: &[Vec<Host>]) {
     let banks = &cluster.list_clients()[1..=cluster.get_config().regions.len()];
     let mut probes = Vec::new();
@@ -223,7 +223,8 @@ fn submit_probes(cluster: &mut Cluster, bank: ClientHandle) -> Vec<CallId> {
 fn is_probe_complete(cluster: &Cluster, call: CallId, replicas: &[NodeId]) -> bool {
     let call = cluster.get_call(call);
     call.status.and_then(SubmitStatus::get_position).is_some_and(|position| {
-        (replicas.is_empty() || call.result.is_some())
+        (replicas.len() < cluster.list_nodes_with_role(Role::Replica).len().clamp(1, 2)
+            || call.result.is_some())
             && replicas.iter().all(|&node| cluster.get_applied_position(node) > position)
     })
 }

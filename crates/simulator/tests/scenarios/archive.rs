@@ -131,7 +131,11 @@ fn replica_that_restored_a_snapshot_continues_the_archive_without_a_gap() {
 #[test]
 fn slow_writer_loses_its_race_without_a_fork() {
     let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
-    for _ in 0..4 {
+    // The writer loses a race only if an append is in flight when another replica takes over.
+    for index in 0..20 {
+        if index >= 4 && cluster.get_coverage().get_count(RareState::ArchiveRaceLost) > 0 {
+            break;
+        }
         cluster.run_for(Duration::from_secs(2));
         let writer = list_writers(&cluster, &replicas)[0];
         let slow_link = ArchiveLink { delay_max: Duration::from_secs(20), failure_ratio: 0.0 };

@@ -35,9 +35,14 @@ struct Bench {
 impl Bench {
     /// Gateways are separate processes, so that a fault of a lane node affects only its lanes.
     fn start(interval: Duration) -> Bench {
+        Bench::with_replicas(interval, 6)
+    }
+
+    fn with_replicas(interval: Duration, replica_count: usize) -> Bench {
         let topology = Topology {
             lane_count: 18,
             lane_node_count: 9,
+            replica_count,
             settings: Settings::default(),
             ..Topology::default()
         };
@@ -130,6 +135,15 @@ fn healthy_latency_is_near_one_round_trip_to_the_nearest_region() {
     assert_at_most(latencies.ack_p50, [32.0, 30.0, 50.0].map(|ms| ms + round_ms / 2.0 + 6.0));
     assert_at_most(latencies.ack_p99, [32.0, 30.0, 50.0].map(|ms| ms + round_ms + 7.0));
     assert_at_most(latencies.result_p99, [50.0 + 2.0 * round_ms + 7.0; 3]);
+}
+
+#[test]
+fn one_replica_per_region_adds_less_than_the_delay_from_the_next_region() {
+    let [local, remote] = [6, 3].map(|replica_count| {
+        let mut bench = Bench::with_replicas(BUSY_INTERVAL, replica_count);
+        bench.measure_latencies(MEASURED_TIME, &bench.cluster.list_lanes()).result_p99
+    });
+    assert_at_most(remote, [local[0] + 17.0, local[1] + 17.0, local[2] + 25.0]);
 }
 
 /// Returns the number of entries that all lanes have committed.

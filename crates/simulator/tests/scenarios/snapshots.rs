@@ -241,7 +241,7 @@ fn donor_with_a_damaged_snapshot_drops_it() {
 #[test]
 fn old_results_come_from_other_replicas_until_they_are_backfilled() {
     let topology =
-        Topology { replica_count: 4, region_count: 1, gateway_count: 1, ..build_topology(60.0) };
+        Topology { replica_count: 5, region_count: 1, gateway_count: 1, ..build_topology(60.0) };
     let mut cluster = Cluster::start(topology, 1);
     let replicas = cluster.list_nodes_with_role(Role::Replica);
     let (lagging_replicas, donor) = (&replicas[..3], replicas[3]);
@@ -265,6 +265,8 @@ fn old_results_come_from_other_replicas_until_they_are_backfilled() {
     lagging_replicas
         .iter()
         .for_each(|&lagging_replica| wait_until_restored(&mut cluster, lagging_replica));
+    // It has confirmed the donor's snapshot.
+    cluster.crash_node(replicas[4]);
     let assert_old_results = |cluster: &mut Cluster| {
         cluster.restart_node(cluster.list_nodes_with_role(Role::Gateway)[0]);
         for &call in calls.iter().step_by(333) {
