@@ -38,6 +38,21 @@ impl Segment {
         Some(Segment::new(config.cluster_id, head, contents))
     }
 
+    /// Fails unless this segment has the results of the primary state machine of `config`.
+    pub fn check_state_machine(&self, config: &ClusterConfig) -> Result<(), ArchiveError> {
+        let (stored, configured) = (&self.contents.state_machine, &config.settings.state_machine);
+        if stored == configured {
+            return Ok(());
+        }
+        Err(ArchiveError::InvalidSegment {
+            sequence: self.sequence,
+            cause: format!(
+                "it has the results of state_machine={stored:?}, but the cluster file has \
+                 settings.state_machine={configured:?}, which cannot change"
+            ),
+        })
+    }
+
     /// Returns whether this segment is a fence after `previous`.
     pub fn is_fence(&self, previous: &Segment) -> bool {
         self.contents.end == previous.contents.end

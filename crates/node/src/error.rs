@@ -8,6 +8,12 @@ use lanecast_transport::SetupError;
 pub enum NodeError {
     #[error("the cluster file has no node named {0:?}")]
     UnknownNode(String),
+    #[error(
+        "the cluster file has settings.state_machine={configured:?}, but this node's data belongs to \
+         {stored:?}; the key cannot change, because final results would change with it. Set it back, or \
+         empty the data directory if the node has never joined the cluster"
+    )]
+    OtherStateMachine { configured: String, stored: String },
     #[error("thread {0:?} panicked")]
     ThreadPanicked(&'static str),
     #[error("cannot create a thread, runtime or timer")]

@@ -137,6 +137,9 @@ pub fn run_roles(
     let _locked_directory = (is_replica_only)
         .then(|| open_replica_directory(&config, &node, &options.data_directory))
         .transpose()?;
+    if lane_state.is_some() || is_replica_only {
+        options.bind_state_machine(&config)?;
+    }
     let listen_address = options.listen_address.as_deref();
     let data = (lane_state.is_some() || is_replica_only).then(|| NodeData {
         generation_file: GenerationFile::new(Arc::new(SystemDisk), &options.data_directory),

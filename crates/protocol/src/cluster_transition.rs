@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     AccessConfig, ClusterConfig, ConfigError, LaneConfig, LaneId, LimitsConfig, MemberMove,
@@ -76,6 +77,16 @@ impl ClusterConfig {
         }
     }
 
+    /// Hashes what two nodes must agree on to connect: the layout and the primary state machine. With the
+    /// default state machine, it is the layout hash.
+    pub fn compute_link_hash(&self) -> u64 {
+        let (name, layout_hash) = (&self.settings.state_machine, self.compute_layout_hash());
+        match *name == Settings::default().state_machine {
+            true => layout_hash,
+            false => xxh3_64_with_seed(name.as_bytes(), layout_hash),
+        }
+    }
+
     /// Returns the file with which a node starts that is given `self`, and has last run with `adopted`.
     pub fn select_startup_file(mut self, adopted: ClusterConfig) -> ClusterConfig {
         if adopted.compute_layout_hash() != self.compute_layout_hash() {
@@ -106,6 +117,9 @@ impl ClusterConfig {
             format!("revision={} is not above the current {}", next.revision, self.revision)
         } else if next.compute_layout_hash() != self.compute_layout_hash() {
             "round_ms and the fixed keys of lanes cannot change".to_owned()
+        } else if next.settings.state_machine != self.settings.state_machine {
+            "settings.state_machine cannot change, because final results would change with it"
+                .to_owned()
         } else if next.get_epoch() > self.get_epoch()
             && next.get_restored_generation_id() != self.get_restored_generation_id()
         {
@@ -171,17 +185,17 @@ impl ClusterConfig {
         } = self;
         restore_keys!(running, retention, rtt_ms);
 
-        // `round_ms` is fixed, and a lane node reads `compression` in each round.
+        // `round_ms` and `state_machine` are fixed, and a lane node reads `compression` in each round.
         let Settings {
             idle_tick_ms,
             failure_timeout_ms,
             log_cache_mib,
-            state_machine,
+            state_machine: _,
             round_ms: _,
             compression: _,
         } = settings;
         restore_keys!(running.settings, idle_tick_ms, failure_timeout_ms);
-        restore_keys!(running.settings, log_cache_mib, state_machine);
+        restore_keys!(running.settings, log_cache_mib);
 
         // Gateways and lane nodes apply all of these.
         let LimitsConfig {

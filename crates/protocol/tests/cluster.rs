@@ -160,7 +160,7 @@ fn each_changed_key_is_refused_applied_or_named_for_a_restart() {
     assert_eq!(
         refused_keys.join(" "),
         "cluster_id format_version lanes.0.home_region nodes.0.id nodes.0.name nodes.0.region \
-         regions settings.round_ms"
+         regions settings.round_ms settings.state_machine"
     );
     assert_eq!(
         applied_keys.join(" "),

@@ -25,8 +25,10 @@ pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
 pub const RESTORE_MARKER_NAME: &str = "incomplete-restore";
 /// The prefix of the names that [`DataDirectory::replace_on_disk`] gives to the old contents.
 const DAMAGED_PREFIX: &str = "damaged-";
-const NODE_NAMES: [&str; 7] = [
+const NODE_NAMES: [&str; 9] = [
     "replica",
+    generation_file::STATE_MACHINE_FILE_NAME,
+    "state-machine.tmp",
     generation_file::FILE_NAME,
     "generation.tmp",
     generation_file::EPOCHS_FILE_NAME,

@@ -16,6 +16,7 @@ use crate::disk::{Disk, is_media_error, read_file, write_file_atomically};
 pub(crate) const FILE_NAME: &str = "generation";
 pub(crate) const EPOCHS_FILE_NAME: &str = "epochs";
 pub(crate) const START_FILE_NAME: &str = "start-round";
+pub(crate) const STATE_MACHINE_FILE_NAME: &str = "state-machine";
 const FORMAT_VERSION: u32 = 1;
 const FILE_BYTES_MAX: usize = 1 << 20;
 
@@ -63,6 +64,16 @@ impl GenerationFile {
 
     pub fn store_generation(&self, record: &GenerationRecord) -> Result<(), DataDirectoryError> {
         self.store_record(&self.path, record)
+    }
+
+    /// Returns the name of the state machine that gives the results of this directory's order, or `None` if
+    /// its file is missing or damaged.
+    pub fn load_state_machine(&self) -> Result<Option<String>, DataDirectoryError> {
+        Ok(self.load_record(&self.path.with_file_name(STATE_MACHINE_FILE_NAME))?.ok())
+    }
+
+    pub fn store_state_machine(&self, name: &str) -> Result<(), DataDirectoryError> {
+        self.store_record(&self.path.with_file_name(STATE_MACHINE_FILE_NAME), name)
     }
 
     /// Returns the restores that the lanes' order is known to have passed through: none if their file

@@ -69,7 +69,10 @@ impl Dialer<'_> {
                 }
             },
             cluster_id: self.config.cluster_id,
-            layout_hash: Some(self.layout_hash),
+            layout_hash: Some(match source {
+                Source::Node(..) | Source::Discovery(_) => self.config.compute_link_hash(),
+                _ => self.layout_hash,
+            }),
             target_role: target.role,
             source,
             generation_id: self.generation_id,

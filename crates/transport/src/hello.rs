@@ -17,7 +17,8 @@ pub(crate) struct Hello {
     /// The first field in every version.
     pub versions: VersionOffer,
     pub cluster_id: ClusterId,
-    /// A client may omit it, because only nodes route transactions to lanes.
+    /// A client may omit it, because only nodes route transactions to lanes. A link or a discovery has
+    /// [`ClusterConfig::compute_link_hash`] in its place.
     pub layout_hash: Option<u64>,
     pub target_role: Role,
     pub source: Source,
@@ -101,6 +102,16 @@ pub(crate) fn verify_hello(
         }
     }
     match (hello.layout_hash, &hello.source) {
+        (Some(hash), Source::Node(..) | Source::Discovery(_)) => {
+            let (expected, state_machine) =
+                (config.compute_link_hash(), &config.settings.state_machine);
+            if hash != expected {
+                return Err(format!(
+                    "layout_hash={hash:016x} differs from {expected:016x} on {name}: the cluster files \
+                     have different lanes, round_ms or settings.state_machine, which is {state_machine:?} there"
+                ));
+            }
+        }
         (Some(hash), _) if hash != layout_hash => {
             return Err(format!(
                 "layout_hash={hash:016x} differs from {layout_hash:016x} on {name}: \

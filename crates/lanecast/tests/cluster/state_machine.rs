@@ -4,10 +4,12 @@
 #[allow(dead_code)]
 mod key_value;
 
-use std::env;
 use std::process::Stdio;
+use std::{env, fs};
 
-use lanecast_protocol::{Batch, Endpoint, HistoryPolicy, Position, ResultCode, Role, StateMachine};
+use lanecast_protocol::{
+    Batch, ClusterConfig, Endpoint, HistoryPolicy, Position, ResultCode, Role, StateMachine,
+};
 use lanecast_replica::run_state_machine;
 use lanecast_testbed::cluster::bind_to_parent_process;
 use lanecast_transport::Connector;
@@ -64,11 +66,61 @@ async fn new_state_machine_starts_from_the_archive_and_joins_the_live_order() {
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_of_the_primary_state_machine_is_refused_and_changes_no_result() {
+    let mut cluster = TestCluster::start().await;
+    let posting = Posting::from_bytes(1, b"rejected", b"color=red");
+    let expected = cluster.submit_postings([posting.clone()]).await[0].result.unwrap();
+    assert_ne!(expected, ResultCode::SUCCESS);
+    let path = cluster.get_directory().get_config_path();
+    let mut config = ClusterConfig { revision: 1, ..ClusterConfig::clone(cluster.get_config()) };
+    let original_text = config.to_toml();
+    fs::write(&path, &original_text).unwrap();
+    cluster.run_operation("node wait").await;
+
+    (config.revision, config.settings.state_machine) = (2, "key-value".into());
+    fs::write(&path, config.to_toml()).unwrap();
+    wait_until("a running node ignores the file", async || {
+        cluster.read_log("lane-east-1").contains("settings.state_machine cannot change")
+    })
+    .await;
+
+    // Data without the file `state-machine` is that of an earlier release.
+    for (name, removed_file) in [
+        ("lane-west-1", "adopted-cluster.toml"),
+        ("lane-central-1", "state-machine"),
+        ("replica-west-1", "state-machine"),
+    ] {
+        fs::write(&path, config.to_toml()).unwrap();
+        cluster.kill_node(name).unwrap();
+        fs::remove_file(cluster.get_directory().get_node_data_path(name).join(removed_file))
+            .unwrap();
+        let (_, error) =
+            run_command(&mut cluster.build_command(&format!("node --name {name}")), 2).await;
+        assert!(error.contains(r#"this node's data belongs to "ledger""#), "{error}");
+        fs::write(&path, &original_text).unwrap();
+        cluster.restart_node(name).unwrap();
+        cluster.wait_until_ready().await.unwrap();
+    }
+
+    // The gateways of the bank's region prefer this replica.
+    fs::write(&path, config.to_toml()).unwrap();
+    cluster.wipe_node("replica-east-1").unwrap();
+    let _replica = spawn_key_value_replica(&cluster, "replica-east-1");
+    wait_until("the emptied replica is refused", async || {
+        let mut names = cluster.get_config().nodes.iter().map(|node| &node.name);
+        names.any(|name| cluster.read_log(name).contains("round_ms or settings.state_machine"))
+    })
+    .await;
+    assert_eq!(cluster.submit_postings([posting]).await[0].result, Some(expected));
+}
+
 #[tokio::main(worker_threads = 2)]
 async fn use_key_value_cluster() {
-    let mut cluster =
-        TestCluster::start_without_accounts(|options| options.http_node_count = 1).await;
-    cluster.change_settings(|settings| settings.state_machine = "key-value".into()).await;
+    let mut cluster = TestCluster::start_without_accounts(|options| {
+        (options.http_node_count, options.state_machine) = (1, Some("key-value".into()));
+    })
+    .await;
     let names = ["replica-east-1", "replica-central-1", "replica-west-1"];
     cluster.kill_nodes(&names).unwrap();
     let replicas = names.map(|name| spawn_key_value_replica(&cluster, name));

@@ -97,6 +97,7 @@ fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortR
         command.arg(format!("--rtt-ms={regions}={rtt_ms}"));
     }
     command.args(http_addresses.iter().map(|address| format!("--http-addresses={address}")));
+    command.args(options.state_machine.iter().map(|name| format!("--state-machine={name}")));
     command.args(format_retention_flags(&options.retention));
     super::process::announce_parent(&mut command);
     let output = (command.stdin(Stdio::null()).output())

@@ -64,6 +64,8 @@ pub struct ClusterOptions {
     pub http_node_count: usize,
     pub proxy_scope: ProxyScope,
     pub retention: RetentionConfig,
+    /// The primary state machine, if not the ledger.
+    pub state_machine: Option<String>,
     /// The limits of one client of a new cluster.
     pub limit_override: Option<LimitOverride>,
     /// The seed of the link emulator's jitter.
@@ -89,6 +91,7 @@ impl ClusterOptions {
             http_node_count: 0,
             proxy_scope: ProxyScope::CrossRegion,
             retention: RetentionConfig::default(),
+            state_machine: None,
             limit_override: None,
             seed: 0,
             log_directory: None,

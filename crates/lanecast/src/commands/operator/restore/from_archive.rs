@@ -140,6 +140,7 @@ async fn read_head(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segm
     let head = archive.retry_request(|| archive.read_head(config.cluster_id, None)).await?;
     let head = head.context("the archive has no segment")?;
     head.check_lane_count(config)?;
+    head.check_state_machine(config)?;
     Ok(head)
 }
 
