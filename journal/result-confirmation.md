@@ -60,3 +60,9 @@ Comparisons remain, to find out which replica is wrong and halt it.
 
 Results, queries, tails and the archive wait while no two replicas of the state machine reach each other: after five failures with the default six replicas, two with three, and one with two.
 They also wait for a second replica that replays. The loss of one peer costs no time, since two are subscribed. When 18 of 19 peers stop at once, the last one is found within 1 s.
+
+## A balance that the digest does not cover
+
+The ledger's digest follows writes, so a bit that flips in a row leaves it equal to the peers', and a confirmed answer could still be wrong until the scan reached that block: 5 s at 10 million accounts.
+A query now verifies the blocks that it reads. Holding the answer until the scan has passed would have cost those 5 s, and a checksum per row a cache miss in every transfer.
+With 10 million accounts and scattered IDs, in one run of the dev profile on a busy machine, a query of 1 account took 24 µs instead of 3, one of 100 took 0.9 ms instead of 0.12, and one of 16,384 took 48 ms instead of 23.

@@ -5,7 +5,7 @@ use lanecast_protocol::{ClientId, QueryError};
 use serde::{Deserialize, Serialize};
 
 use crate::account_table::{AccountTable, StoredRange};
-use crate::query::append_balance;
+use crate::query::encode_balances;
 use crate::{AccountId, PAGE_ROW_COUNT_MAX};
 
 pub(crate) const ACCOUNT_LIST_TAG: u8 = 2;
@@ -74,9 +74,5 @@ pub(crate) fn answer_account_list_query(
         _ => Box::new(accounts.iter_owned_ranges_from(owner.unwrap_or(client_id), from)),
     };
     let ids = ranges.flat_map(|stored| stored.range.iter_ids()).take(limit as usize + 1);
-    let mut response = Vec::new();
-    for handle in ids.filter_map(|id| accounts.find_account(id)) {
-        append_balance(accounts, handle, &mut response);
-    }
-    Ok(response)
+    encode_balances(accounts, &Vec::from_iter(ids.filter_map(|id| accounts.find_account(id))))
 }

@@ -10,7 +10,7 @@ use std::ops::{Bound, Range};
 use lanecast_protocol::{ClientId, prefetch_value};
 
 use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
-use crate::block_checksums::BlockChecksums;
+use crate::block_checksums::{BLOCK_ROW_COUNT, BlockChecksums};
 use crate::frozen_rows::FrozenRows;
 use crate::interest::InterestRate;
 use crate::interest_kernel::PassSums;
@@ -225,7 +225,17 @@ impl AccountTable {
 
     /// Checks that the next block of rows holds what was written to it.
     pub fn verify_next_block(&mut self) -> Result<(), String> {
-        self.block_checksums.verify_next_block(&self.rows).map_err(|rows| {
+        self.block_checksums.select_next_block().map_or(Ok(()), |index| self.verify_block(index))
+    }
+
+    /// Checks that the blocks of the rows of `handles` hold what was written to them.
+    pub fn verify_accounts(&self, handles: &[AccountHandle]) -> Result<(), String> {
+        let indexes = handles.iter().map(|handle| handle.row_index as usize / BLOCK_ROW_COUNT);
+        BTreeSet::from_iter(indexes).into_iter().try_for_each(|index| self.verify_block(index))
+    }
+
+    fn verify_block(&self, index: usize) -> Result<(), String> {
+        self.block_checksums.verify_block(index, &self.rows).map_err(|rows| {
             format!("the accounts at rows={rows:?}, in opening order, do not match their checksum")
         })
     }
@@ -268,6 +278,9 @@ mod tests {
         for (index, alter_rows) in alterations.into_iter().enumerate() {
             let mut altered = table.clone();
             alter_rows(&mut altered.rows);
+            let query = crate::encode_balance_query(&[AccountId(0), AccountId(9999)]);
+            let answer = |table| crate::query::answer_balance_query(table, ClientId(1), &query);
+            assert!(answer(&table).is_ok() && answer(&altered).is_err(), "alteration {index}");
             assert!(write_and_verify(&mut altered).is_err(), "alteration {index}");
         }
     }

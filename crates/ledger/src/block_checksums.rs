@@ -48,12 +48,17 @@ impl BlockChecksums {
         checksum.record_change(row_index, balance_change, limit_change);
     }
 
-    /// Recomputes the checksum of the next block, cyclically. The error holds the block's rows.
-    pub fn verify_next_block(&mut self, rows: &[Account]) -> Result<(), Range<usize>> {
-        let Some(&expected) = self.checksums.get(self.next_block_index) else { return Ok(()) };
-        let start = self.next_block_index * BLOCK_ROW_COUNT;
+    /// Returns the index of the next block to verify, cyclically, if there is a block.
+    pub fn select_next_block(&mut self) -> Option<usize> {
+        let index = self.next_block_index;
+        self.next_block_index = (index + 1).checked_rem(self.checksums.len())?;
+        Some(index)
+    }
+
+    /// Recomputes the checksum of the block at `index`. The error holds the block's rows.
+    pub fn verify_block(&self, index: usize, rows: &[Account]) -> Result<(), Range<usize>> {
+        let (expected, start) = (self.checksums[index], index * BLOCK_ROW_COUNT);
         let range = start..rows.len().min(start + BLOCK_ROW_COUNT);
-        self.next_block_index = (self.next_block_index + 1) % self.checksums.len();
         let mut actual = BlockChecksum::default();
         for (row_index, row) in range.clone().zip(&rows[range.clone()]) {
             actual.record_change(row_index, row.balance, row.overdraft_limit as i64);

@@ -77,17 +77,22 @@ pub(crate) fn find_readable_account(
     })
 }
 
-/// Appends the record of one account to `response`.
-pub(crate) fn append_balance(
+/// Returns the records of the accounts of `handles`. Verifies their rows first, because the digest that other
+/// replicas confirm does not show a row that was altered in memory.
+pub(crate) fn encode_balances(
     accounts: &AccountTable,
-    handle: AccountHandle,
-    response: &mut Vec<u8>,
-) {
-    let account = accounts.get_account(handle);
-    response.extend(handle.id.0.to_le_bytes());
-    response.extend(handle.owner.0.to_le_bytes());
-    response.extend(account.balance.to_le_bytes());
-    response.extend(account.overdraft_limit.to_le_bytes());
+    handles: &[AccountHandle],
+) -> Result<Vec<u8>, QueryError> {
+    accounts.verify_accounts(handles).map_err(QueryError::Unavailable)?;
+    let mut response = Vec::new();
+    for &handle in handles {
+        let account = accounts.get_account(handle);
+        response.extend(handle.id.0.to_le_bytes());
+        response.extend(handle.owner.0.to_le_bytes());
+        response.extend(account.balance.to_le_bytes());
+        response.extend(account.overdraft_limit.to_le_bytes());
+    }
+    Ok(response)
 }
 
 pub(crate) fn answer_balance_query(
@@ -95,10 +100,8 @@ pub(crate) fn answer_balance_query(
     client_id: ClientId,
     request: &[u8],
 ) -> Result<Vec<u8>, QueryError> {
-    let mut response = Vec::new();
-    for &id_bytes in decode_balance_query(request)? {
-        let id = AccountId(u64::from_le_bytes(id_bytes));
-        append_balance(accounts, find_readable_account(accounts, client_id, id)?, &mut response);
-    }
-    Ok(response)
+    let ids = decode_balance_query(request)?.iter().map(|&id| AccountId(u64::from_le_bytes(id)));
+    let handles: Result<Vec<_>, _> =
+        ids.map(|id| find_readable_account(accounts, client_id, id)).collect();
+    encode_balances(accounts, &handles?)
 }
