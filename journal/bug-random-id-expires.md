@@ -1,5 +1,7 @@
 # A random 16-byte ID can be refused as `too_old`
 
+Closed by [ID policies](id-policies.md).
+
 **Found by** a model reading the rules of expiry. It is open.
 
 **How it shows.** One in 64 random IDs has the version and variant bits of a UUIDv7, and 0.6% of those a time in the past. After `expire-ids`, about 1 in 10,000 is refused.

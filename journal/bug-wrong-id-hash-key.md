@@ -1,5 +1,7 @@
 # A wrong `id-hash-key` paid every retry again
 
+The case of an absent member is closed: [the comparison waits for every member](id-comparison-waits.md).
+
 Found by two models, testing the operator's tools and the restore procedures.
 
 ## How it showed

@@ -57,5 +57,7 @@ def expire_ids(context: Context) -> None:
     horizon = datetime.fromtimestamp(EXPIRY_HORIZON_MS // 1000, UTC)
     expiry = IdExpiry(EXPIRY_HORIZON_MS, time.monotonic(), inf)
     context.recorder.record.id_expiries.append(expiry)
+    client_ids = [context.local.cluster.load_identity(name).client_id for name in BANK_NAMES]
+    context.run_operator_command("set-id-policy", "uuid-v7", *client_ids, "--timeout", 5)
     context.run_operator_command("expire-ids", "--before", f"{horizon:%FT%TZ}", "--timeout", 5)
     expiry.end_s = time.monotonic()

@@ -33,6 +33,7 @@ def check_example(binary, is_control):
         for transaction_id in (OLD_ID, "invoice"):
             run_bank("pay", transaction_id, "1", "2", "1", options=["-Dcrash=before-submit"])
         if not is_control:
+            cluster.run_checked("set-id-policy", "uuid-v7", 1)
             cluster.run_checked("expire-ids", "--before", "2025-01-01T00:00:00Z")
         is_recovered = "invoice at position" in run_bank("recover")
         return (

@@ -75,7 +75,7 @@ pub fn encode_block(cluster_id: ClusterId, batches: &[ArchivedBatch]) -> (BlockR
     assert!(byte_count as u64 <= BLOCK_BYTES_MAX, "a block cannot have byte_count={byte_count}");
     let first_position = batches[0].first_position;
     let mut output = Vec::with_capacity(byte_count);
-    write_header(MAGIC, cluster_id, &mut output);
+    write_header(MAGIC, crate::codec::BASE_FORMAT_VERSION, cluster_id, &mut output);
     output.put_u64_le(first_position.0);
     let mut end_position = first_position;
     for archived in batches {

@@ -5,12 +5,14 @@ use lanecast_protocol::ClusterId;
 
 use crate::FormatError;
 
-/// Version 3 has the fields of version 2. Its archives may have fences and nested names.
-pub(crate) const FORMAT_VERSION: u32 = 3;
+/// Only a segment with ID policies or their horizon needs this version.
+pub(crate) const FORMAT_VERSION: u32 = 4;
+/// That of all other objects. It has the fields of version 2, but its archives may have fences and nested names.
+pub(crate) const BASE_FORMAT_VERSION: u32 = 3;
 
-pub(crate) fn write_header(magic: &str, cluster_id: ClusterId, output: &mut Vec<u8>) {
+pub(crate) fn write_header(magic: &str, version: u32, cluster_id: ClusterId, output: &mut Vec<u8>) {
     output.put_slice(magic.as_bytes());
-    output.put_u32_le(FORMAT_VERSION);
+    output.put_u32_le(version);
     output.put_slice(&cluster_id.0);
 }
 

@@ -77,7 +77,7 @@ impl Segment {
             end: SegmentEnd { order_point, entries: entries.collect() },
             sample: None,
             generation_id: Some(generation_id),
-            expiry_horizon: self.contents.expiry_horizon,
+            id_expiry: self.contents.id_expiry.clone(),
         };
         Segment::new(self.cluster_id, Some(self), contents)
     }

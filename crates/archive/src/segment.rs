@@ -6,17 +6,23 @@
 //!           lane_count: u16, (index: u64, chain_hash: u64) * lane_count,
 //!           block_count: u16, (end_position: u64, hash: [32]) * block_count,
 //!           has_sample: u8, (position: u64, chain_hash: [32], state_digest: [32]) * has_sample,
-//!           generation_id: u64, expiry_horizon: u64, hash: [32]
+//!           generation_id: u64, universal_horizon: u64,
+//!           horizon: u64, policy_count: u32, (client_id: u32, policy: u8) * policy_count, hash: [32]
 //! ```
 //!
-//! Version 1 lacks `generation_id` and `expiry_horizon`. Each is 0 if there is none.
+//! Versions 2 and 3 lack `horizon` and the policies, and version 1 also the two fields before them.
+//! Each is 0 if there is none.
 
 use bytes::{Buf, BufMut, Bytes};
 use lanecast_protocol::{
-    ChainHash, ClusterId, EntryId, IdTime, LogIndex, OrderPoint, Position, Round, StateSample,
+    ChainHash, ClientId, ClusterId, EntryId, IdExpiry, IdPolicy, IdTime, LogIndex, OrderPoint,
+    Position, Round, StateSample,
 };
 
-use crate::codec::{check_field, read_array, read_header, read_slice, write_header};
+use crate::codec::{
+    BASE_FORMAT_VERSION, FORMAT_VERSION, check_field, read_array, read_header, read_slice,
+    write_header,
+};
 use crate::{BlockReference, FormatError, ObjectHash};
 
 const MAGIC: &str = "LCARCSEG";
@@ -44,8 +50,8 @@ pub struct SegmentContents {
     pub sample: Option<StateSample>,
     /// The generation that the last restore from this archive has started. It is not 0.
     pub generation_id: Option<u64>,
-    /// The highest horizon that a lane is known to have committed.
-    pub expiry_horizon: IdTime,
+    /// The union of what the lanes are known to have committed.
+    pub id_expiry: IdExpiry,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -140,11 +146,13 @@ impl Segment {
     }
 
     fn encode_fields(&self) -> Vec<u8> {
-        let SegmentContents { state_machine, blocks, end, sample, generation_id, expiry_horizon } =
+        let SegmentContents { state_machine, blocks, end, sample, generation_id, id_expiry } =
             &self.contents;
         let convert_length = |length| u16::try_from(length).expect("a length exceeds 65535");
         let mut output = Vec::new();
-        write_header(MAGIC, self.cluster_id, &mut output);
+        let version =
+            if id_expiry.needs_extension() { FORMAT_VERSION } else { BASE_FORMAT_VERSION };
+        write_header(MAGIC, version, self.cluster_id, &mut output);
         output.put_u64_le(self.sequence);
         output.put_slice(&self.previous_hash);
         output.put_u64_le(self.first_position.0);
@@ -168,9 +176,23 @@ impl Segment {
             output.put_slice(&sample.state_digest);
         }
         output.put_u64_le(generation_id.unwrap_or(0));
-        output.put_u64_le(expiry_horizon.0);
+        output.put_u64_le(id_expiry.universal_horizon.0);
+        if id_expiry.needs_extension() {
+            output.put_u64_le(id_expiry.horizon.0);
+            output.put_u32_le(id_expiry.policies.as_slice().len() as u32);
+            for &(client_id, policy) in id_expiry.policies.as_slice() {
+                output.put_u32_le(client_id.0);
+                output.put_u8(policy as u8);
+            }
+        }
         output
     }
+}
+
+fn read_policy(input: &mut Bytes) -> Result<(ClientId, IdPolicy), FormatError> {
+    let client_id = ClientId(input.try_get_u32_le()?);
+    check_field("policy", input.try_get_u8()?.into(), IdPolicy::UuidV7 as u64)?;
+    Ok((client_id, IdPolicy::UuidV7))
 }
 
 fn read_contents(
@@ -209,6 +231,12 @@ fn read_contents(
     let end = SegmentEnd { order_point: OrderPoint { round, position }, entries };
     let mut read_field = || if version >= 2 { input.try_get_u64_le() } else { Ok(0) };
     let generation_id = Some(read_field()?).filter(|&id| id != 0);
-    let expiry_horizon = IdTime(read_field()?);
-    Ok(SegmentContents { state_machine, blocks, end, sample, generation_id, expiry_horizon })
+    let mut id_expiry =
+        IdExpiry { universal_horizon: IdTime(read_field()?), ..IdExpiry::default() };
+    if version >= 4 {
+        id_expiry.horizon = IdTime(input.try_get_u64_le()?);
+        id_expiry.policies =
+            (0..input.try_get_u32_le()?).map(|_| read_policy(input)).collect::<Result<_, _>>()?;
+    }
+    Ok(SegmentContents { state_machine, blocks, end, sample, generation_id, id_expiry })
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, Epoch, IdTime, ProcessStatus, Request, Response, RoleStatus,
-    Round, SnapshotManifest,
+    ClusterConfig, Endpoint, EntryId, Epoch, IdExpiry, IdPolicies, IdTime, LaneId, ProcessStatus,
+    Request, Response, RoleStatus, Round, SnapshotManifest,
 };
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
@@ -216,6 +216,23 @@ pub async fn confirm_disk(
     endpoint: Endpoint,
 ) -> Result<RoleStatus, ClientError> {
     fetch_status_after(connector, endpoint, Some(Request::ConfirmDisk)).await
+}
+
+/// Asks a lane node to add `horizon` and `policies` to the lanes that it leads, which requires the
+/// operator's credentials. Returns what each of its lanes has committed so far.
+pub async fn update_id_expiry(
+    connector: &Connector,
+    endpoint: Endpoint,
+    horizon: IdTime,
+    policies: IdPolicies,
+) -> Result<Vec<(LaneId, IdExpiry)>, ClientError> {
+    let exchange =
+        exchange_frames(connector, endpoint, [Request::UpdateIdExpiry { horizon, policies }]);
+    match timeout(STATUS_TIMEOUT, exchange).await {
+        Ok(Ok(Response::IdExpiries(expiries))) => Ok(expiries),
+        Ok(Err(error)) => Err(error),
+        _ => Err(ClientError::Unreachable(format!("no answer within {STATUS_TIMEOUT:?}"))),
+    }
 }
 
 /// Asks a gateway or a lane node for the last committed entry of each lane that its summaries have named.

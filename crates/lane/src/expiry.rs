@@ -1,67 +1,94 @@
-//! The expiry horizon: the time below which a lane refuses UUIDv7 IDs and drops their records.
+//! The expiry of IDs: a lane refuses the IDs that its [`IdExpiry`] covers, and drops their records.
 //!
-//! Only the operator raises it, and nothing lowers it. P3 holds because:
-//! - A record is dropped only below a committed horizon, on this node or on the donor of a gap.
-//! - A leader admits no ID below the highest horizon in its log, committed or not. Its log holds every
-//!   committed horizon, unless a later term has committed one; then its new entries never commit.
+//! Only the operator adds to that state, and nothing takes from it. P3 holds because:
+//! - A record is dropped only below a committed horizon, and only if its client had a committed policy,
+//!   on this node or on the donor of a gap.
+//! - A leader admits no ID that has expired by the horizons and policies in its log, committed or not. Its
+//!   log holds all committed ones, unless a later term has committed one; then its new entries never commit.
 //! - That check runs when a lookup has been answered, so it covers each drop that the lookup saw.
 
 use std::collections::BTreeSet;
 
 use lanecast_protocol::{
-    ClientId, ErrorKind, IdTime, Input, LaneMessage, Outbox, Refusal, Request, Response, SessionId,
+    ClientId, ErrorKind, IdExpiry, IdPolicies, Input, LaneMessage, Outbox, Refusal, Request,
+    Response, SessionId, Transaction,
 };
 
 use crate::consensus::Log;
+use crate::lane::Lane;
 
-/// Returns the highest horizon in `log`, committed or not.
-pub fn find_logged_horizon(log: &Log) -> IdTime {
+/// Returns the horizons and policies in `log`, committed or not.
+pub fn find_logged_expiry(log: &Log) -> IdExpiry {
+    let mut expiry = log.get_totals().id_expiry.clone();
     let uncommitted = log.iter_after(log.get_commit_index());
-    let horizons = uncommitted.filter_map(|entry| Some(entry.progress.as_ref()?.expiry_horizon));
-    horizons.fold(log.get_totals().expiry_horizon, IdTime::max)
+    for progress in uncommitted.filter_map(|entry| entry.progress.as_ref()) {
+        expiry.merge_changes(&progress.id_expiry);
+    }
+    expiry
 }
 
-/// A leader's horizons, for one term.
+/// A leader's horizons and policies, for one term.
 pub struct LeaderExpiry {
-    /// The highest horizon in the log, committed or not.
-    logged_horizon: IdTime,
-    requested_horizon: IdTime,
+    /// Those in the log, committed or not.
+    logged: IdExpiry,
+    /// What the operator has requested beyond `logged`.
+    unlogged: IdExpiry,
 }
 
 impl LeaderExpiry {
     pub fn new(log: &Log) -> LeaderExpiry {
-        LeaderExpiry { logged_horizon: find_logged_horizon(log), requested_horizon: IdTime(0) }
+        LeaderExpiry { logged: find_logged_expiry(log), unlogged: IdExpiry::default() }
     }
 
-    pub fn request_horizon(&mut self, horizon: IdTime) {
-        self.requested_horizon = self.requested_horizon.max(horizon);
+    /// Returns false and changes nothing if the lane would have more than [`IdPolicies::COUNT_MAX`].
+    pub fn request_changes(&mut self, changes: &IdExpiry) -> bool {
+        let mut unlogged = changes.compute_changes(&self.logged);
+        unlogged.merge_changes(&self.unlogged);
+        let new_count = unlogged.policies.as_slice().len();
+        let is_accepted = new_count
+            <= IdPolicies::COUNT_MAX.saturating_sub(self.logged.policies.as_slice().len());
+        if is_accepted {
+            self.unlogged = unlogged;
+        }
+        is_accepted
     }
 
-    /// Returns the requested horizon, if it is above those in the log.
-    pub fn get_unlogged_horizon(&self) -> Option<IdTime> {
-        (self.requested_horizon > self.logged_horizon).then_some(self.requested_horizon)
+    pub fn get_unlogged_changes(&self) -> &IdExpiry {
+        &self.unlogged
     }
 
-    /// Records that the entry being appended states `horizon`.
-    pub fn record_logged_horizon(&mut self, horizon: IdTime) {
-        self.logged_horizon = self.logged_horizon.max(horizon);
+    /// Records that the entry being appended states the unlogged changes.
+    pub fn record_logged_changes(&mut self) {
+        self.logged.merge_changes(&std::mem::take(&mut self.unlogged));
     }
 }
 
-/// Returns why a member with `log` refuses `id`, whatever its lookup found. `too_old` is final, so
-/// below a horizon that may yet be overwritten the refusal is transient.
+/// Returns why a member with `log` refuses the ID of `transaction`, whatever its lookup found. `too_old`
+/// is final, so the refusal is transient while it rests on an entry that may yet be overwritten.
 #[inline]
-pub fn find_expiry_refusal(id: &[u8], log: &Log, leader: Option<&LeaderExpiry>) -> Option<Refusal> {
-    let committed_horizon = log.get_totals().expiry_horizon;
-    let horizon = committed_horizon.max(leader.map_or(IdTime(0), |leader| leader.logged_horizon));
-    if horizon == IdTime(0) {
-        return None;
+pub fn find_expiry_refusal(
+    transaction: Transaction<'_>,
+    log: &Log,
+    leader: Option<&LeaderExpiry>,
+) -> Option<Refusal> {
+    if log.get_totals().id_expiry.is_expired(transaction) {
+        return Some(Refusal::TooOld);
     }
-    let time = IdTime::from_id(id).filter(|&time| time < horizon)?;
-    Some(if time < committed_horizon { Refusal::TooOld } else { Refusal::Unavailable })
+    leader?.logged.is_expired(transaction).then_some(Refusal::Unavailable)
 }
 
-/// The open sessions of the operator, which may raise the horizon.
+/// Returns the union of what the members of `lanes` have committed.
+pub fn merge_committed_expiries(lanes: &[Lane]) -> IdExpiry {
+    let mut expiry = IdExpiry::default();
+    lanes.iter().for_each(|lane| expiry.merge_changes(get_committed_expiry(lane)));
+    expiry
+}
+
+fn get_committed_expiry(lane: &Lane) -> &IdExpiry {
+    &lane.get_member().get_log().get_totals().id_expiry
+}
+
+/// The open sessions of the operator, which may expire IDs.
 #[derive(Default)]
 pub struct OperatorSessions(BTreeSet<SessionId>);
 
@@ -70,13 +97,14 @@ impl OperatorSessions {
         self.0.contains(&session)
     }
 
-    /// Returns the horizon that `input` requests, if the operator sent it. Another client's request
-    /// is answered with an error.
+    /// Tracks the sessions, and passes the operator's requests to expire IDs to `lanes`. Another
+    /// client's request is answered with an error.
     pub fn handle_input(
         &mut self,
         input: &Input<LaneMessage>,
+        lanes: &mut [Lane],
         outbox: &mut Outbox,
-    ) -> Option<IdTime> {
+    ) {
         match *input {
             Input::SessionOpened { session, ref identity }
                 if identity.client_id == ClientId::OPERATOR =>
@@ -84,15 +112,36 @@ impl OperatorSessions {
                 self.0.insert(session);
             }
             Input::SessionClosed { session } => _ = self.0.remove(&session),
-            Input::Request { session, request: Request::ExpireIds { horizon } } => {
-                if self.0.contains(&session) {
-                    return Some(horizon);
-                }
+            Input::Request {
+                session,
+                request: Request::ExpireIds { .. } | Request::UpdateIdExpiry { .. },
+            } if !self.0.contains(&session) => {
                 let (kind, message) = (ErrorKind::Unauthorized, "only the operator may expire IDs");
                 outbox.send_response(session, Response::Error { kind, message: message.into() });
             }
+            Input::Request { request: Request::ExpireIds { horizon }, .. } => {
+                update_lanes(lanes, &IdExpiry { horizon, ..IdExpiry::default() });
+            }
+            Input::Request {
+                session,
+                request: Request::UpdateIdExpiry { horizon, ref policies },
+            } => {
+                let changes =
+                    IdExpiry { horizon, policies: policies.clone(), ..IdExpiry::default() };
+                outbox.send_response(session, update_lanes(lanes, &changes));
+            }
             _ => {}
         }
-        None
     }
+}
+
+/// Returns the response to [`Request::UpdateIdExpiry`].
+fn update_lanes(lanes: &mut [Lane], changes: &IdExpiry) -> Response {
+    if !lanes.iter_mut().all(|lane| lane.request_expiry(changes)) {
+        let message = format!("at most {} clients may have an ID policy", IdPolicies::COUNT_MAX);
+        return Response::Error { kind: ErrorKind::Invalid, message };
+    }
+    let list_state =
+        |lane: &Lane| (lane.get_member().get_lane(), get_committed_expiry(lane).clone());
+    Response::IdExpiries(lanes.iter().map(list_state).collect())
 }

@@ -1,8 +1,8 @@
 //! Hashing and ID index access, which run off the consensus thread because they may wait for disk.
 
 use lanecast_protocol::{
-    Batch, IdGap, IdHasher, IdKey, IdLookup, IdRecord, IdTime, LaneId, LogIndex, NodeId,
-    PayloadHash, Position, StoredBatch,
+    Batch, IdGap, IdHasher, IdKey, IdLookup, IdPolicies, IdRecord, IdTime, LaneId, LogIndex,
+    NodeId, PayloadHash, Position, StoredBatch,
 };
 
 use crate::Completion;
@@ -33,7 +33,7 @@ pub trait IdStore {
     /// at the position `end`. Returns all gaps of `lane`, oldest first.
     fn record_gap(&mut self, lane: LaneId, last_index: LogIndex, end: Position) -> Vec<IdGap>;
 
-    /// Lets the store drop, at any later time, the records of `lane` whose IDs carry an hour that ends
+    /// Lets the store drop, at any later time, the records of `lane` whose expiry hour ends
     /// at or before `horizon`. The store may forget the call when it is opened again.
     fn expire_records(&mut self, lane: LaneId, horizon: IdTime);
 
@@ -52,6 +52,8 @@ pub enum IdCommand {
         index: LogIndex,
         first_position: Position,
         batch: StoredBatch,
+        /// Those that `lane` has committed.
+        policies: IdPolicies,
     },
     Expire {
         lane: LaneId,
@@ -109,13 +111,12 @@ pub fn execute_id_commands<S: IdStore>(
                 requests.push(request);
                 continue;
             }
-            IdCommand::Insert { lane, index, first_position, batch } => {
+            IdCommand::Insert { lane, index, first_position, batch, policies } => {
                 let batch = batch.to_batch();
                 let mut records = Vec::with_capacity(batch.get_count() as usize);
                 let positions = (first_position.0..).map(Position);
-                for ((key, payload_hash), position) in iterate_hashes(hasher, &batch).zip(positions)
-                {
-                    records.push((key, IdRecord { position, payload_hash }));
+                for (transaction, position) in batch.iter().zip(positions) {
+                    records.push(hasher.build_record(transaction, position, &policies));
                 }
                 store.insert_batch(lane, index, &records)?;
                 Completion::Inserted { lane, index, byte_count: batch.as_bytes().len() }

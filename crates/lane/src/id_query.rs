@@ -68,7 +68,7 @@ impl ClientLookup {
     fn list_query_results(&self, lane: &mut Lane) -> Vec<IdQueryResult> {
         let ids = self.query.batch.iter().zip(&self.keys).zip(&self.records);
         ids.map(|((transaction, &IdLookup { key, .. }), record)| {
-            match (record, lane.find_expiry_refusal(transaction.id), lane.get_admission()) {
+            match (record, lane.find_expiry_refusal(transaction), lane.get_admission()) {
                 (Some(record), ..) => IdQueryResult::Final(record.position),
                 (None, Some(Refusal::TooOld), _) => IdQueryResult::Expired,
                 (None, None, Some(admission)) => admission.find_id(self.sequence, key),

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{BatchHeader, Entry, LaneCheckpoint, LogIndex, Position};
+use lanecast_protocol::{BatchHeader, Entry, IdExpiry, LaneCheckpoint, LogIndex, Position};
 
 use crate::IdCommand;
 
@@ -16,11 +16,18 @@ pub struct IdTracker {
     unpositioned: VecDeque<Entry>,
     /// The last batch of a checkpoint, while the log has not stated its position.
     pending_gap_end: Option<BatchHeader>,
+    /// Through the last entry handled, so that the records do not depend on when a member builds them.
+    expiry: IdExpiry,
 }
 
 impl IdTracker {
     pub fn new(recovered_index: LogIndex) -> IdTracker {
-        IdTracker { recovered_index, unpositioned: VecDeque::new(), pending_gap_end: None }
+        IdTracker {
+            recovered_index,
+            unpositioned: VecDeque::new(),
+            pending_gap_end: None,
+            expiry: IdExpiry::default(),
+        }
     }
 
     /// Continues after `checkpoint`, which has replaced the log.
@@ -29,7 +36,8 @@ impl IdTracker {
         checkpoint: &LaneCheckpoint,
         commands: &mut Vec<IdCommand>,
     ) {
-        let LaneCheckpoint { lane, totals, ref headers, .. } = *checkpoint;
+        let LaneCheckpoint { lane, ref totals, ref headers, .. } = *checkpoint;
+        self.expiry = totals.id_expiry.clone();
         let last_index = totals.last_batch_index;
         // The entry that states the position of a pending gap's last batch may be among those replaced.
         if last_index <= self.recovered_index && !self.is_gap_pending() {
@@ -60,6 +68,7 @@ impl IdTracker {
     /// Requires each committed entry once, in order.
     pub fn handle_committed(&mut self, entry: &Entry, commands: &mut Vec<IdCommand>) {
         let lane = entry.lane;
+        entry.progress.iter().for_each(|progress| self.expiry.merge_changes(&progress.id_expiry));
         let positions = entry.progress.iter().flat_map(|progress| &progress.positions);
         if let Some(BatchHeader { index: last_index, count, .. }) = self.pending_gap_end
             && let Some((_, position)) = positions.clone().find(|item| item.0 == last_index)
@@ -77,7 +86,8 @@ impl IdTracker {
             else {
                 panic!("lane={lane} has a position for index={index}, which is not its next batch");
             };
-            commands.push(IdCommand::Insert { lane, index, first_position, batch });
+            let policies = self.expiry.policies.clone();
+            commands.push(IdCommand::Insert { lane, index, first_position, batch, policies });
         }
         if !entry.batch.is_empty() && entry.index > self.recovered_index {
             self.unpositioned.push_back(entry.clone());

@@ -264,7 +264,7 @@ impl Lane {
             closed_round: log.get_last().round,
             transaction_count: log.get_totals().transaction_count,
             term_count: log.get_totals().term_count,
-            expiry_horizon: log.get_totals().expiry_horizon,
+            expiry_horizon: log.get_totals().id_expiry.get_highest_horizon(),
             false_suspicion_count: self.liveness.false_suspicion_count,
             measurements: self.build_measurements(head_round, node_health),
         }

@@ -44,7 +44,7 @@ mod wall_clock;
 
 pub use disk_check::{DiskProof, InitialMemberFlag, PeerAnswers, PeerCheck, compute_skipped_term};
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
-pub use expiry::find_logged_horizon;
+pub use expiry::find_logged_expiry;
 pub use forced_recovery::{ClusterLogState, Conflict, RecoveryPlan};
 pub use host::LaneHost;
 pub use id_command::{AdmissionLookup, IdCommand, IdStore, execute_id_commands};

@@ -68,7 +68,9 @@ enum Command {
     Statement(commands::statement::Arguments),
     /// Show the state of nodes and lanes.
     Status(commands::status::Arguments),
-    /// Refuse UUIDv7 transaction IDs from before a time, and reclaim their space.
+    /// Declare that the transaction IDs of some clients carry a time, so that they can expire.
+    SetIdPolicy(commands::expire_ids::PolicyArguments),
+    /// Refuse those clients' IDs from before a time, and reclaim their space.
     ExpireIds(commands::expire_ids::Arguments),
     /// Make the replicas take a snapshot at one position.
     Snapshot(commands::snapshot::Arguments),
@@ -108,6 +110,7 @@ fn main() -> ExitCode {
         Command::Statement(arguments) => commands::statement::run_command(arguments),
         Command::Balance(arguments) => commands::balance::run_command(arguments),
         Command::Status(arguments) => commands::status::run_command(arguments),
+        Command::SetIdPolicy(arguments) => commands::expire_ids::run_policy_command(arguments),
         Command::ExpireIds(arguments) => commands::expire_ids::run_command(arguments),
         Command::Snapshot(arguments) => commands::snapshot::run_command(arguments),
         Command::Verify(arguments) => commands::verify::run_command(arguments),

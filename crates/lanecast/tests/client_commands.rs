@@ -89,6 +89,7 @@ impl SerialOrder {
             Request::CutoffProbe { sent_at } => Response::Cutoff(sent_at),
             Request::SelectStateMachine { .. }
             | Request::ExpireIds { .. }
+            | Request::UpdateIdExpiry { .. }
             | Request::TailPong
             | Request::Frontiers
             | Request::LaneBatches

@@ -300,7 +300,7 @@ impl Node {
             order_point: Default::default(),
             low_watermark: Default::default(),
             positions: Vec::new(),
-            expiry_horizon: Default::default(),
+            id_expiry: Default::default(),
         });
         let round = Round(log.get_last().round.0 + 1);
         self.member.append_entry(NewEntry { round, progress, ..entry }, output);

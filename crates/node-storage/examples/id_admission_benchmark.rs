@@ -92,7 +92,7 @@ impl Arguments {
         let first_position = Position(batch_number * BATCH_RECORD_COUNT);
         let batch = self.build_batch(first_position.0, BATCH_RECORD_COUNT).into();
         let (lane, index) = (self.compute_lane(batch_number), LogIndex(batch_number + 1));
-        IdCommand::Insert { lane, index, first_position, batch }
+        IdCommand::Insert { lane, index, first_position, batch, policies: Default::default() }
     }
 
     /// The request's ID is `first_number`, and its sequence `batch_number`.

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use lanecast_archive::{ArchivedBatch, Segment};
 use lanecast_lane::{IdStore, LaneRecovery};
 use lanecast_protocol::{
-    ClusterConfig, CommittedTotals, Generation, IdHasher, IdRecord, Incarnation, LaneCheckpoint,
-    LaneId, LogIndex, LogPoint, MemberId, NodeConfig, Position, Role, Term, WalRecord,
+    ClusterConfig, CommittedTotals, Generation, IdHasher, Incarnation, LaneCheckpoint, LaneId,
+    LogIndex, LogPoint, MemberId, NodeConfig, Position, Role, Term, WalRecord,
 };
 use lanecast_storage::disk::{Disk, SystemDisk};
 use lanecast_storage::{
@@ -188,14 +188,13 @@ impl<'a> LaneRestore<'a> {
     ) -> Result<(), StorageError> {
         let RestoreTarget { config, node, .. } = self.target;
         let is_member = |lane: &&LaneId| config.lanes[lane.to_index()].members.contains(&node.id);
-        let first_hour = self.segment.contents.expiry_horizon.to_hour();
+        let expiry = &self.segment.contents.id_expiry;
         for &lane in lanes.iter().filter(is_member) {
             let mut records = Vec::with_capacity(archived.results.len());
             let positions = (archived.first_position.0..).map(Position);
             for (transaction, position) in archived.batch.iter().zip(positions) {
-                let (key, payload_hash) = self.hasher.hash_transaction(transaction);
-                if !payload_hash.is_expired(first_hour) {
-                    records.push((key, IdRecord { position, payload_hash }));
+                if !expiry.is_expired(transaction) {
+                    records.push(self.hasher.build_record(transaction, position, &expiry.policies));
                 }
             }
             let index = LogIndex(archived.get_end_position().0);
@@ -274,7 +273,7 @@ fn build_checkpoint(config: &ClusterConfig, lane: LaneId, segment: &Segment) -> 
             order_point,
             low_watermark: order_point,
             last_batch_index: id.index,
-            expiry_horizon: segment.contents.expiry_horizon,
+            id_expiry: segment.contents.id_expiry.clone(),
             ..CommittedTotals::default()
         },
         headers: Vec::new(),

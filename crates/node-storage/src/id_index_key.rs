@@ -1,9 +1,7 @@
 //! Ensures that the ID index was built under the node's `id-hash-key`. Under another key it would
 //! find no ID, and each retry would be ordered again.
 
-use lanecast_lane::{
-    DirectoryState, IdStore, LaneRecovery, consensus::Member, find_logged_horizon,
-};
+use lanecast_lane::{DirectoryState, IdStore, LaneRecovery, consensus::Member, find_logged_expiry};
 use lanecast_protocol::{ClusterConfig, IdHasher, IdLookup, LaneCheckpoint, LogIndex, NodeId};
 use lanecast_storage::{DataDirectory, NodeIdentity, Wal, WalReader};
 
@@ -73,7 +71,7 @@ fn has_retained_batches(
     let mut index = reader.get_base(lane).map_or(LogIndex(0), |base| base.point.id.index).next();
     let last_index = id_store.get_indexed_through(lane).min(log.get_last().id.index);
     // The index purges as soon as a horizon commits, which the log records only in a later entry.
-    let (gaps, first_hour) = (id_store.0.list_gaps(lane), find_logged_horizon(log).to_hour());
+    let (gaps, expiry) = (id_store.0.list_gaps(lane), find_logged_expiry(log));
     let mut last_position = None;
     while index <= last_index {
         for entry in reader.read_entries(lane, index, last_index, REBUILD_READ_BYTES)? {
@@ -84,8 +82,8 @@ fn has_retained_batches(
                 continue;
             }
             let batch = entry.batch.to_batch();
-            let hashes = batch.iter().map(|item| hasher.hash_transaction(item));
-            let hashes = hashes.filter(|(_, payload_hash)| !payload_hash.is_expired(first_hour));
+            let items = batch.iter().filter(|&item| !expiry.is_expired(item));
+            let hashes = items.map(|item| hasher.hash_transaction(item));
             let lookups = Vec::from_iter(hashes.map(|hash| IdLookup::new(lane, hash)));
             let Some((&first, &last)) = lookups.first().zip(lookups.last()) else { continue };
             let mut records = Vec::new();
@@ -169,8 +167,9 @@ mod tests {
             let hashes =
                 key.map(|key| items.map(|item| IdHasher::new(&key).hash_transaction(item)));
             let records = (2 * index..).map(Position).zip(hashes.into_iter().flatten());
-            let records = records
-                .map(|(position, (key, payload_hash))| (key, IdRecord { position, payload_hash }));
+            let records = records.map(|(position, (key, payload_hash))| {
+                (key, IdRecord { position, payload_hash, can_expire: false })
+            });
             store.insert_batch(lane, LogIndex(index), &Vec::from_iter(records))?;
             let entry =
                 Entry::new(lane, Term(1), previous, Round(index), None, Batch::from_iter(items));
@@ -178,8 +177,9 @@ mod tests {
             wal.append(WalRecord::Entry(entry));
         }
         let (commit_index, order_point, low_watermark, positions) = Default::default();
-        let progress =
-            Progress { commit_index, order_point, low_watermark, positions, expiry_horizon };
+        let id_expiry =
+            lanecast_protocol::IdExpiry { universal_horizon: expiry_horizon, ..Default::default() };
+        let progress = Progress { commit_index, order_point, low_watermark, positions, id_expiry };
         let entry = Entry::new(lane, Term(1), previous, Round(9), Some(progress), Batch::default());
         wal.append(WalRecord::Entry(entry));
         wal.sync()?;

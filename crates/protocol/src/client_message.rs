@@ -74,6 +74,9 @@ pub enum Request {
     /// From the operator to a lane node, without a response: its disk was not rolled back before this
     /// start. See [`crate::VoterStatus::Unproven`].
     ConfirmDisk,
+    /// From the operator to a lane node: add these to the [`crate::IdExpiry`] of the lanes that it
+    /// leads. [`Response::IdExpiries`] shows what has committed so far.
+    UpdateIdExpiry { horizon: IdTime, policies: crate::IdPolicies },
 }
 
 /// A frame from a node to a client.
@@ -144,6 +147,8 @@ pub enum Response {
     },
     /// One element per lane of the node.
     LaneBatches(Vec<crate::LaneBatches>),
+    /// The committed state of each lane of the node.
+    IdExpiries(Vec<(crate::LaneId, crate::IdExpiry)>),
 }
 
 /// How much a session may submit. Sizes are those of the records.

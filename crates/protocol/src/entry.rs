@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    ChainHash, CommitTime, IdTime, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId,
+    ChainHash, CommitTime, IdExpiry, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId,
     Message, Position, Round, StoredBatch, Term,
 };
 
@@ -48,8 +48,8 @@ pub struct Progress {
     pub low_watermark: OrderPoint,
     /// The first position of each batch between the previous order point and `order_point`.
     pub positions: Vec<(LogIndex, Position)>,
-    /// No later entry holds a UUIDv7 ID with an earlier time. 0 unless the operator has just raised it.
-    pub expiry_horizon: IdTime,
+    /// What the operator has just added. No later entry holds an ID that has expired by it.
+    pub id_expiry: IdExpiry,
 }
 
 /// One log entry: a batch for `round`, or a skip if `batch` is empty. It closes the lane through
@@ -213,8 +213,10 @@ impl Entry {
 
     /// Returns the size that byte limits count for this entry, in memory or on the wire.
     pub fn estimate_bytes(&self) -> usize {
-        let position_count = self.progress.as_ref().map_or(0, |progress| progress.positions.len());
-        128 + 16 * position_count + self.batch.as_bytes().len()
+        let item_count = self.progress.as_ref().map_or(0, |progress| {
+            progress.positions.len() + progress.id_expiry.policies.as_slice().len()
+        });
+        128 + 16 * item_count + self.batch.as_bytes().len()
     }
 
     fn build_extension(&self) -> Extension<&[MemberId]> {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, IdHour, IdTime, LaneId, Position, Transaction};
+use crate::{ClusterId, IdHour, IdPolicies, IdTime, LaneId, Position, Transaction};
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
 /// and clients cannot predict them.
@@ -15,7 +15,7 @@ pub struct IdKey(pub u128);
 
 /// Tells a retry (`duplicate`) from a reused ID (`conflict`).
 ///
-/// The top bit marks an ID that can expire. Its hour then follows, and 43 bits of hash remain, so a
+/// The top bit marks an ID that has the form of a UUIDv7. Its hour then follows, and 43 bits of hash remain, so a
 /// record has the same size for every ID. Other IDs have 63 bits of hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PayloadHash(pub u64);
@@ -35,16 +35,10 @@ impl PayloadHash {
         })
     }
 
-    /// Returns the hour that the ID carries, if its record can expire.
+    /// Returns the hour that the ID carries, if it has the form of a UUIDv7.
     #[inline]
     pub fn get_id_hour(self) -> Option<IdHour> {
         self.0.checked_sub(Self::EXPIRY_FLAG).map(|bits| IdHour(bits >> Self::HOUR_SHIFT))
-    }
-
-    /// Returns whether the ID carries an hour below `first_hour`.
-    #[inline]
-    pub fn is_expired(self, first_hour: IdHour) -> bool {
-        self.get_id_hour().is_some_and(|hour| hour < first_hour)
     }
 }
 
@@ -53,6 +47,22 @@ impl PayloadHash {
 pub struct IdRecord {
     pub position: Position,
     pub payload_hash: PayloadHash,
+    /// Whether the lane had committed a policy that gives the ID a time when it indexed the ID. Releases
+    /// up to 0.3.0 never set it.
+    pub can_expire: bool,
+}
+
+impl IdRecord {
+    /// Returns the hour after whose expiry the record may be dropped.
+    #[inline]
+    pub fn get_expiry_hour(self) -> Option<IdHour> {
+        self.payload_hash.get_id_hour().filter(|_| self.can_expire)
+    }
+
+    #[inline]
+    pub fn is_expired(self, first_hour: IdHour) -> bool {
+        self.get_expiry_hour().is_some_and(|hour| hour < first_hour)
+    }
 }
 
 /// What the ID index needs to find an ID.
@@ -95,6 +105,20 @@ impl IdHasher {
         // For a payload of 234 bytes this takes 23 ns, and the same function of `xxhash-rust` 40.
         let payload_hash = XxHash3_64::oneshot_with_seed(key as u64, transaction.payload);
         (IdKey(key), PayloadHash::new(payload_hash, IdTime::from_id(transaction.id)))
+    }
+
+    /// Requires that the transaction's lane has committed `policies`.
+    #[inline]
+    pub fn build_record(
+        &self,
+        transaction: Transaction<'_>,
+        position: Position,
+        policies: &IdPolicies,
+    ) -> (IdKey, IdRecord) {
+        let (key, payload_hash) = self.hash_transaction(transaction);
+        let can_expire = payload_hash.get_id_hour().is_some()
+            && policies.find_policy(transaction.client_id).is_some();
+        (key, IdRecord { position, payload_hash, can_expire })
     }
 }
 

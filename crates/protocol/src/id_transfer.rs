@@ -9,13 +9,16 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{IdKey, IdRecord, LaneId, LogIndex, PayloadHash, Position};
 
 pub const ID_RECORD_BYTES: usize = 32;
+/// `IdRecord::can_expire`, in the encoded position.
+const CAN_EXPIRE_FLAG: u64 = 1 << 63;
 
 /// Encodes `key: u128, position: u64, payload_hash: u64`, little-endian.
 #[inline]
 pub fn encode_id_record((key, record): (IdKey, IdRecord)) -> [u8; ID_RECORD_BYTES] {
     let mut bytes = [0; ID_RECORD_BYTES];
     bytes[..16].copy_from_slice(&key.0.to_le_bytes());
-    bytes[16..24].copy_from_slice(&record.position.0.to_le_bytes());
+    let flag = if record.can_expire { CAN_EXPIRE_FLAG } else { 0 };
+    bytes[16..24].copy_from_slice(&(record.position.0 | flag).to_le_bytes());
     bytes[24..].copy_from_slice(&record.payload_hash.0.to_le_bytes());
     bytes
 }
@@ -25,7 +28,9 @@ pub fn decode_id_record(bytes: &[u8; ID_RECORD_BYTES]) -> (IdKey, IdRecord) {
     let (words, _) = bytes.as_chunks();
     let [low, high, position, hash] = std::array::from_fn(|index| u64::from_le_bytes(words[index]));
     let key = IdKey(u128::from(high) << 64 | u128::from(low));
-    (key, IdRecord { position: Position(position), payload_hash: PayloadHash(hash) })
+    let (position, can_expire) =
+        (Position(position & !CAN_EXPIRE_FLAG), position >= CAN_EXPIRE_FLAG);
+    (key, IdRecord { position, payload_hash: PayloadHash(hash), can_expire })
 }
 
 /// The IDs of the batches with `after_index < index <= last_index`, which an ID index lacks. They are

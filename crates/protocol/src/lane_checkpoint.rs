@@ -2,10 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchHeader, IdTime, LaneId, LogIndex, LogPoint, MemberId, OrderPoint, WalRecord};
+use crate::{BatchHeader, IdExpiry, LaneId, LogIndex, LogPoint, MemberId, OrderPoint, WalRecord};
 
 /// Totals over a committed log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CommittedTotals {
     pub order_point: OrderPoint,
     pub low_watermark: OrderPoint,
@@ -13,8 +13,8 @@ pub struct CommittedTotals {
     pub term_count: u64,
     /// The last entry that holds a batch, or 0.
     pub last_batch_index: LogIndex,
-    /// The highest [`crate::Progress::expiry_horizon`].
-    pub expiry_horizon: IdTime,
+    /// The union of each [`crate::Progress::id_expiry`].
+    pub id_expiry: IdExpiry,
 }
 
 /// The state that replay needs to continue one lane after the committed entry `point`, given an ID

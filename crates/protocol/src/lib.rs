@@ -18,6 +18,7 @@ mod generation;
 mod header_queue;
 mod health;
 mod history_index;
+mod id_expiry;
 mod id_key;
 mod id_query;
 mod id_time;
@@ -68,6 +69,7 @@ pub use health::{
     count_elections,
 };
 pub use history_index::{BackfillRequest, HistoryBatch, HistoryIndex};
+pub use id_expiry::{IdExpiry, IdPolicies, IdPolicy};
 pub use id_key::{IdHasher, IdKey, IdLookup, IdRecord, PayloadHash};
 pub use id_query::*;
 pub use id_time::{IdHour, IdTime};

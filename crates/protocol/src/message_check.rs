@@ -174,7 +174,7 @@ impl ReplicaMessage {
             | Hashes { .. }
             | Snapshot(_)
             | Archive(_) => &[Role::Replica],
-            RecoveryProbe { .. } | ExpiryHorizon(_) => &[Role::Lane],
+            RecoveryProbe { .. } | IdExpiry(_) => &[Role::Lane],
         }
     }
 }

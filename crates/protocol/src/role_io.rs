@@ -128,7 +128,9 @@ impl Outbox {
             Request::Status => Response::Status(get_status()),
             Request::Submit { .. } => refuse("only a gateway accepts a Submit request"),
             Request::CutoffProbe { .. } => refuse("only a gateway accepts a CutoffProbe request"),
-            Request::ExpireIds { .. } => refuse("only a lane node accepts an ExpireIds request"),
+            Request::ExpireIds { .. } | Request::UpdateIdExpiry { .. } => {
+                refuse("only a lane node accepts an ExpireIds or UpdateIdExpiry request")
+            }
             Request::LookUp { .. } => refuse("only a gateway accepts a LookUp request"),
             Request::Frontiers => {
                 refuse("only a gateway or a lane node accepts a Frontiers request")

@@ -8,7 +8,7 @@ use strum::IntoStaticStr;
 
 use crate::{
     AdmissionResult, AppliedHashes, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage,
-    FeedCursor, FeedEntries, HealthReport, IdChunk, IdGap, IdKey, IdQuery, IdQueryReply, IdTime,
+    FeedCursor, FeedEntries, HealthReport, IdChunk, IdExpiry, IdGap, IdKey, IdQuery, IdQueryReply,
     Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, OrderPoint, Position, Readiness,
     RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
     SyncedRecords, Term, Timestamp,
@@ -173,8 +173,8 @@ pub enum ReplicaMessage {
     RecoveryProbe { nonce: u64 },
     /// From a replica.
     Archive(ArchiveMessage),
-    /// The reply to [`LaneMessage::RetentionReport`] of a node that has committed a horizon.
-    ExpiryHorizon(IdTime),
+    /// The reply to [`LaneMessage::RetentionReport`] of a node that has committed a horizon or a policy.
+    IdExpiry(IdExpiry),
     /// From a replica: subscribes to the hashes of what is applied from now on. Each request is answered
     /// at once with the latest ones.
     HashesRequest { state_machine: String },

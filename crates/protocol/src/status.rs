@@ -38,7 +38,7 @@ pub struct MemberStatus {
     pub transaction_count: u64,
     /// The terms in this member's committed log; each is one successful election.
     pub term_count: u64,
-    /// The expiry horizon of this member's committed log, or 0.
+    /// The highest expiry horizon of this member's committed log, or 0.
     pub expiry_horizon: IdTime,
     /// How often this process suspected the lane's leader and then heard from it within 100 ms.
     pub false_suspicion_count: u64,

@@ -64,7 +64,14 @@ fn compute_lane(batch_number: u64) -> LaneId {
 /// Half of the payload hashes have the bit that marks a UUIDv7.
 fn generate_record(number: u64) -> (IdKey, IdRecord) {
     let key = xxh3_128(&number.to_le_bytes());
-    (IdKey(key), IdRecord { position: Position(number), payload_hash: PayloadHash(!key as u64) })
+    (
+        IdKey(key),
+        IdRecord {
+            position: Position(number),
+            payload_hash: PayloadHash(!key as u64),
+            can_expire: true,
+        },
+    )
 }
 
 impl Benchmark {

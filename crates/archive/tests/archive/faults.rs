@@ -216,7 +216,7 @@ async fn long_archive_with_flat_names_is_continued_with_nested_ones() {
             // An earlier release has written this block and segment.
             let path = test.get_path(&reference.format_name());
             fs::rename(&path, test.get_path("blocks").join(path.file_name().unwrap())).unwrap();
-            contents.expiry_horizon = IdTime(1);
+            contents.id_expiry.horizon = IdTime(1);
             head = Arc::new(Segment::new(CLUSTER_ID, Some(&head), contents));
             fs::write(test.get_segment_path(head.sequence), head.encode()).unwrap();
         } else {

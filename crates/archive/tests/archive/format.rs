@@ -41,7 +41,7 @@ fn objects_have_the_documented_bytes() {
         },
         sample: Some(StateSample { position, chain_hash: [0x11; 32], state_digest: [0x22; 32] }),
         generation_id: Some(0x33),
-        expiry_horizon: IdTime(0x44),
+        id_expiry: IdExpiry { universal_horizon: IdTime(0x44), ..IdExpiry::default() },
     };
     let segment = Segment::new(CLUSTER_ID, None, contents);
     let [zeros, chain_hash, state_digest] = ["00", "11", "22"].map(|byte| byte.repeat(32));
@@ -52,5 +52,18 @@ fn objects_have_the_documented_bytes() {
          {SEGMENT_HASH}"
     );
     assert_eq!(hex::encode(segment.encode()), expected.replace(' ', ""));
+    assert_eq!(Segment::decode(segment.encode()).unwrap(), segment);
+}
+
+#[test]
+fn segment_with_an_id_policy_has_version_4() {
+    let policies = [(ClientId(7), IdPolicy::UuidV7)].into_iter().collect();
+    let id_expiry = IdExpiry { universal_horizon: IdTime(0x44), horizon: IdTime(0x55), policies };
+    let segment =
+        Segment::new(CLUSTER_ID, None, SegmentContents { id_expiry, ..Default::default() });
+    let text = hex::encode(segment.encode());
+    assert!(text.starts_with("4c4341524353454704000000"), "{text}");
+    let expected = "4400000000000000 5500000000000000 01000000 07000000 00".replace(' ', "");
+    assert!(text.ends_with(&(expected + &hex::encode(segment.hash))), "{text}");
     assert_eq!(Segment::decode(segment.encode()).unwrap(), segment);
 }

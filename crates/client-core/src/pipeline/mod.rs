@@ -285,6 +285,7 @@ impl PipelineCore {
             | Response::ProcessStatus(_)
             | Response::Frontiers(_)
             | Response::LaneBatches(_)
+            | Response::IdExpiries(_)
             | Response::ReplicaList { .. }
             | Response::Revision(_)
             | Response::Query { .. }

@@ -87,7 +87,7 @@ impl Log {
             self.headers.compute_checksum(after_round, point.round),
             "the headers of lane={lane} after round={after_round} do not match its entries"
         );
-        let (voters, totals) = (voters.into(), self.totals);
+        let (voters, totals) = (voters.into(), self.totals.clone());
         LaneCheckpoint { lane, point, voters, voters_index, totals, headers }
     }
 
@@ -157,8 +157,8 @@ impl Log {
         self.synced_index
     }
 
-    pub fn get_totals(&self) -> CommittedTotals {
-        self.totals
+    pub fn get_totals(&self) -> &CommittedTotals {
+        &self.totals
     }
 
     /// Returns the entry at `index` without its content, unless it has been evicted.
@@ -290,7 +290,7 @@ impl Log {
         if index <= self.commit_index {
             return;
         }
-        let mut totals = self.totals;
+        let mut totals = self.totals.clone();
         let mut term = self.get_point(self.commit_index).expect("commit_index is cached").term;
         for entry in self.iter_after(self.commit_index).take_while(|entry| entry.index <= index) {
             totals.transaction_count += u64::from(entry.batch.get_count());
@@ -301,12 +301,12 @@ impl Log {
             if let Some(progress) = &entry.progress {
                 totals.order_point = progress.order_point;
                 totals.low_watermark = totals.low_watermark.max(progress.low_watermark);
-                totals.expiry_horizon = totals.expiry_horizon.max(progress.expiry_horizon);
+                totals.id_expiry.merge_changes(&progress.id_expiry);
             }
         }
         assert!(index <= self.last.id.index, "commit index={index} is past the end of the log");
         (self.commit_index, self.totals) = (index, totals);
-        self.headers.discard_through(totals.low_watermark.round);
+        self.headers.discard_through(self.totals.low_watermark.round);
     }
 
     pub(super) fn set_synced_index(&mut self, index: LogIndex) {

@@ -178,10 +178,9 @@ fn find_conflict_with_other_lane(
     append_entry(&mut recovery, 50, 0, None);
     append_entry(&mut other, 20, 2, None);
     for (round, commit_index) in [(50, 1), (51, 2)] {
-        let (commit_index, expiry_horizon) = (LogIndex(commit_index), Default::default());
+        let (commit_index, id_expiry) = (LogIndex(commit_index), Default::default());
         let positions = vec![(LogIndex(1), Position(position))];
-        let progress =
-            Progress { commit_index, order_point, low_watermark, positions, expiry_horizon };
+        let progress = Progress { commit_index, order_point, low_watermark, positions, id_expiry };
         append_entry(&mut other, round, 0, Some(progress));
     }
     let mut logs = list_lane_batches(other.iter_members());

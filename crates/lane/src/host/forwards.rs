@@ -131,7 +131,7 @@ fn decide_admission_result(
     record: Option<IdRecord>,
     header_count_max: usize,
 ) -> AdmissionResult {
-    if let Some(refusal) = lane.as_ref().and_then(|lane| lane.find_expiry_refusal(transaction.id)) {
+    if let Some(refusal) = lane.as_ref().and_then(|lane| lane.find_expiry_refusal(transaction)) {
         return AdmissionResult::Refused(refusal);
     }
     let lane = lane.filter(|lane| lane.get_member().has_enough_voters());

@@ -19,14 +19,15 @@ impl LaneHost {
         effects: &mut Effects,
     ) {
         let now = self.clock.read_time(raw_now);
-        if let Some(horizon) = self.operator_sessions.handle_input(&input, &mut effects.outbox) {
-            self.lanes.iter_mut().for_each(|lane| lane.request_expiry(horizon));
-        }
+        self.operator_sessions.handle_input(&input, &mut self.lanes, &mut effects.outbox);
         match input {
             Input::Message { source, message } => {
                 self.handle_message(raw_now, source, message, effects)
             }
-            Input::Request { request: Request::ExpireIds { .. }, .. } => {}
+            Input::Request {
+                request: Request::ExpireIds { .. } | Request::UpdateIdExpiry { .. },
+                ..
+            } => {}
             Input::Request { session, request: Request::Frontiers } => {
                 let frontiers = self.context.order.get_frontiers().to_vec();
                 effects
@@ -155,10 +156,9 @@ impl LaneHost {
             LaneMessage::RetentionReport { snapshot_indexes, archived_indexes } => {
                 let retention = &mut self.maintenance.retention;
                 retention.handle_report(source.node, snapshot_indexes, archived_indexes);
-                let horizons =
-                    self.iter_members().map(|member| member.get_log().get_totals().expiry_horizon);
-                if let Some(horizon) = horizons.max().filter(|horizon| horizon.0 > 0) {
-                    effects.outbox.send_message(source, ReplicaMessage::ExpiryHorizon(horizon));
+                let expiry = crate::expiry::merge_committed_expiries(&self.lanes);
+                if !expiry.is_empty() {
+                    effects.outbox.send_message(source, ReplicaMessage::IdExpiry(expiry));
                 }
             }
             LaneMessage::IdIndexReport(indexes) => {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    IdTime, MemberMeasurements, NodeHealth, OrderPoint, Progress, Refusal, Round, Timestamp,
+    IdExpiry, MemberMeasurements, NodeHealth, OrderPoint, Progress, Refusal, Round, Timestamp,
+    Transaction,
 };
 
 use super::Lane;
@@ -59,18 +60,17 @@ impl Lane {
                 .is_some_and(|leadership| leadership.admission.has_started())
     }
 
-    /// Raises the expiry horizon with one of the next entries, if this member leads the lane.
-    pub fn request_expiry(&mut self, horizon: IdTime) {
-        self.leadership
-            .iter_mut()
-            .for_each(|leadership| leadership.expiry.request_horizon(horizon));
+    /// Logs `changes` with one of the next entries, if this member leads the lane. Returns false if
+    /// they have too many policies.
+    pub fn request_expiry(&mut self, changes: &IdExpiry) -> bool {
+        self.leadership.as_mut().is_none_or(|leadership| leadership.expiry.request_changes(changes))
     }
 
-    /// Returns the refusal of `id` if it is below an expiry horizon.
+    /// Returns the refusal of `transaction` if its ID has expired.
     #[inline]
-    pub fn find_expiry_refusal(&self, id: &[u8]) -> Option<Refusal> {
+    pub fn find_expiry_refusal(&self, transaction: Transaction<'_>) -> Option<Refusal> {
         let leader = self.leadership.as_ref().map(|leadership| &leadership.expiry);
-        find_expiry_refusal(id, self.member.get_log(), leader)
+        find_expiry_refusal(transaction, self.member.get_log(), leader)
     }
 
     /// Returns the admission state if this member leads the lane.
@@ -186,7 +186,7 @@ impl Lane {
         let progress = build_progress(&self.member, leadership, &context.order);
         if let Some(progress) = &progress {
             leadership.order_point = progress.order_point;
-            leadership.expiry.record_logged_horizon(progress.expiry_horizon);
+            leadership.expiry.record_logged_changes();
         }
         let batch =
             leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
@@ -209,10 +209,10 @@ impl Lane {
 }
 
 /// Returns the positions and the order point for the next entry, if a batch has a new position, the
-/// expiry horizon has risen, or `ORDER_POINT_INTERVAL_ROUNDS` have passed since the last order point.
+/// operator has expired IDs, or `ORDER_POINT_INTERVAL_ROUNDS` have passed since the last order point.
 fn build_progress(member: &Member, leadership: &Leadership, order: &OrderView) -> Option<Progress> {
-    let (order_point, new_horizon) =
-        (leadership.order_point, leadership.expiry.get_unlogged_horizon());
+    let (order_point, id_expiry) =
+        (leadership.order_point, leadership.expiry.get_unlogged_changes());
     let (low_watermark, end) = (order.get_low_watermark(), order.get_end());
     // A low watermark past this log's order point means that a later leader exists.
     if low_watermark.round > order_point.round || end.round <= order_point.round {
@@ -224,11 +224,11 @@ fn build_progress(member: &Member, leadership: &Leadership, order: &OrderView) -
     let positions: Vec<_> = new_slots.map(|slot| (slot.header.index, slot.position)).collect();
     let is_due = end.round.0 - order_point.round.0 >= ORDER_POINT_INTERVAL_ROUNDS;
     let commit_index = member.get_log().get_commit_index();
-    (is_due || new_horizon.is_some() || !positions.is_empty()).then_some(Progress {
+    (is_due || !id_expiry.is_empty() || !positions.is_empty()).then_some(Progress {
         commit_index,
         order_point: end,
         low_watermark,
         positions,
-        expiry_horizon: new_horizon.unwrap_or_default(),
+        id_expiry: id_expiry.clone(),
     })
 }

@@ -78,7 +78,7 @@ impl Lane {
             self.id_tracker.handle_committed(entry, commands);
         }
         let (lane, log) = (self.member.get_lane(), self.member.get_log());
-        let horizon = log.get_totals().expiry_horizon;
+        let horizon = log.get_totals().id_expiry.horizon;
         if std::mem::replace(&mut self.issued_horizon, horizon) != horizon {
             tracing::info!(%lane, horizon_ms = horizon.0, "expiry horizon committed");
             commands.push(IdCommand::Expire { lane, horizon });

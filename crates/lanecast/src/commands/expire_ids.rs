@@ -1,12 +1,15 @@
-//! `lanecast expire-ids`: raises the expiry horizon of every lane.
+//! `lanecast set-id-policy` and `lanecast expire-ids`: add ID policies to every lane, and raise its horizon.
 
 use std::collections::BTreeSet;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use lanecast_client::{ClientError, request_id_expiry};
-use lanecast_protocol::{ClusterConfig, Endpoint, IdTime, LaneId, Role, RoleStatus};
+use lanecast_client::{ClientError, update_id_expiry};
+use lanecast_protocol::{
+    ClientId, ClusterConfig, CommitTime, Endpoint, IdExpiry, IdPolicies, IdPolicy, IdTime, LaneId,
+    Role,
+};
 use lanecast_transport::Connector;
 use tokio::task::JoinSet;
 
@@ -20,10 +23,35 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 #[command(after_help = "This cannot be undone. Exits with 1 if a lane has not confirmed the \
     horizon by the timeout; running the command again is safe.")]
 pub struct Arguments {
-    /// Refuse UUIDv7 IDs that carry an earlier time, and drop their records. In UTC, such as
-    /// 2026-01-31T00:00:00Z, and at least one hour in the past.
+    /// Refuse the IDs that carry an earlier time by their client's ID policy, and drop their
+    /// records. In UTC, such as 2026-01-31T00:00:00Z, and at least one hour in the past.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     before: SystemTime,
+    #[command(flatten)]
+    flags: RequestFlags,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "This cannot be undone. Exits with 1 if a lane has not confirmed the \
+    policy by the timeout; running the command again is safe.")]
+pub struct PolicyArguments {
+    /// How the IDs carry a time.
+    policy: PolicyName,
+    /// The clients' numbers, as `lanecast client list` shows them.
+    #[arg(value_name = "CLIENT_ID", required = true, num_args = 1..=IdPolicies::COUNT_MAX)]
+    client_ids: Vec<u32>,
+    #[command(flatten)]
+    flags: RequestFlags,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PolicyName {
+    /// Each ID that has the form of a UUIDv7 is one.
+    UuidV7,
+}
+
+#[derive(clap::Args)]
+struct RequestFlags {
     /// Give up after this many seconds.
     #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_timeout)]
     timeout: Duration,
@@ -31,8 +59,16 @@ pub struct Arguments {
     identity: IdentityFlags,
 }
 
+pub fn run_policy_command(arguments: PolicyArguments) -> anyhow::Result<ExitCode> {
+    let policy = match arguments.policy {
+        PolicyName::UuidV7 => IdPolicy::UuidV7,
+    };
+    let policies = arguments.client_ids.iter().map(|&id| (ClientId(id), policy)).collect();
+    commit_changes(&IdExpiry { policies, ..IdExpiry::default() }, arguments.flags)
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { before, timeout, identity } = arguments;
+    let Arguments { before, flags } = arguments;
     let (now, time_text) = (SystemTime::now(), humantime::format_rfc3339_millis(before));
     ensure!(
         before + HORIZON_AGE_MIN <= now,
@@ -40,13 +76,18 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         humantime::format_rfc3339_seconds(now)
     );
     let horizon = IdTime(before.duration_since(UNIX_EPOCH)?.as_millis() as u64);
+    commit_changes(&IdExpiry { horizon, ..IdExpiry::default() }, flags)
+}
+
+fn commit_changes(changes: &IdExpiry, flags: RequestFlags) -> anyhow::Result<ExitCode> {
+    let RequestFlags { timeout, identity } = flags;
     let (config, credentials) = identity.load_files()?;
     let connector = Connector::new(config.clone(), &credentials)?;
-    let unconfirmed_lanes = build_runtime()?
-        .block_on(raise_horizons(&config, &connector, horizon, timeout))
-        .context("cannot expire IDs")?;
+    let (unconfirmed_lanes, expiry) = build_runtime()?
+        .block_on(update_lanes(&config, &connector, changes, timeout))
+        .context("cannot change the expiry of IDs")?;
     if unconfirmed_lanes.is_empty() {
-        println!("All {} lanes refuse UUIDv7 IDs from before {time_text}.", config.lanes.len());
+        println!("All {} lanes have confirmed. {}", config.lanes.len(), describe_expiry(&expiry));
         return Ok(ExitCode::SUCCESS);
     }
     let lanes: Vec<_> = unconfirmed_lanes.iter().map(LaneId::to_string).collect();
@@ -54,19 +95,32 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::FAILURE)
 }
 
-/// Repeats the request to every lane node until each lane has committed `horizon` or a later one.
-/// Returns the lanes that have not done so after `timeout`.
-async fn raise_horizons(
+fn describe_expiry(expiry: &IdExpiry) -> String {
+    let clients = Vec::from_iter(expiry.policies.as_slice().iter().map(|item| item.0.to_string()));
+    if clients.is_empty() {
+        return "No client has an ID policy, so no ID expires; see `lanecast set-id-policy`."
+            .into();
+    }
+    let state = match CommitTime::from_unix_ms(expiry.horizon.0) {
+        Some(time) => format!("have expired before {time}"),
+        None => "can expire".to_owned(),
+    };
+    format!("The UUIDv7 IDs of these clients {state}: {}.", clients.join(", "))
+}
+
+/// Repeats the request to every lane node until each lane has committed `changes`. Returns the lanes
+/// that have not done so after `timeout`, and the union of all that has committed.
+async fn update_lanes(
     config: &ClusterConfig,
     connector: &Connector,
-    horizon: IdTime,
+    changes: &IdExpiry,
     timeout: Duration,
-) -> Result<BTreeSet<LaneId>, ClientError> {
+) -> Result<(BTreeSet<LaneId>, IdExpiry), ClientError> {
     let send_request = |endpoint: Endpoint, delay| {
-        let connector = connector.clone();
+        let (connector, IdExpiry { horizon, policies, .. }) = (connector.clone(), changes.clone());
         async move {
             tokio::time::sleep(delay).await;
-            (endpoint, request_id_expiry(&connector, endpoint, horizon).await)
+            (endpoint, update_id_expiry(&connector, endpoint, horizon, policies).await)
         }
     };
     let mut requests: JoinSet<_> = (config.nodes.iter())
@@ -74,22 +128,25 @@ async fn raise_horizons(
         .map(|node| send_request(Endpoint { node: node.id, role: Role::Lane }, Duration::ZERO))
         .collect();
     let mut lanes: BTreeSet<_> = config.iter_lanes().map(|(lane, _)| lane).collect();
-    let start_time = Instant::now();
+    let (start_time, mut committed) = (Instant::now(), IdExpiry::default());
     while !lanes.is_empty()
         && let Some(remaining_time) = timeout.checked_sub(start_time.elapsed())
         && let Ok(Some(result)) = tokio::time::timeout(remaining_time, requests.join_next()).await
     {
         let (endpoint, answer) = result.expect("a request does not panic");
         match answer {
-            Ok(RoleStatus::Lane(members)) => {
-                for member in members.iter().filter(|member| member.expiry_horizon >= horizon) {
-                    lanes.remove(&member.lane);
+            Ok(expiries) => {
+                for (lane, expiry) in expiries {
+                    if changes.compute_changes(&expiry).is_empty() {
+                        lanes.remove(&lane);
+                    }
+                    committed.merge_changes(&expiry);
                 }
             }
-            Ok(_) | Err(ClientError::Unreachable(_)) => {}
+            Err(ClientError::Unreachable(_)) => {}
             Err(error) => return Err(error),
         }
         requests.spawn(send_request(endpoint, RETRY_DELAY));
     }
-    Ok(lanes)
+    Ok((lanes, committed))
 }

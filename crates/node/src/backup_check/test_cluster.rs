@@ -355,7 +355,7 @@ fn close_round(leader: &mut Member, order_point: OrderPoint, output: &mut Member
         order_point: order_point.max(log.find_last_order_point()),
         low_watermark: OrderPoint::default(),
         positions: Vec::new(),
-        expiry_horizon: Default::default(),
+        id_expiry: Default::default(),
     };
     let round = Round(log.get_last().round.0 + 1);
     leader

@@ -20,8 +20,9 @@ use std::time::Duration;
 
 use lanecast_archive::{ArchiveError, ArchiveRequest, BlockReference, ObjectHash, Segment};
 use lanecast_protocol::{
-    ArchiveMessage, ArchiveStatus, ClusterConfig, Endpoint, FeedEntries, IdTime, LaneId, LogIndex,
-    NodeConfig, NodeId, OrderPoint, Outbox, ReplicaMessage, Role, Round, StateMachine, Timestamp,
+    ArchiveMessage, ArchiveStatus, ClusterConfig, Endpoint, FeedEntries, IdExpiry, LaneId,
+    LogIndex, NodeConfig, NodeId, OrderPoint, Outbox, ReplicaMessage, Role, Round, StateMachine,
+    Timestamp,
 };
 use lanecast_topology::FanOutPlan;
 
@@ -88,7 +89,7 @@ pub(crate) struct Archiver {
     writer: Option<Writer>,
     peer_heads: PeerHeads,
     /// The highest horizon that a lane node has stated.
-    expiry_horizon: IdTime,
+    id_expiry: IdExpiry,
     /// The head that shows no other writer: the one at the last failover, or this replica's last
     /// segment. `Some(None)` is the empty archive.
     own_head: Option<Option<ObjectHash>>,
@@ -144,7 +145,7 @@ impl Archiver {
             config,
             writer: None,
             peer_heads: PeerHeads::default(),
-            expiry_horizon: IdTime::default(),
+            id_expiry: IdExpiry::default(),
             own_head: (rank == Some(0)).then_some(None),
             is_head_request_pending: false,
             next_head_request: now,
@@ -256,8 +257,8 @@ impl Archiver {
         }
     }
 
-    pub fn raise_expiry_horizon(&mut self, horizon: IdTime) {
-        self.expiry_horizon = self.expiry_horizon.max(horizon);
+    pub fn merge_id_expiry(&mut self, expiry: &IdExpiry) {
+        self.id_expiry.merge_changes(expiry);
     }
 
     pub fn is_writing(&self) -> bool {
@@ -414,9 +415,9 @@ impl Archiver {
         {
             let previous = self.link.head.as_ref().map(|head| &head.contents);
             contents.generation_id = self.config.get_fence_id();
-            contents.expiry_horizon = (previous.map(|previous| previous.expiry_horizon))
-                .unwrap_or_default()
-                .max(self.expiry_horizon);
+            contents.id_expiry =
+                previous.map(|previous| previous.id_expiry.clone()).unwrap_or_default();
+            contents.id_expiry.merge_changes(&self.id_expiry);
             let segment =
                 Arc::new(Segment::new(self.config.cluster_id, self.link.head.as_deref(), contents));
             (self.own_head, writer.unconfirmed) = (Some(Some(segment.hash)), Some(segment.clone()));

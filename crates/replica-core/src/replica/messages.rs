@@ -67,10 +67,8 @@ impl<S: StateMachine> Replica<S> {
             ReplicaMessage::Snapshot(message) if is_serving => {
                 self.handle_snapshot_message(now, source.node, message, outbox)?;
             }
-            ReplicaMessage::ExpiryHorizon(horizon) => {
-                self.archiver
-                    .iter_mut()
-                    .for_each(|archiver| archiver.raise_expiry_horizon(horizon));
+            ReplicaMessage::IdExpiry(expiry) => {
+                self.archiver.iter_mut().for_each(|archiver| archiver.merge_id_expiry(&expiry));
             }
             ReplicaMessage::Archive(message) => {
                 let applied_round = self.stream.get_order_point().round;

@@ -109,6 +109,7 @@ impl<S: StateMachine> Replica<S> {
             }
             Request::Status
             | Request::ExpireIds { .. }
+            | Request::UpdateIdExpiry { .. }
             | Request::LookUp { .. }
             | Request::ProcessStatus
             | Request::Frontiers

@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, ClientIdentity, Endpoint, IdTime, Input, LaneId, NodeId, Request, Role, SessionId,
+    ClientId, ClientIdentity, Endpoint, IdPolicy, IdTime, Input, LaneId, NodeId, Request, Role,
+    SessionId,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -17,8 +18,11 @@ const HOUR_DURATION: Duration = Duration::from_millis(20);
 const HOUR_MS: u64 = 3_600_000;
 /// The time in the IDs at the start of a run: 2026-01-01.
 const START_TIME: IdTime = IdTime(1_767_225_600_000);
+/// The load gives each of these an ID policy at some time. The IDs of bank 2 stay opaque.
+const EXPIRING_CLIENTS: [ClientId; 6] =
+    [ClientId(1), ClientId(3), ClientId(4), ClientId(5), ClientId(6), ClientId(7)];
 /// Above the index of any connection.
-const OPERATOR_SESSION: SessionId = SessionId(u64::MAX);
+pub(super) const OPERATOR_SESSION: SessionId = SessionId(u64::MAX);
 
 /// What a [`Load`](super::Load) does about expiry.
 #[derive(Clone, Copy, Debug)]
@@ -63,8 +67,15 @@ impl Cluster {
 
     /// Delivers one request of `lanecast expire-ids` to `node`, if that has a process.
     pub fn request_expiry(&mut self, node: NodeId, horizon: IdTime) {
-        self.oracle.observe_expiry_request(horizon);
+        self.oracle.observe_expiry_request(horizon, &[]);
         self.send_operator_request(node, Request::ExpireIds { horizon });
+    }
+
+    /// Does the same, and also gives each of `client_ids` the policy [`IdPolicy::UuidV7`].
+    pub fn update_id_expiry(&mut self, node: NodeId, horizon: IdTime, client_ids: &[ClientId]) {
+        let policies = client_ids.iter().map(|&id| (id, IdPolicy::UuidV7)).collect();
+        self.oracle.observe_expiry_request(horizon, client_ids);
+        self.send_operator_request(node, Request::UpdateIdExpiry { horizon, policies });
     }
 
     /// Delivers `request` to the lane role of `node`, if that has a process.
@@ -85,10 +96,11 @@ impl Cluster {
         self.oracle.get_expiry_horizon(lane)
     }
 
-    /// Returns whether the lane of `call` has committed a horizon above the time of its ID.
+    /// Returns whether the lane of `call` has committed a policy of its client, and a horizon above the time of its ID.
     pub fn is_expired(&self, call: CallId) -> bool {
         let call = self.get_call(call);
-        self.oracle.is_expired(self.select_lane(call.client, &call.id), &call.id)
+        let lane = self.select_lane(call.client, &call.id);
+        self.oracle.is_expired(lane, self.get_client_id(call.client), &call.id)
     }
 
     /// Returns a new ID for the load, whose calls are `call_interval` apart on average. At times the
@@ -102,7 +114,8 @@ impl Cluster {
             let node = *nodes.choose(&mut self.random).expect("a node has the role lane");
             let lifetime_ms = convert_time(expiry.id_lifetime);
             let age_ms = self.random.random_range(lifetime_ms..=2 * lifetime_ms);
-            self.request_expiry(node, IdTime(now_ms - age_ms));
+            let client_count = age_ms as usize % (EXPIRING_CLIENTS.len() + 1);
+            self.update_id_expiry(node, IdTime(now_ms - age_ms), &EXPIRING_CLIENTS[..client_count]);
         }
         if !self.random.random_bool(expiry.uuid_ratio) {
             return self.generate_id();

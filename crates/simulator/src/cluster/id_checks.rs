@@ -1,6 +1,6 @@
 //! Inspects the members' ID indexes, and compares them with the order.
 
-use lanecast_protocol::{IdHasher, IdLookup, IdRecord, LaneId, NodeId, Position, Transaction};
+use lanecast_protocol::{IdHasher, IdLookup, LaneId, NodeId, Position, Transaction};
 use lanecast_storage::IdIndex;
 
 use super::{Cluster, to_index};
@@ -37,7 +37,7 @@ impl Cluster {
         for (ordered, position) in self.get_order().iter().zip((0..).map(Position)) {
             if ordered.lane == lane
                 && ordered.entry.index <= last_index
-                && !self.oracle.is_expired(lane, &ordered.id)
+                && !self.oracle.is_expired(lane, ordered.client_id, &ordered.id)
             {
                 let transaction = Transaction {
                     client_id: ordered.client_id,
@@ -46,7 +46,7 @@ impl Cluster {
                 };
                 let (key, payload_hash) = hasher.hash_transaction(transaction);
                 keys.push(IdLookup::new(lane, (key, payload_hash)));
-                expected.push(IdRecord { position, payload_hash });
+                expected.push((position, payload_hash));
             }
         }
         let process = self.nodes[to_index(node)].process.as_mut();
@@ -56,7 +56,7 @@ impl Cluster {
         role.workers.get_id_index_mut().look_up(&keys, &mut answers).expect("the index is intact");
         for (answer, record) in answers.into_iter().zip(expected) {
             assert_eq!(
-                answer,
+                answer.map(|record| (record.position, record.payload_hash)),
                 Some(record),
                 "violation of P3: node={node} lacks an ID of lane={lane}"
             );

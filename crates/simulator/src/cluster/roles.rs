@@ -297,7 +297,9 @@ impl Cluster {
         }
         for (session, response) in outbox.responses.drain(..) {
             tracing::debug!("to session {}: {response:?}", session.0);
-            if !self.receive_at_tail(session, &response) {
+            if session != super::expiry::OPERATOR_SESSION
+                && !self.receive_at_tail(session, &response)
+            {
                 self.oracle.check_response(session, &response);
                 self.send_response(session, response);
             }

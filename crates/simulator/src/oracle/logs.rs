@@ -97,7 +97,7 @@ impl Oracle {
 
     /// Checks that an installed checkpoint describes the committed log.
     fn check_checkpoint(&mut self, checkpoint: &LaneCheckpoint) {
-        let LaneCheckpoint { lane, point, totals, .. } = *checkpoint;
+        let LaneCheckpoint { lane, point, ref totals, .. } = *checkpoint;
         self.observe_commit(lane, point.id);
         let entries = &self.lanes[lane.to_index()].committed[..point.id.index.0 as usize];
         let last_batch = entries.iter().rfind(|entry| !entry.batch.is_empty());

@@ -47,7 +47,7 @@ impl Oracle {
                     && actual.is_none_or(|position| position >= as_of.max(initial_end))
             }
             IdStatus::Expired => (0..self.lanes.len() as u16)
-                .any(|lane| self.is_expired(LaneId(lane), transaction.id)),
+                .any(|lane| self.is_expired(LaneId(lane), transaction.client_id, transaction.id)),
             IdStatus::Unavailable => true,
         };
         require!(

@@ -147,7 +147,8 @@ mod tests {
             let id_time = cluster.get_id_time();
             let original = cluster.submit_uuid_to_lane(lane, id_time);
             cluster.run_for(Duration::from_millis(delay_ms));
-            cluster.request_expiry(cluster.get_leader(lane), IdTime(id_time.0 + 1));
+            let client_id = cluster.get_client_id(cluster.get_bank(lane));
+            cluster.update_id_expiry(cluster.get_leader(lane), IdTime(id_time.0 + 1), &[client_id]);
             // This call delays convergence until the horizon has committed.
             cluster.submit_to_lane(lane);
 

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdmissionResult, ConsensusMessage, GatewayMessage, HistoryPolicy, IdTime, LaneMessage, NodeId,
-    NodeMessage, Refusal, SubmitStatus,
+    AdmissionResult, ClientId, ConsensusMessage, GatewayMessage, HistoryPolicy, IdTime,
+    LaneMessage, NodeId, NodeMessage, Refusal, SubmitStatus,
 };
 use lanecast_simulator::{CallId, Cluster, Delivery, Load, Topology};
 use rand::rngs::Xoshiro256PlusPlus;
@@ -18,6 +18,21 @@ const DAY_MS: u64 = 86_400_000;
 /// Returns a cluster that has indexed a UUIDv7, its call, and a horizon one day after its time.
 fn start_with_old_id(topology: Topology) -> (Cluster, CallId, IdTime) {
     let mut cluster = Cluster::start(topology, 1);
+    commit_policy(&mut cluster);
+    submit_old_id(cluster)
+}
+
+/// Gives the bank of `LANE` an ID policy.
+fn commit_policy(cluster: &mut Cluster) {
+    let client_id = cluster.get_client_id(cluster.get_bank(LANE));
+    cluster.update_id_expiry(cluster.get_leader(LANE), IdTime(0), &[client_id]);
+    cluster.wait_until(TIMEOUT, "the policy commits", |cluster| {
+        let log = cluster.find_member(cluster.get_leader(LANE), LANE).unwrap().get_log();
+        log.get_totals().id_expiry.policies.find_policy(client_id).is_some()
+    });
+}
+
+fn submit_old_id(mut cluster: Cluster) -> (Cluster, CallId, IdTime) {
     cluster.wait_for_id_flush();
     let horizon = cluster.get_id_time();
     let call = cluster.submit_uuid_to_lane(LANE, IdTime(horizon.0 - DAY_MS));
@@ -36,14 +51,14 @@ fn fetch_retry_status(cluster: &mut Cluster, call: CallId) -> SubmitStatus {
 }
 
 fn get_horizon(cluster: &Cluster, node: NodeId) -> IdTime {
-    cluster.find_member(node, LANE).unwrap().get_log().get_totals().expiry_horizon
+    cluster.find_member(node, LANE).unwrap().get_log().get_totals().id_expiry.horizon
 }
 
 fn has_uncommitted_horizon(cluster: &Cluster, node: NodeId) -> bool {
     let log = cluster.find_member(node, LANE).unwrap().get_log();
     let mut entries = log.iter_after(log.get_commit_index());
     entries.any(|entry| {
-        entry.progress.as_ref().is_some_and(|progress| progress.expiry_horizon > IdTime(0))
+        entry.progress.as_ref().is_some_and(|progress| progress.id_expiry.horizon > IdTime(0))
     })
 }
 
@@ -139,7 +154,7 @@ fn leader_that_forgot_the_commit_of_a_horizon_does_not_admit_a_dropped_id() {
         }) if envelope.destination.node == follower => {
             let delivery = if is_horizon_sent { Delivery::Drop } else { Delivery::Deliver };
             let mut progresses = entries.iter().filter_map(|entry| entry.progress.as_ref());
-            is_horizon_sent |= progresses.any(|progress| progress.expiry_horizon == horizon);
+            is_horizon_sent |= progresses.any(|progress| progress.id_expiry.horizon == horizon);
             delivery
         }
         _ => Delivery::Deliver,
@@ -216,9 +231,8 @@ fn clock_that_jumps_a_day_ahead_does_not_move_the_horizon() {
 
 /// The ID is one of the random ones that are also valid UUIDv7; see `journal/bug-random-id-expires.md`.
 #[test]
-#[should_panic(expected = "status=Refused(TooOld)")]
 fn random_id_is_ordered_after_an_expiry() {
-    let (mut cluster, _, horizon) = start_with_old_id(build_single_lane_topology());
+    let (mut cluster, _, horizon) = submit_old_id(Cluster::start(build_single_lane_topology(), 1));
     commit_horizon(&mut cluster, horizon);
     let mut ids = (0u64..).map(|seed| Xoshiro256PlusPlus::seed_from_u64(seed).random::<[u8; 16]>());
     let id = ids.find(|id| IdTime::from_id(id).is_some_and(|time| time < horizon)).unwrap();
@@ -227,4 +241,55 @@ fn random_id_is_ordered_after_an_expiry() {
     let call = cluster.submit_transaction(client, &id, &payload);
     let status = cluster.wait_for_status(call, TIMEOUT);
     assert!(status.is_acknowledged(), "status={status:?}");
+}
+
+#[test]
+fn old_id_of_a_client_without_a_policy_keeps_its_record_until_a_policy_refuses_it() {
+    let topology = build_trimming_topology(HistoryPolicy::Discard, 1);
+    let (mut cluster, call, horizon) = submit_old_id(Cluster::start(topology, 1));
+    cluster.update_id_expiry(cluster.get_leader(LANE), IdTime(0), &[ClientId(999)]);
+    commit_horizon(&mut cluster, horizon);
+    let expected = SubmitStatus::Duplicate(cluster.find_position(call).unwrap());
+    for node in get_members(&cluster) {
+        cluster.wait_for_id_flush();
+        assert_eq!(fetch_retry_status(&mut cluster, call), expected);
+        cluster.wipe_disk(node);
+        cluster.start_node(node);
+        cluster.wait_until(TIMEOUT, "it has all IDs", |cluster| cluster.is_full_voter(node));
+    }
+    cluster.check_id_stores();
+    assert_eq!(fetch_retry_status(&mut cluster, call), expected);
+
+    commit_policy(&mut cluster);
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.heal_all();
+    assert_eq!(fetch_retry_status(&mut cluster, call), TOO_OLD);
+}
+
+#[test]
+fn overwritten_policy_expires_nothing() {
+    let (mut cluster, call, horizon) =
+        submit_old_id(Cluster::start(build_single_lane_topology(), 1));
+    commit_horizon(&mut cluster, horizon);
+    let leader = cluster.get_leader(LANE);
+    let client = add_client_at(&mut cluster, leader, Default::default());
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus { .. }) if envelope.source.node == leader => {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.update_id_expiry(leader, IdTime(0), &[cluster.get_client_id(client)]);
+    cluster.wait_until(TIMEOUT, "the leader appends", |cluster| {
+        let log = cluster.find_member(leader, LANE).unwrap().get_log();
+        !lanecast_lane::find_logged_expiry(log).policies.as_slice().is_empty()
+    });
+    let retry = cluster.resubmit_call(call, client);
+    cluster.run_for(Duration::from_secs(1));
+    cluster.heal_all();
+
+    let expected = SubmitStatus::Duplicate(cluster.find_position(call).unwrap());
+    assert_eq!(cluster.wait_for_status(retry, TIMEOUT), expected);
+    assert_recovery(&mut cluster);
+    assert_eq!(fetch_retry_status(&mut cluster, call), expected);
 }

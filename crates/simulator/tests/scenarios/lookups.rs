@@ -136,6 +136,8 @@ fn gateway_without_summaries_gives_no_head_and_finds_an_acknowledged_id() {
 #[test]
 fn id_whose_record_is_dropped_is_expired() {
     let mut cluster = Cluster::start(build_single_lane_topology(), 1);
+    let client_id = cluster.get_client_id(cluster.get_bank(LANE));
+    cluster.update_id_expiry(cluster.get_leader(LANE), Default::default(), &[client_id]);
     cluster.wait_for_id_flush();
     let (leader, time) = (cluster.get_leader(LANE), cluster.get_id_time());
     let call = cluster.submit_uuid_to_lane(LANE, time);

@@ -15,7 +15,8 @@ use super::error::{IdIndexError, Result};
 use super::hours::HourSet;
 use super::run::RunDescriptor;
 
-const FORMAT_VERSION: u16 = 3;
+/// Version 3 has the same fields, but none of its records has `can_expire`.
+const FORMAT_VERSION: u16 = 4;
 const MAGIC: &[u8; 4] = b"LCIM";
 
 #[derive(Debug, Default, Serialize, Deserialize)]

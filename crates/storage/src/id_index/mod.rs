@@ -215,7 +215,7 @@ impl IdIndex {
         result.inspect_err(|_| answers.truncate(first_index))
     }
 
-    /// Starts to drop the records of `lane` whose IDs carry an hour that ends at or before `horizon`.
+    /// Starts to drop the records of `lane` whose expiry hour ends at or before `horizon`.
     /// A lookup may still find them. The horizon is not stored: repeat the call after each open.
     pub fn expire_records(&mut self, lane: LaneId, horizon: IdTime) {
         let mut state = self.shared.lock_state();

@@ -29,7 +29,7 @@ impl HourSample {
     #[inline]
     pub fn add_record(&mut self, record_index: u64, record: IdRecord) {
         if record_index < SAMPLE_RECORD_COUNT {
-            self.0.extend(record.payload_hash.get_id_hour());
+            self.0.extend(record.get_expiry_hour());
         }
     }
 
@@ -85,7 +85,7 @@ impl<F: Fn(u64) -> u32> PurgeJob<F> {
             let record = record?;
             read_count += 1;
             match &mut self.writer {
-                _ if record.1.payload_hash.is_expired(self.first_hour) => {}
+                _ if record.1.is_expired(self.first_hour) => {}
                 Some(writer) => writer.append_record(record)?,
                 None => {
                     self.kept_count += 1;

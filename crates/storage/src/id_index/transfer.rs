@@ -149,7 +149,7 @@ fn select_missing_records(
         while own_record.is_some_and(|(own_key, _)| own_key < key) {
             own_record = scan.next().transpose()?;
         }
-        let is_expired = first_hour.is_some_and(|hour| record.payload_hash.is_expired(hour));
+        let is_expired = first_hour.is_some_and(|hour| record.is_expired(hour));
         if !is_expired && own_record.is_none_or(|(own_key, _)| own_key != key) {
             missing_records.push((key, record));
         }

@@ -17,8 +17,8 @@ use crate::disk::{
 use crate::{DataDirectory, NodeIdentity};
 
 const MAGIC: &[u8; 8] = b"LANE-WAL";
-/// Version 1 is the same, but has no compressed batch.
-pub(super) const FORMAT_VERSION: u32 = 3;
+/// Version 3 is the same, but has no ID policy; version 2 also no time, and version 1 no compressed batch.
+pub(super) const FORMAT_VERSION: u32 = 4;
 const UNCHECKED_READ_BYTES_MAX: u32 = 256 << 10;
 
 /// The offset of a segment's first group.

@@ -23,8 +23,8 @@ checksum = "26a17a2f"
 
 /// The offsets and the hexadecimal bytes of a segment. All other bytes are zero.
 const SEGMENT: [(usize, &[&str]); 3] = [
-    (0, &["4c414e452d57414c 03000000 c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1 0300 d100000000000000"]),
-    (508, &["986e75d9"]),
+    (0, &["4c414e452d57414c 04000000 c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1c1 0300 d100000000000000"]),
+    (508, &["1cefce95"]),
     (
         512,
         &[
@@ -99,7 +99,7 @@ fn segment_of_version_1_is_read_and_sealed_before_a_compressed_batch() {
         assert_eq!(OpenLog::open(&directory, options).unwrap().replayed, expected);
         let sealing_group = disk.read_file(&old_path).unwrap().split_off(old_segment.len());
         assert_eq!((sealing_group.len(), &sealing_group[12..16]), (SECTOR_BYTES, &[0; 4][..]));
-        assert_eq!(disk.read_file(&get_segment_path(&directory, 1)).unwrap()[8], 3);
+        assert_eq!(disk.read_file(&get_segment_path(&directory, 1)).unwrap()[8], 4);
         if is_synced {
             return assert!(success_count > 4);
         }
@@ -128,9 +128,17 @@ fn files_match_their_fixtures() {
 
 #[test]
 fn segment_of_version_2_is_read_and_continued_with_a_timed_batch() {
+    assert_segment_is_continued([(8, &["02000000"]), (508, &["3f92b2ac"])]);
+}
+
+#[test]
+fn segment_of_version_3_is_read_and_continued_in_a_new_segment() {
+    assert_segment_is_continued([(8, &["03000000"]), (508, &["986e75d9"])]);
+}
+
+fn assert_segment_is_continued(header_fields: [(usize, &[&str]); 2]) {
     let (disk, directory) = create_memory_directory();
-    let version_2_fields: [(usize, &[&str]); 2] = [(8, &["02000000"]), (508, &["3f92b2ac"])];
-    let old_segment = build_segment(&[&SEGMENT[..], &version_2_fields].concat());
+    let old_segment = build_segment(&[&SEGMENT[..], &header_fields].concat());
     let old_path = get_segment_path(&directory, 0);
     disk.modify_file(&old_path, |bytes| bytes.clone_from(&old_segment)).unwrap();
     let mut log = OpenLog::open(&directory, WalOptions::default()).unwrap();

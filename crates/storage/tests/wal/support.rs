@@ -142,7 +142,7 @@ impl Model {
                     order_point: OrderPoint { round, position: Position(rng.random()) },
                     low_watermark: OrderPoint::default(),
                     positions: vec![(previous.index, Position(rng.random()))],
-                    expiry_horizon: Default::default(),
+                    id_expiry: Default::default(),
                 };
                 let entry =
                     Entry::new(lane, term, previous, round, Some(progress), Batch::default());

@@ -14,7 +14,7 @@ const BATCH_RECORD_COUNT: u64 = 50;
 fn generate_timed_record(number: u64, kept_period: u64) -> KeyedRecord {
     let (key, record) = generate_record(number);
     let time = (!number.is_multiple_of(kept_period)).then_some(IdTime(1000 * number));
-    (key, IdRecord { payload_hash: PayloadHash::new(!number, time), ..record })
+    (key, IdRecord { payload_hash: PayloadHash::new(!number, time), can_expire: true, ..record })
 }
 
 fn insert_records(index: &mut IdIndex, numbers: Range<u64>, kept_period: u64) {
@@ -52,7 +52,7 @@ fn count_expired_records(
     index.look_up(&keys, &mut answers).unwrap();
     let mut expired_count = 0;
     for (&(_, record), answer) in records.iter().zip(answers) {
-        let is_expired = record.payload_hash.is_expired(horizon.to_hour());
+        let is_expired = record.is_expired(horizon.to_hour());
         assert!(answer == Some(record) || (is_expired && answer.is_none()), "{record:?}");
         expired_count += usize::from(is_expired && answer.is_some());
     }
@@ -104,4 +104,21 @@ fn purges_return_disk_space_and_filter_memory() {
         assert_no_garbage(index, directory.path());
         assert!(6 * measure_disk_bytes(directory.path()) < disk_bytes, "disk_bytes={disk_bytes}");
     }
+}
+
+/// The records without `can_expire` are of a client without a policy, or of a release up to 0.3.0.
+#[test]
+fn purge_keeps_an_old_record_that_cannot_expire() {
+    let directory = tempdir().unwrap();
+    let mut index = open_index(directory.path(), build_options()).unwrap();
+    let records = Vec::from_iter((1..=BATCH_RECORD_COUNT).map(|number| {
+        let (key, record) = generate_timed_record(number, u64::MAX);
+        (key, IdRecord { can_expire: number % 5 != 0, ..record })
+    }));
+    index.insert_batch(LANES[0], LogIndex(1), &records).unwrap();
+    complete_purges(&mut index, LANES[0], IdTime(HOUR_MS));
+    let mut expected = Vec::from_iter(records.into_iter().filter(|record| !record.1.can_expire));
+    expected.sort_by_key(|record| record.0);
+    let actual = index.scan_lane(LANES[0]).unwrap().1.map(|record| record.unwrap());
+    assert_eq!(Vec::from_iter(actual), expected);
 }

@@ -7,7 +7,7 @@ use super::*;
 
 const RECORD: KeyedRecord = (
     IdKey(0x0f0e0d0c_0b0a0908_07060504_03020100),
-    IdRecord { position: Position(0x2221), payload_hash: PayloadHash(0x3231) },
+    IdRecord { position: Position(0x2221), payload_hash: PayloadHash(0x3231), can_expire: false },
 );
 
 const MANIFEST_1_HEX: &str = "4c43494d 0100 30313233343536373839616263646566 \
@@ -19,6 +19,18 @@ const MANIFEST_2_HEX: &str = "4c43494d 0200 30313233343536373839616263646566 \
 const MANIFEST_3_HEX: &str = "4c43494d 0300 30313233343536373839616263646566 \
     02 00 00 00 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 a244 00 \
     ffffffff0f ffffffff0f 01 00 01 00 01 00 00 a244 00 00 01 09 6fb50da2691c72b7";
+
+const MANIFEST_4_HEX: &str = "4c43494d 0400 30313233343536373839616263646566 \
+    02 00 00 00 00 00 07 01 00 00 02 01 a1c68898c0a0818307 00 a244 00 \
+    ffffffff0f ffffffff0f 01 00 01 00 01 00 00 a244 00 00 01 09 76e85847f132e0bb";
+
+#[test]
+fn top_bit_of_the_position_marks_a_record_that_can_expire() {
+    let record = (RECORD.0, IdRecord { can_expire: true, ..RECORD.1 });
+    let bytes = lanecast_protocol::encode_id_record(record);
+    assert_eq!(bytes[16..], decode_hex("2122000000000080 3132000000000000"));
+    assert_eq!(lanecast_protocol::decode_id_record(&bytes), record);
+}
 
 fn build_page(payload_hex: &str, trailer_hex: &str) -> Vec<u8> {
     let mut page = decode_hex(payload_hex);
@@ -52,14 +64,17 @@ fn written_files_equal_the_fixture() {
     index.insert_batch(LaneId(1), LogIndex(7), &[RECORD]).unwrap();
     index.set_key_check(9);
     index.flush_batches().unwrap();
-    assert_eq!(read_image(directory.path()), build_fixture(MANIFEST_3_HEX));
+    assert_eq!(read_image(directory.path()), build_fixture(MANIFEST_4_HEX));
 }
 
 #[test]
 fn fixture_of_each_version_is_readable() {
-    for (manifest_hex, key_check) in
-        [(MANIFEST_1_HEX, None), (MANIFEST_2_HEX, None), (MANIFEST_3_HEX, Some(9))]
-    {
+    for (manifest_hex, key_check) in [
+        (MANIFEST_1_HEX, None),
+        (MANIFEST_2_HEX, None),
+        (MANIFEST_3_HEX, Some(9)),
+        (MANIFEST_4_HEX, Some(9)),
+    ] {
         let directory = write_image(&build_fixture(manifest_hex));
         let mut index = IdIndex::open(directory.path(), CLUSTER_ID, build_options()).unwrap();
         let mut answers = Vec::new();
@@ -83,7 +98,7 @@ fn layout_of_a_disk_filter_and_its_manifest_is_stable() {
     complete_merges(&mut index);
     let image = read_image(directory.path());
     let digests = ["manifest", "000000000003.runs"].map(|name| xxh3_64(&image[name]));
-    assert_eq!(digests, [14336706503495891465, 98377305950697863]);
+    assert_eq!(digests, [7511564129717532627, 98377305950697863]);
 }
 
 /// Pins the mapping of keys to filter blocks and home pages, which one record does not exercise.
@@ -101,12 +116,12 @@ fn layout_of_a_large_run_is_stable() {
 fn later_version_is_refused() {
     let mut image = build_fixture(MANIFEST_2_HEX);
     let manifest = image.get_mut("manifest").unwrap();
-    manifest[4] = 4;
+    manifest[4] = 5;
     let (content, checksum) = manifest.split_last_chunk_mut().unwrap();
     *checksum = xxh3_64(content).to_le_bytes();
     let result = open_index(write_image(&image).path(), build_options()).map(drop);
     assert!(
-        matches!(result, Err(IdIndexError::UnsupportedVersion { actual: 4, .. })),
+        matches!(result, Err(IdIndexError::UnsupportedVersion { actual: 5, .. })),
         "{result:?}"
     );
 }
