@@ -5,7 +5,7 @@ import time
 from dataclasses import replace
 
 from audit.faults.context import Context
-from audit.faults.restore import list_data_nodes, resume_old_subscriptions
+from audit.faults.restore import list_data_nodes, resume_old_subscriptions, run_restore_steps
 from audit.record import Record
 from audit.recording.cluster import ProcedureError
 from audit.recording.load import Load, Recorder
@@ -51,10 +51,7 @@ def _restore_lane_nodes(context: Context) -> int:
     """Return the first position of the new epoch."""
     local = context.local
     archive_end = json.loads(local.cluster.run_until_success("verify", "--format", "jsonl"))
-    for index, name in enumerate(local.cluster.read_nodes("lane")):
-        flags = ["--from-archive", "--new-epoch"] if index == 0 else ["--from-archive"]
-        directory = local.disks[name].data_directory
-        context.run_operator_command("restore", name, *flags, "--data-directory", directory)
+    run_restore_steps(context, list(local.cluster.read_nodes("lane")), "--from-archive")
     epoch = local.cluster.read_epochs()[-1]
     if epoch.first_position != archive_end["position"]:
         raise ProcedureError(f"{epoch} does not begin at {archive_end=}")

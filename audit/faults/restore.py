@@ -47,7 +47,7 @@ def restore_cluster(context: Context, backup_s: float, rate: float) -> Recorder:
     local.kill_nodes(names)
     _extract_backup(local, names)
     _submit_to_copies(context, names)
-    _start_epoch(context, names)
+    run_restore_steps(context, list_data_nodes(local, names))
     local.start_nodes(names)
     with Load(context.recorder, context.rng) as load:
         load.start_all_clients(rate)
@@ -105,12 +105,16 @@ def _submit_to_copies(context: Context, names: list[str]) -> None:
     context.local.kill_nodes(names)
 
 
-def _start_epoch(context: Context, names: list[str]) -> None:
-    local = context.local
-    for index, name in enumerate(list_data_nodes(local, names)):
-        flags = ["--new-epoch"] if index == 0 else []
-        directory = local.disks[name].data_directory
-        context.run_operator_command("restore", name, *flags, "--data-directory", directory)
+def run_restore_steps(context: Context, names: list[str], *flags: str) -> None:
+    """Inspect and apply with one command per node, as on separate machines."""
+    directories = {name: context.local.disks[name].data_directory for name in names}
+    for name, directory in directories.items():
+        context.run_operator_command(
+            "restore", "inspect", name, *flags, "--data-directory", directory
+        )
+    context.run_operator_command("restore", "plan", *flags)
+    for name, directory in directories.items():
+        context.run_operator_command("restore", "apply", name, "--data-directory", directory)
 
 
 def resume_old_subscriptions(recorder: Recorder, old_epoch: int, old_end_position: int) -> None:

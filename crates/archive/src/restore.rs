@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use bytes::{Buf, Bytes};
+use bytes::Buf;
 use lanecast_protocol::{
     ChainHash, ClusterConfig, EntryId, LaneConfig, LogIndex, OrderPoint, Position, Round,
 };
@@ -122,22 +122,6 @@ impl Segment {
 }
 
 impl Archive {
-    /// Returns whether [`Archive::create_marker`] has stored `name`.
-    pub async fn has_marker(&self, name: &str) -> Result<bool, ArchiveError> {
-        self.has_object(name).await
-    }
-
-    /// Stores `nonce` durably as `name`. Returns `false` if `name` exists with other contents. The nonce
-    /// identifies the caller's own write when the store's response is lost and the request is repeated.
-    pub async fn create_marker(&self, name: &str, nonce: u128) -> Result<bool, ArchiveError> {
-        let bytes = Bytes::from(format!("{nonce:032x}\n"));
-        Ok(self.create_object(name, bytes.clone()).await?
-            || self
-                .read_object(name, bytes.len() as u64)
-                .await?
-                .is_ok_and(|stored| stored == bytes))
-    }
-
     /// Returns the position below which the archive through `head` holds the order of the last epoch of
     /// `config`.
     pub async fn find_first_lost_position(

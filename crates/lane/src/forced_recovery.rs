@@ -5,6 +5,7 @@
 //! caller ensures the first by asking every node of the cluster file; this module checks the second.
 
 mod position_check;
+mod restore_plan;
 
 use lanecast_protocol::{
     Batch, Entry, EntryId, Incarnation, LaneBatches, LaneId, LogEnd, LogIndex, LogPoint,
@@ -13,9 +14,18 @@ use lanecast_protocol::{
 
 use self::position_check::RemainingLogs;
 pub(crate) use self::position_check::list_lane_batches;
+pub use self::restore_plan::{LaneSource, LogInventory, RestorePlan, RestoreRefusal, plan_restore};
 use crate::LaneRecovery;
 use crate::consensus::{Log, Member};
 use crate::disk_check::{DiskOrigin, is_node_majority, skip_elections};
+
+/// Returns the records that make `member` the only voter, in a term after `known_term` and its own.
+fn build_forced_records(member: &Member, known_term: Term) -> [WalRecord; 2] {
+    let (lane, id, last) = (member.get_lane(), member.get_id(), member.get_log().get_last());
+    let term = skip_elections(known_term.max(member.get_term()), id.node);
+    let entry = Entry::new(lane, term, last.id, last.round, None, Batch::default());
+    [WalRecord::Term { lane, term }, WalRecord::Entry(entry.with_voters(vec![id]))]
+}
 
 /// A leader records its commit index with an order point, so at least every 200 complete rounds.
 const UNCONFIRMED_ROUND_COUNT_MAX: u64 = 400;
@@ -48,6 +58,10 @@ impl ClusterLogState {
         let (point, frontiers) = match status {
             RoleStatus::Lane(members) => {
                 let point = members.iter().map(|member| member.membership.order_point).max();
+                for MemberStatus { lane, membership, .. } in &members {
+                    let round = membership.order_point.round;
+                    self.remaining_logs.add_recorded_round(node, *lane, round);
+                }
                 self.members.extend(members.into_iter().map(|member| (node, member)));
                 (point.unwrap_or_default(), Vec::new())
             }
@@ -154,19 +168,14 @@ impl ClusterLogState {
         }
     }
 
-    /// Fails if a recorded position may count other batches than `log` has after `committed_round`.
+    /// Fails if a recorded position may count other batches than `lane` has after `committed_round`.
     fn check_positions(
         &self,
         lane_count: usize,
-        log: &Log,
+        lane: LaneId,
         committed_round: Round,
     ) -> Result<Round, (NodeId, Conflict)> {
-        // The recomputation starts at the low watermark, so the log must confirm that.
-        if let Some((node, OrderPoint { round, .. })) = self.remaining_logs.find_low_watermark()
-            && round > committed_round.max(log.find_last_order_point().round)
-        {
-            return Err((node, Conflict::MissingOrderPoint { round }));
-        }
+        self.remaining_logs.check_unproven_rounds(lane, committed_round)?;
         match self.remaining_logs.find_contradiction(
             lane_count,
             &self.order_points,
@@ -194,6 +203,8 @@ pub enum Conflict {
     MissingOrderPoint { round: Round },
     /// A recorded position in `round` differs from the one that the remaining logs give.
     ChangedPosition { round: Round },
+    /// A lane has recorded a position in `round` that may count other batches, in an entry that was not read.
+    UnknownPosition { round: Round },
 }
 
 #[derive(Debug, Default)]
@@ -235,13 +246,12 @@ impl LaneRecovery {
         })
     }
 
-    /// Returns the lanes whose log here lacks its committed entry of `entries`, which has one per lane.
-    pub fn list_lanes_without_entry(&self, entries: &[EntryId]) -> Vec<LaneId> {
-        let members = self.iter_members().filter(|member| {
-            let entry = entries.get(member.get_lane().to_index());
-            entry.is_some_and(|&id| id.index > LogIndex(0) && !has_entry(member.get_log(), id))
-        });
-        members.map(|member| member.get_lane()).collect()
+    /// Makes the node `incarnation` in this directory, and returns the record for that.
+    fn renew_incarnation(&mut self, incarnation: Incarnation) -> WalRecord {
+        let directory_fingerprint = self.directory.fingerprint;
+        let identity = WalRecord::Identity { incarnation, directory_fingerprint };
+        self.restore_record(identity.clone(), &mut Vec::new());
+        identity
     }
 
     /// Requires `log_state` from every other node of the cluster, taken while this one was stopped.
@@ -258,11 +268,7 @@ impl LaneRecovery {
         let is_proven = is_copy || self.is_disk_proven();
         let disk_status = if is_proven { VoterStatus::CheckedVoter } else { VoterStatus::Unproven };
         if is_copy {
-            let directory_fingerprint = self.directory.fingerprint;
-            let identity =
-                WalRecord::Identity { incarnation: new_incarnation, directory_fingerprint };
-            self.restore_record(identity.clone(), &mut Vec::new());
-            plan.records.push(identity);
+            plan.records.push(self.renew_incarnation(new_incarnation));
         }
         plan.proven_incarnation = is_proven.then(|| self.get_incarnation());
         for member in self.iter_members() {
@@ -270,6 +276,7 @@ impl LaneRecovery {
             log_state.complete_rounds.push((node, point.round));
             let points = [member.get_log().get_totals().order_point, point];
             log_state.order_points.extend(points.map(|point| (node, point)));
+            log_state.remaining_logs.add_recorded_round(node, member.get_lane(), point.round);
             log_state.add_lane_batches(node, list_lane_batches([member].into_iter()));
         }
         let mut confirmed_round = Round(u64::MAX);
@@ -277,20 +284,17 @@ impl LaneRecovery {
             .iter_members()
             .filter(|member| !member.is_retired() && !log_state.has_majority(member, disk_status))
         {
-            let (lane, id) = (member.get_lane(), member.get_id());
+            let lane = member.get_lane();
             plan.logs.push((lane, member.get_log().clone()));
-            let check_positions =
-                |round| log_state.check_positions(lane_count, member.get_log(), round);
+            let check_positions = |round| log_state.check_positions(lane_count, lane, round);
             match log_state.check_log(lane, member.get_log()).and_then(check_positions) {
                 Err((node, conflict)) => plan.conflicts.push((lane, node, conflict)),
                 Ok(committed_round) => {
                     let last = member.get_log().get_last();
                     confirmed_round = confirmed_round.min(committed_round);
                     let terms = log_state.iter_peers(lane).map(|(_, peer)| peer.term);
-                    let term = skip_elections(terms.fold(member.get_term(), Ord::max), id.node);
-                    let entry = Entry::new(lane, term, last.id, last.round, None, Batch::default());
-                    plan.records.push(WalRecord::Term { lane, term });
-                    plan.records.push(WalRecord::Entry(entry.with_voters(vec![id])));
+                    let term = terms.max().unwrap_or_default();
+                    plan.records.extend(build_forced_records(member, term));
                     plan.lanes.push((lane, last));
                 }
             }

@@ -45,7 +45,10 @@ mod wall_clock;
 pub use disk_check::{DiskProof, InitialMemberFlag, PeerAnswers, PeerCheck, compute_skipped_term};
 pub use effects::{Completion, DiskRead, Effects, WalWrite};
 pub use expiry::find_logged_expiry;
-pub use forced_recovery::{ClusterLogState, Conflict, RecoveryPlan};
+pub use forced_recovery::{
+    ClusterLogState, Conflict, LaneSource, LogInventory, RecoveryPlan, RestorePlan, RestoreRefusal,
+    plan_restore,
+};
 pub use host::LaneHost;
 pub use id_command::{AdmissionLookup, IdCommand, IdStore, execute_id_commands};
 pub use maintenance::Maintenance;

@@ -7,9 +7,8 @@
 //! the next restore discards the files. No directory that has a term or a snapshot is ever changed.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use lanecast_archive::{ArchivedBatch, Segment};
@@ -21,11 +20,11 @@ use lanecast_protocol::{
 use lanecast_storage::disk::{Disk, SystemDisk};
 use lanecast_storage::{
     DataDirectory, DataDirectoryError, GenerationFile, GenerationRecord, NodeIdentity,
-    RESTORE_MARKER_NAME, StoredGeneration,
+    RESTORE_MARKER_NAME,
 };
 
 use crate::lane_recovery::replay_directory;
-use crate::{LaneStorage, StorageError, StorageOptions};
+use crate::{LaneStorage, RestoreNonce, StorageError, StorageOptions};
 
 /// The data directory of a stopped node that a restore from the archive may fill.
 pub struct RestoreTarget<'a> {
@@ -43,7 +42,7 @@ pub struct LaneRestore<'a> {
     recovery: LaneRecovery,
     hasher: IdHasher,
     /// Its lock excludes another restore.
-    marker: File,
+    _marker: File,
 }
 
 impl<'a> RestoreTarget<'a> {
@@ -61,42 +60,23 @@ impl<'a> RestoreTarget<'a> {
         self.node
     }
 
-    /// Returns whether the directory is yet to be restored into the generation `generation_id`, or into
-    /// a new one. Fails if it has data of another generation, which a restore would destroy.
-    pub fn check_restore_needed(&self, generation_id: Option<u64>) -> Result<bool, StorageError> {
+    /// Fails if the node runs, or if its directory has data that a restore would destroy.
+    pub fn check_unused(&self) -> Result<(), StorageError> {
         if self.get_marker_path().exists() {
-            return self.lock_marker().map(|_| true);
+            return self.lock_marker().map(drop);
         }
         if !self.path.exists() || DataDirectory::list_stored_paths(&self.path)?.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         let snapshots = self.path.join("replica/snapshots").read_dir();
         let mut has_data = snapshots.is_ok_and(|mut files| files.next().is_some());
-        let mut is_complete = true;
         if self.node.roles.contains(&Role::Lane) {
             let (_, recovery) = self.replay_directory()?;
             has_data |= recovery.iter_members().any(|member| member.get_term() > Term::default());
-            // A node that was started empty has no checkpoint, and a copy would never vote.
-            is_complete =
-                recovery.iter_members().all(|member| member.get_log().get_commit_index().0 > 0)
-                    && recovery.get_recorded_fingerprint()
-                        == Some(recovery.get_directory().fingerprint);
         } else {
             DataDirectory::open(&self.path, self.get_identity())?;
         }
-        let expected = generation_id.map(|id| Generation::Restored { id });
-        let is_in_generation = matches!(self.open_generation_file().load_generation()?,
-            StoredGeneration::Intact(record) if expected.is_some() && record.generation == expected);
-        match is_in_generation {
-            true => Ok(!is_complete && !has_data),
-            false if has_data => Err(StorageError::UsedDirectory(self.path.clone())),
-            false => Ok(true),
-        }
-    }
-
-    /// Returns what [`LaneRestore::store_nonce`] has stored, unless that restore has finished.
-    pub fn load_nonce(&self) -> Option<u64> {
-        Some(u64::from_le_bytes(fs::read(self.get_marker_path()).ok()?.try_into().ok()?))
+        if has_data { Err(StorageError::UsedDirectory(self.path.clone())) } else { Ok(()) }
     }
 
     /// Replaces the directory's files, to continue after `segment`, which starts a generation. Returns
@@ -105,7 +85,7 @@ impl<'a> RestoreTarget<'a> {
         self,
         segment: &'a Segment,
     ) -> Result<Option<LaneRestore<'a>>, StorageError> {
-        self.check_restore_needed(None)?;
+        self.check_unused()?;
         SystemDisk.create_directory(&self.path).map_err(|error| self.add_path(error))?;
         let marker = self.lock_marker()?;
         let paths = DataDirectory::list_stored_paths(&self.path)?;
@@ -116,7 +96,7 @@ impl<'a> RestoreTarget<'a> {
         }
         let hasher = StorageOptions::for_system_disk(&self.path, self.id_hash_key)?.hasher;
         let (storage, recovery) = self.replay_directory()?;
-        Ok(Some(LaneRestore { target: self, segment, storage, recovery, hasher, marker }))
+        Ok(Some(LaneRestore { target: self, segment, storage, recovery, hasher, _marker: marker }))
     }
 
     /// The marker is durable first.
@@ -134,7 +114,8 @@ impl<'a> RestoreTarget<'a> {
         self.open_generation_file().store_generation(&GenerationRecord { nonce: 0, generation })?;
         (fs::remove_file(self.get_marker_path()))
             .and_then(|()| SystemDisk.sync_directory(&self.path))
-            .map_err(|error| self.add_path(error))
+            .map_err(|error| self.add_path(error))?;
+        RestoreNonce::new(Arc::new(SystemDisk), &self.path).finish_restore()
     }
 
     fn replay_directory(&self) -> Result<(LaneStorage, LaneRecovery), StorageError> {
@@ -228,29 +209,9 @@ impl<'a> LaneRestore<'a> {
         Ok(())
     }
 
-    /// [`LaneRestore::finish_restore`] removes `nonce`, so a directory that has it has not voted since.
-    pub fn store_nonce(&self, nonce: u64) -> Result<(), StorageError> {
-        (self.marker.write_all_at(&nonce.to_le_bytes(), 0))
-            .and_then(|()| self.marker.sync_all())
-            .map_err(|error| self.target.add_path(error))
-    }
-
     /// Lets the node start, and vote. Requires [`LaneRestore::write_logs`].
     pub fn finish_restore(self) -> Result<(), StorageError> {
         self.target.finish_directory(self.segment)
-    }
-}
-
-/// Fails if a restore from the archive has begun to fill the directory `path`, and has not finished.
-pub(crate) fn check_no_restore(disk: &dyn Disk, path: &Path) -> Result<(), StorageError> {
-    match disk.list_directory(path) {
-        Ok(names) if names.iter().any(|name| name == RESTORE_MARKER_NAME) => {
-            Err(StorageError::IncompleteRestore(path.to_owned()))
-        }
-        Err(error) if error.kind() != ErrorKind::NotFound => {
-            Err(DataDirectoryError::Io { path: path.to_owned(), error }.into())
-        }
-        _ => Ok(()),
     }
 }
 

@@ -30,7 +30,7 @@ pub enum StorageError {
     IdsLost { lane: LaneId, index: LogIndex },
     #[error(
         "the data directory is from before the last restore in the cluster file; run `lanecast \
-         restore` if it is part of the backup that is being restored, and otherwise empty it"
+         restore apply` if it was inspected for that restore or is a replica's, and otherwise empty it"
     )]
     UnrestoredData,
     #[error(
@@ -38,7 +38,19 @@ pub enum StorageError {
          file does not list; install the current file"
     )]
     UnlistedRestore { generation_id: u64 },
-    #[error("the restore of data directory {0} is incomplete; run `lanecast restore`, or empty it")]
+    #[error(
+        "data directory {0} was inspected for a restore; run `lanecast restore apply`. To abandon a \
+         restore that has no manifest yet, delete its file restore-nonce"
+    )]
+    InspectedDirectory(PathBuf),
+    #[error(
+        "version 0.3.0 has restored data directory {0}, and has not finished its backup check; start \
+         the node empty if the cluster orders, and otherwise restore the backup again"
+    )]
+    UncheckedRestore(PathBuf),
+    #[error(
+        "the restore of data directory {0} is incomplete; repeat the restore command, or empty it"
+    )]
     IncompleteRestore(PathBuf),
     #[error(
         "data directory {0} holds a log or a snapshot, perhaps of transactions that the archive \

@@ -12,9 +12,9 @@ use lanecast_storage::{
     WalMaintainer, WalOptions, WalReader,
 };
 
-use crate::archive_restore::check_no_restore;
 use crate::id_index_key::verify_index_key;
 use crate::id_store::build_system_options;
+use crate::restore_nonce::check_no_restore;
 use crate::{DiskIdStore, ProofStore, StorageError};
 
 /// The size of each read while the ID index is rebuilt.
@@ -80,7 +80,7 @@ pub fn recover_lanes(
     options: &StorageOptions<'_>,
     on_replacement: impl FnOnce(),
 ) -> Result<(LaneStorage, LaneRecovery), StorageError> {
-    check_no_restore(&*options.disk, options.path)?;
+    check_no_restore(&options.disk, options.path)?;
     let identity = NodeIdentity::new(config, node);
     match replay_directory(config, node, options, false) {
         Err(error) if error.is_data_loss() => {

@@ -12,8 +12,9 @@ mod lane_recovery;
 mod proof_store;
 mod replica_error;
 mod restore;
-mod restored_logs;
-mod start_round;
+mod restore_manifest;
+mod restore_nonce;
+mod unchecked_restore;
 
 pub use archive_restore::{LaneRestore, RestoreTarget};
 pub use batch_lanes::list_batch_lanes;
@@ -25,8 +26,10 @@ pub use lane_disk_work::{execute_maintenance, execute_read};
 pub use lane_recovery::{LaneStorage, StorageOptions, recover_lanes, replay_directory};
 pub use proof_store::ProofStore;
 pub use replica_error::ReplicaError;
-pub use restore::{BackupDirectory, StoredEpochs, find_replicated_order_point};
-pub use restored_logs::{
-    LogBound, LowestVote, RestoredLog, RestoredLogs, RestoredRounds, RunRounds,
+pub use restore::{BackupDirectory, StoredEpochs, join_generation};
+pub use restore_manifest::{
+    BackupInventory, BackupRefusal, Inventory, RestoreManifest, decode_restore_file,
+    encode_restore_file, plan_backup_restore,
 };
-pub use start_round::{expire_start_round, load_start_round};
+pub use restore_nonce::RestoreNonce;
+pub use unchecked_restore::UncheckedRestore;

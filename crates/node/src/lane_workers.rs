@@ -19,7 +19,6 @@ use lanecast_protocol::{IdHasher, Input, RoleCore, Schedule, Timestamp};
 use lanecast_storage::DataDirectory;
 use lanecast_transport::Bus;
 
-use crate::backup_check::BackupCheck;
 use crate::completion_queue::CompletionQueue;
 use crate::process::Threads;
 use crate::{Executor, NodeError};
@@ -41,14 +40,12 @@ pub struct LaneWorkers {
     completions: Vec<Completion>,
     effects: Effects,
     proof_store: ProofStore,
-    backup_check: Option<BackupCheck>,
 }
 
 impl LaneWorkers {
     pub fn spawn(
         storage: LaneStorage,
         hasher: IdHasher,
-        backup_check: Option<BackupCheck>,
         threads: &Threads,
         monitor: Arc<Monitor>,
     ) -> Result<LaneWorkers, NodeError> {
@@ -128,7 +125,6 @@ impl LaneWorkers {
             completions: Vec::new(),
             effects: Effects::default(),
             proof_store,
-            backup_check,
         })
     }
 
@@ -166,16 +162,9 @@ impl Executor<LaneHost> for LaneWorkers {
         inputs: &mut Vec<Input>,
         bus: &mut Bus,
     ) -> Result<Schedule, NodeError> {
-        if let Some(check) = &mut self.backup_check {
-            check.filter_inputs(now, host, inputs, &mut self.effects.outbox)?;
-        }
-        let check_message_count = self.effects.outbox.messages.len();
         self.completion_queue.move_completions(&mut self.completions);
         host.set_wall_clock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default());
         let schedule = host.run_step(now, inputs, self.completions.drain(..), &mut self.effects)?;
-        if let Some(check) = &mut self.backup_check {
-            check.filter_outputs(&mut self.effects.outbox.messages, check_message_count)?;
-        }
         self.proof_store.store_proof(host.build_disk_proof());
         self.submit_work();
         bus.send(&mut self.effects.outbox);

@@ -1,6 +1,5 @@
 //! A node process: one thread per role, each running that role's sans-I/O logic on its own bus.
 
-mod backup_check;
 mod completion_queue;
 mod driver;
 mod error;

@@ -5,7 +5,6 @@ mod epoch_recorder;
 mod ignored_signals;
 mod lane_start;
 mod shutdown;
-mod start_recorder;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -27,13 +26,10 @@ use lanecast_transport::{
 };
 
 pub use self::shutdown::is_terminating;
-use crate::backup_check::BackupCheck;
 use crate::driver::GatewayExecutor;
 use crate::lane_workers::LaneWorkers;
 use crate::{NodeError, RoleRunner, drive_role, open_replica_directory};
-use lanecast_node_storage::{
-    NodeData, NodeGeneration, StorageError, StorageOptions, expire_start_round,
-};
+use lanecast_node_storage::{NodeData, NodeGeneration, StorageError, StorageOptions};
 
 pub struct NodeOptions {
     /// The node's name in the cluster file.
@@ -181,16 +177,12 @@ pub fn run_roles(
         let confirmation = confirm_id_hash_key(config.clone(), node.id, credentials.clone());
         threads.spawn_thread("key-check", move || Ok(run_future(confirmation)?.map(drop)?))?;
         let file = GenerationFile::new(Arc::new(SystemDisk), &options.data_directory);
-        expire_start_round(&file, &Vec::from_iter(recovery.iter_members()))?;
-        let recorder = start_recorder::record_start_round(network.create_probes(), file.clone());
-        threads.spawn_thread("start-round", move || Ok(run_future(recorder)?))?;
         let recorder =
             epoch_recorder::record_epochs(network.watch_view(), network.create_probes(), file);
         threads.spawn_thread("epochs", move || Ok(run_future(recorder)?))?;
         let (config, node, bus) =
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
-        let backup_check = BackupCheck::open(&config, node.id, &options.data_directory)?;
-        let workers = LaneWorkers::spawn(storage, hasher, backup_check, &threads, monitor.clone())?;
+        let workers = LaneWorkers::spawn(storage, hasher, &threads, monitor.clone())?;
         threads.spawn_thread("lane", move || {
             let host = LaneHost::new(config, &node, recovery, hasher, rand::random(), read_clock());
             drive_role(bus, host, workers, Duration::ZERO)

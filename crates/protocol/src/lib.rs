@@ -86,7 +86,7 @@ pub use order_chain::OrderChain;
 pub use order_checksum::{OrderChecksum, OrderChecksums};
 pub use prefetch::prefetch_value;
 pub use readiness::{check_readiness, compute_round_lag};
-pub use restore::{BackupTerm, Restore};
+pub use restore::Restore;
 pub use result_checksum::ResultChecksum;
 pub use retention::{HistoryPolicy, RelativeArchiveUrl, RetentionConfig, TrimLimits};
 pub use role_core::{Deferral, RoleCore, Schedule};

@@ -21,8 +21,12 @@ const FORMAT_VERSION: u32 = 1;
 const IDENTITY_FILE_NAME: &str = "identity.toml";
 /// The subdirectory of the ID index.
 pub const ID_INDEX_DIRECTORY_NAME: &str = "id-index";
-/// Exists while a restore from the archive fills the directory. It is empty, or holds that restore's nonce.
+/// Exists while a restore from the archive fills the directory. It is empty.
 pub const RESTORE_MARKER_NAME: &str = "incomplete-restore";
+/// Exists from `lanecast restore inspect` until the end of `lanecast restore apply`.
+pub const RESTORE_NONCE_NAME: &str = "restore-nonce";
+/// Exists while `lanecast restore apply` changes the directory of a backup.
+pub const APPLY_MARKER_NAME: &str = "restore-nonce.applying";
 /// The prefix of the names that [`DataDirectory::replace_on_disk`] gives to the old contents.
 const DAMAGED_PREFIX: &str = "damaged-";
 const NODE_NAMES: [&str; 9] = [
@@ -33,7 +37,8 @@ const NODE_NAMES: [&str; 9] = [
     "generation.tmp",
     generation_file::EPOCHS_FILE_NAME,
     "epochs.tmp",
-    generation_file::START_FILE_NAME,
+    // Version 0.3.0 wrote these two.
+    "start-round",
     "start-round.tmp",
 ];
 const OVERWRITE_MARKER_NAME: &str = "overwrite-marker";
@@ -297,6 +302,7 @@ fn is_unrelated_to_lanes(name: &str) -> bool {
         name,
         "lost+found" | RESTORE_MARKER_NAME | "adopted-cluster.toml" | "adopted-cluster.tmp"
     ) || NODE_NAMES.contains(&name)
+        || name.starts_with(RESTORE_NONCE_NAME)
         || name.starts_with(DAMAGED_PREFIX)
 }
 

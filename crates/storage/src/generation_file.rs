@@ -1,4 +1,4 @@
-//! The files that record the generation, the epochs and the start round of a data directory. Each has the
+//! The files that record the generation and the epochs of a data directory. Each has the
 //! format version and its record in the postcard format, and then their CRC-32C.
 
 use std::io::ErrorKind;
@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use crc_fast::crc32_iscsi;
-use lanecast_protocol::{Generation, LaneId, LogEnd, Restore, Round};
+use lanecast_protocol::{Generation, Restore};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,6 @@ use crate::disk::{Disk, is_media_error, read_file, write_file_atomically};
 
 pub(crate) const FILE_NAME: &str = "generation";
 pub(crate) const EPOCHS_FILE_NAME: &str = "epochs";
-pub(crate) const START_FILE_NAME: &str = "start-round";
 pub(crate) const STATE_MACHINE_FILE_NAME: &str = "state-machine";
 const FORMAT_VERSION: u32 = 1;
 const FILE_BYTES_MAX: usize = 1 << 20;
@@ -26,18 +25,6 @@ pub struct GenerationRecord {
     pub nonce: u64,
     /// `None` until the node knows it.
     pub generation: Option<Generation>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StartRecord {
-    pub round: Round,
-    /// If set, a later process has started, and `round` applies only while the logs have these ends.
-    pub log_ends: Option<Vec<(LaneId, LogEnd)>>,
-}
-
-impl StartRecord {
-    /// No directory states a later round.
-    pub const UNKNOWN_ROUND: Round = Round(u64::MAX);
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -84,26 +71,6 @@ impl GenerationFile {
 
     pub fn store_epochs(&self, restores: &[Restore]) -> Result<(), DataDirectoryError> {
         self.store_record(&self.path.with_file_name(EPOCHS_FILE_NAME), restores)
-    }
-
-    /// Returns `None` if the file is missing, and [`StartRecord::UNKNOWN_ROUND`] if it is damaged.
-    pub fn load_start_record(&self) -> Result<Option<StartRecord>, DataDirectoryError> {
-        Ok(match self.load_record(&self.path.with_file_name(START_FILE_NAME))? {
-            Ok(record) => Some(record),
-            Err(StoredGeneration::Missing) => None,
-            Err(_) => Some(StartRecord { round: StartRecord::UNKNOWN_ROUND, log_ends: None }),
-        })
-    }
-
-    pub fn store_start_record(&self, record: &StartRecord) -> Result<(), DataDirectoryError> {
-        self.store_record(&self.path.with_file_name(START_FILE_NAME), record)
-    }
-
-    pub fn remove_start_record(&self) -> Result<(), DataDirectoryError> {
-        let path = self.path.with_file_name(START_FILE_NAME);
-        let directory = self.path.parent().expect("a file path has a parent");
-        (self.disk.remove_file(&path).and_then(|()| self.disk.sync_directory(directory)))
-            .map_err(|error| DataDirectoryError::Io { path, error })
     }
 
     /// The inner error is `Missing` or `Damaged`.

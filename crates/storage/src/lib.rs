@@ -7,8 +7,9 @@ mod id_index;
 mod wal;
 
 pub use data_directory::{
-    DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity, RESTORE_MARKER_NAME,
+    APPLY_MARKER_NAME, DataDirectory, DataDirectoryError, ID_INDEX_DIRECTORY_NAME, NodeIdentity,
+    RESTORE_MARKER_NAME, RESTORE_NONCE_NAME,
 };
-pub use generation_file::{GenerationFile, GenerationRecord, StartRecord, StoredGeneration};
+pub use generation_file::{GenerationFile, GenerationRecord, StoredGeneration};
 pub use id_index::{IdIndex, IdIndexError, IdIndexOptions, IdIndexStatistics, IdScan, IdTransfer};
 pub use wal::{Wal, WalError, WalMaintainer, WalOptions, WalReader};

@@ -22,7 +22,6 @@ mod peer_changes;
 mod process_local;
 mod reload;
 mod revocations;
-mod running_nodes;
 mod view;
 mod wire;
 mod wire_version;
@@ -41,7 +40,6 @@ pub use error::{ConnectError, ReadError, SetupError};
 pub use key_comparison::confirm_id_hash_key;
 pub use listener::{NodeNetwork, accept_connections};
 pub use reload::{AdoptedFileWriter, ClusterFileState, Reloader};
-pub use running_nodes::list_running_lane_nodes;
 pub use view::{NodeView, NodeWatch};
 pub use wire::{
     bind_listener, connect_socket, get_open_file_limit, install_fork_handlers,

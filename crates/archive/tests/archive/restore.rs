@@ -65,15 +65,3 @@ async fn first_lost_position_depends_on_the_epochs_that_wrote_the_archive() {
     // This cluster file lacks epoch 1.
     assert_eq!(find_position(&test, &[]).await, 36);
 }
-
-#[tokio::test]
-async fn repeated_marker_write_succeeds_only_with_the_same_nonce() {
-    let archive = Archive::new_in_memory();
-    for (nonce, expected) in [(1, true), (1, true), (2, false)] {
-        assert_eq!(
-            archive.create_marker("marker", nonce).await.unwrap(),
-            expected,
-            "nonce={nonce}"
-        );
-    }
-}

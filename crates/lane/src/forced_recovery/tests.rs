@@ -281,3 +281,25 @@ fn quorum_of_a_joint_configuration_prevents_a_recovery() {
     let plan = recovery.plan_forced_recovery(log_state, 1, Incarnation(7));
     assert!(plan.records.is_empty() && plan.conflicts.is_empty(), "{:?}", plan.lanes);
 }
+
+/// Lane 1 has recorded the position of its batch in an entry that is no longer cached. The lost leader may have
+/// ordered the remaining member's transactions after that batch, which gives the same order point.
+#[test]
+fn position_that_another_lane_cannot_state_prevents_a_recovery_with_uncommitted_batches() {
+    let conflict = Conflict::UnknownPosition { round: Round(20) };
+    for (count, expected) in [(3, Some(conflict)), (0, None)] {
+        let (mut recovery, mut other) = (replay_node(0, 5), replay_node(1, 0));
+        append_entry(&mut recovery, 10, count, None);
+        append_entry(&mut recovery, 50, 0, None);
+        append_entry(&mut other, 20, 2, None);
+        append_entry(&mut other, 50, 0, None);
+        let mut logs = list_lane_batches(other.iter_members());
+        logs[0].lane = LaneId(1);
+        let order_points = vec![(REPORTER, build_point(40, u64::from(count) + 2))];
+        let mut log_state = ClusterLogState { order_points, ..Default::default() };
+        log_state.add_lane_batches(REPORTER, logs);
+        log_state.remaining_logs.add_recorded_round(REPORTER, LaneId(1), Round(40));
+        let plan = recovery.plan_forced_recovery(log_state, 2, Incarnation(7));
+        assert_eq!(plan.conflicts.first().map(|conflict| conflict.2), expected);
+    }
+}

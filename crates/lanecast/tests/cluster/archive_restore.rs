@@ -18,6 +18,8 @@ use crate::support::*;
 
 const LANE_NAMES: [&str; 3] = ["lane-east-1", "lane-central-1", "lane-west-1"];
 const NEW_EPOCH: &str = "restore --from-archive --new-epoch";
+const INSPECT: &str = "restore inspect --from-archive";
+const PLAN: &str = "restore plan --from-archive";
 
 async fn start_cluster() -> TestCluster {
     let retention = build_retention(HistoryPolicy::Archive, "archive");
@@ -89,11 +91,15 @@ async fn cluster_that_is_destroyed_under_load_continues_from_its_archive() {
     calls.extend(load.finish_calls().await);
 
     // Each node is restored by a command of its own, as on its own machine.
-    cluster.assert_refused_operation(&format!("{NEW_EPOCH} {west}"), "move it aside").await;
-    cluster.run_operation(&format!("{NEW_EPOCH} {east}")).await;
+    cluster.assert_refused_operation(&format!("{INSPECT} {west}"), "move it aside").await;
+    cluster.run_operation(&format!("{INSPECT} {east}")).await;
+    cluster.assert_refused_operation(PLAN, "fenced or revoked").await;
+    cluster.run_operation(&format!("{INSPECT} {central}")).await;
+    cluster.run_operation(PLAN).await;
+    cluster.run_operation(&format!("restore apply {east}")).await;
     cluster.resume_node(writer).unwrap();
-    cluster.run_operation(&format!("restore {central}")).await;
-    cluster.assert_refused_operation(&format!("restore {west}"), "move it aside").await;
+    cluster.run_operation(&format!("restore apply {central}")).await;
+    cluster.assert_refused_operation(&format!("restore apply {west}"), "empty it").await;
     let command = format!("node --name {west}");
     cluster.assert_refused_operation(&command, "from before the last restore").await;
     cluster.wipe_node(west).unwrap();
@@ -155,7 +161,8 @@ async fn cluster_that_is_destroyed_under_load_continues_from_its_archive() {
     cluster.run_operation(&format!("verify --to {}", end.0 - 1)).await;
     for name in [east, central] {
         cluster.wipe_node(name).unwrap();
-        cluster.assert_refused_operation(&format!("restore {name}"), "has already run").await;
+        let output = cluster.run_operation(&format!("restore apply {name}")).await;
+        assert!(output.contains("is not in the manifest, and starts empty"), "{output}");
         start_stopped_nodes(&mut cluster).await;
     }
     let calls = [kept_calls, retries].concat();
@@ -181,9 +188,10 @@ async fn restore_refuses_a_live_cluster_names_damage_and_can_be_repeated() {
     // Each failure leaves incomplete directories, in which no node starts.
     let block_path = find_last_block(&cluster);
     let segment_path = directory.get_path().join(format!("archive/segments/{:020}", 1));
-    for (path, command) in [(&block_path, NEW_EPOCH), (&segment_path, "restore")] {
+    for (path, command) in [(&block_path, NEW_EPOCH), (&segment_path, "restore apply")] {
         if command != NEW_EPOCH {
-            cluster.run_operation(&format!("{NEW_EPOCH} replica-east-1")).await;
+            cluster.run_operation(INSPECT).await;
+            cluster.run_operation(PLAN).await;
         }
         let (bytes, name) = (fs::read(path).unwrap(), path.file_name().unwrap().to_str().unwrap());
         fs::write(path, &bytes[..bytes.len() - 1]).unwrap();
@@ -199,17 +207,11 @@ async fn restore_refuses_a_live_cluster_names_damage_and_can_be_repeated() {
     let mut config = ClusterConfig::from_toml(&contents).unwrap();
     config.lanes[0].members.reverse();
     fs::write(directory.get_config_path(), config.to_toml()).unwrap();
-    cluster.assert_refused_operation("restore", "the members of a lane have changed").await;
+    cluster.assert_refused_operation("restore apply", "the members of a lane have changed").await;
     fs::write(directory.get_config_path(), contents).unwrap();
 
-    // A node that was started empty meanwhile is restored too.
-    cluster.wipe_node("lane-west-1").unwrap();
-    cluster.restart_node("lane-west-1").unwrap();
-    let generation_path = directory.get_node_data_path("lane-west-1").join("generation");
-    wait_until("the node has its generation", async || generation_path.exists()).await;
-    cluster.kill_node("lane-west-1").unwrap();
     for expected in ["is restored", "was already restored"] {
-        let (output, _) = run_command(&mut cluster.build_command("restore"), 0).await;
+        let (output, _) = run_command(&mut cluster.build_command("restore apply"), 0).await;
         assert!(
             LANE_NAMES.iter().all(|name| output.contains(&format!("{name} {expected}"))),
             "{output}"

@@ -77,14 +77,16 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     assert!(status.errors.is_empty() && status.find_leaders().is_empty());
     cluster.assert_refused_operation("restore --new-epoch", "must be stopped").await;
 
-    // The first machine starts the epoch, and the others join it.
+    // Each node has its own commands, as on its own machine.
     cluster.kill_nodes(other_names).unwrap();
-    cluster.assert_refused_operation("restore lane-east-1", "lists no restore").await;
-    let (output, _) =
-        run_command(&mut cluster.build_command("restore lane-east-1 --new-epoch"), 0).await;
+    cluster.assert_refused_operation("restore apply lane-east-1", "lists no restore").await;
+    for name in other_names {
+        cluster.run_operation(&format!("restore inspect {name}")).await;
+    }
+    let output = cluster.run_operation("restore plan").await;
     assert!(output.contains(&format!("below position {}.", backed_up_order.len())), "{output}");
-    let command = format!("restore {}", other_names.join(" "));
-    let (output, _) = run_command(&mut cluster.build_command(&command), 0).await;
+    cluster.run_operation("restore apply lane-east-1").await;
+    let output = cluster.run_operation(&format!("restore apply {}", other_names.join(" "))).await;
     assert!(output.contains("lane-east-1 was already restored"), "{output}");
     start_nodes(&mut cluster, other_names);
     wait_for_log_line(&cluster, forgotten_name, "belongs to another generation").await;
@@ -93,7 +95,7 @@ async fn cold_backup_restores_the_order_up_to_its_position() {
     let (_, message) = run_command(&mut cluster.build_command(&command), 2).await;
     assert!(message.contains("from before the last restore"), "{message}");
     run_manual_block(RESTORE, paths.last().unwrap()).await;
-    run_command(&mut cluster.build_command(&format!("restore {forgotten_name}")), 0).await;
+    run_command(&mut cluster.build_command(&format!("restore apply {forgotten_name}")), 0).await;
     cluster.restart_node(forgotten_name).unwrap();
     wait_until_all_ready(&cluster).await;
     assert_eq!(cluster.verify_order(&calls).await.transactions, backed_up_order);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanecast_client::{ClientError, Tail};
 use lanecast_ledger::{AccountId, StatementQuery};
-use lanecast_protocol::{BackupTerm, Epoch, LaneId, OrderPoint, Position, Restore, Term};
+use lanecast_protocol::{Epoch, Position, Restore};
 use lanecast_setup::ClusterEditor;
 use lanecast_testbed::workload::Topology;
 use lanecast_transport::load_cluster_config;
@@ -17,7 +17,6 @@ use crate::support::*;
 
 /// The lane node whose directory is not replaced with its backup.
 const LATER_NODE: &str = "lane-west-1";
-const MIXED_BACKUP_LINE: &str = "so they are not of one backup";
 
 fn list_node_names(cluster: &TestCluster) -> Vec<String> {
     cluster.get_config().nodes.iter().map(|node| node.name.clone()).collect()
@@ -235,11 +234,26 @@ async fn cold_restore_refuses_a_directory_of_another_generation() {
     let epochs_path = cluster.get_directory().get_node_data_path(LATER_NODE).join("epochs");
     wait_until("the node records the epoch", async || epochs_path.exists()).await;
     extract_backups(&mut cluster, |name| name != LATER_NODE).await;
-    cluster.run_operation("restore --new-epoch lane-east-1").await;
-    // On a slow machine, the directory's age causes the refusal.
-    let command = format!("restore {LATER_NODE}");
-    cluster.assert_refused_operation(&command, "extract the same backup here").await;
-    cluster.run_operation("restore lane-central-1").await;
+    cluster.assert_refused_operation("restore --new-epoch", "is of another epoch than").await;
+    cluster.run_operation("restore --new-epoch lane-east-1 lane-central-1").await;
+    let command = format!("restore apply {LATER_NODE}");
+    cluster.assert_refused_operation(&command, "was not planned with this directory").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_restore_refuses_a_directory_from_before_a_forced_recovery() {
+    let mut cluster = TestCluster::start().await;
+    back_up_cluster(&mut cluster).await;
+    // The entry that `lane recover` adds.
+    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
+    let first_position = Position(0);
+    let recovery = Restore { epoch: 1, first_position, generation_id: None, archive_segment: None };
+    editor.commit_restore(recovery).unwrap();
+    drop(editor);
+    let epochs_path = cluster.get_directory().get_node_data_path(LATER_NODE).join("epochs");
+    wait_until("the node records the epoch", async || epochs_path.exists()).await;
+    extract_backups(&mut cluster, |name| name != LATER_NODE).await;
+    cluster.assert_refused_operation("restore --new-epoch", "is of another epoch than").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -255,172 +269,69 @@ async fn cold_restore_admits_a_node_that_was_stopped_before_it_recorded_its_epoc
     cluster.kill_nodes(&names).unwrap();
     // A node writes this file up to 100 ms after it has begun to vote.
     fs::remove_file(&paths[1]).unwrap();
-    cluster.run_operation("restore --new-epoch lane-east-1").await;
-    let output = cluster.run_operation("restore lane-west-1").await;
-    assert!(output.contains("is restored"), "{output}");
+    let output = cluster.run_operation("restore --new-epoch").await;
+    assert!(output.contains("lane-west-1 is restored"), "{output}");
 }
 
-async fn wait_until_refused(cluster: &TestCluster, name: &str) {
-    wait_until("the node is refused", async || {
-        let is_refused = cluster.read_log(name).contains(MIXED_BACKUP_LINE);
-        let members = cluster.fetch_members(name).await;
-        assert!(
-            members.iter().all(|member| !member.is_voter && member.leader.is_none()),
-            "{name} votes beside a directory of another time"
-        );
-        is_refused && !members.is_empty()
-    })
-    .await;
-}
-
-/// Restores all nodes from a backup but [`LATER_NODE`], whose restored log has five later transfers.
-async fn restore_with_later_directory(cluster: &mut TestCluster, is_epoch_later: bool) {
-    let kept_end = submit_transfers(cluster, "kept").await;
-    cluster.wait_until_backup_is_redundant().await;
+/// Returns the calls of a backup, and those that only [`LATER_NODE`] has. All nodes are then stopped.
+async fn extract_backups_beside_later_directory(cluster: &mut TestCluster) -> [Vec<Call>; 2] {
+    let kept_calls = cluster.submit_postings(build_transfers(1, "kept", 5)).await;
     back_up_cluster(cluster).await;
-    let end = submit_transfers(cluster, "lost").await;
-    let members = cluster.fetch_members(LATER_NODE).await;
-    // An epoch states its round in units of 16.
-    let round_min =
-        members.iter().map(|member| member.closed_round.0 + 32).max().unwrap_or_default();
-    let mut point = OrderPoint::default();
-    wait_until("the log states the end of the order", async || {
-        let members = cluster.fetch_members(LATER_NODE).await;
-        point = members.iter().map(|member| member.membership.order_point).fold(point, Ord::max);
-        point.position == end && point.round.0 >= round_min
-    })
-    .await;
+    let later_calls = cluster.submit_postings(build_transfers(1, "later", 5)).await;
+    let end = cluster.open_reader(1).fetch_head_position().await.unwrap();
+    cluster.wait_until_position_is_logged(end).await;
     extract_backups(cluster, |name| name != LATER_NODE).await;
-    // The first ID states no round, so the directory passes the age check however slow the machine is.
-    let (first_position, id) = match is_epoch_later {
-        false => (kept_end, 7),
-        true => {
-            // Every log reaches this term, so only the round reveals the later directory.
-            let (term, lane_count) =
-                (BackupTerm::new(LaneId(0), Term(0)), cluster.get_config().lanes.len());
-            (end, Restore::build_backup_generation_id(1, None, point.round, term, lane_count, 0))
-        }
-    };
-    let restore =
-        Restore { epoch: 1, first_position, generation_id: Some(id), archive_segment: None };
-    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
-    editor.commit_restore(restore).unwrap();
-    drop(editor);
-    for name in list_node_names(cluster) {
-        cluster.run_operation(&format!("restore {name}")).await;
-    }
-}
-
-fn start_backup_nodes(cluster: &mut TestCluster) {
-    for name in list_node_names(cluster).iter().filter(|&name| name != LATER_NODE) {
-        cluster.restart_node(name).unwrap();
-    }
-}
-
-/// Starts [`LATER_NODE`], and runs its peers with empty directories for 10 intervals of its check.
-async fn run_later_node_beside_empty_peers(cluster: &mut TestCluster) {
-    let names = ["lane-east-1", "lane-central-1"];
-    let paths = names.map(|name| cluster.get_directory().get_node_data_path(name));
-    paths.iter().for_each(|path| fs::rename(path, path.with_extension("restored")).unwrap());
-    for name in names.into_iter().chain([LATER_NODE]) {
-        cluster.restart_node(name).unwrap();
-        wait_until("the node answers", async || !cluster.fetch_members(name).await.is_empty())
-            .await;
-    }
-    tokio::time::sleep(Duration::from_millis(500)).await;
-    cluster.kill_nodes(&names).unwrap();
-    for path in paths {
-        fs::remove_dir_all(&path).unwrap();
-        fs::rename(path.with_extension("restored"), path).unwrap();
-    }
+    assert_all_acknowledged(&later_calls);
+    [kept_calls, later_calls]
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cold_restore_gives_no_vote_to_a_directory_from_seconds_after_the_backup() {
+async fn later_directory_that_the_manifest_lacks_gets_no_vote() {
     let mut cluster = TestCluster::start().await;
-    restore_with_later_directory(&mut cluster, false).await;
-    run_later_node_beside_empty_peers(&mut cluster).await;
-    let log = cluster.read_log(LATER_NODE);
-    assert!(!log.contains("backup check finished"), "{LATER_NODE} passes beside empty peers");
-    start_backup_nodes(&mut cluster);
-    wait_until_refused(&cluster, LATER_NODE).await;
-    check_later_node_after_new_commits(&mut cluster).await;
-}
+    let [mut calls, _] = extract_backups_beside_later_directory(&mut cluster).await;
+    let mut names = list_node_names(&cluster);
+    names.retain(|name| name != LATER_NODE);
+    cluster.run_operation(&format!("restore --new-epoch {}", names.join(" "))).await;
+    let (apply, start) =
+        (format!("restore apply {LATER_NODE}"), format!("node --name {LATER_NODE}"));
+    cluster.assert_refused_operation(&start, "from before the last restore").await;
+    names.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    calls.extend(cluster.submit_postings(build_transfers(1, "new", 5)).await);
+    cluster.assert_refused_operation(&apply, "was not planned with this directory").await;
+    cluster.run_operation(&format!("restore inspect {LATER_NODE}")).await;
+    cluster.assert_refused_operation(&apply, "was not planned with this directory").await;
+    cluster.assert_refused_operation(&start, "was inspected for a restore").await;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cold_restore_gives_no_vote_to_a_later_directory_that_first_starts_after_new_commits() {
-    let mut cluster = TestCluster::start().await;
-    restore_with_later_directory(&mut cluster, false).await;
-    start_backup_nodes(&mut cluster);
-    check_later_node_after_new_commits(&mut cluster).await;
-}
-
-async fn check_later_node_after_new_commits(cluster: &mut TestCluster) {
-    let mut calls = cluster.submit_postings(build_transfers(1, "new", 5)).await;
-    assert_all_acknowledged(&calls);
-
-    cluster.restart_node(LATER_NODE).unwrap();
-    wait_until_refused(cluster, LATER_NODE).await;
     cluster.wipe_node(LATER_NODE).unwrap();
     cluster.restart_node(LATER_NODE).unwrap();
     cluster.wait_until_rejoined(LATER_NODE).await;
-    calls.extend(cluster.submit_postings(build_transfers(1, "lost", 5)).await);
+    calls.extend(cluster.submit_postings(build_transfers(1, "later", 5)).await);
     assert_all_acknowledged(&calls);
     cluster.verify_order(&calls).await;
 }
 
-/// The other nodes would assign positions below the epoch's `first_position` again.
+/// The other directories would assign its positions again.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn backup_does_not_continue_an_epoch_that_a_later_directory_has_started() {
+async fn later_directory_in_the_manifest_is_continued_by_every_lane() {
     let mut cluster = TestCluster::start().await;
-    restore_with_later_directory(&mut cluster, true).await;
-    start_backup_nodes(&mut cluster);
-    for name in ["lane-east-1", "lane-central-1"] {
-        wait_until_refused(&cluster, name).await;
-    }
+    let mut calls = extract_backups_beside_later_directory(&mut cluster).await.concat();
+    cluster.run_operation("restore --new-epoch").await;
+    start_nodes(&mut cluster).await;
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+    calls.extend(cluster.submit_postings(build_transfers(1, "new", 5)).await);
+    assert_all_acknowledged(&calls);
+    cluster.verify_order(&calls).await;
 }
 
-/// The backup has a new leader's first entry, which is still in flight. It closes the rounds of the later transfers.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn backup_does_not_continue_a_later_epoch_whose_round_it_has_closed() {
-    let topology = Topology { lane_count: 1, ..Topology::build_small() };
+async fn later_directory_is_refused_if_another_lane_lacks_its_order() {
+    let topology = Topology { lane_count: 2, lane_node_count: 6, ..Topology::build_small() };
     let mut cluster = TestCluster::start_with_topology(topology).await;
-    let backup_names = ["lane-east-1", "lane-central-1"];
-    let end = submit_transfers(&cluster, "kept").await;
-    cluster.wait_until_backup_is_redundant().await;
-    cluster.kill_nodes(&[backup_names[1], LATER_NODE]).unwrap();
-    tokio::time::sleep(Duration::from_secs(3)).await;
-    let round = cluster.fetch_members(backup_names[0]).await[0].closed_round;
-    cluster.restart_node(LATER_NODE).unwrap();
-    let election = async {
-        while cluster
-            .fetch_members(backup_names[0])
-            .await
-            .iter()
-            .all(|member| member.closed_round == round)
-        {}
-    };
-    tokio::time::timeout(Duration::from_secs(60), election).await.expect("a leader is elected");
-    // The leader writes the entry within 8 ms, and its voter would receive it after 40 ms.
-    tokio::time::sleep(Duration::from_millis(15)).await;
-    copy_directories(&mut cluster).await;
-    // Unlike an absent member, an empty one delays no election.
-    cluster.wipe_node(backup_names[0]).unwrap();
-    list_node_names(&cluster).iter().for_each(|name| cluster.restart_node(name).unwrap());
-    submit_transfers(&cluster, "lost").await;
-    wait_until("the log states a later position", async || {
-        let members = cluster.fetch_members(LATER_NODE).await;
-        members.iter().any(|member| member.membership.order_point.position > end)
-    })
-    .await;
-    extract_backups(&mut cluster, |name| name != LATER_NODE).await;
-    cluster.run_operation(&format!("restore --new-epoch {LATER_NODE}")).await;
-    for name in list_node_names(&cluster) {
-        cluster.run_operation(&format!("restore {name}")).await;
-    }
+    extract_backups_beside_later_directory(&mut cluster).await;
+    cluster.assert_refused_operation("restore --new-epoch", "not of one backup").await;
+    assert_eq!(load_epoch(&cluster), Epoch(0));
     cluster.wipe_node(LATER_NODE).unwrap();
-    list_node_names(&cluster).iter().for_each(|name| cluster.restart_node(name).unwrap());
-    for name in backup_names {
-        wait_until_refused(&cluster, name).await;
-    }
+    cluster.run_operation("restore --new-epoch").await;
+    start_nodes(&mut cluster).await;
+    submit_transfers(&cluster, "new").await;
 }

@@ -6,7 +6,6 @@
 mod archive;
 mod archive_restore;
 mod backup;
-mod backup_check;
 mod bad_input;
 mod capacity;
 mod capacity_benchmark;
@@ -46,3 +45,4 @@ mod snapshots;
 mod state_machine;
 mod statements;
 mod support;
+mod uneven_backups;

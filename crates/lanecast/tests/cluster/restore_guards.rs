@@ -3,13 +3,16 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::sync::Arc;
 
 use lanecast_archive::{Archive, Segment};
 use lanecast_client::fetch_frontiers;
-use lanecast_protocol::{Endpoint, HistoryPolicy, Position, Restore, Role};
+use lanecast_node_storage::{Inventory, decode_restore_file, encode_restore_file};
+use lanecast_protocol::{Endpoint, Generation, HistoryPolicy, Position, Restore, Role};
 use lanecast_setup::ClusterEditor;
-use lanecast_storage::{DataDirectory, NodeIdentity};
-use lanecast_testbed::cluster::RestoreMode;
+use lanecast_storage::disk::SystemDisk;
+use lanecast_storage::{DataDirectory, GenerationFile, GenerationRecord, NodeIdentity};
+use lanecast_testbed::cluster::{PortReservation, RestoreMode};
 use lanecast_transport::{ClientCredentials, Connector, load_cluster_config};
 use tokio::process::Command;
 
@@ -22,7 +25,8 @@ use crate::support::*;
 
 const NODE: &str = "lane-east-1";
 const REFUSAL_LINE: &str = "the cluster was restored; refusing all clients";
-const REPEAT_REFUSAL: &str = "lane-east-1 was restored in this epoch before";
+const LANE_NAMES: [&str; 3] = [NODE, "lane-central-1", "lane-west-1"];
+const REPEAT_REFUSAL: &str = "was not planned with this directory of lane-east-1";
 
 /// With the default intervals, an idle order adds no segment.
 async fn start_archiving_cluster() -> TestCluster {
@@ -50,19 +54,24 @@ async fn copy_directory(source: &Path, target: &Path) {
     run_command(Command::new("cp").arg("-r").arg(source).arg(target), 0).await;
 }
 
-/// Leaves what a new machine has: the cluster file, the credentials and the archive.
-fn remove_local_markers(cluster: &TestCluster) {
-    fs::remove_dir_all(cluster.get_directory().get_path().join("restored-voters")).unwrap();
-}
-
-/// `command` fails after it has created the marker of `NODE` in the archive.
-async fn interrupt_and_repeat_restore(cluster: &TestCluster, command: &str) {
-    let conflicting_file_path = cluster.get_directory().get_path().join("restored-voters");
-    fs::write(&conflicting_file_path, []).unwrap();
-    let (_, message) = run_command(&mut cluster.build_command(command), 2).await;
-    assert!(message.contains("cannot create"), "{message}");
-    fs::remove_file(conflicting_file_path).unwrap();
-    let output = cluster.run_operation(&format!("restore {NODE}")).await;
+/// Plans a restore, and applies it to `NODE` in two attempts. The first fails just before it ends.
+async fn interrupt_and_repeat_restore(cluster: &TestCluster, flags: &str) {
+    cluster.run_operation(&format!("restore inspect {flags}")).await;
+    let start = format!("node --name {NODE}");
+    cluster.assert_refused_operation(&start, "was inspected for a restore").await;
+    cluster.run_operation(&format!("restore plan {flags}")).await;
+    let data_path = cluster.get_directory().get_node_data_path(NODE);
+    // A restore from the archive first deletes the node's files, but not those of the nonce.
+    let conflicting_path = data_path.join(match flags.is_empty() {
+        true => "generation.tmp",
+        false => "restore-nonce.applying",
+    });
+    fs::create_dir(&conflicting_path).unwrap();
+    let apply = format!("restore apply {NODE}");
+    cluster.assert_refused_operation(&apply, "the restore is incomplete").await;
+    cluster.assert_refused_operation(&start, "is incomplete").await;
+    fs::remove_dir(conflicting_path).unwrap();
+    let output = cluster.run_operation(&apply).await;
     assert!(output.contains("is restored"), "{output}");
 }
 
@@ -76,17 +85,23 @@ async fn archive_restore_spares_an_idle_cluster_starts_no_epoch_on_damage_and_gi
     cluster.assert_refused_operation(&command, "the cluster still runs").await;
 
     wipe_all_nodes(&mut cluster);
-    let block_path = find_last_block(&cluster);
+    let (block_path, spare_path) = (find_last_block(&cluster), spare_path.with_extension("block"));
     fs::rename(&block_path, &spare_path).unwrap();
-    cluster.assert_refused_operation(&new_epoch, "the object is missing").await;
+    let command = "restore --from-archive --new-epoch";
+    cluster.assert_refused_operation(command, "the object is missing").await;
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
     fs::rename(&spare_path, &block_path).unwrap();
 
-    interrupt_and_repeat_restore(&cluster, &new_epoch).await;
+    wipe_all_nodes(&mut cluster);
+    interrupt_and_repeat_restore(&cluster, "--from-archive").await;
     cluster.wipe_node(NODE).unwrap();
-    remove_local_markers(&cluster);
-    cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
-    cluster.run_operation("restore lane-central-1 lane-west-1").await;
+    let output = cluster.run_operation("restore apply").await;
+    assert!(output.contains("lane-east-1 is not in the manifest"), "{output}");
+    assert_eq!(fs::read_dir(cluster.get_directory().get_node_data_path(NODE)).unwrap().count(), 0);
+    cluster.run_operation(&format!("restore inspect --from-archive {NODE}")).await;
+    cluster.assert_refused_operation("restore apply", REPEAT_REFUSAL).await;
+    cluster.wipe_node(NODE).unwrap();
+    start_stopped_nodes(&mut cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -100,7 +115,7 @@ async fn cold_restore_fences_the_archive_of_a_stopped_cluster_and_gives_one_vote
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
 
     kill_all_nodes(&mut cluster);
-    interrupt_and_repeat_restore(&cluster, &new_epoch).await;
+    interrupt_and_repeat_restore(&cluster, "").await;
     let restore = load_last_restore(&cluster);
     assert_eq!(read_epoch_state(&cluster).await, (vec![restore], restore.generation_id));
     cluster.run_operation(&format!("verify --to {}", end.0 - 1)).await;
@@ -108,38 +123,42 @@ async fn cold_restore_fences_the_archive_of_a_stopped_cluster_and_gives_one_vote
     let unused_path = directory.get_path().join("unused");
     let node = cluster.get_config().find_node_by_name("lane-west-1").unwrap().id;
     DataDirectory::initialize(&unused_path, NodeIdentity::new(cluster.get_config(), node)).unwrap();
-    let command = format!("restore lane-west-1 --data-directory {}", unused_path.display());
+    let command = format!("restore inspect lane-west-1 --data-directory {}", unused_path.display());
     cluster.assert_refused_operation(&command, "so that is no backup").await;
 
-    // Either marker suffices.
+    // A copy of an inspected directory has its nonce, and a second extraction has none.
+    let copy_path = directory.get_path().join("copy");
+    copy_directory(&directory.get_node_data_path("lane-west-1"), &copy_path).await;
+    let command = format!("restore apply lane-west-1 --data-directory {}", copy_path.display());
+    cluster.assert_refused_operation(&command, "was not planned with this directory").await;
+    cluster.run_operation("restore apply").await;
+    start_stopped_nodes(&mut cluster).await;
     cluster.restore_node(NODE, RestoreMode::Copy).unwrap();
-    let (archive_path, moved_path) =
-        (directory.get_path().join("archive"), directory.get_path().join("moved"));
-    fs::rename(&archive_path, &moved_path).unwrap();
-    cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
-    fs::rename(&moved_path, &archive_path).unwrap();
-    remove_local_markers(&cluster);
-    cluster.assert_refused_operation("restore", REPEAT_REFUSAL).await;
+    cluster.assert_refused_operation(&format!("restore apply {NODE}"), REPEAT_REFUSAL).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cold_restore_refuses_an_archive_with_segments_from_after_the_backup() {
     let mut cluster = start_archiving_cluster().await;
     archive_whole_order(&cluster).await;
-    cluster.back_up_node(NODE).unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
-    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "later", 5)).await);
-    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
-    crate::archive::wait_until_archived(&cluster, end).await;
     kill_all_nodes(&mut cluster);
-    cluster.restore_node(NODE, RestoreMode::Copy).unwrap();
-    let command = format!("restore --new-epoch {NODE}");
-    cluster.assert_refused_operation(&command, "after the backup's last_round").await;
+    let paths = LANE_NAMES.map(|name| cluster.get_directory().get_node_data_path(name));
+    for path in &paths {
+        copy_directory(path, &path.with_extension("backup")).await;
+    }
+    start_stopped_nodes(&mut cluster).await;
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "later", 1)).await);
+    archive_whole_order(&cluster).await;
+    kill_all_nodes(&mut cluster);
+    LANE_NAMES.iter().for_each(|name| cluster.restore_node(name, RestoreMode::Copy).unwrap());
+    cluster
+        .assert_refused_operation("restore --new-epoch", "archive is from after the backup")
+        .await;
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cold_restore_refuses_an_archived_entry_that_a_majority_lacks() {
+async fn cold_restore_refuses_an_archived_entry_that_differs_from_the_logs() {
     let mut cluster = start_archiving_cluster().await;
     archive_whole_order(&cluster).await;
     kill_all_nodes(&mut cluster);
@@ -149,10 +168,10 @@ async fn cold_restore_refuses_an_archived_entry_that_a_majority_lacks() {
     let mut contents = head.contents.clone();
     (contents.blocks, contents.sample) = (Vec::new(), None);
     contents.end.order_point.round.0 += 1;
-    contents.end.entries[0].index.0 += 1_000_000;
+    contents.end.entries[0].hash.0 ^= 1;
     let segment = Segment::new(config.cluster_id, Some(&head), contents);
     archive.append_segment(segment.into()).await.unwrap();
-    cluster.assert_refused_operation("restore --new-epoch", "most members of lane=0 lack").await;
+    cluster.assert_refused_operation("restore --new-epoch", "the latest log of lane 0").await;
     assert_eq!(read_epoch_state(&cluster).await, (Vec::new(), None));
 }
 
@@ -162,11 +181,7 @@ async fn cold_restore_states_the_position_of_a_forced_recovery_that_the_backup_p
     let directory = cluster.get_directory().clone();
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 20)).await);
     let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
-    wait_until("the log states the end of the order", async || {
-        let members = cluster.fetch_members(NODE).await;
-        members.iter().any(|member| member.membership.order_point.position == end)
-    })
-    .await;
+    cluster.wait_until_position_is_logged(end).await;
     wait_until_all_ready(&cluster).await;
     kill_all_nodes(&mut cluster);
     let (data_path, earlier_path) =
@@ -186,8 +201,13 @@ async fn cold_restore_states_the_position_of_a_forced_recovery_that_the_backup_p
     let recovered_file = fs::read(directory.get_config_path()).unwrap();
     for (path, expected) in [(earlier_path, first_position), (data_path, end)] {
         fs::write(directory.get_config_path(), &recovered_file).unwrap();
-        let command = format!("restore --new-epoch {NODE} --data-directory {}", path.display());
+        let command = format!("restore inspect {NODE} --data-directory {}", path.display());
         cluster.run_operation(&command).await;
+        for name in &LANE_NAMES[1..] {
+            cluster.wipe_node(name).unwrap();
+            cluster.run_operation(&format!("restore inspect {name}")).await;
+        }
+        cluster.run_operation("restore plan --allow-minority").await;
         assert_eq!(load_last_restore(&cluster).first_position, expected);
     }
 }
@@ -238,38 +258,6 @@ async fn restore_counts_nodes_that_refuse_its_certificate_as_running() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cold_restore_gives_votes_only_to_directories_of_one_age() {
-    let mut cluster = TestCluster::start().await;
-    let earlier_names = ["lane-central-1", "lane-west-1"];
-    earlier_names.iter().for_each(|name| cluster.back_up_node(name).unwrap());
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    let calls = cluster.submit_postings(build_transfers(1, "later", 5)).await;
-    assert_all_acknowledged(&calls);
-    wait_until_all_ready(&cluster).await;
-    kill_all_nodes(&mut cluster);
-    let directory = cluster.get_directory().clone();
-    let (data_path, later_path) =
-        (directory.get_node_data_path(earlier_names[0]), directory.get_path().join("later"));
-    copy_directory(&data_path, &later_path).await;
-    earlier_names.iter().for_each(|name| cluster.restore_node(name, RestoreMode::Copy).unwrap());
-
-    // The operator has not replaced the directory of `NODE`.
-    cluster.assert_refused_operation("restore --new-epoch", "would have no majority").await;
-    cluster.run_operation("restore --new-epoch lane-central-1").await;
-    cluster.assert_refused_operation(&format!("restore {NODE}"), "extract the same backup").await;
-
-    // One node was stopped early for the backup.
-    fs::remove_dir_all(&data_path).unwrap();
-    fs::rename(later_path, data_path).unwrap();
-    let output = cluster.run_operation("restore --new-epoch").await;
-    assert_eq!(output.matches("votes only once it has caught up").count(), 1, "{output}");
-    start_stopped_nodes(&mut cluster).await;
-    cluster.wait_until_rejoined("lane-west-1").await;
-    assert!(cluster.read_log("lane-west-1").contains("origin=Copy"));
-    cluster.assert_deduplication(&calls, &build_client_options()).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cold_restore_admits_a_node_that_stopped_early_after_a_restore_of_an_older_backup() {
     let mut cluster = TestCluster::start().await;
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
@@ -293,88 +281,66 @@ async fn cold_restore_admits_a_node_that_stopped_early_after_a_restore_of_an_old
     cluster.run_operation("restore --new-epoch").await;
 }
 
-/// An open bug: see `journal/bug-early-stop-loses-restored-majority.md`.
+/// The last nodes hold and observe what they would in a first restore without the central region.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the restore leaves one voter of three")]
-async fn cold_restore_keeps_a_majority_with_an_early_stopped_and_an_empty_member() {
-    /// Exceeds the 841 rounds that `restore` tolerates by two recording intervals.
-    const STOP_DIFFERENCE_ROUND_COUNT: u64 = 1250;
+async fn second_cold_restore_of_a_node_reassigns_no_position() {
     let mut cluster = TestCluster::start().await;
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
     wait_until_all_ready(&cluster).await;
-    cluster.wait_until_backup_is_redundant().await;
-    cluster.kill_node("lane-west-1").unwrap();
-    let fetch_logged_round = async || {
-        let members = cluster.fetch_members(NODE).await;
-        members.iter().map(|member| member.membership.order_point.round.0).max().unwrap_or(0)
-    };
-    let last_round = fetch_logged_round().await + STOP_DIFFERENCE_ROUND_COUNT;
-    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
-    wait_until("the log states last_round", async || fetch_logged_round().await >= last_round)
-        .await;
+    // Every lane then continues from `NODE`.
+    cluster.kill_nodes(&LANE_NAMES[2..]).unwrap();
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "second", 5)).await);
     kill_all_nodes(&mut cluster);
-    cluster.wipe_node("lane-central-1").unwrap();
-
-    cluster.run_operation(&format!("restore --new-epoch {NODE}")).await;
-    let output = cluster.run_operation("restore lane-west-1").await;
-    assert!(!output.contains("votes only once"), "the restore leaves one voter of three: {output}");
-}
-
-/// An open bug: see `journal/bug-second-restore-of-a-voter.md`. The last nodes hold and observe what
-/// they would in a first restore without the central region.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a second restore has reassigned an acknowledged position")]
-async fn second_cold_restore_without_any_marker_reassigns_no_position() {
-    let mut cluster = TestCluster::start().await;
-    let directory = cluster.get_directory().clone();
-    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "first", 5)).await);
-    wait_until_all_ready(&cluster).await;
-    cluster.wait_until_backup_is_redundant().await;
-    kill_all_nodes(&mut cluster);
-    let (data_path, backup_path) =
-        (directory.get_node_data_path(NODE), directory.get_path().join("backup"));
-    copy_directory(&data_path, &backup_path).await;
+    cluster.wipe_node(LANE_NAMES[1]).unwrap();
+    let data_path = cluster.get_directory().get_node_data_path(NODE);
+    copy_directory(&data_path, &data_path.with_extension("backup")).await;
     cluster.run_operation("restore --new-epoch").await;
-    let mut positions = Vec::new();
-    for region in ["central", "west"] {
-        for name in [NODE.to_owned(), format!("lane-{region}-1"), format!("replica-{region}-1")] {
-            cluster.restart_node(&name).unwrap();
-        }
-        let calls = cluster.submit_postings(build_transfers(1, region, 1)).await;
-        positions.push(calls[0].status.get_position());
-        kill_all_nodes(&mut cluster);
-        fs::remove_dir_all(&data_path).unwrap();
-        copy_directory(&backup_path, &data_path).await;
-        remove_local_markers(&cluster);
-        cluster.run_operation(&format!("restore {NODE}")).await;
+    for name in [NODE, "lane-central-1", "replica-central-1"] {
+        cluster.restart_node(name).unwrap();
     }
-    assert!(
-        positions[0].is_none() || positions[0] != positions[1],
-        "a second restore has reassigned an acknowledged position"
-    );
+    assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "central", 1)).await);
+    kill_all_nodes(&mut cluster);
+
+    cluster.restore_node(NODE, RestoreMode::Copy).unwrap();
+    let (apply, start) = (format!("restore apply {NODE}"), format!("node --name {NODE}"));
+    cluster.assert_refused_operation(&apply, REPEAT_REFUSAL).await;
+    cluster.assert_refused_operation(&start, "from before the last restore").await;
+    cluster.run_operation(&format!("restore inspect {NODE}")).await;
+    cluster.assert_refused_operation(&apply, REPEAT_REFUSAL).await;
+    cluster.assert_refused_operation(&start, "was inspected for a restore").await;
 }
 
-/// Restores a copy of the stopped `NODE` with a copy of the cluster file, as on another machine. Returns
-/// the path of that file.
-async fn restore_elsewhere(cluster: &TestCluster) -> PathBuf {
+/// Copies the stopped `NODE` and the operator's files, as to another machine. Returns the new cluster file, in
+/// which the other lane nodes have addresses at which no process answers.
+async fn copy_to_other_machine(cluster: &TestCluster) -> (PathBuf, PortReservation) {
     let directory = cluster.get_directory();
     let other_path = directory.get_path().join("other");
     fs::create_dir_all(other_path.join("nodes")).unwrap();
-    let node_path = Path::new("nodes").join(NODE);
-    copy_directory(&directory.get_path().join(&node_path), &other_path.join(&node_path)).await;
-    let config_path = other_path.join("cluster.toml");
-    fs::copy(directory.get_config_path(), &config_path).unwrap();
-    cluster
-        .run_operation(&format!("restore --new-epoch --cluster {}", config_path.display()))
-        .await;
-    config_path
+    let names = ["cluster.toml", "issued-certificates.pem"];
+    for path in names.map(PathBuf::from).into_iter().chain([Path::new("nodes").join(NODE)]) {
+        copy_directory(&directory.get_path().join(&path), &other_path.join(&path)).await;
+    }
+    let mut editor = ClusterEditor::open(other_path.join("cluster.toml")).unwrap();
+    let (ports, addresses) = PortReservation::allocate(2).unwrap();
+    let nodes =
+        editor.config.nodes.iter_mut().filter(|node| LANE_NAMES[1..].contains(&&*node.name));
+    nodes.zip(addresses).for_each(|(node, address)| node.address = address);
+    editor.commit_change().unwrap();
+    (other_path.join("cluster.toml"), ports)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn earlier_processes_that_reach_a_restored_node_refuse_their_clients() {
     let mut cluster = TestCluster::start().await;
     cluster.kill_node(NODE).unwrap();
-    let config_path = restore_elsewhere(&cluster).await;
+    let (config_path, _ports) = copy_to_other_machine(&cluster).await;
+    // The operator wrongly gives a running member a successor.
+    let credentials = cluster.get_directory().get_node_credentials_path("lane-west-1");
+    let successor = format!("lane-west-1 --credentials {}", credentials.display());
+    let (inspect, apply) = (format!("inspect {NODE}"), format!("apply {NODE}"));
+    for step in [&inspect, &format!("inspect {successor}"), "plan --allow-minority", &apply] {
+        cluster.run_operation(&format!("restore {step} --cluster {}", config_path.display())).await;
+    }
     let command = format!("node --name {NODE} --cluster {}", config_path.display());
     let _node =
         cluster.build_command(&command).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
@@ -393,7 +359,7 @@ async fn earlier_replica_that_finds_a_later_epoch_in_the_archive_refuses_its_cli
     archive_whole_order(&cluster).await;
     let (first_position, generation_id) = (Position(0), Some(7));
     let restore = Restore { epoch: 9, first_position, generation_id, archive_segment: None };
-    std::sync::Arc::make_mut(&mut config).restores.push(restore);
+    Arc::make_mut(&mut config).restores.push(restore);
     let head = archive.read_head(config.cluster_id, None).await.unwrap();
     archive.append_fence(&config, head).await.unwrap();
     for name in crate::archive::REPLICA_NAMES {
@@ -403,13 +369,101 @@ async fn earlier_replica_that_finds_a_later_epoch_in_the_archive_refuses_its_cli
     assert!(message.contains("from before the last restore"), "{message}");
 }
 
-/// These processes observe what those of a cluster observe that has lost one node.
+/// These processes observe what those of a cluster observe that has lost one node, so no epoch may start.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a discarded order has acknowledged a posting")]
-async fn earlier_majority_that_reaches_nothing_of_the_restore_acknowledges_nothing() {
+async fn earlier_majority_that_reaches_nothing_of_the_restore_prevents_it() {
     let mut cluster = TestCluster::start().await;
     cluster.kill_node(NODE).unwrap();
-    restore_elsewhere(&cluster).await;
-    let calls = cluster.submit_postings(build_transfers(1, "discarded", 1)).await;
-    assert!(!calls[0].status.is_acknowledged(), "a discarded order has acknowledged a posting");
+    let restore = format!("restore --new-epoch --allow-minority {NODE}");
+    cluster.assert_refused_operation(&restore, "the cluster still runs").await;
+    let (config_path, _ports) = copy_to_other_machine(&cluster).await;
+    let restore = format!("{restore} --cluster {}", config_path.display());
+    cluster.assert_refused_operation(&restore, "fenced or revoked").await;
+    for path in [config_path, cluster.get_directory().get_config_path()] {
+        assert_eq!(load_cluster_config(path).unwrap().restores, []);
+    }
+    cluster.restart_node(NODE).unwrap();
+    cluster.wait_until_rejoined(NODE).await;
+}
+
+/// 192.0.2.0/24 is reserved for documentation, so no machine has such an address.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn inspection_on_another_machine_fences_no_node() {
+    let mut cluster = TestCluster::start().await;
+    kill_all_nodes(&mut cluster);
+    let path = cluster.get_directory().get_config_path();
+    let contents = fs::read_to_string(&path).unwrap();
+    fs::write(&path, contents.replace("127.0.0.1:", "192.0.2.1:")).unwrap();
+    cluster.run_operation("restore inspect").await;
+    let inventory_path =
+        cluster.get_directory().get_path().join(format!("restore/{NODE}.inventory"));
+    let inventory: Inventory = decode_restore_file(&fs::read(inventory_path).unwrap()).unwrap();
+    assert_eq!(inventory.fenced_address, None);
+    fs::write(&path, contents).unwrap();
+    cluster.assert_refused_operation("restore plan", "fenced or revoked").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_and_outdated_restore_files_are_refused() {
+    let mut cluster = TestCluster::start().await;
+    kill_all_nodes(&mut cluster);
+    cluster.assert_refused_operation("restore plan", "has no inventory").await;
+    cluster.run_operation("restore inspect").await;
+    let directory = cluster.get_directory().get_path().join("restore");
+    for (name, step) in [("lane-east-1.inventory", "restore plan"), ("manifest", "restore apply")] {
+        let bytes = fs::read(directory.join(name)).unwrap();
+        fs::write(directory.join(name), &bytes[..bytes.len() - 1]).unwrap();
+        cluster.assert_refused_operation(step, "is damaged").await;
+        fs::write(directory.join(name), bytes).unwrap();
+        cluster.run_operation(step).await;
+    }
+    cluster.assert_refused_operation("restore plan", "inspect the node again").await;
+    let manifest = fs::read(directory.join("manifest")).unwrap();
+    cluster.run_operation("restore --new-epoch").await;
+    fs::write(directory.join("manifest"), manifest).unwrap();
+    cluster.assert_refused_operation("restore apply", "copy both files").await;
+}
+
+/// Version 0.3.0 has left the comparison of the logs to the nodes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unchecked_restore_of_an_earlier_release_starts_only_after_a_manifest() {
+    let mut cluster = TestCluster::start().await;
+    let calls = cluster.submit_postings(build_transfers(1, "kept", 5)).await;
+    kill_all_nodes(&mut cluster);
+    let (first_position, generation_id) = (Position(0), Some(7));
+    let restore = Restore { epoch: 1, first_position, generation_id, archive_segment: None };
+    let mut editor = ClusterEditor::open(cluster.get_directory().get_config_path()).unwrap();
+    editor.commit_restore(restore).unwrap();
+    drop(editor);
+    for name in LANE_NAMES {
+        let path = cluster.get_directory().get_node_data_path(name);
+        let record =
+            GenerationRecord { nonce: 0, generation: Some(Generation::Restored { id: 7 }) };
+        GenerationFile::new(Arc::new(SystemDisk), &path).store_generation(&record).unwrap();
+        fs::write(path.join("wal/restored"), encode_restore_file(&(7_u64, None::<u64>, true)))
+            .unwrap();
+        let command = format!("node --name {name}");
+        cluster.assert_refused_operation(&command, "has not finished its backup check").await;
+    }
+    cluster.run_operation("restore --new-epoch").await;
+    start_stopped_nodes(&mut cluster).await;
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revoked_member_is_excluded_without_an_inventory() {
+    let mut cluster = TestCluster::start().await;
+    let calls = cluster.submit_postings(build_transfers(1, "kept", 5)).await;
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    cluster.wait_until_position_is_logged(end).await;
+    kill_all_nodes(&mut cluster);
+    cluster.run_operation(&format!("restore inspect {NODE}")).await;
+    cluster.assert_refused_operation("restore plan --allow-minority", "fenced or revoked").await;
+    cluster.run_operation("certificate revoke --node lane-west-1").await;
+    cluster.run_operation("restore plan --allow-minority").await;
+    LANE_NAMES[1..].iter().for_each(|name| cluster.wipe_node(name).unwrap());
+    cluster.run_operation("certificate rotate --node lane-west-1").await;
+    cluster.run_operation("restore apply").await;
+    start_stopped_nodes(&mut cluster).await;
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
 }

@@ -9,8 +9,8 @@ use lanecast_protocol::{Role, RoleStatus};
 use lanecast_storage::GenerationFile;
 use lanecast_transport::{NodeWatch, RoleProbe};
 
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
-pub(super) const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Stores the restores of each cluster file with which the node votes in a lane that has a leader. A
 /// copy that is started without a restore therefore stays unchanged.

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_node_storage::{BackupDirectory, recover_lanes};
-use lanecast_protocol::{LaneConfig, LogEnd, NodeId, Position, Restore, Role};
+use lanecast_node_storage::{
+    BackupDirectory, Inventory, RestoreManifest, RestoreNonce, join_generation, plan_backup_restore,
+};
+use lanecast_protocol::{
+    ClusterConfig, Incarnation, LaneConfig, LogEnd, NodeId, Position, Restore, Role,
+};
 use rand::RngExt;
 
 use super::{Cluster, to_index};
@@ -53,57 +57,64 @@ impl Cluster {
         self.stop_all_nodes();
         self.oracle.roll_back(backup.oracle);
         self.revise_config(|config| config.lanes = backup.lanes);
-        let (mut directories, mut nodes, config) = (Vec::new(), Vec::new(), self.config.clone());
+        let (mut inventories, config) = (Vec::new(), self.config.clone());
+        // A lane of three members survives the loss of one member's backup.
+        let lost_node = (config.lanes.iter().all(|lane| lane.members.len() >= 3)
+            && self.random.random_bool(0.5))
+        .then(|| config.lanes[0].members[self.random.random_range(0..3)]);
         for node in self.list_nodes() {
-            let Some((disk, frontiers)) = backup.disks.get(&node) else {
+            let Some((disk, frontiers)) =
+                backup.disks.get(&node).filter(|_| Some(node) != lost_node)
+            else {
                 self.wipe_disk(node);
                 continue;
             };
             self.restore_disk(node, disk, RestoreMode::Copy);
             self.nodes[to_index(node)].disk.frontiers.clone_from(frontiers);
-            let options = self.build_storage_options(node);
-            let machine = &self.nodes[to_index(node)];
-            let lanes = machine.roles.contains(&Role::Lane).then(|| {
-                recover_lanes(&config, node, &options, || {}).expect("the backup is intact")
-            });
-            if lanes.is_some() || machine.roles.contains(&Role::Replica) {
-                let directory = BackupDirectory::new(machine.open_generation_file(), lanes);
-                directories.push(directory.expect("the backup is intact"));
-                nodes.push(node);
+            if self.nodes[to_index(node)].roles.contains(&Role::Lane) {
+                inventories.push(self.inspect_directory(&config, node));
             }
         }
-        let has_majority = |lane: lanecast_protocol::LaneId, term| {
-            let members = &config.lanes[lane.to_index()].members;
-            let holders = nodes.iter().zip(&directories).filter(|(node, directory)| {
-                members.contains(node) && directory.has_reached_term(lane, term)
-            });
-            holders.count() > members.len() / 2
-        };
-        // The operator may run the command on any lane node first, with or without the other directories.
-        let positions: Vec<_> = (directories.iter())
-            .flat_map(|directory| [(directory, false), (directory, true)])
-            .filter_map(|(directory, has_all_directories)| {
-                let (point, _) = directory.find_replicated_order_point(|lane, term| {
-                    has_all_directories && has_majority(lane, term)
-                })?;
-                Some(directory.find_first_lost_position(&config, point.position))
-            })
-            .collect();
-        let first_position = positions[self.random.random_range(0..positions.len())];
-        let (epoch, generation_id) = (config.get_epoch() + 1, self.random.random());
-        let restore = Restore {
-            epoch,
-            first_position,
-            generation_id: Some(generation_id),
-            archive_segment: None,
-        };
+        let (plan, first_position) =
+            plan_backup_restore(&config, &inventories, &[]).expect("the backup is valid");
+        let (epoch, generation_id) = (config.get_epoch() + 1, Some(self.random.random()));
+        let restore = Restore { epoch, first_position, generation_id, archive_segment: None };
+        let manifest = RestoreManifest::new(restore, &inventories, plan.sources);
         self.revise_config(|config| config.restores.push(restore));
         self.distribute_config();
-        for directory in directories {
-            directory.join_generation(generation_id).expect("the disk is healthy");
+        for &node in backup.disks.keys().filter(|&&node| Some(node) != lost_node) {
+            self.apply_manifest(&config, node, &manifest);
         }
         self.oracle.coverage.record_if(RareState::ClusterRestored, true);
         first_position
+    }
+
+    fn inspect_directory(&mut self, config: &ClusterConfig, node: NodeId) -> Inventory {
+        let options = self.build_storage_options(node);
+        let backup = BackupDirectory::open(config, node, &options)
+            .and_then(|directory| directory.build_inventory())
+            .expect("the backup is intact");
+        let log_ends = backup.logs.iter().map(|log| (log.get_lane(), log.get_last().id));
+        self.oracle.check_recovery(node, &Vec::from_iter(log_ends));
+        let nonce = RestoreNonce::new(options.disk.clone(), options.path);
+        let token = nonce.store_nonce(self.random.random()).expect("the disk is healthy");
+        let (cluster_id, epoch) = (config.cluster_id, config.get_epoch());
+        Inventory { cluster_id, epoch, node, token, fenced_address: None, backup: Some(backup) }
+    }
+
+    fn apply_manifest(&mut self, config: &ClusterConfig, node: NodeId, manifest: &RestoreManifest) {
+        let options = self.build_storage_options(node);
+        let machine = &self.nodes[to_index(node)];
+        if machine.roles.contains(&Role::Lane) {
+            let incarnation = Incarnation(self.random.random_range(1..u64::MAX));
+            let records = BackupDirectory::open(config, node, &options)
+                .and_then(|directory| directory.apply_manifest(manifest, incarnation))
+                .expect("the disk is healthy");
+            self.oracle.observe_restore(node, &records);
+        } else if machine.roles.contains(&Role::Replica) {
+            join_generation(&machine.open_generation_file(), manifest)
+                .expect("the disk is healthy");
+        }
     }
 
     /// Sends `envelope` from a process of an earlier generation, which still runs on another machine.

@@ -210,7 +210,7 @@ impl Oracle {
         );
         let ordered = &self.order.transactions[position.0 as usize];
         // The voters among the holders were checked at the commit.
-        self.check_majority(ordered.lane, ordered.entry, &[]);
+        self.check_majority(ordered.lane, ordered.entry, &[], false);
         let acknowledged_end = &mut self.submissions.acknowledged_end;
         *acknowledged_end = Position(position.0 + 1).max(*acknowledged_end);
     }

@@ -128,8 +128,14 @@ impl Oracle {
     ///
     /// Former members do not count in place of `voters`, which are in force at `id`. Exactly half
     /// of those suffice, because a leader counts with the voters after the one change that it may
-    /// have appended.
-    pub(super) fn check_majority(&self, lane: LaneId, id: EntryId, voters: &[MemberId]) {
+    /// have appended. While the lane `is_restoring`, only those count.
+    pub(super) fn check_majority(
+        &self,
+        lane: LaneId,
+        id: EntryId,
+        voters: &[MemberId],
+        is_restoring: bool,
+    ) {
         let LaneObservations { members, member_count, .. } = &self.lanes[lane.to_index()];
         let holders = members.iter().filter(|node| {
             let DiskObservations { current, destroyed } = &self.disks[usize::from(node.0)];
@@ -138,7 +144,8 @@ impl Oracle {
         let voter_count =
             voters.iter().filter(|voter| holders.clone().any(|&node| voter.node == node)).count();
         require!(
-            holders.clone().count() > member_count / 2 && 2 * voter_count >= voters.len(),
+            (is_restoring || holders.clone().count() > member_count / 2)
+                && 2 * voter_count >= voters.len(),
             "P1",
             "lane={lane} index={} is synced only on {:?}, with voters={voters:?}",
             id.index,

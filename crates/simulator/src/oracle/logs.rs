@@ -23,6 +23,8 @@ pub(super) struct LaneObservations {
     pub voters: Box<[MemberId]>,
     /// The highest term of any entry.
     latest_term: Term,
+    /// The term in which the last restore has left one voter.
+    restore_term: Option<Term>,
     /// The term that each node has last handed to its disk.
     written_terms: HashMap<NodeId, Term>,
 }
@@ -37,6 +39,7 @@ impl LaneObservations {
             committed_ids: Vec::new(),
             voters: members.iter().copied().map(MemberId::new_initial_member).collect(),
             latest_term: Term(0),
+            restore_term: None,
             written_terms: HashMap::new(),
         }
     }
@@ -95,6 +98,18 @@ impl Oracle {
         }
     }
 
+    /// Observes the `records` that a restore has synced on the stopped `node`.
+    pub fn observe_restore(&mut self, node: NodeId, records: &[WalRecord]) {
+        self.observe_records(node, records);
+        self.begin_sync(node, records);
+        self.finish_sync(node);
+        for record in records {
+            if let WalRecord::Entry(entry) = record {
+                self.lanes[entry.lane.to_index()].restore_term = Some(entry.term);
+            }
+        }
+    }
+
     /// Checks that an installed checkpoint describes the committed log.
     fn check_checkpoint(&mut self, checkpoint: &LaneCheckpoint) {
         let LaneCheckpoint { lane, point, ref totals, .. } = *checkpoint;
@@ -133,7 +148,14 @@ impl Oracle {
         );
         if !new_entries.is_empty() {
             let voters = new_entries.iter().find_map(|(_, entry)| entry.voters.as_ref());
-            self.check_majority(lane, id, voters.unwrap_or(&history.voters));
+            let voters = voters.unwrap_or(&history.voters);
+            // Until a restored lane has enough voters, it commits only the backup's batches.
+            let is_restoring = history.restore_term.is_some_and(|term| {
+                let is_new_batch = |entry: &Entry| entry.term >= term && !entry.batch.is_empty();
+                voters.len() / 2 < history.member_count / 2
+                    && !new_entries.iter().any(|(_, entry)| is_new_batch(entry))
+            });
+            self.check_majority(lane, id, voters, is_restoring);
             new_entries.into_iter().rev().for_each(|(id, entry)| self.commit_entry(id, entry));
             self.extend_order();
         }

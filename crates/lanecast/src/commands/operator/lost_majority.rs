@@ -237,27 +237,7 @@ fn collect_log_state(
 fn print_plan(config: &ClusterConfig, name: &str, plan: &RecoveryPlan) {
     for &(lane, reporter, conflict) in &plan.conflicts {
         let reporter = &config.find_node(reporter).expect("the reporter is listed").name;
-        let cause = match conflict {
-            Conflict::LaterLog => "has a later log; recover the lane there".to_owned(),
-            Conflict::CommittedEntry { index, last_index } => format!(
-                "knows a committed entry at index {index} that is not in this log, which ends at \
-                 index {last_index}"
-            ),
-            Conflict::CompleteRound { round, closed_round } => format!(
-                "knows the order through round {round}, and this log ends at round {closed_round}"
-            ),
-            Conflict::UncommittedRound { round, committed_round } => format!(
-                "knows the order through round {round}, and this log is committed only through \
-                 round {committed_round}"
-            ),
-            Conflict::MissingOrderPoint { round } => format!(
-                "knows that the lane has recorded the order through round {round}, and this log has not"
-            ),
-            Conflict::ChangedPosition { round } => format!(
-                "has recorded a position in round {round} that counts other batches than the \
-                 remaining logs hold"
-            ),
-        };
+        let cause = describe_conflict(conflict);
         println!("Lane {lane} cannot continue from {name}: {reporter} {cause}.");
     }
     for (lane, last) in &plan.lanes {
@@ -274,5 +254,34 @@ fn print_plan(config: &ClusterConfig, name: &str, plan: &RecoveryPlan) {
                 "The data directory is a copy, so {name} rejoins its other lanes as a learner."
             );
         }
+    }
+}
+
+/// Returns what the reporter of `conflict` has, as the predicate of a sentence.
+pub fn describe_conflict(conflict: Conflict) -> String {
+    match conflict {
+        Conflict::LaterLog => "has a later log; recover the lane there".to_owned(),
+        Conflict::CommittedEntry { index, last_index } => format!(
+            "knows a committed entry at index {index} that is not in this log, which ends at \
+             index {last_index}"
+        ),
+        Conflict::CompleteRound { round, closed_round } => format!(
+            "knows the order through round {round}, and this log ends at round {closed_round}"
+        ),
+        Conflict::UncommittedRound { round, committed_round } => format!(
+            "knows the order through round {round}, and this log is committed only through \
+             round {committed_round}"
+        ),
+        Conflict::MissingOrderPoint { round } => format!(
+            "knows that the lane has recorded the order through round {round}, and this log has not"
+        ),
+        Conflict::ChangedPosition { round } => format!(
+            "has recorded a position in round {round} that counts other batches than the \
+             remaining logs hold"
+        ),
+        Conflict::UnknownPosition { round } => format!(
+            "has recorded a position in round {round} that it cannot state, and that may count \
+             other batches than this log holds"
+        ),
     }
 }

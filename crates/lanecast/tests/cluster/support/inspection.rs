@@ -6,7 +6,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Output, Stdio};
 
 use lanecast_protocol::{MemberStatus, NodeId, Position, Role};
-use lanecast_replica::load_stored_frontiers;
 use lanecast_testbed::cluster::ResourceUsage;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -65,19 +64,6 @@ impl TestCluster {
     pub async fn confirm_waiting_disk(&self, name: &str) {
         self.wait_until_disk_is_unproven(name).await;
         run_command(&mut self.build_command(&format!("node confirm-disk {name}")), 0).await;
-    }
-
-    /// Waits until a cold backup would start without any one lane node: each replica has stored each frontier.
-    pub async fn wait_until_backup_is_redundant(&self) {
-        let config = self.get_config();
-        for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica)) {
-            let path = self.get_directory().get_node_data_path(&node.name);
-            wait_until("the replica stores the frontier of each lane", async || {
-                let frontiers = load_stored_frontiers(config, &path);
-                frontiers.iter().map(|frontier| frontier.index.0).min() > Some(0)
-            })
-            .await;
-        }
     }
 
     /// Waits until each lane node has synced an entry that states `end`. Such an entry follows the

@@ -3,211 +3,155 @@
 //! The command that starts the epoch first reads the whole archive, so a defect changes neither the
 //! archive nor the cluster file.
 
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::TryStreamExt;
-use lanecast_archive::{Archive, ScanItem, Segment, list_variables};
-use lanecast_node_storage::{LaneRestore, RestoreTarget, list_batch_lanes};
-use lanecast_protocol::{ClusterConfig, Restore, Role};
-use lanecast_setup::ClusterEditor;
+use lanecast_archive::{Archive, ScanItem, Segment};
+use lanecast_node_storage::{Inventory, LaneRestore, RestoreManifest, list_batch_lanes};
+use lanecast_protocol::{ClusterConfig, Restore};
 
-use super::voter_markers::VoterMarkers;
-use super::{
-    Arguments, NodePaths, QUIET_DURATION, append_first_segment, check_cluster_stopped,
-    check_no_writer, commit_epoch, print_outcome, select_epoch,
-};
+use super::directories::NodePaths;
+use super::epoch::{NewEpoch, append_first_segment, check_no_writer, draw_generation_id};
+use super::{REPEAT_ADVICE, get_node_name, print_outcome};
 use crate::commands::archive_progress::build_progress_bar;
 
-const REPEAT_ADVICE: &str =
-    "the restore is incomplete; remove the cause, and repeat it without --new-epoch";
+/// A cluster that orders transactions adds a segment every second.
+const QUIET_DURATION: Duration = Duration::from_secs(3);
 
-/// The directories that are still to be restored.
-#[derive(Default)]
-struct Targets<'a> {
-    lane_nodes: Vec<RestoreTarget<'a>>,
-    replicas: Vec<RestoreTarget<'a>>,
-}
-
-/// Starts a new epoch if there is an `editor`.
-pub async fn restore_nodes(
-    config: &ClusterConfig,
-    editor: Option<ClusterEditor>,
-    arguments: &Arguments,
+/// Starts `epoch` after the end of `archive`. It fills the directories of `nodes` in the same pass.
+pub async fn plan_restore(
+    epoch: NewEpoch<'_>,
+    archive: &Archive,
+    nodes: &[NodePaths<'_>],
 ) -> Result<()> {
-    let (archive, nodes, Targets { lane_nodes, replicas }) =
-        open_targets(config, editor.is_some(), arguments).context("nothing was changed")?;
-    if nodes.is_empty() {
-        return Ok(());
-    }
-    let segment = match editor {
-        Some(_) => plan_restore_segment(config, &archive, &nodes[0]).await,
-        None => read_restore_segment(config, &archive).await,
-    };
-    let segment = segment.context("nothing was changed")?;
-    let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
-    let markers = VoterMarkers { generation_id, archive: Some(&archive) };
-    let mut nonces = BTreeMap::new();
-    for target in &lane_nodes {
-        let id = target.get_node().id;
-        let paths = nodes.iter().find(|paths| paths.node.id == id).expect("the node is listed");
-        let nonce = markers.select_nonce(paths, target.load_nonce()).await;
-        nonces.insert(id, (paths, nonce.context("nothing was changed")?));
-    }
-
-    let is_scan_needed = editor.is_some() || !lane_nodes.is_empty();
-    let fill_directories = async {
-        let mut restores = Vec::new();
-        for target in lane_nodes {
-            restores.extend(target.begin_restore(&segment)?);
-        }
-        if is_scan_needed {
-            insert_archived_ids(config, &archive, &segment, &mut restores).await?;
-        }
-        restores.iter_mut().try_for_each(LaneRestore::write_logs)?;
+    let config = epoch.config;
+    let head = read_quiet_head(&epoch, archive).await.context("nothing was changed")?;
+    let segment = head.build_restore_segment(config, draw_generation_id());
+    let start_epoch = async {
+        let restores = fill_directories(config, archive, &segment, nodes).await?;
+        let first_position =
+            archive.retry_request(|| archive.find_first_lost_position(config, &head)).await?;
+        let restore = Restore {
+            archive_segment: Some(segment.sequence),
+            generation_id: segment.contents.generation_id,
+            ..epoch.build_restore(first_position)?
+        };
+        // The scan may have taken hours.
+        epoch.check_old_majority().await?;
+        append_first_segment(archive, &segment).await?;
+        epoch.commit_manifest(restore, Vec::new())?;
         anyhow::Ok(restores)
     };
-    let restores = match editor {
-        Some(editor) => {
-            let start = async {
-                let restores = fill_directories.await?;
-                start_epoch(config, editor, &archive, &segment, &nodes[0]).await.map(|()| restores)
-            };
-            start
-                .await
-                .context("no epoch was started; remove the cause, and repeat this command")?
-        }
-        None => fill_directories.await.context(REPEAT_ADVICE)?,
+    let restores = start_epoch
+        .await
+        .context("no epoch was started; remove the cause, and repeat this command")?;
+    finish_directories(config, &segment, restores, nodes)
+}
+
+/// Requires that `manifest` lists the directory of each lane node among `nodes`.
+pub async fn apply_manifest(
+    config: &ClusterConfig,
+    manifest: &RestoreManifest,
+    archive: &Archive,
+    nodes: &[NodePaths<'_>],
+) -> Result<()> {
+    let check_nodes = async {
+        nodes.iter().try_for_each(|paths| paths.check_unused(config))?;
+        read_restore_segment(config, manifest, archive).await
     };
-    for restore in restores {
-        let node = restore.get_node();
-        let (paths, nonce) = nonces[&node.id];
-        restore.store_nonce(nonce).context(REPEAT_ADVICE)?;
-        markers.create_marker(paths, nonce).await.context(REPEAT_ADVICE)?;
-        restore.finish_restore().context(REPEAT_ADVICE)?;
-        print_outcome(&node.name, true);
-    }
-    for target in replicas {
-        let node = target.get_node();
-        target.begin_restore(&segment).context(REPEAT_ADVICE)?;
-        print_outcome(&node.name, true);
-    }
-    Ok(())
+    let segment = check_nodes.await.context("nothing was changed")?;
+    let restores = match nodes.iter().any(NodePaths::is_lane_node) {
+        true => fill_directories(config, archive, &segment, nodes).await.context(REPEAT_ADVICE)?,
+        false => Vec::new(),
+    };
+    finish_directories(config, &segment, restores, nodes)
 }
 
-/// Returns the archive, and the nodes that are still to be restored.
-fn open_targets<'a>(
-    config: &'a ClusterConfig,
-    is_new_epoch: bool,
-    arguments: &Arguments,
-) -> Result<(Archive, Vec<NodePaths<'a>>, Targets<'a>)> {
-    let url = (config.retention.get_archive_url())
-        .context("the cluster file does not have retention.history=\"archive\"")?;
-    let restore = config.get_archive_restore().filter(|_| !is_new_epoch);
-    ensure!(
-        is_new_epoch || restore.is_some(),
-        "the cluster file lists no restore from the archive; add --new-epoch on the first node"
-    );
-    let nodes = arguments.select_nodes(config, |paths: &NodePaths| paths.credentials.is_dir())?;
-    ensure!(
-        !nodes.is_empty(),
-        "no node has credentials beside the cluster file; see --credentials"
-    );
-    let (mut needed_nodes, mut targets) = (Vec::new(), Targets::default());
-    for paths in nodes {
-        let (name, id_hash_key) = (&paths.node.name, paths.load_id_hash_key(config)?);
-        let target =
-            RestoreTarget::new(config, paths.node, id_hash_key, paths.data_directory.clone());
-        let is_needed = (target
-            .check_restore_needed(restore.and_then(|restore| restore.generation_id)))
-        .with_context(|| format!("{name} must be stopped, with an empty data directory"))?;
-        if !is_needed {
-            print_outcome(name, false);
-            continue;
-        }
-        match paths.node.roles.contains(&Role::Lane) {
-            true => targets.lane_nodes.push(target),
-            false => targets.replicas.push(target),
-        }
-        needed_nodes.push(paths);
+/// Returns the head, unless a cluster may still append to it or the restored lanes would have no majority.
+async fn read_quiet_head(epoch: &NewEpoch<'_>, archive: &Archive) -> Result<Arc<Segment>> {
+    let NewEpoch { config, inventories, .. } = *epoch;
+    if let Some(Inventory { node, .. }) = inventories.iter().find(|item| item.backup.is_some()) {
+        anyhow::bail!(
+            "the directory of {} holds a log; move it aside, and inspect it with --from-archive",
+            get_node_name(config, *node)
+        );
     }
-    Ok((Archive::open(url, list_variables())?, needed_nodes, targets))
-}
-
-async fn read_head(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segment>> {
     let head = archive.retry_request(|| archive.read_head(config.cluster_id, None)).await?;
     let head = head.context("the archive has no segment")?;
     head.check_lane_count(config)?;
     head.check_state_machine(config)?;
-    Ok(head)
-}
-
-/// Returns the segment that will start a new epoch.
-async fn plan_restore_segment(
-    config: &ClusterConfig,
-    archive: &Archive,
-    paths: &NodePaths<'_>,
-) -> Result<Arc<Segment>> {
-    let head = read_head(config, archive).await?;
     tokio::time::sleep(QUIET_DURATION).await;
-    check_no_writer(
-        archive.retry_request(|| archive.read_head(config.cluster_id, Some(&head))).await?,
-        &head,
-    )?;
-    check_cluster_stopped(config, paths).await?;
-    Ok(Arc::new(head.build_restore_segment(config, draw_generation_id())))
-}
-
-/// A TOML integer has 63 bits, and the archive stores no generation as 0.
-fn draw_generation_id() -> u64 {
-    rand::random_range(1..1 << 63)
-}
-
-async fn start_epoch(
-    config: &ClusterConfig,
-    editor: ClusterEditor,
-    archive: &Archive,
-    segment: &Segment,
-    paths: &NodePaths<'_>,
-) -> Result<()> {
-    let head = archive
-        .retry_request(|| archive.read_segment(Some(config.cluster_id), segment.sequence - 1))
-        .await?;
-    let first_position =
-        archive.retry_request(|| archive.find_first_lost_position(config, &head)).await?;
-    let generation_id = segment.contents.generation_id.expect("the segment starts a generation");
-    let restore = Restore {
-        epoch: select_epoch(config)?,
-        first_position,
-        generation_id: Some(generation_id),
-        archive_segment: Some(segment.sequence),
-    };
-    // The scan may have taken hours.
-    check_cluster_stopped(config, paths).await?;
-    append_first_segment(archive, segment).await?;
-    commit_epoch(editor, restore)
-}
-
-/// Fails once the restored cluster has written to the archive.
-async fn read_restore_segment(config: &ClusterConfig, archive: &Archive) -> Result<Arc<Segment>> {
-    let head = read_head(config, archive).await?;
-    head.check_generation(config)?;
-    let restore = config.get_archive_restore().expect("the cluster file lists the restore");
-    ensure!(
-        restore.archive_segment == Some(head.sequence),
-        "the cluster of epoch {} has already run; empty the data directory, and start the node, which \
-         then copies its peers. If they are lost too, add --new-epoch",
-        restore.epoch
-    );
-    ensure!(
-        head.has_members_of(config),
-        "the members of a lane have changed since epoch {} began; restore all nodes with the cluster \
-         file of that time, or all with --new-epoch",
-        restore.epoch
-    );
+    let next = archive.retry_request(|| archive.read_head(config.cluster_id, Some(&head))).await?;
+    check_no_writer(next, &head)?;
+    epoch.check_old_majority().await?;
+    for (lane, lane_config) in config.iter_lanes() {
+        let members = inventories.iter().filter(|item| lane_config.members.contains(&item.node));
+        ensure!(
+            members.count() > lane_config.members.len() / 2,
+            "most members of lane {lane} have no inventory; run `lanecast restore inspect \
+             --from-archive` on their machines"
+        );
+    }
     Ok(head)
+}
+
+async fn read_restore_segment(
+    config: &ClusterConfig,
+    manifest: &RestoreManifest,
+    archive: &Archive,
+) -> Result<Segment> {
+    let Restore { epoch, generation_id, archive_segment, .. } = manifest.restore;
+    let sequence = archive_segment.expect("the restore is from the archive");
+    let segment =
+        archive.retry_request(|| archive.read_segment(Some(config.cluster_id), sequence)).await?;
+    ensure!(
+        segment.contents.generation_id == generation_id,
+        "segment={sequence} does not start epoch {epoch}; use the archive with which it was planned"
+    );
+    segment.check_state_machine(config)?;
+    ensure!(
+        segment.has_members_of(config),
+        "the members of a lane have changed since epoch {epoch} began; apply the manifest with the \
+         cluster file of that time, or start the node empty"
+    );
+    Ok(segment)
+}
+
+/// Checks the archive before `segment`, and writes the IDs and the logs of the lane nodes among `nodes`.
+async fn fill_directories<'a>(
+    config: &'a ClusterConfig,
+    archive: &Archive,
+    segment: &'a Segment,
+    nodes: &[NodePaths<'a>],
+) -> Result<Vec<LaneRestore<'a>>> {
+    let mut restores = Vec::new();
+    for paths in nodes.iter().filter(|paths| paths.is_lane_node()) {
+        restores.extend(paths.build_target(config).begin_restore(segment)?);
+    }
+    insert_archived_ids(config, archive, segment, &mut restores).await?;
+    restores.iter_mut().try_for_each(LaneRestore::write_logs)?;
+    Ok(restores)
+}
+
+fn finish_directories(
+    config: &ClusterConfig,
+    segment: &Segment,
+    restores: Vec<LaneRestore<'_>>,
+    nodes: &[NodePaths<'_>],
+) -> Result<()> {
+    for restore in restores {
+        let node = restore.get_node();
+        restore.finish_restore().context(REPEAT_ADVICE)?;
+        print_outcome(&node.name, "is restored");
+    }
+    for paths in nodes.iter().filter(|paths| !paths.is_lane_node()) {
+        paths.build_target(config).begin_restore(segment).context(REPEAT_ADVICE)?;
+        print_outcome(&paths.node.name, "is restored");
+    }
+    Ok(())
 }
 
 /// Reads and checks all that precedes `restore_segment`.

@@ -1,185 +1,279 @@
 //! `lanecast restore`: starts a new epoch from the archive, or from the data directories of a backup.
+//!
+//! Each lane node's directory is inspected, one manifest is planned from all inventories, and that is applied
+//! to each directory. `--new-epoch` does all three for the directories on this machine.
 
-mod backup_age;
 mod cold_backup;
+mod directories;
+mod epoch;
 mod from_archive;
-mod voter_markers;
 
+use std::fs;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
-use lanecast_archive::{Archive, Segment};
-use lanecast_protocol::{ClusterConfig, NodeConfig, Restore, Role};
-use lanecast_setup::ClusterEditor;
-use lanecast_transport::{
-    NodeCredentials, list_running_lane_nodes, load_cluster_config, raise_open_file_limit,
-};
+use anyhow::{Context, Result, bail, ensure};
+use lanecast_archive::{Archive, list_variables};
+use lanecast_node_storage::{Inventory, RestoreManifest, decode_restore_file, encode_restore_file};
+use lanecast_protocol::{ClusterConfig, NodeId, Role};
+use lanecast_storage::disk::{Disk, SystemDisk, write_file_atomically};
+use lanecast_transport::{load_cluster_config, raise_open_file_limit};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
+use self::directories::{NodeFlags, NodePaths};
+use self::epoch::NewEpoch;
 use super::OperatorFlags;
 use crate::commands::archive_progress::build_reader_runtime;
 
-/// A cluster that orders transactions adds a segment every second.
-const QUIET_DURATION: Duration = Duration::from_secs(3);
+const MANIFEST_NAME: &str = "manifest";
+const REPEAT_ADVICE: &str =
+    "the restore is incomplete; remove the cause, and run `lanecast restore apply`";
 
 #[derive(clap::Args)]
 #[command(
+    args_conflicts_with_subcommands = true,
     after_help = "Stop every node first. Empty their data directories for --from-archive, or else \
-    extract one backup on all of them. Run this once with --new-epoch, on a lane node. Then copy the \
-    cluster file to the other machines, and run it there without that flag. Everything that was \
-    ordered after the end of the archive or the backup is lost."
+    extract one backup on all of them. If all are on this machine, use --new-epoch. Otherwise run \
+    `inspect` on each lane node, `plan` once with their inventories, and `apply` on each lane node \
+    and replica. Everything that was ordered after the end of the archive or the backup is lost."
 )]
 pub struct Arguments {
-    /// The stopped nodes [default: all that have nodes/NAME/data beside the cluster file, or with
-    /// --from-archive nodes/NAME/credentials].
-    names: Vec<String>,
-    /// Build the data directories from the cluster file's archive_url. Without --new-epoch, the last
-    /// restore in the cluster file implies this.
-    #[arg(long)]
-    from_archive: bool,
-    /// Add the restore to the cluster file. Nodes then refuse all earlier processes and data.
+    #[command(subcommand)]
+    step: Option<Step>,
+    /// Inspect, plan and apply at once, for the directories on this machine.
     #[arg(long)]
     new_epoch: bool,
-    /// The credentials of one node [default: nodes/NAME/credentials beside the cluster file].
-    #[arg(long, value_name = "DIR", requires = "names")]
-    credentials: Option<PathBuf>,
-    /// The data of one node [default: nodes/NAME/data beside the cluster file].
-    #[arg(long, value_name = "DIR", requires = "names")]
-    data_directory: Option<PathBuf>,
     #[command(flatten)]
-    flags: OperatorFlags,
+    nodes: NodeFlags,
+    #[command(flatten)]
+    plan: PlanFlags,
+    /// The cluster file.
+    #[arg(long, global = true, env = "LANECAST_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Holds the inventories and the manifest [default: restore/ beside the cluster file].
+    #[arg(long, global = true, value_name = "DIR")]
+    restore_directory: Option<PathBuf>,
 }
 
-struct NodePaths<'a> {
-    node: &'a NodeConfig,
-    cluster_file: PathBuf,
-    credentials: PathBuf,
-    data_directory: PathBuf,
+#[derive(clap::Subcommand)]
+enum Step {
+    /// Write the inventory of stopped lane nodes. They cannot start until the manifest is applied.
+    Inspect {
+        #[command(flatten)]
+        nodes: NodeFlags,
+        /// Require directories without data, which `apply` builds from the archive.
+        #[arg(long)]
+        from_archive: bool,
+    },
+    /// Compare all inventories, write the manifest, and add the new epoch to the cluster file.
+    Plan(PlanFlags),
+    /// Apply the manifest to the directories of lane nodes and replicas.
+    Apply(NodeFlags),
+}
+
+#[derive(clap::Args)]
+struct PlanFlags {
+    /// Continue after the end of the cluster file's archive_url, instead of a backup.
+    #[arg(long)]
+    from_archive: bool,
+    /// Accept a backup that lacks most members of a lane, and so perhaps some of its last transactions.
+    #[arg(long, conflicts_with = "from_archive")]
+    allow_minority: bool,
+    /// Where this machine finds the archive of a backup [default: the cluster file's archive_url].
+    #[arg(long, value_name = "URL", conflicts_with = "from_archive")]
+    archive: Option<String>,
+}
+
+/// The files that all steps use.
+struct RestoreFiles {
+    flags: OperatorFlags,
+    directory: PathBuf,
 }
 
 pub fn run_command(arguments: Arguments) -> Result<ExitCode> {
     // An ID index keeps each of its run files open.
     raise_open_file_limit();
-    let editor = arguments.new_epoch.then(|| arguments.flags.open_editor()).transpose()?;
-    let config = load_cluster_config(&arguments.flags.cluster)?;
-    let runtime = build_reader_runtime()?;
-    // A disk that has survived must not join a generation that the archive has started.
-    if arguments.from_archive || (editor.is_none() && config.get_archive_restore().is_some()) {
-        runtime.block_on(from_archive::restore_nodes(&config, editor, &arguments))?;
-    } else {
-        runtime.block_on(cold_backup::restore_nodes(&config, editor, &arguments))?;
-    }
+    let Arguments { step, new_epoch, nodes, plan, cluster, restore_directory } = arguments;
+    let flags = OperatorFlags { cluster: cluster.context("--cluster is required")? };
+    let directory =
+        restore_directory.unwrap_or_else(|| flags.get_directory().get_path().join("restore"));
+    let files = RestoreFiles { flags, directory };
+    build_reader_runtime()?.block_on(async {
+        match step {
+            Some(Step::Inspect { nodes, from_archive }) => {
+                inspect_nodes(&files, &nodes, from_archive).await
+            }
+            Some(Step::Plan(plan)) => plan_restore(&files, &plan).await,
+            Some(Step::Apply(nodes)) => apply_manifest(&files, &nodes).await,
+            None if new_epoch => run_all_steps(&files, &nodes, &plan).await,
+            None => bail!(
+                "add --new-epoch if all directories are on this machine; otherwise use the steps \
+                 `inspect`, `plan` and `apply`"
+            ),
+        }
+    })?;
     Ok(ExitCode::SUCCESS)
 }
 
-impl Arguments {
-    /// Returns the named nodes, or without names the lane nodes and replicas that are `is_default`.
-    fn select_nodes<'a>(
-        &self,
-        config: &'a ClusterConfig,
-        is_default: impl Fn(&NodePaths) -> bool,
-    ) -> Result<Vec<NodePaths<'a>>> {
-        let Arguments { names, credentials, data_directory, flags, .. } = self;
-        ensure!(
-            names.len() <= 1 || (credentials.is_none() && data_directory.is_none()),
-            "--credentials and --data-directory apply to one node"
-        );
-        let nodes = config.nodes.iter().filter(|node| {
-            node.roles.iter().any(|role| matches!(role, Role::Lane | Role::Replica))
-        });
-        if let Some(name) = names.iter().find(|&name| nodes.clone().all(|node| node.name != *name))
-        {
-            bail!("the cluster file has no lane node or replica named {name:?}");
-        }
-        let directory = flags.get_directory();
-        let paths = nodes.map(|node| NodePaths {
-            node,
-            cluster_file: flags.cluster.clone(),
-            credentials: (credentials.clone())
-                .unwrap_or_else(|| directory.get_node_credentials_path(&node.name)),
-            data_directory: (data_directory.clone())
-                .unwrap_or_else(|| directory.get_node_data_path(&node.name)),
-        });
-        let is_selected = |paths: &NodePaths| match names.is_empty() {
-            true => is_default(paths),
-            false => names.contains(&paths.node.name),
-        };
-        let selected = Vec::from_iter(paths.filter(is_selected));
-        for paths in selected.iter().filter(|paths| paths.node.roles.contains(&Role::Lane)) {
-            NodeCredentials::load(&paths.credentials)?.verify_id_hash_key(config.cluster_id)?;
-        }
-        Ok(selected)
-    }
-}
-
-impl NodePaths<'_> {
-    /// Only a lane node has the key.
-    fn load_id_hash_key(&self, config: &ClusterConfig) -> Result<Option<[u8; 16]>> {
-        Ok(match self.node.roles.contains(&Role::Lane) {
-            true => {
-                NodeCredentials::load(&self.credentials)?.verify_id_hash_key(config.cluster_id)?
+async fn inspect_nodes(files: &RestoreFiles, nodes: &NodeFlags, from_archive: bool) -> Result<()> {
+    let config = load_cluster_config(&files.flags.cluster)?;
+    for paths in nodes.select_nodes(&config, &files.flags, from_archive)? {
+        let name = &paths.node.name;
+        match paths.inspect_directory(&config, from_archive).await? {
+            Some(inventory) => {
+                let path = files.get_inventory_path(name);
+                write_restore_file(&path, &inventory)?;
+                print_line(&format!("Wrote the inventory of {name}: {}", path.display()));
             }
-            false => None,
-        })
+            None => print_outcome(name, "has no lanes, and needs no inventory"),
+        }
+    }
+    Ok(())
+}
+
+async fn plan_restore(files: &RestoreFiles, plan: &PlanFlags) -> Result<()> {
+    let editor = files.flags.open_editor()?;
+    let config = load_cluster_config(&files.flags.cluster)?;
+    let inventories = files.load_inventories(&config).context("nothing was changed")?;
+    let epoch = NewEpoch { config: &config, inventories: &inventories, files, editor };
+    match plan.from_archive {
+        true => from_archive::plan_restore(epoch, &open_archive(&config)?, &[]).await,
+        false => cold_backup::plan_restore(epoch, plan).await.map(drop),
     }
 }
 
-fn select_epoch(config: &ClusterConfig) -> Result<u64> {
-    // The cluster file may itself be from a backup, and lack the last epochs.
-    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_secs().max(config.get_epoch() + 1))
-}
-
-/// Fails if a majority of every lane answers the node of `paths`. Such a cluster still orders, and a
-/// segment of a new epoch would end its archiving.
-async fn check_cluster_stopped(config: &ClusterConfig, paths: &NodePaths<'_>) -> Result<()> {
-    let credentials = NodeCredentials::load(&paths.credentials)?;
-    let nodes =
-        list_running_lane_nodes(Arc::new(config.clone()), paths.node.id, credentials).await?;
-    let has_majority = |members: &[_]| {
-        members.iter().filter(|node| nodes.contains(node)).count() > members.len() / 2
+async fn apply_manifest(files: &RestoreFiles, nodes: &NodeFlags) -> Result<()> {
+    let config = load_cluster_config(&files.flags.cluster)?;
+    let select_nodes = || {
+        let manifest = files.load_manifest(&config)?;
+        let from_archive = manifest.restore.archive_segment.is_some();
+        let mut pending_nodes = Vec::new();
+        for paths in nodes.select_nodes(&config, &files.flags, from_archive)? {
+            match paths.find_final_state(&manifest)? {
+                Some(state) => print_outcome(&paths.node.name, state),
+                None => pending_nodes.push(paths),
+            }
+        }
+        anyhow::Ok((manifest, pending_nodes))
     };
-    ensure!(
-        !config.lanes.iter().all(|lane| has_majority(&lane.members)),
-        "the cluster still runs: a majority of each lane answers; stop every node, and repeat this"
-    );
-    Ok(())
+    let (manifest, nodes) = select_nodes().context("nothing was changed")?;
+    match manifest.restore.archive_segment {
+        Some(_) => {
+            from_archive::apply_manifest(&config, &manifest, &open_archive(&config)?, &nodes).await
+        }
+        None => cold_backup::apply_manifest(&config, &manifest, &nodes),
+    }
 }
 
-/// Fails unless `head` is `expected`.
-fn check_no_writer(head: Option<Arc<Segment>>, expected: &Segment) -> Result<()> {
-    ensure!(
-        head.as_deref() == Some(expected),
-        "the archive has grown beyond position={}, so a replica still writes it; stop every node, and \
-         repeat this",
-        expected.get_end_position()
-    );
-    Ok(())
+async fn run_all_steps(files: &RestoreFiles, nodes: &NodeFlags, plan: &PlanFlags) -> Result<()> {
+    let editor = files.flags.open_editor()?;
+    let config = load_cluster_config(&files.flags.cluster)?;
+    let nodes = nodes.select_nodes(&config, &files.flags, plan.from_archive)?;
+    let mut inventories = Vec::new();
+    let run_steps = async {
+        for paths in &nodes {
+            let inventory = paths.inspect_directory(&config, plan.from_archive).await;
+            inventories.extend(inventory.context("nothing was changed")?);
+        }
+        let epoch = NewEpoch { config: &config, inventories: &inventories, files, editor };
+        match plan.from_archive {
+            true => from_archive::plan_restore(epoch, &open_archive(&config)?, &nodes).await,
+            false => {
+                let manifest = cold_backup::plan_restore(epoch, plan).await?;
+                cold_backup::apply_manifest(&config, &manifest, &nodes)
+            }
+        }
+    };
+    let result = run_steps.await;
+    // Without a new epoch, the nodes may start again.
+    if result.is_err() && load_cluster_config(&files.flags.cluster)?.restores == config.restores {
+        let is_inspected =
+            |paths: &&NodePaths| inventories.iter().any(|item| item.node == paths.node.id);
+        nodes
+            .iter()
+            .filter(is_inspected)
+            .try_for_each(|paths| paths.open_nonce().remove_nonce())?;
+    }
+    result
 }
 
-/// Appends the first segment of an epoch, after which no earlier process appends one.
-async fn append_first_segment(archive: &Archive, segment: &Segment) -> Result<()> {
-    check_no_writer(
-        archive.retry_request(|| archive.append_segment(Arc::new(segment.clone()))).await?,
-        segment,
-    )
+impl RestoreFiles {
+    fn get_inventory_path(&self, name: &str) -> PathBuf {
+        self.directory.join(format!("{name}.inventory"))
+    }
+
+    fn load_inventories(&self, config: &ClusterConfig) -> Result<Vec<Inventory>> {
+        let mut inventories = Vec::new();
+        for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane)) {
+            let path = self.get_inventory_path(&node.name);
+            if path.try_exists()? {
+                let inventory: Inventory = read_restore_file(&path)?;
+                ensure!(
+                    (inventory.cluster_id, inventory.node) == (config.cluster_id, node.id),
+                    "{path:?} is the inventory of another node or cluster"
+                );
+                ensure!(
+                    inventory.epoch == config.get_epoch(),
+                    "{path:?} was written in epoch {}, and the cluster file has epoch {}; inspect \
+                     the node again with this cluster file, or remove its inventory",
+                    inventory.epoch,
+                    config.get_epoch()
+                );
+                inventories.push(inventory);
+            }
+        }
+        ensure!(
+            !inventories.is_empty(),
+            "{:?} has no inventory; copy those of `lanecast restore inspect` there",
+            self.directory
+        );
+        Ok(inventories)
+    }
+
+    fn load_manifest(&self, config: &ClusterConfig) -> Result<RestoreManifest> {
+        let restore = config.restores.iter().rfind(|restore| restore.generation_id.is_some());
+        let restore = restore
+            .context("the cluster file lists no restore; use the one of `lanecast restore plan`")?;
+        let path = self.directory.join(MANIFEST_NAME);
+        let manifest: RestoreManifest = read_restore_file(&path)?;
+        ensure!(
+            manifest.restore == *restore,
+            "{path:?} is of epoch {}, and the cluster file's last restore of epoch {}; copy both \
+             files from the last `lanecast restore plan`",
+            manifest.restore.epoch,
+            restore.epoch
+        );
+        Ok(manifest)
+    }
 }
 
-fn commit_epoch(mut editor: ClusterEditor, restore: Restore) -> Result<()> {
-    let Restore { epoch, first_position, .. } = restore;
-    editor.commit_restore(restore)?;
-    print_line(&format!(
-        "Epoch {epoch} keeps the order below position {first_position}. Wrote revision {} of the \
-         cluster file. Copy it to every node and bank.",
-        editor.config.revision
-    ));
-    Ok(())
+fn read_restore_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    decode_restore_file(&bytes)
+        .with_context(|| format!("{path:?} is damaged, or of another version of lanecast"))
 }
 
-fn print_outcome(name: &str, is_changed: bool) {
-    print_line(&format!("{name} {} restored.", if is_changed { "is" } else { "was already" }));
+fn write_restore_file(path: &Path, record: &impl Serialize) -> Result<()> {
+    let path = std::path::absolute(path)?;
+    (SystemDisk.create_directory(path.parent().expect("the file is in a directory")))
+        .and_then(|()| write_file_atomically(&SystemDisk, &path, &encode_restore_file(record)))
+        .with_context(|| format!("cannot write {path:?}; see --restore-directory"))
+}
+
+fn open_archive(config: &ClusterConfig) -> Result<Archive> {
+    let url = (config.retention.get_archive_url())
+        .context("the cluster file does not have retention.history=\"archive\"")?;
+    Ok(Archive::open(url, list_variables())?)
+}
+
+fn get_node_name(config: &ClusterConfig, node: NodeId) -> &str {
+    &config.find_node(node).expect("the node is listed").name
+}
+
+fn print_outcome(name: &str, state: &str) {
+    print_line(&format!("{name} {state}."));
 }
 
 /// A closed standard output must not interrupt the restore.
