@@ -1,5 +1,7 @@
 # A bit that flipped in a gateway was ordered
 
+The buffers under "Limit" [now have checksums](buffer-checksums.md).
+
 **Found by** a model reading the code, after [entries got verified](entry-checksums.md).
 
 **How it showed.** In the simulator, a `Forward` request with one changed bit was ordered, and the client got `ordered` for a payload that it had not sent.

@@ -1,5 +1,7 @@
 # A changed result in a lookup reply reached the client
 
+The buffers under "Limit" [now have checksums](buffer-checksums.md).
+
 - **Found by** a model reading the [checksum on results](bug-results-omit-rejection.md), and confirmed in the simulator. On real processes it needs damaged memory.
 - **Cause.** That checksum covered only the stream of results. Lookups, and retries of older transactions, get their results and commit times in another message.
 - **Fix.** The replica adds each result to a checksum as it reads it from the result log. The gateway's node discards a reply that differs, and the gateway asks again.

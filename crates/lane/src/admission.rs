@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use lanecast_protocol::limits::BATCH_BYTES_MAX;
 use lanecast_protocol::{
     AdmissionResult, Batch, BatchBuilder, DuplicateStatus, Entry, IdHasher, IdKey, IdQueryResult,
-    LogIndex, PayloadHash, Refusal, Term, Transaction,
+    LogIndex, PayloadHash, RecordChecksum, Refusal, Term, Transaction,
 };
 
 use crate::limits::PENDING_BATCH_COUNT_MAX;
@@ -38,6 +38,8 @@ pub struct Admission {
     pending_bytes_max: usize,
     /// Becomes the entry at `open_index`, the next one in the log.
     open_batch: BatchBuilder,
+    /// The gateways' checksum of each record of `open_batch`.
+    open_checksums: Vec<RecordChecksum>,
     open_index: LogIndex,
 }
 
@@ -62,6 +64,7 @@ impl Admission {
             pending_bytes: 0,
             pending_bytes_max,
             open_batch: BatchBuilder::default(),
+            open_checksums: Vec::new(),
             open_index,
         }
     }
@@ -103,7 +106,7 @@ impl Admission {
     pub fn admit_transaction(
         &mut self,
         lookup_sequence: Option<u64>,
-        transaction: Transaction<'_>,
+        (transaction, checksum): (Transaction<'_>, RecordChecksum),
         (key, payload_hash): (IdKey, PayloadHash),
     ) -> AdmissionResult {
         if let Some((pending_index, original_hash)) = self.pending.find_id(key) {
@@ -123,6 +126,7 @@ impl Admission {
         }
         let (term, index, offset) = (self.term, self.open_index, self.open_batch.get_count());
         self.open_batch.push(transaction);
+        self.open_checksums.push(checksum);
         self.pending.push_id(key, payload_hash);
         AdmissionResult::Pending {
             duplicate_status: DuplicateStatus::Original,
@@ -146,6 +150,8 @@ impl Admission {
 
     /// Returns the batch, possibly empty, of the entry at `index`. Requires a call for every entry
     /// of the term, because admission results have already named that index.
+    ///
+    /// Panics if a record has changed since its admission. The next leader then gets it again from its client.
     pub fn seal_batch(&mut self, index: LogIndex) -> Batch {
         assert_eq!(index, self.open_index, "an entry was appended without the open batch");
         self.open_index = index.next();
@@ -153,6 +159,10 @@ impl Admission {
             return Batch::default();
         }
         let batch = self.open_batch.take_batch();
+        assert!(
+            batch.iter().map(RecordChecksum::from_transaction).eq(self.open_checksums.drain(..)),
+            "the batch of index={index} does not match its records' checksums; check this machine's memory"
+        );
         self.record_batch(self.term, index, &batch);
         batch
     }
@@ -208,7 +218,8 @@ mod tests {
         let id = id.to_le_bytes();
         let transaction = build_transaction(&id);
         let hashes = IdHasher::new(&[0; 16]).hash_transaction(transaction);
-        admission.admit_transaction(Some(0), transaction, hashes)
+        let checksum = RecordChecksum::from_transaction(transaction);
+        admission.admit_transaction(Some(0), (transaction, checksum), hashes)
     }
 
     /// Admits IDs from `first_id` until one is `busy`, sealing a batch after each, and returns how
@@ -271,6 +282,16 @@ mod tests {
                 assert_eq!(admit_id(&mut admission, id), admission_result, "id={id}");
             }
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "does not match its records' checksums")]
+    fn open_batch_with_a_flipped_bit_is_not_sealed() {
+        let mut admission = Admission::new(Term(1), LogIndex(1), 0, usize::MAX);
+        admit_id(&mut admission, 0);
+        admission.open_batch = BatchBuilder::default();
+        admission.open_batch.push(build_transaction(&1_u64.to_le_bytes()));
+        admission.seal_batch(LogIndex(1));
     }
 
     #[test]

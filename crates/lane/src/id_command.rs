@@ -1,8 +1,8 @@
 //! Hashing and ID index access, which run off the consensus thread because they may wait for disk.
 
 use lanecast_protocol::{
-    Batch, IdGap, IdHasher, IdKey, IdLookup, IdPolicies, IdRecord, IdTime, LaneId, LogIndex,
-    NodeId, PayloadHash, Position, StoredBatch,
+    Batch, ForwardChecksum, IdGap, IdHasher, IdKey, IdLookup, IdPolicies, IdRecord, IdTime, LaneId,
+    LogIndex, NodeId, PayloadHash, Position, StoredBatch,
 };
 
 use crate::Completion;
@@ -81,6 +81,8 @@ pub struct AdmissionLookup {
     pub request_id: u64,
     pub lanes: Vec<LaneId>,
     pub batch: Batch,
+    /// The gateway's checksum of `lanes` and `batch`. It is verified after the lookup, and so covers that too.
+    pub checksum: ForwardChecksum,
 }
 
 /// Each vector has one element per transaction of the request.

@@ -101,6 +101,7 @@ impl Arguments {
             sequence: batch_number,
             gateway: NodeId(1),
             request_id: first_number,
+            checksum: Default::default(),
             lanes: vec![
                 self.compute_lane(first_number / BATCH_RECORD_COUNT);
                 record_count as usize

@@ -1,9 +1,9 @@
-//! The checksum that covers a transaction from its arrival at a gateway to its arrival at the leader.
+//! The checksum that covers a transaction from its arrival at a gateway to its admission by the leader.
 
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::{Batch, LaneId, Transaction};
+use crate::{LaneId, Transaction};
 
 /// An odd multiplier, so that each step of a [`ForwardChecksum`] is a bijection.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
@@ -24,10 +24,13 @@ impl RecordChecksum {
 pub struct ForwardChecksum(u64);
 
 impl ForwardChecksum {
-    pub fn from_request(lanes: &[LaneId], batch: &Batch) -> ForwardChecksum {
+    pub fn from_records(
+        lanes: &[LaneId],
+        records: impl IntoIterator<Item = RecordChecksum>,
+    ) -> ForwardChecksum {
         let mut checksum = ForwardChecksum::default();
-        for (&lane, transaction) in lanes.iter().zip(batch.iter()) {
-            checksum.add_record(lane, RecordChecksum::from_transaction(transaction));
+        for (&lane, record) in lanes.iter().zip(records) {
+            checksum.add_record(lane, record);
         }
         checksum
     }

@@ -4,7 +4,7 @@
 
 use lanecast_protocol::{
     AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey, IdRecord, LaneId,
-    LaneMessage, PayloadHash, Refusal, Role, Round, Timestamp, Transaction,
+    LaneMessage, PayloadHash, RecordChecksum, Refusal, Role, Round, Timestamp, Transaction,
 };
 
 use super::LaneHost;
@@ -35,30 +35,15 @@ impl LaneHost {
             return;
         }
         // Half of the queue is reserved for inserts, which followers need in order to make progress.
-        let refusal = if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
-            Some(Refusal::Busy)
-        } else if ForwardChecksum::from_request(&lanes, &batch) != checksum {
-            tracing::error!(
-                gateway = %gateway.node,
-                request_id,
-                "refusing transactions that do not match their checksum; check the memory of both nodes"
-            );
-            Some(Refusal::Unavailable)
-        } else {
-            None
-        };
-        if let Some(refusal) = refusal {
-            let admission_results = vec![AdmissionResult::Refused(refusal); lanes.len()];
-            let message =
-                GatewayMessage::AdmissionResults { request_id, admission_results, slack_us: None };
-            effects.outbox.send_message(gateway, message);
-            return;
+        if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
+            let refusal = build_refusal(request_id, lanes.len(), Refusal::Busy);
+            return effects.outbox.send_message(gateway, refusal);
         }
         self.id_queue_bytes += batch.as_bytes().len();
         let (sequence, gateway) = (self.context.lookup_count, gateway.node);
         self.context.lookup_count += 1;
         self.worker_timers.issued_lookup_count += 1;
-        let request = AdmissionLookup { sequence, gateway, request_id, lanes, batch };
+        let request = AdmissionLookup { sequence, gateway, request_id, lanes, batch, checksum };
         effects.id_commands.push(IdCommand::AdmissionLookup(request));
     }
 
@@ -85,6 +70,20 @@ impl LaneHost {
     ) {
         self.worker_timers.completed_lookup_count += 1;
         self.id_queue_bytes -= request.batch.as_bytes().len();
+        let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
+        let mut checksums = Vec::with_capacity(records.len());
+        checksums.extend(request.batch.iter().map(RecordChecksum::from_transaction));
+        if ForwardChecksum::from_records(&request.lanes, checksums.iter().copied())
+            != request.checksum
+        {
+            tracing::error!(
+                gateway = %gateway.node,
+                request.request_id,
+                "refusing transactions that do not match their checksum; check the memory of both nodes"
+            );
+            let refusal = build_refusal(request.request_id, records.len(), Refusal::Unavailable);
+            return self.context.deferred_messages.push((gateway, refusal.into()));
+        }
         for (&lane, &(key, _)) in request.lanes.iter().zip(&hashes) {
             if let Some(admission) = self.find_lane(lane).and_then(Lane::get_admission) {
                 admission.prefetch_id(key);
@@ -101,13 +100,12 @@ impl LaneHost {
             admission_results.push(decide_admission_result(
                 lane,
                 sequence,
-                transaction,
+                (transaction, checksums[index]),
                 hashes,
                 record,
                 header_count_max,
             ));
         }
-        let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
         let slack_us =
             Some(self.context.ticks.get_next_tick().duration_since(now).as_micros() as u32);
         let message = GatewayMessage::AdmissionResults {
@@ -119,6 +117,11 @@ impl LaneHost {
     }
 }
 
+fn build_refusal(request_id: u64, transaction_count: usize, refusal: Refusal) -> GatewayMessage {
+    let admission_results = vec![AdmissionResult::Refused(refusal); transaction_count];
+    GatewayMessage::AdmissionResults { request_id, admission_results, slack_us: None }
+}
+
 /// Admits `transaction` to `lane` if its ID is new and this node leads. `record` is what the lookup
 /// numbered `sequence` found in the ID index. Without a commit time, `sequence` is `None` and a new ID
 /// is refused.
@@ -126,7 +129,7 @@ impl LaneHost {
 fn decide_admission_result(
     lane: Option<&mut Lane>,
     sequence: Option<u64>,
-    transaction: Transaction<'_>,
+    checked @ (transaction, _): (Transaction<'_>, RecordChecksum),
     hashes @ (_, payload_hash): (IdKey, PayloadHash),
     record: Option<IdRecord>,
     header_count_max: usize,
@@ -143,7 +146,7 @@ fn decide_admission_result(
             position: record.position,
         },
         (None, Some(_)) if is_full => AdmissionResult::Refused(Refusal::Busy),
-        (None, Some(admission)) => admission.admit_transaction(sequence, transaction, hashes),
+        (None, Some(admission)) => admission.admit_transaction(sequence, checked, hashes),
         (None, None) => AdmissionResult::Refused(Refusal::Unavailable),
     }
 }
