@@ -30,7 +30,7 @@ use std::time::Duration;
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
     AnswerCounters, ClusterConfig, Endpoint, GatewayMessage, GatewayStatus, Input, LaneMessage,
-    LogIndex, NodeConfig, NodeId, OrderPoint, Outbox, Position, Request, Role, RoleStatus,
+    LogIndex, NodeConfig, NodeId, Outbox, Position, Request, Role, RoleStatus,
     SUBSCRIPTION_RENEWAL, SessionId, Term, Timestamp,
 };
 use lanecast_timing::{CalibratedClock, RoundCutoff};
@@ -74,8 +74,6 @@ pub struct Gateway {
     node: NodeId,
     region: String,
     order: OrderView,
-    /// The last one that each lane node has stated.
-    low_watermarks: BTreeMap<NodeId, OrderPoint>,
     results: ResultTracker,
     lookups: Lookups,
     /// Per lane, the entries that admission results have named, and that are in no summary yet.
@@ -117,7 +115,6 @@ impl Gateway {
             region: node.region.clone(),
             lookups: Lookups::new(first_request_id),
             order: OrderView::new(&config, node, now),
-            low_watermarks: BTreeMap::new(),
             results: ResultTracker::new(config.rank_endpoints_for_node(Role::Replica, node), now),
             entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
             waiter_count: 0,
@@ -300,8 +297,7 @@ impl Gateway {
                 self.lookups.handle_results(&results);
             }
             GatewayMessage::IdQueryReply(reply) => self.lookups.handle_reply(&reply, &self.order),
-            GatewayMessage::LinkProbe { is_answered, low_watermark } => {
-                self.low_watermarks.insert(source.node, low_watermark);
+            GatewayMessage::LinkProbe { is_answered } => {
                 self.handle_link_probe(now, source.node, is_answered);
                 outbox.send_message(source, LaneMessage::LinkReply);
             }

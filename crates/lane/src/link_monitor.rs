@@ -8,8 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, GatewayMessage, HealthReport, LaneId, NodeId, OrderPoint, Outbox,
-    Round, Timestamp,
+    ClusterConfig, Endpoint, GatewayMessage, HealthReport, LaneId, NodeId, Outbox, Round, Timestamp,
 };
 
 use crate::peer_monitor::PeerMonitor;
@@ -60,22 +59,13 @@ pub struct LinkMonitor {
 
 impl LinkMonitor {
     /// Sends the probes that are due.
-    pub fn send_probes(
-        &mut self,
-        time: Timestamp,
-        gateways: &[Endpoint],
-        low_watermark: OrderPoint,
-        outbox: &mut Outbox,
-    ) {
+    pub fn send_probes(&mut self, time: Timestamp, gateways: &[Endpoint], outbox: &mut Outbox) {
         if time >= self.next_probe {
             self.next_probe = time + PROBE_INTERVAL;
             for &gateway in gateways {
                 let is_answered =
                     self.gateway_reply_times.get(&gateway.node) >= Some(&self.probed_at);
-                outbox.send_message(
-                    gateway,
-                    GatewayMessage::LinkProbe { is_answered, low_watermark },
-                );
+                outbox.send_message(gateway, GatewayMessage::LinkProbe { is_answered });
             }
             self.probed_at = time;
         }

@@ -9,7 +9,7 @@ use strum::IntoStaticStr;
 use crate::{
     AdmissionResult, AppliedHashes, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage,
     FeedCursor, FeedEntries, HealthReport, IdChunk, IdExpiry, IdGap, IdKey, IdQuery, IdQueryReply,
-    Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, OrderPoint, Position, Readiness,
+    Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, Position, Readiness,
     RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
     SyncedRecords, Term, Timestamp,
 };
@@ -120,9 +120,8 @@ pub enum GatewayMessage {
     /// The reply to [`LaneMessage::RateProbe`].
     RateReply { sent_at: Timestamp, time: Timestamp },
     /// From each lane node, periodically: tests both directions of the link between them. `is_answered`
-    /// states whether a reply has arrived since the previous probe. `low_watermark` is that of the sender's
-    /// summaries, and can confirm the receiver's first one.
-    LinkProbe { is_answered: bool, low_watermark: OrderPoint },
+    /// states whether a reply has arrived since the previous probe.
+    LinkProbe { is_answered: bool },
 }
 
 /// A message to an aggregator.

@@ -63,7 +63,7 @@ impl LaneHost {
     /// Probes the gateways, and compares this node's links with those of its peers.
     pub(super) fn poll_links(&mut self, outbox: &mut Outbox) {
         let HostContext { links, peers, order, config, .. } = &mut self.context;
-        links.send_probes(peers.get_time(), &self.gateways, order.get_low_watermark(), outbox);
+        links.send_probes(peers.get_time(), &self.gateways, outbox);
         links.update_state(order.get_end().round, config, peers);
     }
 
