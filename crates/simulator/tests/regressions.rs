@@ -182,26 +182,29 @@ fn held_call_resumes_after_a_power_loss_of_the_only_gateway() {
     check_held_call_resumes(Cluster::cut_power);
 }
 
-/// An open bug: see `journal/bug-seed-300553-resumes-late.md`.
+/// See `journal/bug-seed-300553-resumes-late.md`.
 #[test]
-#[should_panic(expected = "waiting until delivery resumes (P4)")]
 fn restarted_replica_does_not_wait_for_a_donor_whose_last_snapshot_failed() {
     let (rtt_ms, disk_latency) = ([2, 4, 5], Duration::from_millis(16));
-    let mut topology = Topology { replica_count: 2, rtt_ms, disk_latency, ..Topology::default() };
+    let mut topology = Topology { rtt_ms, disk_latency, ..Topology::default() };
     topology.retention.snapshot_interval_s = 8.0;
     topology.settings.log_cache_mib = 0;
     topology.snapshots = SnapshotOptions { chunk_bytes: 3, replay_bytes_min: 0 };
     let mut cluster = Cluster::start(topology, 1);
-    let [replica, donor] = cluster.list_nodes_with_role(Role::Replica)[..] else { unreachable!() };
+    // Each donor needs a peer that confirms its snapshots.
+    let replicas = cluster.list_nodes_with_role(Role::Replica);
+    let (replica, donors) = (replicas[0], &replicas[1..]);
     cluster.crash_node(replica);
     cluster.start_load(Load { rate: 50.0, memo_bytes_max: 2000, ..Load::default() });
     cluster.wait_until(2 * TIMEOUT, "the snapshot begins", |cluster| {
-        !cluster.list_snapshot_files(donor).is_empty()
+        donors.iter().any(|&donor| !cluster.list_snapshot_files(donor).is_empty())
     });
-    cluster.exhaust_disk(donor);
+    donors.iter().for_each(|&donor| cluster.exhaust_disk(donor));
     cluster.run_for(Duration::from_millis(100));
-    cluster.heal_disk(donor);
-    assert_eq!(cluster.get_snapshot_status(donor).latest, None);
+    for &donor in donors {
+        cluster.heal_disk(donor);
+        assert_eq!(cluster.get_snapshot_status(donor).latest, None);
+    }
 
     cluster.start_node(replica);
     let call = cluster.submit_to_lane(LANE);

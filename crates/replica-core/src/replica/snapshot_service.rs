@@ -256,7 +256,9 @@ impl<S: StateMachine> Replica<S> {
                 requested_round,
                 applied_position,
             } if state_machine == name => {
-                let lag = lag.filter(|_| fetcher.build_status().is_none());
+                let lag = lag.filter(|_| {
+                    fetcher.build_status().is_none() && producer.accepts_peer_requests(now)
+                });
                 let is_current = lag.is_some_and(|lag| lag.is_current());
                 let is_near_head = lag.is_some_and(|lag| lag.is_near_head());
                 if let Some(round) = requested_round.filter(|_| is_near_head) {

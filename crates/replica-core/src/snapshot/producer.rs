@@ -76,9 +76,14 @@ impl Producer {
         matches!(self.activity, ProducerState::Idle).then(|| requested.fold(periodic, Round::min))
     }
 
+    /// Returns false for a while after a failed snapshot.
+    pub fn accepts_peer_requests(&self, now: Timestamp) -> bool {
+        now >= self.peers_ignored_until
+    }
+
     pub fn handle_peer_request(&mut self, now: Timestamp, round: Round) {
         let latest_round = self.catalog.get_latest().map(SnapshotManifest::get_round);
-        if latest_round < Some(round) && now >= self.peers_ignored_until {
+        if latest_round < Some(round) && self.accepts_peer_requests(now) {
             self.peer_round = Some(self.peer_round.map_or(round, |other| other.min(round)));
         }
     }

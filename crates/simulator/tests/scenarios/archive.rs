@@ -131,12 +131,13 @@ fn replica_that_restored_a_snapshot_continues_the_archive_without_a_gap() {
 #[test]
 fn slow_writer_loses_its_race_without_a_fork() {
     let (mut cluster, replicas) = start_loaded_cluster(HistoryPolicy::Archive);
-    // The writer loses a race only if an append is in flight when another replica takes over.
-    for index in 0..20 {
-        if index >= 4 && cluster.get_coverage().get_count(RareState::ArchiveRaceLost) > 0 {
-            break;
-        }
+    for _ in 0..4 {
         cluster.run_for(Duration::from_secs(2));
+        // The append of this block's segment is the first slow request.
+        let block_count = cluster.get_written_block_count();
+        cluster.wait_until(TIMEOUT, "a block is written", |cluster| {
+            cluster.get_written_block_count() > block_count
+        });
         let writer = list_writers(&cluster, &replicas)[0];
         let slow_link = ArchiveLink { delay_max: Duration::from_secs(20), failure_ratio: 0.0 };
         cluster.set_archive_link(writer, slow_link);
