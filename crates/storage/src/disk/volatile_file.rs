@@ -2,9 +2,10 @@
 //! own `/dev/shm`. No backup or rollback of a disk changes them.
 //!
 //! A file holds the words, and then the path of the directory that they describe. Its users hold a
-//! shared lock. Once there are many files, opening one removes the unlocked ones whose directory no
+//! shared lock. Once there are many files, opening one removes the old, unlocked ones whose directory no
 //! longer exists.
 
+use std::cmp::Reverse;
 use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
@@ -23,7 +24,8 @@ use super::{VOLATILE_WORD_COUNT, VolatileWords};
 /// Names the tmpfs under which the files are kept, in place of `/dev/shm`.
 pub const VOLATILE_DIRECTORY_VARIABLE: &str = "LANECAST_VOLATILE_DIRECTORY";
 const WORDS_BYTES: usize = VOLATILE_WORD_COUNT * size_of::<u64>();
-/// Up to this many files of one page are kept, since a missing directory may only be unmounted or renamed.
+/// The most recently opened files, of one page each, are never removed. A directory that seems to be
+/// missing may be unmounted, renamed, or in another mount namespace.
 const KEPT_FILE_COUNT: usize = 1024;
 
 #[derive(Debug)]
@@ -44,16 +46,23 @@ impl VolatileWords for VolatileFile {
 /// See [`super::Disk::map_volatile_words`].
 pub(super) fn map_words(key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
     let parent = open_parent_directory()?;
-    if fs::read_dir(&parent)?.count() > KEPT_FILE_COUNT {
-        remove_stale_files(&parent)?;
+    if fs::read_dir(&parent)?.count() > 2 * KEPT_FILE_COUNT {
+        remove_stale_files(&parent, KEPT_FILE_COUNT)?;
     }
     map_file(&parent, key, directory)
 }
 
-fn remove_stale_files(parent: &Path) -> io::Result<()> {
-    remove_files(parent, |file, directory| {
+fn remove_stale_files(parent: &Path, kept_count: usize) -> io::Result<()> {
+    let mut paths = list_paths(parent)?;
+    paths.sort_by_cached_key(|path| Reverse(path.metadata().and_then(|file| file.modified()).ok()));
+    remove_files(paths.iter().skip(kept_count), |file, directory| {
         matches!(directory.try_exists(), Ok(false)) && file.try_lock().is_ok()
-    })
+    });
+    Ok(())
+}
+
+fn list_paths(parent: &Path) -> io::Result<Vec<PathBuf>> {
+    fs::read_dir(parent)?.map(|entry| Ok(entry?.path())).collect()
 }
 
 fn map_file(parent: &Path, key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
@@ -71,7 +80,10 @@ fn map_file(parent: &Path, key: u64, directory: &Path) -> io::Result<Arc<dyn Vol
 /// Removes the words that describe `directory`, as a reboot does. Its node must be stopped.
 pub fn remove_volatile_words(directory: &Path) -> io::Result<()> {
     let expected = fs::canonicalize(directory)?;
-    remove_files(&open_parent_directory()?, |_, directory| directory == expected)
+    remove_files(list_paths(&open_parent_directory()?)?.iter(), |_, directory| {
+        directory == expected
+    });
+    Ok(())
 }
 
 /// Returns this user's directory, which must be in memory and closed to other users.
@@ -94,18 +106,19 @@ fn open_parent_directory() -> io::Result<PathBuf> {
     Ok(path)
 }
 
-/// Removes each file in `parent` for which `is_selected(file, described_directory)` holds.
-fn remove_files(parent: &Path, is_selected: impl Fn(&File, &Path) -> bool) -> io::Result<()> {
-    for entry in fs::read_dir(parent)? {
-        let path = entry?.path();
+/// Removes each of `paths` for which `is_selected(file, described_directory)` holds.
+fn remove_files<'a>(
+    paths: impl Iterator<Item = &'a PathBuf>,
+    is_selected: impl Fn(&File, &Path) -> bool,
+) {
+    for path in paths {
         // Another process may be creating or removing the file.
-        let (Ok(file), Ok(bytes)) = (File::open(&path), fs::read(&path)) else { continue };
+        let (Ok(file), Ok(bytes)) = (File::open(path), fs::read(path)) else { continue };
         let name = bytes.get(WORDS_BYTES..).and_then(|name| name.split(|&byte| byte == 0).next());
         if name.is_some_and(|name| is_selected(&file, std::ffi::OsStr::from_bytes(name).as_ref())) {
             let _ = fs::remove_file(path);
         }
     }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -130,15 +143,16 @@ mod tests {
     #[test]
     fn file_of_a_removed_directory_is_removed_once_it_is_unused() {
         let [parent, removed, kept] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let count_remaining_files = || {
-            remove_stale_files(parent.path()).unwrap();
+        let count_remaining_files = |kept_count| {
+            remove_stale_files(parent.path(), kept_count).unwrap();
             fs::read_dir(parent.path()).unwrap().count()
         };
         map_file(parent.path(), 1, kept.path()).unwrap();
         let words = map_file(parent.path(), 2, removed.path()).unwrap();
         drop(removed);
-        assert_eq!(count_remaining_files(), 2);
+        assert_eq!(count_remaining_files(0), 2);
         drop(words);
-        assert_eq!(count_remaining_files(), 1);
+        assert_eq!(count_remaining_files(2), 2);
+        assert_eq!(count_remaining_files(0), 1);
     }
 }
