@@ -132,6 +132,19 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has stored no snapshot for 10 minutes."
 
+      - alert: LanecastBaseSnapshotOld
+        expr: min(lanecast_base_snapshot_lag_seconds) > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Fewer than two replicas verify the results or the statements, so the lanes cannot trim."
+
+      - alert: LanecastResultsLost
+        expr: lanecast_replica_lost_result_blocks > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} lacks results that no replica has or can recompute."
+
       - alert: LanecastArchiveBehind
         # A partitioned replica's head stops, and its lag with it, so it counts only if no replica is ready.
         expr: >-

@@ -91,6 +91,25 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_base_snapshot_lag_seconds{node="a"}', values: 900+0x31 }
+      - { series: 'lanecast_base_snapshot_lag_seconds{node="b"}', values: 60+0x15 900+0x15 }
+      - { series: 'lanecast_replica_lost_result_blocks{node="a"}', values: 0+0x15 1+0x15 }
+    alert_rule_test:
+      - { alertname: LanecastBaseSnapshotOld, eval_time: 15m, exp_alerts: [] }
+      - { alertname: LanecastResultsLost, eval_time: 15m, exp_alerts: [] }
+      - alertname: LanecastBaseSnapshotOld
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning }
+            exp_annotations: { summary: "Fewer than two replicas verify the results or the statements, so the lanes cannot trim." }
+      - alertname: LanecastResultsLost
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: warning, node: a }
+            exp_annotations: { summary: "a lacks results that no replica has or can recompute." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_replica_lag_seconds{node="a"}', values: 0+0x15 9+0x15 }
     alert_rule_test:
       - { alertname: LanecastReplicaLagging, eval_time: 15m, exp_alerts: [] }

@@ -1,4 +1,6 @@
-# Damaged balances prevent the rebuild of a later gap (open)
+# Damaged balances prevent the rebuild of a later gap
+
+Closed by [trimming to a base snapshot](base-snapshots.md).
 
 - **Found by** a model fixing [the same loss for transaction blocks](bug-scrub-prevents-rebuild.md).
 - **Symptom.** With `history = "discard"`, an account block or footer is damaged in the last full segment before a gap, or in one of its deltas. No peer has a copy, and its positions are trimmed.

@@ -1,5 +1,7 @@
 # A correct replica deleted its statements for a peer's snapshot
 
+Closed by [trimming to a base snapshot](base-snapshots.md).
+
 - **Found by** a model testing the replica fixes. With `history = "discard"`, the only statement replica applied payments while its peers were down, and returned after a trim.
 - **Cause.** A peer's snapshot [drops unconfirmed history](bug-diverged-history-survives-snapshot.md). The peers had computed the same states, but nobody asked them, and they kept their
   samples only for 256 s and in memory.

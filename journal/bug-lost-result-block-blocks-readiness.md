@@ -1,4 +1,6 @@
-# One lost block of results keeps all replicas not ready (open)
+# One lost block of results keeps all replicas not ready
+
+Closed by [trimming to a base snapshot](base-snapshots.md).
 
 - **Found by** a model testing the operator's procedures.
 - **Symptom.** With `history = "discard"`, the only copy of a result block is damaged. No replica is ready, and `status` says that no result is served, although all others are.

@@ -1,5 +1,7 @@
 # One damaged result block cost new replicas all later results
 
+Closed by [trimming to a base snapshot](base-snapshots.md).
+
 - **Found by** a model testing replicas.
 - **Symptom.** Two emptied replicas lacked 630 blocks, of which their donor had 629, and never became ready. Emptying one again restored the same snapshot, although the lanes had the whole log.
 - **Cause.** The log had one missing range, and only its first block was requested. A donor did not record the damage that it read. Results were never recomputed.

@@ -1,5 +1,7 @@
 # A rolling restart deleted statements
 
+Closed by [trimming to a base snapshot](base-snapshots.md).
+
 - **Found by** a model testing replicas. A model testing the core found the opposite case, in which an outvoted replica kept wrong statements.
 - **Symptom.** After a restart of each replica in turn, 2 million transfers after the last snapshot, no replica had their statements. They never came back, although the lanes
   had the whole log. The same held for any range that all statement replicas had skipped with a snapshot, or had dropped below 1 GiB of free space.

@@ -1,5 +1,7 @@
 # A shorter segment replaced the only copy of a damaged one
 
+Closed by [trimming to a base snapshot](base-snapshots.md).
+
 - **Found by** a model testing the fixes of the statements.
 - **Symptom.** With `history = "discard"`, a statement replica returned after a trim. Its peer had one flipped bit, or one transient `EIO`, in a segment of 5,104 positions, and overwrote it with the returned one's of 53.
 - **Cause.** An intact segment replaced a damaged one of its name, whatever their ends. One failed read marked a file as damaged until the next start.

@@ -1,5 +1,7 @@
 # A stopped replica without statements stopped trimming
 
+Closed by [trimming to a base snapshot](base-snapshots.md).
+
 - **Found by** a model testing the [trim limit for statements](bug-trim-loses-unstored-statements.md), of which it was a regression.
 - **Symptom.** With `history = "discard"`, all statement replicas lacked an old, trimmed range that `statements/missing` did not list yet, and another replica was down. No lane trimmed until it started.
 - **Cause.** The gap stays pending while any replica is silent, and every pending gap held the logs.

@@ -1,5 +1,7 @@
 # The lanes trimmed positions whose statements no replica had stored
 
+Closed by [trimming to a base snapshot](base-snapshots.md).
+
 - **Found by** a model testing the operator's procedures.
 - **Symptom.** With `history = "discard"`, the only statement replica had under 1 GiB free, or was down. The lanes trimmed, and after its restart those statements were missing.
 - **Cause.** Any replica's snapshot permitted trimming.

@@ -5,6 +5,9 @@
 //! count. Each region counts with its most advanced replica, so one that has stopped does not block
 //! trimming. A replica that catches up from a snapshot or is briefly behind blocks trimming while
 //! it renews its hold.
+//!
+//! With `history = "discard"`, a replica reports a cursor that is already `log_retention_s` before its base
+//! snapshot, so that a reader can enter the log for all of that time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -42,10 +45,13 @@ impl Retention {
             regions.entry(&node.region).or_default().insert(node.id, Report::default());
         }
         let retention_us = config.retention.get_log_retention().as_micros();
-        let round_us = config.get_round_duration().as_micros();
+        let retained_round_count = match config.retention.history {
+            HistoryPolicy::Discard => 0,
+            _ => config.retention.count_retained_rounds(config.get_round_duration()),
+        };
         Retention {
             history: config.retention.history,
-            retained_round_count: retention_us.div_ceil(round_us) as u64,
+            retained_round_count,
             retention_ms: retention_us.div_ceil(1000) as u64,
             lane_count: config.lanes.len(),
             reports: regions.into_values().collect(),

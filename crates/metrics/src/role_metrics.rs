@@ -269,6 +269,12 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
     let snapshot = status.snapshots.latest.unwrap_or_default();
     let help = "From the newest snapshot to the head.";
     set.add_duration("snapshot_lag_seconds", help, compute_lag(snapshot.round));
+    if let Some(base) = status.snapshots.base {
+        let help = "From the base snapshot to the head.";
+        set.add_duration("base_snapshot_lag_seconds", help, compute_lag(base.round));
+    }
+    let count = status.snapshots.lost_result_block_count;
+    set.add_gauge("replica_lost_result_blocks", "Blocks of results that no source has.", count);
     if let Some(archive) = &status.archive {
         let lag = compute_lag(archive.end.unwrap_or_default().round);
         set.add_duration("archive_lag_seconds", "From the archive's end to the head.", lag);

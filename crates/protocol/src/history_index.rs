@@ -1,5 +1,6 @@
 //! The interface between a replica and what a state machine derives from history outside its snapshots.
 
+use std::io::Read;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, SyncSender};
@@ -23,6 +24,8 @@ pub enum BackfillRequest {
     ListPeers { has_statements: bool, reply: Sender<Vec<NodeId>> },
     /// Asks for the result of [`HistoryIndex::answer_peer`] on `peer`. There may be no reply.
     AskPeer { peer: NodeId, request: Vec<u8>, reply: Sender<Bytes> },
+    /// Asks for the position and the state machine's bytes of each snapshot that the replica keeps.
+    OpenSnapshots { reply: Sender<Vec<(Position, Box<dyn Read + Send>)>> },
     /// Asks for the batches that hold the applied `positions`, in groups. The replica drops `groups`
     /// after the last one, or once it lacks the next batch or its results. It first sends an empty group
     /// if a silent peer may have those results.
@@ -46,9 +49,9 @@ pub trait HistoryIndex {
     /// Returns whether the index may lack positions that a source can still give it.
     fn is_backfill_pending(&self) -> bool;
 
-    /// Returns an upper bound of those positions, or 0 if there is none. Unless `counts_unlisted_peers`, it
-    /// may omit those that wait only for silent replicas without `statements = true`.
-    fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position;
+    /// Returns whether `positions` are confirmed and durable, and the index has read them back. It may lack those
+    /// that no source can give it. The replica repeats the call, and a call replaces the previous request.
+    fn verify_positions(&mut self, positions: Range<Position>) -> bool;
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest>;
 

@@ -81,6 +81,11 @@ impl RetentionConfig {
         Duration::from_secs_f64(self.log_retention_s)
     }
 
+    /// Returns `log_retention_s` in rounds.
+    pub fn count_retained_rounds(&self, round_duration: Duration) -> u64 {
+        self.get_log_retention().as_micros().div_ceil(round_duration.as_micros()) as u64
+    }
+
     pub fn get_snapshot_interval(&self) -> Duration {
         Duration::from_secs_f64(self.snapshot_interval_s)
     }

@@ -67,10 +67,12 @@ pub enum SnapshotMessage {
         first_block: u64,
     },
     /// Consecutive blocks as they are stored, from the first one at or after the requested one that the
-    /// sender has; none if it has no such block.
+    /// sender has; none if it has no such block or runs another state machine. Unless `is_final`, the sender may yet
+    /// regain or release a block that it has omitted.
     ResultBlocks {
         first_block: u64,
         bytes: Bytes,
+        is_final: bool,
     },
     /// A request to the receiver's [`crate::HistoryIndex`].
     IndexRequest {
@@ -94,6 +96,23 @@ pub enum SnapshotMessage {
         position: Position,
         time: Option<CommitTime>,
     },
+    Verification(VerificationReport),
+}
+
+/// What a replica that keeps a base snapshot has read back. See `docs/retention.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerificationReport {
+    pub epoch: u64,
+    /// That of the sender's cluster file.
+    pub revision: u64,
+    /// Whether the sender runs the cluster's state machine.
+    pub is_primary: bool,
+    /// Whether the sender has a [`crate::HistoryIndex`].
+    pub has_index: bool,
+    /// Two replicas have read back everything below this position.
+    pub verified_position: Position,
+    /// The sender has read back its snapshot at this point, and all from `verified_position` up to it.
+    pub end: Option<OrderPoint>,
 }
 
 /// What a replica can contribute to another one's catch-up.
@@ -151,6 +170,11 @@ pub struct SnapshotStatus {
     pub missing_result_block_count: u64,
     /// The result of [`crate::HistoryIndex::is_backfill_pending`].
     pub is_rebuilding_statements: bool,
+    /// The base snapshot of a replica that keeps one, or the start of the order until it has one. This field and the
+    /// next are not sent, so only the replica's own metrics have them.
+    pub base: Option<OrderPoint>,
+    /// The blocks of the result log that no replica has or can recompute.
+    pub lost_result_block_count: u64,
 }
 
 /// The layout of wire version 2. The last field is `missing_result_block_count` and [`REBUILD_FLAG`].
@@ -175,6 +199,7 @@ impl From<WireSnapshotStatus> for SnapshotStatus {
             transfer_count,
             missing_result_block_count: count_and_flag & !REBUILD_FLAG,
             is_rebuilding_statements: count_and_flag & REBUILD_FLAG != 0,
+            ..SnapshotStatus::default()
         }
     }
 }

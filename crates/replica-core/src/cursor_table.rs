@@ -137,6 +137,12 @@ impl CursorTable {
         self.cursors[..count].last().map(|(_, cursor)| cursor)
     }
 
+    /// Returns the last cursor at or before `round`.
+    pub fn find_cursor_by_round(&self, round: Round) -> Option<&StreamCursor> {
+        let count = self.cursors.partition_point(|entry| entry.1.order_point.round <= round);
+        self.cursors[..count].last().map(|(_, cursor)| cursor)
+    }
+
     pub fn get_oldest_cursor(&self) -> Option<&StreamCursor> {
         self.cursors.first().map(|(_, cursor)| cursor)
     }
@@ -152,11 +158,6 @@ impl CursorTable {
         self.first_indexes.insert(lane, first_index);
         let count = self.cursors.partition_point(|(_, cursor)| self.is_trimmed(cursor));
         self.last_trimmed = self.cursors.drain(..count).next_back().or(self.last_trimmed.take());
-    }
-
-    /// Returns a position below which no stream from the lanes' logs can start.
-    pub fn get_trimmed_end(&self) -> Position {
-        self.last_trimmed.as_ref().map_or(Position(0), |(_, cursor)| cursor.order_point.position)
     }
 
     fn is_over_capacity(&self) -> bool {
@@ -267,26 +268,5 @@ mod tests {
             let start = table.find_cursor(Position(round)).unwrap().order_point.round.0;
             assert!(round - start <= (head - round) / 5, "no cursor is near round={round}");
         }
-    }
-
-    /// An open bug: see `journal/bug-thinned-cursors-hide-retained-history.md`.
-    #[test]
-    #[should_panic(expected = "a retained position has no cursor")]
-    fn first_retained_entry_is_readable_after_a_trim() {
-        let mut table = CursorTable::new(StreamCursor::new(1));
-        for round in 1..=3 * CURSOR_INTERVAL_ROUND_COUNT {
-            table.record_progress(1, Round(round), || {
-                let mut cursor = StreamCursor::new(1);
-                cursor.order_point.round = Round(round);
-                cursor.order_point.position = Position(round);
-                cursor.entries[0].index = LogIndex(round);
-                cursor
-            });
-        }
-        let first_index = CURSOR_INTERVAL_ROUND_COUNT * 3 / 2;
-        assert!(table.find_cursor(Position(first_index)).is_some());
-        table.remove_trimmed_cursors(LaneId(0), LogIndex(first_index));
-        let cursor = table.find_cursor(Position(first_index));
-        assert!(cursor.is_some(), "a retained position has no cursor");
     }
 }

@@ -9,12 +9,12 @@
 
 mod apply;
 mod archive_replay;
+mod base_snapshot;
 mod confirmation;
 mod cursor_copy;
 mod epoch_check;
 mod fan_out;
 mod history_service;
-mod index_retention;
 mod index_service;
 mod messages;
 mod result_repair;
@@ -46,10 +46,10 @@ use crate::snapshot::catalog::{Catalog, Fallback};
 use crate::standing::Standing;
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 use crate::tails::TailSet;
+use base_snapshot::BaseSnapshot;
 use confirmation::ResultPublisher;
 use cursor_copy::CursorCopy;
 use epoch_check::EpochCheck;
-use index_retention::IndexRetention;
 use index_service::IndexService;
 use result_repair::ResultRepair;
 use sessions::Session;
@@ -114,7 +114,7 @@ pub struct Replica<S> {
     snapshots: Snapshots,
     result_repair: ResultRepair,
     index_service: IndexService,
-    index_retention: IndexRetention,
+    base_snapshot: BaseSnapshot,
     cursor_copy: CursorCopy,
     /// Whether the last entries that were applied together were small.
     is_lightly_loaded: bool,
@@ -171,10 +171,10 @@ impl<S: StateMachine> Replica<S> {
             result_repair: ResultRepair::default(),
             cursor_copy: CursorCopy::default(),
             index_service: IndexService::new(first_stream_id),
-            index_retention: IndexRetention::new(first_stream_id),
+            base_snapshot: BaseSnapshot::new(config.get_epoch()),
             forwarder: Forwarder::new(now, &config, node, Role::Replica, forwarder_id),
             stream: open_applied_stream(now, &config, node, &start, first_stream_id),
-            snapshots: Snapshots::new(&config, node, name, catalog, store.options),
+            snapshots: Snapshots::new(&config, node, name, catalog, store),
             state,
             aggregators: SummarySubscription::new(&config, ranked_aggregators, now),
             head: None,

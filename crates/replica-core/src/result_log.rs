@@ -154,6 +154,10 @@ impl ResultLog {
         self.find_missing_blocks(0).unwrap_or(self.block_count..self.block_count)
     }
 
+    pub fn list_missing_blocks(&self) -> &[Range<u64>] {
+        &self.missing_blocks
+    }
+
     pub fn count_missing_blocks(&self) -> u64 {
         self.missing_blocks.iter().map(|blocks| blocks.end - blocks.start).sum()
     }

@@ -2,10 +2,10 @@
 //!
 //! ```text
 //! field = epoch, confirmed_position, origin.node + 1 or 0, origin.position, foreign_peer_count,
-//!         index_detach_position + 1 or 0, stored_index_end, dispute.position, foreign_peer..., disagreeing_peer...
+//!         index_detach_position + 1 or 0, verified_position, dispute.position, foreign_peer..., disagreeing_peer...
 //! ```
 //!
-//! Version 1 has no foreign peers, and an unused flag in place of their count.
+//! Version 1 has no foreign peers, and unused fields in place of their count and of `verified_position`.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -45,8 +45,8 @@ pub struct Standing {
     /// Present from a peer's snapshot, or a run without the history index, until an index has been opened. What
     /// was indexed before from this position on may be of another state than the snapshots.
     pub(crate) index_detach_position: Option<Position>,
-    /// The position of the last snapshot at which the history index had nothing left to store or rebuild.
-    pub(crate) stored_index_end: Position,
+    /// Two replicas have read back the results and the statements below this position.
+    pub(crate) verified_position: Position,
     pub(crate) dispute: Option<Dispute>,
 }
 
@@ -66,10 +66,10 @@ impl Standing {
         let mut standing =
             stored.unwrap_or(Standing { confirmed_position: position, ..Standing::default() });
         standing.confirmed_position = standing.confirmed_position.min(position);
-        standing.stored_index_end = standing.stored_index_end.min(position);
         standing.origin.take_if(|origin| origin.position > position);
         if let Some(position) = config.find_first_reassigned_position(standing.epoch) {
             standing.confirmed_position = standing.confirmed_position.min(position);
+            standing.verified_position = standing.verified_position.min(position);
             standing
                 .dispute
                 .iter_mut()
@@ -101,7 +101,7 @@ impl StandingFile {
         let fields = fields.inspect_err(|error| self.file.log_read_error(error)).ok()?;
         let (&[epoch, confirmed, origin_node, origin_position, foreign_count], fields) =
             fields.split_first_chunk()?;
-        let (&[index_detach_position, stored_index_end, disputed], peers) =
+        let (&[index_detach_position, verified_position, disputed], peers) =
             fields.split_first_chunk()?;
         let mut peers = peers.iter().map(|&id| NodeId(id as u16));
         let foreign_count = if is_version_1 { 0 } else { foreign_count as usize };
@@ -116,7 +116,7 @@ impl StandingFile {
             }),
             foreign_peers,
             index_detach_position: index_detach_position.checked_sub(1).map(Position),
-            stored_index_end: Position(stored_index_end),
+            verified_position: Position(if is_version_1 { 0 } else { verified_position }),
             dispute: (!disagreeing_peers.is_empty())
                 .then_some(Dispute { position: Position(disputed), disagreeing_peers }),
         })
@@ -137,7 +137,7 @@ impl StandingFile {
             origin,
             foreign_peers,
             index_detach_position,
-            stored_index_end,
+            verified_position,
             dispute,
         }) = &self.unwritten
         else {
@@ -150,7 +150,7 @@ impl StandingFile {
             origin.map_or(0, |origin| origin.position.0),
             foreign_peers.len() as u64,
             index_detach_position.map_or(0, |position| position.0 + 1),
-            stored_index_end.0,
+            verified_position.0,
             dispute.as_ref().map_or(0, |dispute| dispute.position.0),
         ];
         let disagreeing_peers = dispute.iter().flat_map(|dispute| &dispute.disagreeing_peers);
@@ -182,7 +182,7 @@ mod tests {
             origin: Some(StateOrigin { node: NodeId(0), position: Position(40) }),
             foreign_peers: BTreeSet::from([NodeId(4), NodeId(5)]),
             index_detach_position: Some(Position(30)),
-            stored_index_end: Position(20),
+            verified_position: Position(20),
             dispute: Some(Dispute {
                 position: Position(60),
                 disagreeing_peers: vec![NodeId(3), NodeId(7)],
@@ -194,7 +194,11 @@ mod tests {
         file.version_1_file.write_fields([9, 50, 1, 40, 1, 31, 20, 60, 3, 7].into_iter()).unwrap();
         assert_eq!(
             file.load_standing(),
-            Some(Standing { foreign_peers: BTreeSet::new(), ..standing })
+            Some(Standing {
+                foreign_peers: BTreeSet::new(),
+                verified_position: Position(0),
+                ..standing
+            })
         );
     }
 }

@@ -55,7 +55,8 @@ pub struct InitOptions {
     /// aggregator or gateway is then the only one.
     pub force: bool,
     pub bank_count: u32,
-    /// Whether the first replica of each region keeps statements, if the state machine is the ledger.
+    /// Whether the first replica of each region keeps statements, if the state machine is the ledger. In a single
+    /// region the first two do, since `history = "discard"` needs two copies.
     pub statements: bool,
     /// One `HOST:PORT` per node: lane nodes, replicas, aggregators, gateways, then relays. If empty,
     /// 127.0.0.1 from `base_port`.
@@ -160,12 +161,11 @@ fn build_config(
         ..Default::default()
     };
     if options.statements && options.settings.state_machine == Settings::default().state_machine {
+        let count = if config.regions.len() == 1 { 2 } else { 1 };
         for region in &config.regions {
-            let mut replicas =
-                config.nodes.iter_mut().filter(|node| node.roles.contains(&Role::Replica));
-            replicas
-                .find(|node| node.region == *region)
-                .into_iter()
+            (config.nodes.iter_mut())
+                .filter(|node| node.roles.contains(&Role::Replica) && node.region == *region)
+                .take(count)
                 .for_each(|node| node.statements = true);
         }
     }

@@ -1,38 +1,31 @@
-//! The thread that fills gaps: it copies the segments of peers, and indexes the rest from the order.
+//! The thread that fills gaps: it copies the segments and blocks of peers, and replays the order for the rest.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use lanecast_ledger::Change;
-use lanecast_protocol::{BackfillRequest, HistoryBatch, NodeId, Position};
+use lanecast_protocol::{BackfillRequest, NodeId, Position};
 
 use crate::StatementOptions;
-use crate::balances::Balances;
-use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog, is_damage};
-use crate::coverage::{FileState, StoredSegment, list_nested_file_ids};
+use crate::catalog::{BACKFILL_TEMPORARY_NAME, Catalog};
+use crate::coverage::{FileState, NameVariant, SegmentName};
 use crate::format::{SegmentFile, build_error};
-use crate::indexer::Indexer;
-use crate::transfer::{ChunkHeader, ChunkRequest};
+use crate::transfer::{CHUNK_BYTES, ChunkHeader, ChunkRequest, TransferRequest, read_bytes};
+use crate::workers::POLL_INTERVAL;
 
-/// The interval at which the thread looks for gaps, and for the request to stop.
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time after which a gap that no source could reduce is tried again.
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const PEER_TIMEOUT: Duration = Duration::from_secs(3);
-/// The groups of batches, of about 1 MiB each, that wait for this thread.
-const QUEUED_GROUP_COUNT: usize = 8;
 
 /// Of the errors of two sources, returns the one whose source is more likely to have a gap's positions.
 fn select_less_conclusive(first: io::Error, second: io::Error) -> io::Error {
     std::cmp::min_by_key(first, second, |error| match error.kind() {
-        ErrorKind::NotFound => 3,
-        ErrorKind::HostUnreachable => 2,
+        ErrorKind::NotFound => 2,
         ErrorKind::TimedOut => 1,
         _ => 0,
     })
@@ -52,42 +45,38 @@ impl Backfill {
         let mut retry_times = HashMap::<Range<Position>, Instant>::new();
         // Those of them that no source has, unlike those that this disk cannot store yet.
         let mut failed_gaps = HashSet::new();
-        // Those whose last attempt has waited only for replicas without `statements = true`.
-        let mut unlisted_gaps = HashSet::new();
+        // Those of them that no snapshot of this replica can rebuild.
+        let mut unreplayable_gaps = HashSet::new();
         while !self.is_stopped() {
             self.catalog.check_segments(|| self.is_stopped());
             let gaps = self.catalog.list_gaps();
             retry_times.retain(|gap, _| gaps.contains(gap));
             failed_gaps.retain(|gap| retry_times.contains_key(gap));
-            unlisted_gaps.retain(|gap| retry_times.contains_key(gap));
+            unreplayable_gaps.retain(|gap| retry_times.contains_key(gap));
             self.catalog.record_failed_gaps(&failed_gaps);
-            self.catalog.record_unlisted_gaps(&unlisted_gaps);
+            self.catalog.record_unreplayable_gaps(&unreplayable_gaps);
             let due_gaps = gaps.iter().map(|gap| (retry_times.get(gap).copied(), gap));
             let due_gaps = due_gaps.filter(|&(time, _)| time <= Some(Instant::now()));
             let Some((retry_time, gap)) = due_gaps.min_by_key(|&(time, _)| time) else {
                 thread::park_timeout(POLL_INTERVAL);
                 continue;
             };
-            if retry_time.is_none() {
-                self.catalog.verify_damaged_segments(gap);
-            }
-            let outcome = if self.is_unchanged(gap) { self.reduce_gap(gap) } else { Ok(()) };
+            self.catalog.verify_damaged_segments(gap);
+            self.catalog.restore_rejected_segments(gap);
+            let outcome = match self.is_unchanged(gap) {
+                true => self.reduce_gap(gap, &mut unreplayable_gaps),
+                false => Ok(()),
+            };
             if self.is_unchanged(gap) {
                 retry_times.insert(gap.clone(), Instant::now() + RETRY_INTERVAL);
                 let has_no_source = outcome.as_ref().is_err_and(|error| match error.kind() {
                     // The silent peers have answered for this gap before the restart.
-                    ErrorKind::TimedOut | ErrorKind::HostUnreachable => {
-                        self.catalog.is_stored_as_missing(gap)
-                    }
+                    ErrorKind::TimedOut => self.catalog.is_stored_as_missing(gap),
                     kind => kind == ErrorKind::NotFound,
                 });
                 if has_no_source {
                     failed_gaps.insert(gap.clone());
                 }
-                match outcome.as_ref().map_err(io::Error::kind) {
-                    Err(ErrorKind::HostUnreachable) => unlisted_gaps.insert(gap.clone()),
-                    _ => unlisted_gaps.remove(gap),
-                };
                 if let (Err(error), None) = (outcome, retry_time) {
                     tracing::error!(start = %gap.start, end = %gap.end, %error, "cannot rebuild statements");
                 }
@@ -102,7 +91,7 @@ impl Backfill {
         self.is_stopped.load(Ordering::Relaxed)
     }
 
-    fn is_unchanged(&self, gap: &Range<Position>) -> bool {
+    pub fn is_unchanged(&self, gap: &Range<Position>) -> bool {
         self.catalog
             .list_gaps()
             .iter()
@@ -110,15 +99,21 @@ impl Backfill {
     }
 
     /// Fails with [`ErrorKind::NotFound`] if every source has shown that it lacks the start of `gap`. If all have
-    /// but silent peers, fails with [`ErrorKind::TimedOut`], or with [`ErrorKind::HostUnreachable`] if none of those
-    /// has `statements = true`.
-    fn reduce_gap(&self, gap: &Range<Position>) -> io::Result<()> {
+    /// but silent peers, fails with [`ErrorKind::TimedOut`].
+    fn reduce_gap(
+        &self,
+        gap: &Range<Position>,
+        unreplayable_gaps: &mut HashSet<Range<Position>>,
+    ) -> io::Result<()> {
         self.catalog.check_free_space()?;
         let peer_outcome = self.copy_from_peers(gap, true);
         if !self.is_unchanged(gap) {
             return Ok(());
         }
-        let Err(error) = self.index_retained_history(gap) else { return Ok(()) };
+        let Err(error) = self.replay_gap(gap) else { return Ok(()) };
+        if error.kind() == ErrorKind::NotFound {
+            unreplayable_gaps.insert(gap.clone());
+        }
         let mut errors = Vec::from_iter(peer_outcome.err());
         if self.is_unchanged(gap) {
             // This node's cluster file may be from before a peer got `statements = true`.
@@ -139,15 +134,12 @@ impl Backfill {
                 !outcome.as_ref().is_err_and(|error| error.kind() != ErrorKind::NotFound);
             if is_exhausted && self.is_unchanged(gap) {
                 // The intact blocks of a damaged segment may be their only copy.
-                outcome = self.copy_segments(peer, gap, true);
+                outcome = (self.repair_blocks(peer, gap))
+                    .and_then(|()| self.copy_segments(peer, gap, true));
             }
             if let Err(error) = outcome {
                 tracing::debug!(%peer, %error, "cannot copy statements");
-                let kind = match error.kind() {
-                    ErrorKind::TimedOut if !has_statements => ErrorKind::HostUnreachable,
-                    kind => kind,
-                };
-                errors.push(io::Error::new(kind, format!("node_id={peer}: {error}")));
+                errors.push(io::Error::new(error.kind(), format!("node_id={peer}: {error}")));
             }
             if !self.is_unchanged(gap) {
                 return Ok(());
@@ -156,7 +148,7 @@ impl Backfill {
         errors.into_iter().reduce(select_less_conclusive).map_or(Ok(()), Err)
     }
 
-    fn receive_reply<T>(&self, receiver: &Receiver<T>, timeout: Duration) -> io::Result<T> {
+    pub fn receive_reply<T>(&self, receiver: &Receiver<T>, timeout: Duration) -> io::Result<T> {
         let start_time = Instant::now();
         while !self.is_stopped() && start_time.elapsed() < timeout {
             match receiver.recv_timeout(POLL_INTERVAL) {
@@ -173,18 +165,24 @@ impl Backfill {
         Err(ErrorKind::TimedOut.into())
     }
 
+    fn ask_peer(&self, peer: NodeId, request: TransferRequest) -> io::Result<Vec<u8>> {
+        let request = postcard::to_vec(&request).expect("a request is serializable");
+        let (reply, receiver) = channel();
+        self.requests.send(BackfillRequest::AskPeer { peer, request, reply }).ok();
+        self.receive_reply(&receiver, PEER_TIMEOUT).map(Vec::from)
+    }
+
     fn fetch_chunk(
         &self,
         peer: NodeId,
         request: ChunkRequest,
     ) -> io::Result<(ChunkHeader, Vec<u8>)> {
-        let request = postcard::to_vec(&request).expect("a request is serializable");
-        let (reply, receiver) = channel();
-        self.requests.send(BackfillRequest::AskPeer { peer, request, reply }).ok();
-        let reply = self.receive_reply(&receiver, PEER_TIMEOUT)?;
+        let reply = self.ask_peer(peer, TransferRequest::Chunk(request))?;
         match postcard::take_from_bytes(&reply) {
             Ok((Some(header), chunk)) => Ok((header, chunk.to_vec())),
-            Ok((None, _)) => Err(io::Error::other("the peer has not confirmed the segment yet")),
+            Ok((None, _)) => {
+                Err(io::Error::other("the peer has not confirmed or rebuilt the segment yet"))
+            }
             Err(_) => Err(io::Error::new(ErrorKind::NotFound, "the peer has no further segment")),
         }
     }
@@ -252,125 +250,47 @@ impl Backfill {
         Ok(())
     }
 
-    /// Indexes the order from the start of `gap`, or else from the end of a damaged segment in it. The lanes may
-    /// have trimmed that segment's positions, and kept the following ones.
-    fn index_retained_history(&self, gap: &Range<Position>) -> io::Result<()> {
-        let segments = self.catalog.list_segments();
-        let ends = segments.iter().map(|segment| segment.end_position);
-        let mut outcome = self.index_history(gap);
-        for start in BTreeSet::from_iter(ends.filter(|&end| gap.start < end && end < gap.end)) {
-            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
-                || !self.is_unchanged(gap)
-            {
-                break;
-            }
-            outcome = self.index_history(&(start..gap.end));
-        }
-        outcome
-    }
-
-    fn receive_group(&self, groups: &Receiver<Vec<HistoryBatch>>) -> io::Result<Vec<HistoryBatch>> {
-        let group = self.receive_reply(groups, Duration::MAX)?;
-        if group.is_empty() {
-            let message = "the order can be read, but only a silent peer may have its results";
-            return Err(io::Error::new(ErrorKind::TimedOut, message));
-        }
-        Ok(group)
-    }
-
-    /// Indexes the order from the start of `gap`, as far as the replica can read it.
-    fn index_history(&self, gap: &Range<Position>) -> io::Result<()> {
-        let (groups, receiver) = sync_channel(QUEUED_GROUP_COUNT);
-        self.requests.send(BackfillRequest::ReadHistory { positions: gap.clone(), groups }).ok();
-        let mut group = self.receive_group(&receiver)?;
-        let balances = self.load_balances(gap.start)?;
-        let mut indexer = Indexer::new_backfill(self.catalog.clone(), self.options, balances);
-        let mut position = gap.start;
-        let outcome = loop {
-            for HistoryBatch { first_position, time, batch, results } in group {
-                let transactions =
-                    batch.iter().zip(&results).take((gap.end.0 - first_position.0) as usize);
-                let transactions = transactions.skip((position.0 - first_position.0) as usize);
-                indexer.index_transactions(position, time, transactions);
-                position = gap.end.min(Position(first_position.0 + results.len() as u64));
-            }
-            if position == gap.end {
-                break Ok(());
-            }
-            match self.catalog.check_free_space().and_then(|()| self.receive_group(&receiver)) {
-                Ok(next_group) => group = next_group,
-                Err(error) => break Err(error),
-            }
-        };
-        indexer.store_open_segment();
-        outcome
-    }
-
-    /// Returns the balances before `position`, from the last full segment and the deltas after it.
-    fn load_balances(&self, position: Position) -> io::Result<Balances> {
-        let segments = self.catalog.list_segments();
-        let intact = segments.iter().filter(|segment| segment.state != FileState::Damaged);
-        match self.read_balances(intact, position) {
-            // The account blocks of a damaged segment may be intact.
-            Err(error) if error.kind() == ErrorKind::NotFound => {
-                let nested_ids = list_nested_file_ids(&segments);
-                let outer =
-                    segments.iter().filter(|segment| !nested_ids.contains(&segment.file_id));
-                self.read_balances(outer, position)
-            }
-            outcome => outcome,
-        }
-    }
-
-    fn read_balances<'s>(
-        &self,
-        mut segments: impl DoubleEndedIterator<Item = &'s StoredSegment>,
-        position: Position,
-    ) -> io::Result<Balances> {
-        let (mut needed, mut end) = (Vec::new(), position);
-        while end > Position(0) {
-            let segment = (segments.rfind(|segment| {
-                segment.name.first_position < end
-                    || (end < position && segment.name.first_position == end)
-            }))
-            .filter(|segment| segment.end_position >= end)
-            .ok_or_else(|| {
-                io::Error::new(
-                    ErrorKind::NotFound,
-                    format!("no segment has the balances at position={end}"),
-                )
-            })?;
-            needed.push((segment, end));
-            end = if segment.name.is_full { Position(0) } else { segment.name.first_position };
-        }
-        let mut balances = Balances::default();
-        for (segment, end) in needed.into_iter().rev() {
-            let outcome = self.catalog.open_segment(segment.name).and_then(|file| {
-                // The listed end of a segment whose footer was unreadable is only an upper bound.
-                if file.footer.extent.end_position < end {
-                    let message = format!("the segment ends before position={end}");
-                    return Err(io::Error::new(ErrorKind::NotFound, message));
-                }
-                file.visit_accounts(|account, record| {
-                    let balance = record.compute_balance_before(end);
-                    match (balances.find_row(account), record.changes.first()) {
-                        (Some(row_index), _) => balances.rows[row_index] = balance,
-                        (None, Some(&(opened_at, Change::Opened { .. }))) if opened_at >= end => {}
-                        (None, _) => balances.add_account(account, balance),
+    /// Overwrites each damaged block of the segments in `gap` that another file of the same first position has
+    /// intact, here or on `peer`.
+    fn repair_blocks(&self, peer: NodeId, gap: &Range<Position>) -> io::Result<()> {
+        for segment in self.catalog.list_segments().iter().filter(|segment| {
+            segment.state == FileState::Damaged && segment.overlaps_positions(gap)
+        }) {
+            let Ok(file) = self.catalog.open_segment_for_repair(segment.name) else { continue };
+            for block in file.list_damaged_blocks() {
+                let sources = [None, Some(peer)].into_iter();
+                for (source, variant) in
+                    sources.flat_map(|source| NameVariant::ALL.map(|variant| (source, variant)))
+                {
+                    let name = SegmentName { variant, ..segment.name };
+                    let bytes = self.fetch_bytes(source, name, block.get_byte_range())?;
+                    if file.replace_block(&block, &bytes)? {
+                        break;
                     }
-                })
-            });
-            if let Err(error) = outcome {
-                self.catalog.record_read_error(segment, &error);
-                let is_final = segment.state == FileState::Damaged && is_damage(&error);
-                return Err(if is_final {
-                    io::Error::new(ErrorKind::NotFound, error)
-                } else {
-                    error
-                });
+                }
             }
-            balances.sort_accounts();
         }
-        Ok(balances)
+        self.catalog.verify_damaged_segments(gap);
+        Ok(())
+    }
+
+    /// Returns what `peer`, or else this replica, can read of `range` in the file `name`.
+    fn fetch_bytes(
+        &self,
+        peer: Option<NodeId>,
+        name: SegmentName,
+        range: Range<u64>,
+    ) -> io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        for start in range.clone().step_by(CHUNK_BYTES as usize) {
+            let rest = start..range.end;
+            bytes.extend(match peer {
+                Some(peer) => {
+                    self.ask_peer(peer, TransferRequest::Bytes(name, name.variant, rest))?
+                }
+                None => read_bytes(&self.catalog, name, rest).unwrap_or_default(),
+            });
+        }
+        Ok(bytes)
     }
 }

@@ -1,7 +1,7 @@
 //! The indexer's copy of all balances. Accounts are ranges of rows, so that finding a row reads
 //! little memory, and the loads of many rows can overlap.
 
-use lanecast_ledger::AccountId;
+use lanecast_ledger::{AccountId, Ledger};
 
 #[derive(Clone, Copy)]
 struct AccountRange {
@@ -26,6 +26,15 @@ pub(crate) struct Balances {
     ranges: Vec<AccountRange>,
     /// The accounts that were added since `sort_accounts`. No search finds them yet.
     new_ranges: Vec<AccountRange>,
+}
+
+impl From<&Ledger> for Balances {
+    fn from(ledger: &Ledger) -> Balances {
+        let mut balances = Balances::default();
+        ledger.iter_balances().for_each(|row| balances.add_account(row.account, row.balance));
+        balances.sort_accounts();
+        balances
+    }
 }
 
 impl Balances {

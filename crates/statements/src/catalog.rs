@@ -8,8 +8,8 @@
 use std::collections::HashSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{ClusterConfig, ClusterId, Position};
@@ -56,8 +56,8 @@ struct CatalogState {
     stored_confirmation: Option<Confirmation>,
     /// The gaps for which the backfill has found no source. Absent without a backfill.
     failed_gaps: Option<HashSet<Range<Position>>>,
-    /// The gaps that every source lacks but silent replicas without `statements = true`.
-    unlisted_gaps: HashSet<Range<Position>>,
+    /// The gaps that no snapshot of this replica can rebuild.
+    unreplayable_gaps: HashSet<Range<Position>>,
     /// The content of the file `missing`.
     missing_ranges: MissingRanges,
 }
@@ -87,8 +87,8 @@ pub(crate) struct Catalog {
     pub cluster_id: ClusterId,
     bytes_max: u64,
     state: Mutex<CatalogState>,
-    /// The results of `get_pending_end` by its argument. Derived from `state`, whose lock is held during I/O.
-    pending_ends: [AtomicU64; 2],
+    /// The result of `has_pending_gap`. Derived from `state`, whose lock is held during I/O.
+    has_pending_gap: AtomicBool,
 }
 
 impl Catalog {
@@ -105,7 +105,7 @@ impl Catalog {
             cluster_id,
             bytes_max,
             state: Mutex::default(),
-            pending_ends: Default::default(),
+            has_pending_gap: AtomicBool::new(false),
         }
     }
 
@@ -181,7 +181,7 @@ impl Catalog {
             confirmation,
             stored_confirmation,
             failed_gaps: config.map(|_| HashSet::new()),
-            unlisted_gaps: HashSet::new(),
+            unreplayable_gaps: HashSet::new(),
             missing_ranges: MissingRanges::read_file(&**disk, directory, self.cluster_id)
                 .unwrap_or_default(),
             coverage: Coverage::default(),
@@ -283,10 +283,12 @@ impl Catalog {
             .then_some(state.loaded_file_count)
     }
 
+    fn get_retained_start(&self, state: &CatalogState) -> Position {
+        if self.bytes_max == u64::MAX { Position(0) } else { state.confirmation.trimmed_end }
+    }
+
     fn compute_gaps(&self, state: &CatalogState) -> Vec<Range<Position>> {
-        let start =
-            if self.bytes_max == u64::MAX { Position(0) } else { state.confirmation.trimmed_end };
-        state.coverage.list_gaps(start..state.open_position)
+        state.coverage.list_gaps(self.get_retained_start(state)..state.open_position)
     }
 
     pub fn record_failed_gaps(&self, gaps: &HashSet<Range<Position>>) {
@@ -298,12 +300,34 @@ impl Catalog {
         }
     }
 
-    pub fn record_unlisted_gaps(&self, gaps: &HashSet<Range<Position>>) {
-        let mut state = self.lock_state();
-        if state.unlisted_gaps != *gaps {
-            state.unlisted_gaps.clone_from(gaps);
-            self.publish_gap_status(&state);
-        }
+    pub fn record_unreplayable_gaps(&self, gaps: &HashSet<Range<Position>>) {
+        self.lock_state().unreplayable_gaps.clone_from(gaps);
+    }
+
+    /// Returns the start of the first gap that ends after `position`, and that a replay may yet fill.
+    pub fn find_replayable_gap(&self, position: Position) -> Option<Position> {
+        let state = self.lock_state();
+        let mut gaps = self.compute_gaps(&state).into_iter();
+        let gap = gaps.find(|gap| position < gap.end && !state.unreplayable_gaps.contains(gap));
+        gap.map(|gap| gap.start)
+    }
+
+    /// Returns the intact segments that hold `positions`, unless one of those is unconfirmed, only in memory, or in a
+    /// gap that a source may yet fill.
+    pub fn list_durable_segments(&self, positions: &Range<Position>) -> Option<Vec<StoredSegment>> {
+        let state = self.lock_state();
+        let failed_gaps = state.failed_gaps.as_ref().filter(|_| !state.has_unchecked_segment())?;
+        let start = positions.start.max(self.get_retained_start(&state));
+        let is_complete = state.coverage.list_gaps(start..positions.end).iter().all(|gap| {
+            failed_gaps.iter().any(|failed| failed.start <= gap.start && gap.end <= failed.end)
+        });
+        let is_confirmed = state.stored_confirmation.is_some_and(|stored| {
+            stored.confirmed_end >= positions.end.min(state.get_stored_end())
+        });
+        let segments = state.segments.iter().copied().filter(|segment| {
+            segment.state == FileState::Intact && segment.overlaps_positions(positions)
+        });
+        (is_complete && is_confirmed).then(|| segments.collect())
     }
 
     /// Returns whether every source has lacked `gap` in this epoch, possibly before a restart.
@@ -334,26 +358,18 @@ impl Catalog {
         }
     }
 
-    /// Returns an upper bound of the gaps that the backfill may yet find or fill, or that a restart would cause.
-    /// Never waits for I/O.
-    pub fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position {
-        Position(self.pending_ends[usize::from(counts_unlisted_peers)].load(Ordering::Relaxed))
+    /// Returns whether the backfill may yet find or fill a gap, or a restart would cause one. Never waits for I/O.
+    pub fn has_pending_gap(&self) -> bool {
+        self.has_pending_gap.load(Ordering::Relaxed)
     }
 
     fn publish_gap_status(&self, state: &CatalogState) {
-        for (pending_end, counts_unlisted_peers) in self.pending_ends.iter().zip([false, true]) {
-            let end = state.failed_gaps.as_ref().and_then(|failed_gaps| {
-                if state.has_unchecked_segment() || state.unstored_start.is_some() {
-                    return Some(u64::MAX);
-                }
-                let last_gap = self.compute_gaps(state).into_iter().rfind(|gap| {
-                    !failed_gaps.contains(gap)
-                        && (counts_unlisted_peers || !state.unlisted_gaps.contains(gap))
-                });
-                last_gap.map(|gap| gap.end.0)
-            });
-            pending_end.store(end.unwrap_or(0), Ordering::Relaxed);
-        }
+        let has_pending_gap = state.failed_gaps.as_ref().is_some_and(|failed_gaps| {
+            state.has_unchecked_segment()
+                || state.unstored_start.is_some()
+                || self.compute_gaps(state).iter().any(|gap| !failed_gaps.contains(gap))
+        });
+        self.has_pending_gap.store(has_pending_gap, Ordering::Relaxed);
     }
 
     /// Returns whether the backfill may yet fill the last gap before `position`, or has stored a
@@ -389,6 +405,11 @@ impl Catalog {
 
     pub fn open_segment(&self, name: SegmentName) -> io::Result<SegmentFile> {
         SegmentFile::open(self.open_file(name)?, self.cluster_id, name.first_position)
+    }
+
+    pub fn open_segment_for_repair(&self, name: SegmentName) -> io::Result<SegmentFile> {
+        let file = self.disk.open_file(&self.build_path(name), OpenMode::Update)?;
+        SegmentFile::open(file, self.cluster_id, name.first_position)
     }
 
     /// Reads the footers of the unchecked segments until `is_cancelled`, so that all gaps are known.
@@ -443,6 +464,44 @@ impl Catalog {
         }
     }
 
+    /// Adds the valid positions of each rejected file in `gap` that can be read now.
+    pub fn restore_rejected_segments(&self, gap: &Range<Position>) {
+        let mut rejected = self.lock_state().quarantined.clone();
+        rejected.retain(|segment| {
+            segment.is_rejected
+                && segment.name.first_position.max(gap.start) < segment.end_position.min(gap.end)
+        });
+        for segment in rejected {
+            if let Err(error) = self.restore_rejected_segment(segment) {
+                tracing::debug!(file = segment.format_name(), %error, "cannot restore statements");
+            }
+        }
+    }
+
+    fn restore_rejected_segment(&self, rejected: QuarantinedSegment) -> io::Result<()> {
+        self.check_free_space()?;
+        let (name, path) = (rejected.name, self.directory.join(rejected.format_name()));
+        let file = self.disk.open_file(&path, OpenMode::Read)?;
+        let file = SegmentFile::open(file, self.cluster_id, name.first_position)?;
+        let end_position = rejected.end_position.min(file.footer.extent.end_position);
+        let temporary_path = self.directory.join(BACKFILL_TEMPORARY_NAME);
+        let copy = self.disk.open_file(&temporary_path, OpenMode::Create)?;
+        file.write_truncated_copy(&*copy, end_position)?;
+        let file_state =
+            match SegmentFile::open(copy, self.cluster_id, name.first_position)?.verify_blocks() {
+                Ok(()) => FileState::Intact,
+                Err(_) => FileState::Damaged,
+            };
+        let mut state = self.lock_state();
+        // The end may have been lowered during the copy.
+        if state.quarantined.contains(&rejected) {
+            self.insert_segment(&mut state, &temporary_path, (name, end_position, file_state))?;
+            state.quarantined.retain(|other| *other != rejected);
+            self.disk.remove_file(&path).or_else(ignore_missing_file)?;
+        }
+        Ok(())
+    }
+
     pub fn check_free_space(&self) -> io::Result<()> {
         let free_bytes = self.disk.get_free_bytes(&self.directory)?;
         if free_bytes < FREE_BYTES_MIN {
@@ -456,25 +515,37 @@ impl Catalog {
     pub fn store_segment(
         &self,
         temporary_name: &str,
-        (name, end_position, file_state): (SegmentName, Position, FileState),
+        segment: (SegmentName, Position, FileState),
         write: impl FnOnce(&dyn DiskFile) -> io::Result<()>,
     ) -> io::Result<()> {
-        let segment = (name, end_position, file_state);
         if self.select_name(&self.lock_state(), segment).is_none() {
             return Ok(());
         }
         self.check_free_space()?;
         let temporary_path = self.directory.join(temporary_name);
         let file = self.disk.open_file(&temporary_path, OpenMode::Create)?;
-        let file_bytes = write(&*file).and_then(|()| file.get_length());
-        let mut state = self.lock_state();
-        let Some(name) = self.select_name(&state, segment).filter(|_| file_bytes.is_ok()) else {
-            return file_bytes.and(self.disk.remove_file(&temporary_path));
+        if let Err(error) = write(&*file) {
+            self.disk.remove_file(&temporary_path).ok();
+            return Err(error);
+        }
+        self.insert_segment(&mut self.lock_state(), &temporary_path, segment)
+    }
+
+    /// Renames the synced file at `temporary_path`, or removes it if the other segments cover it.
+    fn insert_segment(
+        &self,
+        state: &mut CatalogState,
+        temporary_path: &Path,
+        segment @ (_, end_position, file_state): (SegmentName, Position, FileState),
+    ) -> io::Result<()> {
+        let Some(name) = self.select_name(state, segment) else {
+            return self.disk.remove_file(temporary_path);
         };
-        self.disk.rename_file(&temporary_path, &self.build_path(name))?;
+        let file_bytes = self.disk.open_file(temporary_path, OpenMode::Read)?.get_length()?;
+        self.disk.rename_file(temporary_path, &self.build_path(name))?;
         // The new file must be durable before those that it covers are removed.
         self.disk.sync_directory(&self.directory)?;
-        let (file_id, file_bytes) = (state.file_count, file_bytes?);
+        let file_id = state.file_count;
         state.file_count += 1;
         let segment = StoredSegment { name, end_position, file_bytes, file_id, state: file_state };
         let segments = Arc::make_mut(&mut state.segments);
@@ -483,9 +554,9 @@ impl Catalog {
             Ok(index) => segments[index] = segment,
             Err(index) => segments.insert(index, segment),
         }
-        self.update_coverage(&mut state);
-        self.trim_segments(&mut state);
-        self.store_confirmation(&mut state);
+        self.update_coverage(state);
+        self.trim_segments(state);
+        self.store_confirmation(state);
         Ok(())
     }
 
@@ -604,7 +675,7 @@ impl Catalog {
                 outcome => outcome?,
             }
         }
-        let segment = QuarantinedSegment { name, end_position };
+        let segment = QuarantinedSegment { name, end_position, is_rejected: false };
         tracing::info!(
             file = segment.format_name(),
             "quarantining statements that no peer has confirmed"
@@ -646,12 +717,19 @@ impl Catalog {
             }
             is_before_base |= index < base_index && segment.end_position < end;
         }
-        // These are damaged, and could not be truncated.
-        for segment in segments.iter().filter(|segment| segment.end_position > end) {
-            let path = self.build_path(segment.name);
-            self.disk
-                .rename_file(&path, &path.with_added_extension("rejected"))
-                .or_else(ignore_missing_file)?;
+        for rejected in &mut state.quarantined {
+            if rejected.is_rejected && rejected.end_position > end {
+                let path = self.directory.join(rejected.format_name());
+                *rejected = self.reject_file(&path, rejected.name, end)?;
+            }
+        }
+        // These could not be read, and so not be truncated.
+        for &StoredSegment { name, .. } in
+            segments.iter().filter(|segment| segment.end_position > end)
+        {
+            let rejected = self.reject_file(&self.build_path(name), name, end)?;
+            state.quarantined.retain(|other| *other != rejected);
+            state.quarantined.push(rejected);
         }
         segments.retain(|segment| segment.end_position <= end);
         self.disk.sync_directory(&self.directory)?;
@@ -661,6 +739,18 @@ impl Catalog {
             state.confirmation.confirmed_end.min(state.get_stored_end());
         self.store_confirmation(state);
         Ok(())
+    }
+
+    /// Renames the file at `path`, whose positions from `end_position` on are not valid.
+    fn reject_file(
+        &self,
+        path: &Path,
+        name: SegmentName,
+        end_position: Position,
+    ) -> io::Result<QuarantinedSegment> {
+        let rejected = QuarantinedSegment { name, end_position, is_rejected: true };
+        let outcome = self.disk.rename_file(path, &self.directory.join(rejected.format_name()));
+        outcome.or_else(ignore_missing_file).map(|()| rejected)
     }
 
     fn remove_segment(&self, name: SegmentName) -> io::Result<()> {

@@ -10,7 +10,7 @@ use lanecast_protocol::Position;
 use serde::{Deserialize, Serialize};
 
 /// Separates the files of one first position and kind, if each may have blocks that the others lack.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum NameVariant {
     /// Was intact when the primary file was damaged, and ended before it.
     Shorter,
@@ -18,6 +18,11 @@ pub(crate) enum NameVariant {
     Primary,
     /// A peer's damaged file, which had positions beyond the primary one.
     Longer,
+}
+
+impl NameVariant {
+    pub const ALL: [NameVariant; 3] =
+        [NameVariant::Primary, NameVariant::Shorter, NameVariant::Longer];
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +42,7 @@ impl SegmentName {
     pub fn parse(text: &str) -> Option<SegmentName> {
         let first_position = Position(text.split_once('.')?.0.parse().ok()?);
         let is_full = text.ends_with(".full");
-        [NameVariant::Primary, NameVariant::Shorter, NameVariant::Longer]
+        NameVariant::ALL
             .into_iter()
             .map(|variant| SegmentName { first_position, is_full, variant })
             .find(|name| name.format_name() == text)

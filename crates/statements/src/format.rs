@@ -4,7 +4,7 @@
 //! and the checksum of each block. Records are in the postcard format.
 
 use std::io;
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 
 use lanecast_ledger::{AccountId, Change};
 use lanecast_protocol::{ClientId, ClusterId, CommitTime, Position};
@@ -124,6 +124,17 @@ pub(crate) struct BlockReference<K> {
     length: u32,
     #[serde(with = "postcard::fixint::le")]
     checksum: u64,
+}
+
+impl<K> BlockReference<K> {
+    pub fn get_byte_range(&self) -> Range<u64> {
+        self.offset..self.offset + u64::from(self.length)
+    }
+
+    fn remove_key(&self) -> BlockReference<()> {
+        let BlockReference { offset, length, checksum, .. } = *self;
+        BlockReference { key: (), offset, length, checksum }
+    }
 }
 
 /// Where a segment ends, and the commit times of its first and its last position.
@@ -291,19 +302,6 @@ impl SegmentFile {
         Ok(found)
     }
 
-    /// Visits the record of each account, in ascending order.
-    pub fn visit_accounts(
-        &self,
-        mut visit: impl FnMut(AccountId, &AccountRecord),
-    ) -> io::Result<()> {
-        self.footer.account_blocks.iter().try_for_each(|reference| {
-            self.visit_block_accounts(reference, |account, record| {
-                visit(account, record);
-                ControlFlow::Continue(())
-            })
-        })
-    }
-
     fn visit_block_accounts(
         &self,
         reference: &BlockReference<AccountId>,
@@ -335,6 +333,24 @@ impl SegmentFile {
         let Footer { account_blocks, transaction_blocks, .. } = &self.footer;
         account_blocks.iter().try_for_each(|block| read_block(&*self.file, block).map(drop))?;
         transaction_blocks.iter().try_for_each(|block| read_block(&*self.file, block).map(drop))
+    }
+
+    /// Returns the blocks that cannot be read, or have a wrong checksum.
+    pub fn list_damaged_blocks(&self) -> Vec<BlockReference<()>> {
+        let Footer { account_blocks, transaction_blocks, .. } = &self.footer;
+        let account_blocks = account_blocks.iter().map(BlockReference::remove_key);
+        let blocks =
+            account_blocks.chain(transaction_blocks.iter().map(BlockReference::remove_key));
+        blocks.filter(|block| read_block(&*self.file, block).is_err()).collect()
+    }
+
+    /// Overwrites `block` and syncs it, if `bytes` have its checksum. Returns whether they have.
+    pub fn replace_block(&self, block: &BlockReference<()>, bytes: &[u8]) -> io::Result<bool> {
+        if bytes.len() != block.length as usize || xxh3_64(bytes) != block.checksum {
+            return Ok(false);
+        }
+        self.file.write_at(bytes, block.offset)?;
+        self.file.sync().map(|()| true)
     }
 
     /// Writes and syncs a copy whose footer ends at `end_position`. Readers ignore its later records.

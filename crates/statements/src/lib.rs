@@ -7,8 +7,8 @@
 //!
 //! The apply thread only passes on each batch and its results. The indexer derives the entries, keeps
 //! its own balances, and sorts them by account into *segments*, each for a range of positions. A
-//! scrub thread verifies them, a backfill thread rebuilds those that are missing or damaged, and a donor
-//! thread serves other replicas.
+//! read-back thread verifies the new ones and a scrub thread all, a backfill thread rebuilds those that are
+//! missing or damaged, and a donor thread serves other replicas.
 
 mod backfill;
 mod balances;
@@ -23,6 +23,8 @@ mod open_segment;
 mod page_queue;
 mod page_reader;
 mod quarantine;
+mod read_back;
+mod replay;
 mod retry;
 mod scrubber;
 mod state_machine;

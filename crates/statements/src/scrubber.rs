@@ -10,8 +10,8 @@ use lanecast_protocol::QueryError;
 use crate::catalog::{Catalog, is_damage};
 use crate::coverage::FileState;
 use crate::verification::{VerificationQuery, VerificationStatus};
+use crate::workers::POLL_INTERVAL;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The time from the end of a pass to the start of the next background pass.
 const PASS_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The rate of a background pass. A requested one has no limit.

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
@@ -121,6 +122,7 @@ impl StatementLedger {
 impl HistoryIndex for StatementLedger {
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>) {
         self.is_open = Arc::default();
+        self.workers.get_mut().read_back.cancel_request();
         self.workers.get_mut().submit_task(Task::OpenIndex(position, config, self.is_open.clone()));
     }
 
@@ -134,14 +136,13 @@ impl HistoryIndex for StatementLedger {
     }
 
     fn is_backfill_pending(&self) -> bool {
-        self.get_pending_end(true) > Position(0)
+        !self.is_open.load(Ordering::Acquire) || self.catalog.has_pending_gap()
     }
 
-    fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position {
-        match self.is_open.load(Ordering::Acquire) {
-            true => self.catalog.get_pending_end(counts_unlisted_peers),
-            false => Position(u64::MAX),
-        }
+    fn verify_positions(&mut self, positions: Range<Position>) -> bool {
+        self.is_open.load(Ordering::Acquire)
+            && (self.workers.get_mut().read_back.verify_positions(positions.clone())
+                || positions.is_empty())
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
@@ -211,10 +212,7 @@ impl StateMachine for StatementLedger {
     fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()> {
         self.ledger.restore_snapshot(input)?;
         self.time = None;
-        let mut balances = Balances::default();
-        self.ledger.iter_balances().for_each(|row| balances.add_account(row.account, row.balance));
-        balances.sort_accounts();
-        self.workers.get_mut().submit_task(Task::ReplaceBalances(balances));
+        self.workers.get_mut().submit_task(Task::ReplaceBalances(Balances::from(&self.ledger)));
         Ok(())
     }
 

@@ -1,17 +1,26 @@
-//! The request and the reply with which a replica copies a peer's segment files, in the postcard format.
+//! The requests and the replies with which a replica copies a peer's segment files, in the postcard format.
 
 use std::io;
+use std::ops::Range;
 
 use lanecast_protocol::Position;
 use lanecast_storage::disk::is_media_error;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::{Catalog, is_damage};
-use crate::coverage::{FileState, SegmentName, StoredSegment};
+use crate::coverage::{FileState, NameVariant, SegmentName, StoredSegment};
 
-const CHUNK_BYTES: u64 = 2 << 20;
+pub(crate) const CHUNK_BYTES: u64 = 2 << 20;
 /// An unreadable page of a damaged segment is sent as zeros.
 const PAGE_BYTES: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum TransferRequest {
+    Chunk(ChunkRequest),
+    /// Asks for at most [`CHUNK_BYTES`] of one file, which the sender verifies with its own footer. The reply is
+    /// those bytes, or empty if they cannot be read.
+    Bytes(SegmentName, NameVariant, Range<u64>),
+}
 
 /// Asks for a chunk of the first confirmed segment that ends after `position`.
 #[derive(Serialize, Deserialize)]
@@ -22,7 +31,7 @@ pub(crate) struct ChunkRequest {
     pub is_damaged: bool,
 }
 
-/// A reply is `Some` of this header and the chunk. It is `None` if the peer is yet to store the requested
+/// A reply is `Some` of this header and the chunk. It is `None` if the peer is yet to store or rebuild the requested
 /// position, or to check, confirm or read the next segment, and empty if it has no such segment.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ChunkHeader {
@@ -31,11 +40,31 @@ pub(crate) struct ChunkHeader {
     pub file_bytes: u64,
 }
 
-pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
-    let Ok(ChunkRequest { position, offset, is_damaged }) = postcard::from_bytes(request) else {
-        return Vec::new();
-    };
-    let mut is_pending = position >= catalog.get_open_position();
+/// With `has_base`, this replica may rebuild a gap that the sender cannot.
+pub(crate) fn build_reply(catalog: &Catalog, request: &[u8], has_base: bool) -> Vec<u8> {
+    match postcard::from_bytes(request) {
+        Ok(TransferRequest::Chunk(request)) => build_chunk_reply(catalog, request, has_base),
+        Ok(TransferRequest::Bytes(name, variant, range)) => {
+            read_bytes(catalog, SegmentName { variant, ..name }, range).unwrap_or_default()
+        }
+        Err(_) => Vec::new(),
+    }
+}
+
+/// Reads at most [`CHUNK_BYTES`] from the start of `range`.
+pub(crate) fn read_bytes(
+    catalog: &Catalog,
+    name: SegmentName,
+    range: Range<u64>,
+) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; range.end.saturating_sub(range.start).min(CHUNK_BYTES) as usize];
+    catalog.open_file(name)?.read_at(&mut bytes, range.start).map(|()| bytes)
+}
+
+fn build_chunk_reply(catalog: &Catalog, request: ChunkRequest, has_base: bool) -> Vec<u8> {
+    let ChunkRequest { position, offset, is_damaged } = request;
+    let replay_start = has_base.then(|| catalog.find_replayable_gap(position)).flatten();
+    let mut is_pending = position >= catalog.get_open_position() || replay_start.is_some();
     let confirmed_end = catalog.get_confirmed_end();
     for segment in catalog.list_segments().iter().filter(|segment| {
         (segment.state == FileState::Damaged) == is_damaged && position < segment.end_position
@@ -44,7 +73,10 @@ pub(crate) fn build_reply(catalog: &Catalog, request: &[u8]) -> Vec<u8> {
             continue;
         }
         // A later segment or an empty reply would state that this replica lacks these positions.
-        if segment.state == FileState::Unchecked || segment.end_position > confirmed_end {
+        if segment.state == FileState::Unchecked
+            || segment.end_position > confirmed_end
+            || replay_start.is_some_and(|start| start < segment.name.first_position)
+        {
             is_pending = true;
             break;
         }

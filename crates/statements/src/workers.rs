@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use lanecast_ledger::StatementQuery;
 use lanecast_protocol::{
@@ -19,6 +19,7 @@ use crate::catalog::Catalog;
 use crate::indexer::Indexer;
 use crate::page_queue::PageQueue;
 use crate::page_reader::AccountView;
+use crate::read_back::ReadBack;
 use crate::retry::{RETRY_INTERVAL_MAX, RetryLoop, Stopped};
 use crate::scrubber::Scrubber;
 use crate::transfer::build_reply;
@@ -33,6 +34,9 @@ const BATCH_OVERHEAD_BYTES: usize = 256;
 const GROUP_BYTES: usize = 1 << 20;
 /// A small batch keeps the receive buffer that it arrived in, so groups are limited by count too.
 const GROUP_TASK_COUNT: usize = 256;
+
+/// The interval at which a thread looks for work, and for the request to stop.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Further requests of peers are dropped.
 const PEER_REQUEST_COUNT_MAX: usize = 8;
@@ -82,6 +86,7 @@ pub(crate) struct Workers {
     group_bytes: usize,
     peer_requests: Option<SyncSender<(PeerRequest, AnswerSender)>>,
     pub backfill_requests: Receiver<BackfillRequest>,
+    pub read_back: Arc<ReadBack>,
     page_queue: Arc<PageQueue>,
     is_stopped: Arc<AtomicBool>,
     threads: Vec<JoinHandle<()>>,
@@ -104,10 +109,19 @@ impl Workers {
             let scrubber = scrubber.clone();
             move || scrubber.run_until_stopped()
         };
+        let read_back = Arc::<ReadBack>::default();
+        let run_read_back = {
+            let (read_back, catalog) = (read_back.clone(), catalog.clone());
+            let is_stopped = is_stopped.clone();
+            move || read_back.run_until_stopped(&catalog, &is_stopped)
+        };
+        let donor_read_back = read_back.clone();
         let run_donor = move || {
             for (request, answer) in peer_receiver {
                 let reply = match request {
-                    PeerRequest::Chunk(request) => Ok(build_reply(&catalog, &request)),
+                    PeerRequest::Chunk(request) => {
+                        Ok(build_reply(&catalog, &request, donor_read_back.has_request()))
+                    }
                     PeerRequest::Verification(query) => {
                         scrubber.answer_query(query).map(|status| status.encode())
                     }
@@ -154,6 +168,7 @@ impl Workers {
             thread::Builder::new().name("statement-read".to_owned()).spawn(run_reader)?,
             thread::Builder::new().name("statement-donor".to_owned()).spawn(run_donor)?,
             thread::Builder::new().name("statement-scrub".to_owned()).spawn(run_scrubber)?,
+            thread::Builder::new().name("statement-check".to_owned()).spawn(run_read_back)?,
             thread::Builder::new()
                 .name("statement-fill".to_owned())
                 .spawn(|| backfill.run_until_stopped())?,
@@ -166,6 +181,7 @@ impl Workers {
             group_bytes: 0,
             peer_requests: Some(peer_requests),
             backfill_requests,
+            read_back,
             page_queue,
             is_stopped,
             threads,

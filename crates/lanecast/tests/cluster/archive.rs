@@ -45,12 +45,17 @@ pub async fn wait_until_archived(cluster: &TestCluster, end: Position) {
 /// Runs a light load, whose sparse log files are sealed early, until every member has trimmed the
 /// opening of the accounts.
 pub async fn trim_first_positions(cluster: &TestCluster) -> Vec<Call> {
+    trim_positions(cluster, "trimmed").await
+}
+
+/// Runs that load with IDs from `prefix`, until every member has trimmed all present positions.
+pub async fn trim_positions(cluster: &TestCluster, prefix: &'static str) -> Vec<Call> {
     let fetch_status =
         async || cluster.get_status_reader().fetch_cluster_status(&[Role::Lane], &[]).await;
     let last_index = fetch_status().await.iter_members().map(|(_, member)| member.last_index).max();
     // Just above the idle rate, so that each round adds a padded group to the log.
     let options = LoadOptions { rate: 600, memo_bytes: 0, ..LoadOptions::default() };
-    let load = Load::start(cluster, "trimmed", options);
+    let load = Load::start(cluster, prefix, options);
     wait_until("all members have trimmed their logs", async || {
         let status = fetch_status().await;
         status.errors.is_empty()

@@ -1,10 +1,12 @@
 //! Statements add up to balances in Rust, on the command line and over HTTP.
 
+mod base_snapshot;
+
 use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::{
     AccountId, BusinessDate, Change, Operation, Rejection, StatementPage, StatementQuery,
 };
-use lanecast_protocol::{ClusterConfig, HistoryPolicy, ResultCode, Role};
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, ResultCode, Role};
 use serde_json::Value;
 
 use crate::archive::{build_retention, trim_first_positions};
@@ -227,7 +229,10 @@ async fn only_statement_replica_rebuilds_its_statements_from_the_logs() {
         let directory = cluster.get_directory().get_node_data_path(name).join("replica/statements");
         std::fs::remove_dir_all(directory).unwrap();
     }
-    cluster.restart_node(REPLICAS[0]).unwrap();
+    // This peer confirms the answers. It cannot open its directory, so it is no source of statements.
+    let directory = cluster.get_directory().get_node_data_path(REPLICAS[1]);
+    std::fs::write(directory.join("replica/statements"), "").unwrap();
+    REPLICAS[..2].iter().for_each(|name| cluster.restart_node(name).unwrap());
     let mut reader = open_reader_at(&cluster, REPLICAS[0]);
     wait_until("the statements are rebuilt", async || {
         read_with_rust(&mut reader, StatementQuery::new(AccountId(10))).await.is_ok()
@@ -319,19 +324,32 @@ async fn statements_that_were_indexed_while_all_peers_were_down_survive_a_trim()
         options.retention.archive_url = None;
     })
     .await;
+    let start = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
     REPLICAS[1..].iter().for_each(|name| cluster.kill_node(name).unwrap());
-    run_business_day(&cluster, 1).await;
-    let expected = read_first_pages(&mut open_reader_at(&cluster, REPLICAS[0])).await;
-    let end = expected[0].end;
+    // The calls get their results once the peers run again.
+    let load = Load::start(&cluster, "unconfirmed", LoadOptions::default());
+    let mut end = start;
     wait_until("the replica has a snapshot of its statements", async || {
         let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
         let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
         let mut points = status.iter_replicas().filter_map(|(_, replica)| replica.snapshots.latest);
-        points.any(|point| point.position >= end)
+        end = points.next().map_or(start, |point| point.position);
+        end.0 >= start.0 + 100
     })
     .await;
     cluster.kill_node(REPLICAS[0]).unwrap();
     REPLICAS[1..].iter().for_each(|name| cluster.restart_node(name).unwrap());
+    load.finish_calls().await;
+    let read_statements = async |mut reader: Reader| {
+        let mut statements = Vec::new();
+        for query in (0..20).map(AccountId).map(StatementQuery::new) {
+            let query = StatementQuery { to: Some(Position(end.0 - 1)), ..query };
+            statements.push(read_with_rust(&mut reader, query).await.unwrap());
+        }
+        statements
+    };
+    let expected = read_statements(open_reader_at(&cluster, REPLICAS[1])).await;
+    assert!(expected.iter().flat_map(|(_, rows)| rows).any(|row| row[0] >= start.0 as i64));
     trim_first_positions(&cluster).await;
     for name in &REPLICAS[1..] {
         cluster.kill_node(name).unwrap();
@@ -340,12 +358,7 @@ async fn statements_that_were_indexed_while_all_peers_were_down_survive_a_trim()
     }
     REPLICAS.iter().for_each(|name| cluster.restart_node(name).unwrap());
     cluster.wait_until_ready().await.unwrap();
-    let mut reader = open_reader_at(&cluster, REPLICAS[0]);
-    let head = reader.query_head_position().await.unwrap();
-    for (account, expected) in (0..).map(AccountId).zip(expected) {
-        let page = reader.fetch_statement_page(head, &StatementQuery::new(account)).await.unwrap();
-        assert_eq!((page.end, page.entries), (end, expected.entries));
-    }
+    assert_eq!(read_statements(open_reader_at(&cluster, REPLICAS[0])).await, expected);
     assert!(cluster.read_log(REPLICAS[0]).contains("restored a peer's snapshot"));
 }
 

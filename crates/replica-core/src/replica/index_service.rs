@@ -155,8 +155,8 @@ impl<S: StateMachine> Replica<S> {
         if !self.index_service.is_backfill_pending {
             self.record_attached_index();
         }
-        // Apply has priority.
-        if !self.measure_lag().is_current() {
+        // Apply has priority. A suspended replica closes its scans in each pass, so they must not open again.
+        if !self.measure_lag().is_current() || self.is_suspended() {
             return Ok(false);
         }
         let applied_round = self.get_applied_order_point().round;
@@ -209,9 +209,24 @@ impl<S: StateMachine> Replica<S> {
                     outbox,
                 );
             }
+            Some(BackfillRequest::OpenSnapshots { reply }) => {
+                let snapshots = self.list_replay_starts().filter_map(|manifest| {
+                    let reader = self.snapshots.state_files.open_reader(manifest).inspect_err(
+                        |error| tracing::error!(round = %manifest.get_round(), %error, "cannot open a snapshot"),
+                    );
+                    Some((manifest.order_point.position, reader.ok()?))
+                });
+                reply.send(snapshots.collect()).ok();
+            }
             Some(BackfillRequest::ReadHistory { positions, groups }) => {
                 self.close_history_feed(outbox);
-                self.tails.index_scan = Some(RepairScan::new(positions.start));
+                let start = (self.list_replay_starts())
+                    .filter(|manifest| manifest.order_point.position == positions.start)
+                    .last();
+                self.tails.index_scan = Some(match start {
+                    Some(manifest) => RepairScan::from_cursor(manifest.into()),
+                    None => RepairScan::new(positions.start),
+                });
                 self.index_service.feed = Some(HistoryFeed {
                     end: positions.end,
                     groups,
@@ -225,7 +240,7 @@ impl<S: StateMachine> Replica<S> {
 
     /// Passes on the batches that the scan has read. Returns whether the feed continues.
     fn poll_history_feed(&mut self, now: Timestamp) -> io::Result<bool> {
-        let has_lost_results = self.has_lost_results(now);
+        let has_unrepaired_results = self.has_unrepaired_results(now);
         let (Some(feed), Some(scan)) = (&mut self.index_service.feed, &mut self.tails.index_scan)
         else {
             return Ok(false);
@@ -245,8 +260,8 @@ impl<S: StateMachine> Replica<S> {
                 &mut results,
             )? {
                 // An empty last group tells the index that a silent peer may have the results.
-                feed.is_at_end = has_lost_results
-                    && (self.snapshots.backfill.is_refused()
+                feed.is_at_end = has_unrepaired_results
+                    && (self.snapshots.backfill.is_refusal_final(&self.state.result_log)
                         || (feed.unsent_group.is_empty()
                             && !matches!(
                                 feed.groups.try_send(Vec::new()),

@@ -1,9 +1,13 @@
-//! Recomputes the missing results that no peer has, by applying the order to a second state.
+//! Recomputes the missing results that no peer has, by applying the order to a second state that starts at a
+//! snapshot or at position 0.
 
 use std::io;
+use std::ops::Range;
 use std::time::Duration;
 
-use lanecast_protocol::{Outbox, Position, Round, StateMachine, Timestamp};
+use lanecast_protocol::{
+    HistoryPolicy, Outbox, Position, Round, SnapshotManifest, StateMachine, Timestamp,
+};
 
 use super::Replica;
 use crate::applied_state::apply_and_log_batch;
@@ -14,17 +18,37 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct ResultRepair {
-    /// The second state and its results, while `TailSet::result_scan` exists.
+    /// The starts that the present attempt has left, in reverse order. `None` is position 0. The last one is that of
+    /// `TailSet::result_scan`.
+    starts: Vec<Option<SnapshotManifest>>,
+    /// The second state and its results, once that scan has read a batch.
     replay: Option<(Box<dyn StateMachine>, ResultLog)>,
     next_attempt: Timestamp,
-    /// Whether the last attempt has failed, or the state machine has no second state.
-    has_failed: bool,
+    /// The missing blocks at the start of the last attempt.
+    attempted_blocks: Vec<Range<u64>>,
+    /// Those of the last attempt that has failed.
+    failed_blocks: Vec<Range<u64>>,
 }
 
 impl<S: StateMachine> Replica<S> {
+    /// Returns whether the results are complete, or a replay has failed for exactly the missing ones.
+    pub(super) fn is_result_repair_exhausted(&self) -> bool {
+        let missing = self.state.result_log.list_missing_blocks();
+        missing.is_empty() || missing == self.result_repair.failed_blocks
+    }
+
     /// Returns whether results are missing that neither a peer nor a replay has given.
-    pub(super) fn has_lost_results(&self, now: Timestamp) -> bool {
-        self.result_repair.has_failed && self.snapshots.backfill.is_exhausted(now)
+    pub(super) fn has_unrepaired_results(&self, now: Timestamp) -> bool {
+        self.is_result_repair_exhausted() && self.snapshots.backfill.is_exhausted(now)
+    }
+
+    /// Returns the number of missing blocks, if every replica has shown that it neither has nor can recompute them,
+    /// and the history is discarded. Otherwise returns 0.
+    pub(super) fn count_lost_result_blocks(&self) -> u64 {
+        let is_lost = self.config.retention.history == HistoryPolicy::Discard
+            && self.is_result_repair_exhausted()
+            && self.snapshots.backfill.is_refusal_final(&self.state.result_log);
+        if is_lost { self.state.result_log.count_missing_blocks() } else { 0 }
     }
 
     /// Returns whether a scan has found that neither the lanes nor an archive give the order from its
@@ -38,57 +62,108 @@ impl<S: StateMachine> Replica<S> {
             })
     }
 
-    /// Starts, continues or ends the replay.
+    /// Starts, continues or ends an attempt.
     pub(super) fn poll_result_repair(
         &mut self,
         now: Timestamp,
         outbox: &mut Outbox,
     ) -> io::Result<()> {
-        let (repair, own_log) = (&mut self.result_repair, &mut self.state.result_log);
-        let (Some((state_machine, log)), Some(scan)) =
-            (&mut repair.replay, &mut self.tails.result_scan)
-        else {
-            // Without a second state, the scan only finds out whether the order's start is discarded.
-            let scan = &mut self.tails.result_scan;
-            (scan.take_if(|scan| !scan.batches.is_empty() || scan.failure.is_some()).into_iter())
-                .for_each(|scan| scan.close(outbox));
-            if scan.is_none()
-                && now >= repair.next_attempt
-                && self.snapshots.backfill.is_exhausted(now)
-            {
-                let state_machine = self.state.state_machine.create_initial_state();
-                repair.next_attempt = now + RETRY_INTERVAL;
-                repair.has_failed |= state_machine.is_none();
-                *scan = Some(RepairScan::new(Position(0)));
-                repair.replay = state_machine
-                    .map(|state_machine| (state_machine, own_log.create_recomputed_log()));
-            }
+        if self.tails.result_scan.is_none() {
+            self.start_result_scan(now);
             return Ok(());
-        };
-        let (mut results, mut rejections) = Default::default();
-        for next in scan.batches.drain(..) {
-            if next.first_position == Position(0) {
-                tracing::info!("recomputing results that no peer has");
-                repair.has_failed = false;
-            }
-            let input = (next.first_position, next.time, &next.batch);
-            apply_and_log_batch(&mut **state_machine, log, input, &mut results, &mut rejections)?;
         }
-        let differing_block = own_log.store_recomputed_blocks(log)?;
-        let failure = (differing_block
-            .map(|index| format!("the stored block at index={index} differs")))
-        .or(scan.failure.take());
-        let is_complete = own_log.find_missing_blocks(log.get_block_count()).is_none();
-        if is_complete || failure.is_some() {
-            if let Some(cause) = failure.filter(|_| !is_complete) {
-                if !repair.has_failed {
-                    tracing::error!(cause, "cannot recompute the missing results");
-                }
-                (repair.has_failed, repair.next_attempt) = (true, now + RETRY_INTERVAL);
+        let failure = self.replay_results()?.err();
+        let (repair, own_log) = (&mut self.result_repair, &self.state.result_log);
+        let next_block = repair.replay.as_ref().map_or(0, |(_, log)| log.get_block_count());
+        if failure.is_none() && own_log.find_missing_blocks(next_block).is_some() {
+            return Ok(());
+        }
+        self.tails.result_scan.take().into_iter().for_each(|scan| scan.close(outbox));
+        repair.replay = None;
+        repair.starts.pop();
+        if own_log.list_missing_blocks() != repair.attempted_blocks {
+            (repair.starts, repair.next_attempt) = (Vec::new(), now);
+        } else if repair.starts.is_empty() {
+            if repair.failed_blocks != repair.attempted_blocks {
+                tracing::error!(cause = failure, "cannot recompute the missing results");
             }
-            repair.replay = None;
-            self.tails.result_scan.take().into_iter().for_each(|scan| scan.close(outbox));
+            repair.failed_blocks.clone_from(&repair.attempted_blocks);
+            repair.next_attempt = now + RETRY_INTERVAL;
         }
         Ok(())
+    }
+
+    /// An attempt tries the snapshots before the first missing block, newest first, position 0, and then the later
+    /// snapshots that precede a missing block.
+    fn start_result_scan(&mut self, now: Timestamp) {
+        let missing = self.state.result_log.list_missing_blocks();
+        if self.result_repair.starts.is_empty()
+            && (now >= self.result_repair.next_attempt || !self.is_result_repair_exhausted())
+            && self.snapshots.backfill.is_exhausted(now)
+            && let (Some(first), Some(last)) = (missing.first(), missing.last())
+        {
+            let (earlier, later): (Vec<_>, Vec<_>) = (self.list_replay_starts())
+                .filter(|manifest| manifest.result_block_count < last.end)
+                .cloned()
+                .partition(|manifest| manifest.result_block_count <= first.start);
+            let later = later.into_iter().rev().map(Some);
+            self.result_repair.starts =
+                later.chain([None]).chain(earlier.into_iter().map(Some)).collect();
+            self.result_repair.attempted_blocks = missing.to_vec();
+        }
+        self.tails.result_scan = self.result_repair.starts.last().map(|start| match start {
+            Some(manifest) => RepairScan::from_cursor(manifest.into()),
+            None => RepairScan::new(Position(0)),
+        });
+    }
+
+    /// Applies the batches that the scan has read. The inner error is the reason why it cannot continue.
+    fn replay_results(&mut self) -> io::Result<Result<(), String>> {
+        let scan = self.tails.result_scan.as_mut().expect("an attempt has a scan");
+        let (batches, failure) = (std::mem::take(&mut scan.batches), scan.failure.take());
+        // Without a second state, the scan still finds out whether the order's start is discarded.
+        if self.result_repair.replay.is_none() && !batches.is_empty() {
+            match self.create_second_state() {
+                Ok(replay) => self.result_repair.replay = Some(replay),
+                Err(error) => return Ok(Err(error.to_string())),
+            }
+        }
+        if let Some((state_machine, log)) = &mut self.result_repair.replay {
+            let (mut results, mut rejections) = Default::default();
+            for next in batches {
+                let input = (next.first_position, next.time, &next.batch);
+                apply_and_log_batch(
+                    &mut **state_machine,
+                    log,
+                    input,
+                    &mut results,
+                    &mut rejections,
+                )?;
+            }
+            if let Some(index) = self.state.result_log.store_recomputed_blocks(log)? {
+                return Ok(Err(format!("the stored block at index={index} differs")));
+            }
+        }
+        Ok(failure.map_or(Ok(()), Err))
+    }
+
+    fn create_second_state(&self) -> io::Result<(Box<dyn StateMachine>, ResultLog)> {
+        let mut state_machine = (self.state.state_machine.create_initial_state())
+            .ok_or_else(|| io::Error::other("the state machine has no create_initial_state"))?;
+        let (mut log, mut position) = (self.state.result_log.create_recomputed_log(), Position(0));
+        if let Some(Some(manifest)) = self.result_repair.starts.last() {
+            state_machine
+                .restore_snapshot(&mut self.snapshots.state_files.open_reader(manifest)?)?;
+            if state_machine.compute_digest() != manifest.state_digest {
+                return Err(io::Error::other(
+                    "the restored state does not have the snapshot's digest",
+                ));
+            }
+            let block_count = manifest.result_block_count;
+            position = manifest.order_point.position;
+            log.restore_end(position, block_count..block_count, &manifest.last_result_records);
+        }
+        tracing::info!(%position, "recomputing results that no peer has");
+        Ok((state_machine, log))
     }
 }

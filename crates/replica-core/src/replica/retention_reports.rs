@@ -11,8 +11,8 @@ use lanecast_protocol::{
 use super::Replica;
 use crate::archiver::Archiver;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const HOLD_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const HOLD_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that is this far behind holds the lanes' logs, so that a short `log_retention_s` does not
 /// turn a change of source into a snapshot transfer.
 const BRIEF_LAG: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_secs(2);
@@ -77,12 +77,17 @@ impl<S: StateMachine> Replica<S> {
         if (is_reporter || is_writer) && now >= self.snapshots.reports.next_report {
             let interval = REPORT_INTERVAL.min(self.config.retention.get_snapshot_interval());
             self.snapshots.reports.next_report = now + interval;
+            let entries = match self.config.retention.history {
+                HistoryPolicy::Discard => (self.base_snapshot.base)
+                    .and_then(|base| self.find_trim_cursor(base))
+                    .map(|cursor| &cursor.entries),
+                _ => (self.snapshots.producer.catalog.find_latest_complete())
+                    .map(|manifest| &manifest.entries),
+            };
             // The snapshots of another state machine cannot restore the cluster's results.
-            let snapshot = (self.snapshots.producer.catalog.find_latest_complete())
+            let entries = entries
                 .filter(|_| is_reporter && self.is_primary && !self.comparator.is_suspended());
-            let mut snapshot_indexes =
-                snapshot.map(|manifest| list_indexes(&manifest.entries)).unwrap_or_default();
-            self.limit_to_stored_indexes(&mut snapshot_indexes, outbox);
+            let snapshot_indexes = entries.map(|entries| list_indexes(entries)).unwrap_or_default();
             let report = LaneMessage::RetentionReport {
                 snapshot_indexes,
                 archived_indexes: self

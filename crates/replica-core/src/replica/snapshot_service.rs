@@ -3,13 +3,13 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, Outbox, Position,
     Response, Role, Round, SessionId, SnapshotManifest, SnapshotMessage, SnapshotOffer,
     SnapshotStatus, StateMachine, Timestamp, TransferStatus,
 };
 
-use super::index_retention::STORED_END_REQUEST;
 use super::retention_reports::ReportSchedule;
 use super::{Replica, ReplicaHost, open_applied_stream};
 use crate::sample_log::find_sample_round;
@@ -18,7 +18,10 @@ use crate::snapshot::catalog::Catalog;
 use crate::snapshot::donor::Donor;
 use crate::snapshot::fetcher::{DownloadedSnapshot, Fetcher};
 use crate::snapshot::producer::Producer;
-use crate::snapshot::{DiskCompletion, DiskTask, Lag, SnapshotOptions, send_to_peer};
+use crate::snapshot::store::StateFiles;
+use crate::snapshot::{
+    DiskCompletion, DiskTask, Lag, SnapshotOptions, SnapshotStore, send_to_peer,
+};
 use crate::stream::StreamCursor;
 
 fn rank_peers(config: &ClusterConfig, node: &NodeConfig) -> Vec<NodeId> {
@@ -31,6 +34,7 @@ pub(super) struct Snapshots {
     pub fetcher: Fetcher,
     donor: Donor,
     pub backfill: Backfill,
+    pub state_files: StateFiles,
     pub tasks: Vec<DiskTask>,
     /// The argument of the last [`DiskTask::Retain`].
     retained_rounds: Vec<Round>,
@@ -44,14 +48,15 @@ impl Snapshots {
         node: &NodeConfig,
         state_machine: &str,
         catalog: Catalog,
-        options: SnapshotOptions,
+        store: &SnapshotStore,
     ) -> Snapshots {
-        let SnapshotOptions { chunk_bytes, replay_bytes_min } = options;
+        let SnapshotOptions { chunk_bytes, replay_bytes_min } = store.options;
         Snapshots {
             producer: Producer::new(catalog, config.get_snapshot_round_count(), chunk_bytes),
             fetcher: Fetcher::new(config.clone(), node.clone(), state_machine, replay_bytes_min),
             donor: Donor::default(),
             backfill: Backfill::new(rank_peers(config, node)),
+            state_files: store.share_state_files(),
             tasks: Vec::new(),
             retained_rounds: Vec::new(),
             transfer_count: 0,
@@ -100,7 +105,7 @@ impl<S: StateMachine> Replica<S> {
             }
             DiskCompletion::Committed(snapshot) => {
                 producer.handle_commit(*snapshot, outbox);
-                reports.next_report = now;
+                (reports.next_report, self.base_snapshot.next_poll) = (now, now);
                 if self.standing_service.pending_install.is_none() {
                     // A snapshot that this replica takes itself waits for the index.
                     self.record_attached_index();
@@ -110,11 +115,18 @@ impl<S: StateMachine> Replica<S> {
                 producer.handle_write_failure(now, round, &error, outbox);
                 fetcher.handle_write_failure(now, round, &error);
             }
-            DiskCompletion::Read { peer, message, damaged_block } => {
+            DiskCompletion::Read { peer, mut message, damaged_block } => {
                 damaged_block
                     .into_iter()
                     .for_each(|index| self.state.result_log.record_damage(index));
                 donor.handle_finished_read();
+                if let SnapshotMessage::ResultBlocks { first_block, bytes, is_final } = &mut message
+                {
+                    let is_withheld = bytes.is_empty()
+                        && !self.state.result_log.find_stored_blocks(*first_block).is_empty();
+                    let is_current = self.head.is_some() && self.measure_lag().is_current();
+                    *is_final = !is_withheld && is_current && self.is_result_repair_exhausted();
+                }
                 if self.halt_reason.is_none() {
                     send_to_peer(peer, message, outbox);
                 }
@@ -128,6 +140,7 @@ impl<S: StateMachine> Replica<S> {
             DiskCompletion::ResultsFilled(blocks) => {
                 backfill.handle_filled_blocks(now, blocks, &mut self.state.result_log);
             }
+            DiskCompletion::ReadBack(outcome) => self.handle_read_back(now, outcome),
             DiskCompletion::ResultLogFailed(error) => return Err(error),
         }
         Ok(())
@@ -144,11 +157,15 @@ impl<S: StateMachine> Replica<S> {
             }
             transfer => transfer,
         };
+        let lost_result_block_count = self.count_lost_result_blocks();
         SnapshotStatus {
+            base: self.base_snapshot.build_status(self.node.id),
+            lost_result_block_count,
             latest: producer.catalog.get_latest().map(|manifest| manifest.order_point),
             transfer,
             transfer_count: *transfer_count,
-            missing_result_block_count: self.state.result_log.count_missing_blocks(),
+            missing_result_block_count: self.state.result_log.count_missing_blocks()
+                - lost_result_block_count,
             is_rebuilding_statements: self.index_service.is_backfill_pending,
         }
     }
@@ -198,7 +215,7 @@ impl<S: StateMachine> Replica<S> {
         {
             return Ok(Err(reason));
         }
-        self.update_stored_index_end();
+        self.poll_base(now, outbox)?;
         self.poll_standing();
         self.snapshots.poll_retention(now);
         if self.config.retention.history != HistoryPolicy::Keep {
@@ -242,8 +259,8 @@ impl<S: StateMachine> Replica<S> {
         let is_archive_better =
             self.archiver.is_some() && !self.state.result_log.get_missing_blocks().is_empty();
         // So do the lanes, if they keep the whole order.
-        let is_log_better =
-            self.config.retention.history == HistoryPolicy::Keep && self.has_lost_results(now);
+        let is_log_better = self.config.retention.history == HistoryPolicy::Keep
+            && self.has_unrepaired_results(now);
         let is_replay_better = self.get_replay().is_some()
             || ((is_archive_better || is_log_better) && !self.is_order_start_discarded());
         let has_offers = is_donor && !is_replay_better;
@@ -313,14 +330,25 @@ impl<S: StateMachine> Replica<S> {
                 fetcher.handle_chunk(now, (round, index), bytes, tasks);
             }
             SnapshotMessage::ResultBlockRequest { state_machine, first_block }
-                if is_donor && state_machine == name =>
+                if state_machine != name =>
             {
-                donor.queue_result_blocks(peer, first_block, &self.state.result_log);
+                let reply = SnapshotMessage::ResultBlocks {
+                    first_block,
+                    bytes: Bytes::new(),
+                    is_final: true,
+                };
+                send_to_peer(peer, reply, outbox);
             }
-            SnapshotMessage::ResultBlocks { first_block, bytes } => {
+            SnapshotMessage::ResultBlockRequest { first_block, .. } if is_donor => {
+                let log = &mut self.state.result_log;
+                let released_end =
+                    log.count_blocks_below(self.confirmer.get_released_position())?;
+                donor.queue_result_blocks(peer, first_block..released_end, log);
+            }
+            SnapshotMessage::ResultBlocks { first_block, bytes, is_final } => {
                 backfill.handle_blocks(
                     now,
-                    (peer, first_block, bytes),
+                    (peer, first_block, bytes, is_final),
                     &self.state.result_log,
                     tasks,
                 );
@@ -329,11 +357,6 @@ impl<S: StateMachine> Replica<S> {
             SnapshotMessage::IndexRequest { .. } if !is_donor => {}
             SnapshotMessage::IndexRequest { request_id, request, .. } if request.is_empty() => {
                 self.answer_cursor_request(peer, request_id, outbox);
-            }
-            SnapshotMessage::IndexRequest { request_id, request, .. }
-                if request == STORED_END_REQUEST =>
-            {
-                self.answer_stored_end_request(peer, request_id, outbox);
             }
             SnapshotMessage::IndexRequest { state_machine, request_id, request } => {
                 let is_served = state_machine == name;
@@ -347,8 +370,10 @@ impl<S: StateMachine> Replica<S> {
             }
             SnapshotMessage::IndexReply { request_id, bytes } => {
                 self.handle_cursor_reply(now, peer, request_id, &bytes);
-                self.index_retention.handle_reply(peer, request_id, &bytes);
                 self.index_service.handle_reply(peer, request_id, bytes);
+            }
+            SnapshotMessage::Verification(report) => {
+                self.base_snapshot.handle_report(now, peer, report)
             }
             SnapshotMessage::CommitTimeRequest { epoch, position } => {
                 self.answer_commit_time_request(peer, epoch, position, outbox)?;

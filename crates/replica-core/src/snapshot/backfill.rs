@@ -46,6 +46,10 @@ struct BlockSearch {
     is_cycle_inconclusive: bool,
     /// Whether all peers have answered in a whole cycle, and no block has arrived since its start.
     is_refused: bool,
+    /// The missing blocks at the start of this cycle. Cleared by a reply that is not final.
+    cycle_blocks: Vec<Range<u64>>,
+    /// The missing blocks of the last whole cycle in which all peers have finally lacked them.
+    refused_blocks: Vec<Range<u64>>,
 }
 
 impl BlockSearch {
@@ -66,9 +70,11 @@ impl Backfill {
         })
     }
 
-    /// Returns whether every peer has answered that it lacks the missing blocks.
-    pub fn is_refused(&self) -> bool {
-        self.search.as_ref().is_some_and(|search| search.is_refused)
+    /// Returns whether every peer has answered that it lacks the missing blocks of `log`, and cannot regain them.
+    pub fn is_refusal_final(&self, log: &ResultLog) -> bool {
+        self.search
+            .as_ref()
+            .is_some_and(|search| search.refused_blocks == log.list_missing_blocks())
     }
 
     pub fn poll_blocks(
@@ -114,7 +120,17 @@ impl Backfill {
                 }
                 (Some(_), None) => search.select_next_peer(),
                 (None, _) => {
-                    search.is_refused |= !std::mem::take(&mut search.is_cycle_inconclusive);
+                    let missing = log.list_missing_blocks().to_vec();
+                    let cycle_blocks = std::mem::replace(&mut search.cycle_blocks, missing);
+                    if !std::mem::take(&mut search.is_cycle_inconclusive) {
+                        search.is_refused = true;
+                        // A peer's read error may pass.
+                        if cycle_blocks == search.cycle_blocks
+                            && now >= search.progress_time + PROGRESS_TIMEOUT
+                        {
+                            search.refused_blocks = cycle_blocks;
+                        }
+                    }
                     (search.peer_index, search.next_request) = (0, now + REPLY_TIMEOUT);
                 }
             }
@@ -125,7 +141,7 @@ impl Backfill {
     pub fn handle_blocks(
         &mut self,
         now: Timestamp,
-        (peer, first_block, bytes): (NodeId, u64, Bytes),
+        (peer, first_block, bytes, is_final): (NodeId, u64, Bytes, bool),
         log: &ResultLog,
         tasks: &mut Vec<DiskTask>,
     ) {
@@ -143,6 +159,9 @@ impl Backfill {
         {
             search.next_block = blocks.as_ref().map_or(reply_end, |blocks| blocks.end);
             search.next_request = now + REQUEST_INTERVAL;
+            if !is_final {
+                search.cycle_blocks.clear();
+            }
             if bytes.is_empty() {
                 search.select_next_peer();
             }

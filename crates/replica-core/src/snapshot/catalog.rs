@@ -37,6 +37,8 @@ pub(crate) struct Catalog {
     offered_until: Timestamp,
     /// The newest state file that has no manifest.
     pub partial_round: Option<Round>,
+    /// The base and its candidate, which do not expire.
+    pub pinned_rounds: [Option<Round>; 2],
 }
 
 impl Catalog {
@@ -147,15 +149,24 @@ impl Catalog {
         self.snapshots.extract_if(.., |(snapshot, _)| is_removed(&snapshot.manifest)).count() > 0
     }
 
-    /// Drops the old snapshots that no peer needs. If too many are leased, it drops the newest,
+    /// Drops the old snapshots that are neither pinned nor leased. If too many are leased, it drops the newest,
     /// whose downloads have made the least progress.
     pub fn remove_expired_snapshots(&mut self, now: Timestamp) {
         let kept_count =
             RETAINED_COUNT_MIN + usize::from(now < self.offered_until) * OFFERED_COUNT_EXTRA;
         let old_count = self.snapshots.len().saturating_sub(kept_count);
-        self.snapshots.extract_if(..old_count, |(_, lease_end)| now >= *lease_end).for_each(drop);
+        let is_pinned = |snapshot: &StoredSnapshot| {
+            self.pinned_rounds.contains(&Some(snapshot.manifest.get_round()))
+        };
+        (self.snapshots)
+            .extract_if(..old_count, |(snapshot, lease_end)| {
+                now >= *lease_end && !is_pinned(snapshot)
+            })
+            .for_each(drop);
         if self.snapshots.len() > RETAINED_COUNT_MAX {
-            self.snapshots.remove(RETAINED_COUNT_MAX - RETAINED_COUNT_MIN);
+            let old = &self.snapshots[..self.snapshots.len() - RETAINED_COUNT_MIN];
+            let index = old.iter().rposition(|(snapshot, _)| !is_pinned(snapshot));
+            self.snapshots.remove(index.expect("at most two are pinned"));
         }
     }
 }

@@ -4,6 +4,7 @@
 //! their data; only [`PENDING_READ_COUNT_MAX`] reads hold any, however many peers there are.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use lanecast_protocol::{NodeId, SnapshotManifest, Timestamp};
 
@@ -35,9 +36,11 @@ impl Donor {
         }
     }
 
-    pub fn queue_result_blocks(&mut self, peer: NodeId, first_block: u64, log: &ResultLog) {
-        let stored = log.find_stored_blocks(first_block);
-        let block_count = (stored.end - stored.start).min(REPLY_BLOCK_COUNT_MAX);
+    /// Queues the first stored blocks within `requested`.
+    pub fn queue_result_blocks(&mut self, peer: NodeId, requested: Range<u64>, log: &ResultLog) {
+        let stored = log.find_stored_blocks(requested.start);
+        let block_count =
+            stored.end.min(requested.end).saturating_sub(stored.start).min(REPLY_BLOCK_COUNT_MAX);
         let blocks = stored.start..stored.start + block_count;
         self.queue_read(DiskTask::ReadResults { peer, blocks }, block_count as usize * BLOCK_BYTES);
     }

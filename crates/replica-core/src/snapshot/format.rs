@@ -10,7 +10,7 @@
 //! chunk is valid only at its own offset in a snapshot of its own round.
 
 use std::io::{self, ErrorKind, Read};
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use bytes::{Buf, Bytes};
 use lanecast_protocol::{ClusterId, Round, SnapshotManifest};
@@ -118,22 +118,22 @@ pub(crate) fn read_chunk(
 }
 
 /// Yields what the state machine wrote, and verifies each chunk before any of its bytes.
-pub(crate) struct StateReader<'a> {
-    file: &'a dyn DiskFile,
-    manifest: &'a SnapshotManifest,
+pub(crate) struct StateReader<F> {
+    file: F,
+    manifest: SnapshotManifest,
     next_index: u64,
     unread: Bytes,
 }
 
-impl<'a> StateReader<'a> {
-    pub fn new(file: &'a dyn DiskFile, manifest: &'a SnapshotManifest) -> StateReader<'a> {
-        StateReader { file, manifest, next_index: 0, unread: Bytes::new() }
+impl<F> StateReader<F> {
+    pub fn new(file: F, manifest: &SnapshotManifest) -> StateReader<F> {
+        StateReader { file, manifest: manifest.clone(), next_index: 0, unread: Bytes::new() }
     }
 }
 
-impl Read for StateReader<'_> {
+impl<'a, F: Deref<Target = dyn DiskFile + 'a>> Read for StateReader<F> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let StateReader { file, manifest, next_index, .. } = *self;
+        let (file, manifest, next_index) = (&*self.file, &self.manifest, self.next_index);
         if self.unread.is_empty() && next_index < count_chunks(manifest) {
             let range = locate_chunk(manifest, next_index);
             let (chunk, _) = read_chunk(file, manifest.get_round(), next_index, range)?;

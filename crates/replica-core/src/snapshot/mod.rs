@@ -12,6 +12,7 @@ pub(crate) mod fetcher;
 pub(crate) mod format;
 mod offers;
 pub(crate) mod producer;
+pub(crate) mod read_back;
 pub(crate) mod store;
 mod writer;
 

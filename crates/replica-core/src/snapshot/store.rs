@@ -5,7 +5,7 @@
 //! a manifest is the start of a snapshot, which a download may continue.
 
 use std::collections::BTreeMap;
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,9 +18,10 @@ use lanecast_storage::disk::{Disk, DiskFile, OpenMode, read_file, write_file_ato
 
 use super::SnapshotOptions;
 use super::format::{
-    MANIFEST_FILE_BYTES_MAX, StoredSnapshot, count_chunks, decode_manifest_file,
+    MANIFEST_FILE_BYTES_MAX, StateReader, StoredSnapshot, count_chunks, decode_manifest_file,
     encode_manifest_file, locate_chunk, read_chunk,
 };
+use super::read_back::ReadBackOutcome;
 use crate::result_log::{BLOCK_BYTES, is_valid_block, read_valid_block};
 use crate::sample_file::SampleFile;
 use crate::standing::{Standing, StandingFile};
@@ -66,6 +67,12 @@ pub enum DiskTask {
         blocks: Range<u64>,
         bytes: Bytes,
     },
+    /// Syncs the result log, and verifies `blocks` of it and `chunks` of a snapshot.
+    ReadBack {
+        manifest: Box<SnapshotManifest>,
+        chunks: Range<u64>,
+        blocks: Range<u64>,
+    },
 }
 
 /// The outcome of a [`DiskTask`].
@@ -91,8 +98,26 @@ pub enum DiskCompletion {
     ReadFailed(Round, io::Error),
     /// The result log holds these blocks.
     ResultsFilled(Vec<Range<u64>>),
+    ReadBack(ReadBackOutcome),
     /// The result log cannot be relied on, so the replica must stop.
     ResultLogFailed(io::Error),
+}
+
+fn build_path(directory: &Path, round: Round, extension: &str) -> PathBuf {
+    directory.join(format!("{:020}.{extension}", round.0))
+}
+
+/// Opens the state files for a replay, on another thread than that of the store.
+pub(crate) struct StateFiles {
+    disk: Arc<dyn Disk>,
+    directory: PathBuf,
+}
+
+impl StateFiles {
+    pub fn open_reader(&self, manifest: &SnapshotManifest) -> io::Result<Box<dyn Read + Send>> {
+        let path = build_path(&self.directory, manifest.get_round(), STATE);
+        Ok(Box::new(StateReader::new(self.disk.open_file(&path, OpenMode::Read)?, manifest)))
+    }
 }
 
 /// The directory of one replica.
@@ -183,7 +208,15 @@ impl SnapshotStore {
             DiskTask::FillResults { blocks, bytes } => Some(
                 self.fill_results(blocks, &bytes).unwrap_or_else(DiskCompletion::ResultLogFailed),
             ),
+            DiskTask::ReadBack { manifest, chunks, blocks } => Some(
+                self.read_back(&manifest, chunks, blocks)
+                    .unwrap_or_else(DiskCompletion::ResultLogFailed),
+            ),
         }
+    }
+
+    pub(crate) fn share_state_files(&self) -> StateFiles {
+        StateFiles { disk: self.disk.clone(), directory: self.directory.clone() }
     }
 
     /// Returns the rounds that have a manifest, and those that have a state file, both ascending.
@@ -218,7 +251,7 @@ impl SnapshotStore {
     }
 
     fn build_path(&self, round: Round, extension: &str) -> PathBuf {
-        self.directory.join(format!("{:020}.{extension}", round.0))
+        build_path(&self.directory, round, extension)
     }
 
     fn list_files(&self, extension: &str) -> io::Result<Vec<Round>> {
@@ -307,8 +340,33 @@ impl SnapshotStore {
             };
             bytes.extend_from_slice(&block);
         }
-        let message = SnapshotMessage::ResultBlocks { first_block, bytes: bytes.into() };
+        let message =
+            SnapshotMessage::ResultBlocks { first_block, bytes: bytes.into(), is_final: false };
         Ok(DiskCompletion::Read { peer, message, damaged_block })
+    }
+
+    fn read_back(
+        &self,
+        manifest: &SnapshotManifest,
+        mut chunks: Range<u64>,
+        blocks: Range<u64>,
+    ) -> io::Result<DiskCompletion> {
+        if !blocks.is_empty() {
+            // A block that was repaired after the snapshot is not durable yet.
+            self.result_file.sync()?;
+        }
+        let mut damaged_blocks = Vec::new();
+        for index in blocks {
+            damaged_blocks
+                .extend(read_valid_block(&*self.result_file, index)?.is_none().then_some(index));
+        }
+        let round = manifest.get_round();
+        let state = self.open_committed_state(round).and_then(|file| {
+            chunks.try_for_each(|index| {
+                read_chunk(&*file, round, index, locate_chunk(manifest, index)).map(drop)
+            })
+        });
+        Ok(DiskCompletion::ReadBack(ReadBackOutcome { state, damaged_blocks }))
     }
 
     fn fill_results(&self, blocks: Range<u64>, bytes: &[u8]) -> io::Result<DiskCompletion> {

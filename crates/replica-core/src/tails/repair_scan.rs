@@ -27,6 +27,12 @@ impl RepairScan {
         RepairScan { source, batches, next_position, cursor: None, failure: None }
     }
 
+    /// Starts at `cursor`, which the cursor table need not have.
+    pub fn from_cursor(cursor: StreamCursor) -> RepairScan {
+        let scan = RepairScan::new(cursor.order_point.position);
+        RepairScan { cursor: Some(cursor), ..scan }
+    }
+
     pub fn close(mut self, outbox: &mut Outbox) {
         self.source.close_source(outbox);
     }

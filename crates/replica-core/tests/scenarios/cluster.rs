@@ -4,6 +4,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -54,10 +55,8 @@ pub struct Faults {
     pub opened_index_end: Position,
     pub backfill_request: Option<BackfillRequest>,
     pub lacks_index: bool,
-    pub is_backfill_pending: bool,
-    /// The end of the pending positions, if they have one.
+    /// The end of the positions that the index lacks, and may yet get.
     pub pending_end: Option<Position>,
-    pub awaits_only_unlisted_peers: bool,
     /// The argument of each call of `open_index`.
     pub opened_positions: Vec<Position>,
 }
@@ -99,17 +98,11 @@ impl HistoryIndex for Counter {
     }
 
     fn is_backfill_pending(&self) -> bool {
-        self.faults.lock().unwrap().is_backfill_pending
+        self.faults.lock().unwrap().pending_end.is_some()
     }
 
-    fn get_pending_end(&self, counts_unlisted_peers: bool) -> Position {
-        let faults = self.faults.lock().unwrap();
-        match faults.is_backfill_pending
-            && (counts_unlisted_peers || !faults.awaits_only_unlisted_peers)
-        {
-            true => faults.pending_end.unwrap_or(Position(u64::MAX)),
-            false => Position(0),
-        }
+    fn verify_positions(&mut self, positions: Range<Position>) -> bool {
+        positions.is_empty() || self.faults.lock().unwrap().pending_end <= Some(positions.start)
     }
 
     fn take_backfill_request(&mut self) -> Option<BackfillRequest> {
@@ -610,6 +603,7 @@ impl Cluster {
                     _,
                     NodeMessage::Lane(LaneMessage::RetentionReport { snapshot_indexes, .. }),
                 ) => self.reported_indexes = snapshot_indexes,
+                Delivery::ToSource(_, NodeMessage::Lane(LaneMessage::RetentionHold { .. })) => {}
                 Delivery::ToSource(_, message) => panic!("unexpected message {message:?}"),
                 Delivery::ToReplica(source, message) => {
                     self.deliver_input(Input::Message { source, message });

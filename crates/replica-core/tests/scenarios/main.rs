@@ -1,12 +1,12 @@
 //! Scenarios in virtual time: replicas against scripted lane members and summaries.
 
 mod archived_results;
+mod base_snapshot;
 mod cluster;
 mod confirmation;
 mod divergence;
 mod failover;
 mod index_requests;
-mod index_retention;
 mod ordering;
 mod query_limits;
 mod recovery_probe;

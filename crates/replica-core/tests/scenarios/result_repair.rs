@@ -9,7 +9,7 @@ use crate::divergence::{Replicas, SECOND};
 
 pub const BLOCK_BYTES: usize = 4008;
 
-fn damage_blocks(cluster: &Cluster, indexes: &[usize]) {
+pub fn damage_blocks(cluster: &Cluster, indexes: &[usize]) {
     let flip_bits =
         |bytes: &mut Vec<u8>| indexes.iter().for_each(|index| bytes[index * BLOCK_BYTES + 9] ^= 1);
     cluster.disk.modify_file(Path::new("/replica/results"), flip_bits).unwrap();
@@ -83,22 +83,73 @@ fn lost_block_costs_no_later_one_and_an_empty_replica_gets_no_snapshot_without_i
     assert_eq!(Vec::from_iter(replicas.clusters.iter_mut().map(check_results)), [1, 1]);
 }
 
-/// An open bug: see `journal/bug-lost-result-block-blocks-readiness.md`.
+/// A scan that opens in each pass sends a request in each, and keeps the replica from idling.
 #[test]
-#[should_panic(expected = "the replica lacks 1 blocks of results")]
-fn replica_is_ready_without_a_result_block_that_no_source_has() {
+fn suspended_replica_opens_no_scan_for_its_missing_results() {
+    let mut replicas = Replicas::new(2);
+    replicas.run_rounds(5 * SECOND);
+    damage_blocks(&replicas.clusters[0], &[1]);
+    assert_eq!(check_results(&mut replicas.clusters[0]), 1);
+    damage_blocks(&replicas.clusters[1], &[1]);
+    replicas
+        .clusters
+        .iter()
+        .for_each(|cluster| cluster.counter.faults.lock().unwrap().lacks_initial_state = true);
+    replicas.alter_digest(1, 1);
+    replicas.run_rounds(3 * SECOND);
+    assert!(replicas.clusters[0].replica.is_suspended());
+    for _ in 0..20 * SECOND {
+        replicas.run_rounds(1);
+        assert!(replicas.clusters[0].count_streams() <= 1);
+    }
+}
+
+fn is_ready(cluster: &Cluster) -> bool {
+    let status = RoleStatus::Replica(cluster.replica.build_status());
+    let round_duration = std::time::Duration::from_millis(crate::cluster::ROUND_MS);
+    check_readiness(&status, &ProcessStatus::default(), round_duration).is_ok()
+}
+
+/// Returns two replicas that discard history, and cannot recompute results.
+fn start_without_replay() -> Replicas {
     let mut replicas = Replicas::new(2);
     replicas.run_rounds(5 * SECOND);
     for cluster in &mut replicas.clusters {
         cluster.update_config(|config| config.retention.history = HistoryPolicy::Discard);
         cluster.counter.faults.lock().unwrap().lacks_initial_state = true;
+    }
+    replicas
+}
+
+#[test]
+fn replica_is_ready_without_a_result_block_that_no_source_has() {
+    let mut replicas = start_without_replay();
+    for cluster in &mut replicas.clusters {
         damage_blocks(cluster, &[1]);
         assert_eq!(check_results(cluster), 1);
     }
     replicas.run_rounds(15 * SECOND);
-    let status = RoleStatus::Replica(replicas.clusters[0].replica.build_status());
-    let round_duration = std::time::Duration::from_millis(crate::cluster::ROUND_MS);
-    check_readiness(&status, &ProcessStatus::default(), round_duration).unwrap();
+    assert!(is_ready(&replicas.clusters[0]));
+    assert_eq!(replicas.clusters[0].replica.build_status().snapshots.lost_result_block_count, 1);
+}
+
+#[test]
+fn result_block_is_not_lost_while_a_peer_is_silent_or_briefly_cannot_read_it() {
+    for is_peer_silent in [false, true] {
+        let mut replicas = start_without_replay();
+        replicas.clusters.iter().for_each(|cluster| damage_blocks(cluster, &[1]));
+        assert_eq!(check_results(&mut replicas.clusters[0]), 1);
+        replicas.clusters[1].is_replica_paused = is_peer_silent;
+        for _ in 0..if is_peer_silent { 15 * SECOND } else { 5 * SECOND } {
+            replicas.run_rounds(1);
+            assert!(!is_ready(&replicas.clusters[0]));
+        }
+        // The second flip of the bit undoes the first.
+        damage_blocks(&replicas.clusters[1], &[1]);
+        replicas.clusters[1].is_replica_paused = false;
+        replicas.run_rounds(5 * SECOND);
+        assert_eq!(check_results(&mut replicas.clusters[0]), 0);
+    }
 }
 
 #[test]

@@ -389,24 +389,6 @@ fn peers_confirm_correct_history_after_their_own_restart() {
     assert_correct_history_is_kept(false, true);
 }
 
-/// An open bug: see `journal/bug-equal-snapshot-drops-statements.md`.
-#[test]
-#[should_panic(expected = "history after the last snapshot round was dropped")]
-fn correct_history_after_the_last_snapshot_round_is_kept() {
-    let mut replicas = start_replicas(3);
-    pause_all_except(&mut replicas, &[0]);
-    replicas.run_rounds(2 * SECOND + 50);
-    let snapshot = replicas.clusters[0].replica.build_status().snapshots.latest.unwrap();
-    let expected = replicas.clusters[0].get_applied();
-    pause_all_except(&mut replicas, &[1, 2]);
-    replicas.run_rounds(5 * SECOND);
-    pause_all_except(&mut replicas, &[0, 1, 2]);
-    restart_after_trim(&mut replicas, 0);
-    let kept_end = replicas.clusters[0].counter.faults.lock().unwrap().kept_index_end.unwrap();
-    assert!(kept_end >= snapshot.position, "kept_end={kept_end}");
-    assert_eq!(kept_end, expected, "history after the last snapshot round was dropped");
-}
-
 /// The order is never idle, so only the samples at the round of the snapshot have its position.
 #[test]
 fn history_is_kept_through_the_last_snapshot_before_a_divergence() {
@@ -584,7 +566,7 @@ fn index_that_has_not_followed_a_peers_snapshot_does_so_after_a_restart() {
     let replaced_position = replicas.clusters[0].get_applied();
     replicas.run_rounds(3 * SECOND);
     pause_all_except(&mut replicas, &[0, 1, 2]);
-    replicas.clusters[0].counter.faults.lock().unwrap().is_backfill_pending = true;
+    replicas.clusters[0].counter.faults.lock().unwrap().pending_end = Some(Position(u64::MAX));
     restart_after_trim(&mut replicas, 0);
     let positions = restart_with_index(&mut replicas.clusters[0]);
     assert!(positions[0] <= replaced_position && replaced_position < positions[1], "{positions:?}");

@@ -1,6 +1,7 @@
 //! Which statements survive a restart, and how gaps are filled. The tests act as the replica.
 
 mod partial_sources;
+mod read_back;
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -73,6 +74,7 @@ impl Sources<'_> {
                 let answer = self.peer.as_mut().unwrap().ledger.answer_peer(request).unwrap();
                 reply.send(answer.recv().unwrap().unwrap().into()).ok();
             }
+            BackfillRequest::OpenSnapshots { .. } => unreachable!("take_request answers it"),
             BackfillRequest::ReadHistory { positions, groups } => {
                 for (index, (time, batch)) in
                     self.order.batches.iter().enumerate().filter(|_| self.has_log)
@@ -109,7 +111,7 @@ impl Sources<'_> {
                 }
                 outcome => return outcome,
             }
-            match replica.ledger.take_backfill_request() {
+            match replica.take_request() {
                 Some(request) => self.serve_request(request),
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
@@ -121,7 +123,7 @@ impl Sources<'_> {
         let deadline = Instant::now() + TIMEOUT;
         while replica.ledger.is_backfill_pending() {
             assert!(Instant::now() < deadline, "the backfill is still pending");
-            match replica.ledger.take_backfill_request() {
+            match replica.take_request() {
                 Some(request) => self.serve_request(request),
                 None => std::thread::sleep(Duration::from_millis(1)),
             }
@@ -140,7 +142,7 @@ impl Sources<'_> {
         let mut previous_paths = None;
         while replica.ledger.is_backfill_pending() {
             assert!(Instant::now() < deadline, "the backfill has neither ended nor retried");
-            match replica.ledger.take_backfill_request() {
+            match replica.take_request() {
                 Some(BackfillRequest::ListPeers { has_statements, reply }) => {
                     let paths = replica.list_files();
                     reply
@@ -348,11 +350,7 @@ fn gap_is_final_only_after_every_source_has_failed_and_is_retried() {
     let deadline = Instant::now() + TIMEOUT;
     while replica.check_statement(&order, query).is_err() {
         assert!(Instant::now() < deadline);
-        replica
-            .ledger
-            .take_backfill_request()
-            .into_iter()
-            .for_each(|request| sources.serve_request(request));
+        replica.take_request().into_iter().for_each(|request| sources.serve_request(request));
         std::thread::sleep(Duration::from_millis(1));
     }
     replica.check_all_statements(&order);
@@ -374,7 +372,7 @@ fn gap_is_not_final_while_a_peer_is_silent_or_has_not_confirmed_its_segments() {
             let outcome = replica.check_statement(&order, build_query(Position(0)));
             assert!(matches!(outcome, Err(QueryError::Unavailable(_))), "{outcome:?}");
             assert!(Instant::now() < deadline);
-            match replica.ledger.take_backfill_request() {
+            match replica.take_request() {
                 Some(request @ BackfillRequest::AskPeer { .. }) if is_silent => {
                     unanswered.push(request)
                 }
@@ -488,7 +486,7 @@ fn statements_that_the_size_limit_has_removed_are_not_rebuilt_after_a_restart() 
         replica.read_page(0, &build_query(Position(0))),
         Err(QueryError::HistoryUnavailable { .. })
     ) {
-        assert!(Instant::now() < deadline && replica.ledger.take_backfill_request().is_none());
+        assert!(Instant::now() < deadline && replica.take_request().is_none());
     }
     assert_eq!(replica.list_files(), paths);
 }
@@ -611,20 +609,6 @@ fn statements_are_copied_from_a_peer_that_lacks_the_key_in_an_old_cluster_file()
 #[test]
 fn gap_is_pending_while_an_unlisted_statement_peer_is_silent() {
     check_copy_from_unlisted_peer(true);
-}
-
-#[test]
-fn pending_end_omits_a_gap_that_waits_only_for_a_silent_unlisted_peer() {
-    let (order, end) = (Order::generate(34, BATCH_COUNT), Order::get_position(100));
-    for (is_listed, expected) in [(true, end), (false, Position(0))] {
-        let mut replica = start_replica(&MemoryDisk::default(), OPTIONS);
-        restore_snapshot(&mut replica, &build_peer(&order, 100, 60).1);
-        let mut sources = Sources { order: &order, has_log: false, peer: None };
-        assert!(sources.serve_until_retry(&mut replica, is_listed, true));
-        let ends =
-            [false, true].map(|counts_unlisted| replica.ledger.get_pending_end(counts_unlisted));
-        assert_eq!(ends, [expected, end], "is_listed={is_listed}");
-    }
 }
 
 #[test]
@@ -834,11 +818,7 @@ fn intact_blocks_of_a_peers_damaged_segment_are_copied_and_later_replaced() {
     let mut sources = Sources { order: &order, has_log: false, peer: Some(&mut peer) };
     while list_readable_ranges(&replica).contains(&false) {
         assert!(Instant::now() < deadline, "the damaged copy is not replaced");
-        replica
-            .ledger
-            .take_backfill_request()
-            .into_iter()
-            .for_each(|request| sources.serve_request(request));
+        replica.take_request().into_iter().for_each(|request| sources.serve_request(request));
     }
     sources.wait_until_complete(&mut replica);
 }
@@ -1003,7 +983,7 @@ fn segment_is_intact_again_after_a_transient_read_error() {
     holder.apply_until(&order, BATCH_COUNT);
     holder.take_snapshot();
     // The backfill waits for the answer to this request, so it does not read during the fault.
-    let request = std::iter::repeat_with(|| holder.ledger.take_backfill_request()).flatten().next();
+    let request = std::iter::repeat_with(|| holder.take_request()).flatten().next();
     let path = holder.list_files()[0].clone();
     let invert_bytes = |bytes: &mut Vec<u8>| bytes.iter_mut().for_each(|byte| *byte = !*byte);
     holder.disk.modify_file(&path, invert_bytes).unwrap();
@@ -1047,7 +1027,7 @@ fn damage_that_no_query_reads_is_detected() {
     let mut replica = TestReplica::open(&disk, OPTIONS);
     restore_snapshot(&mut replica, &snapshot);
     let deadline = Instant::now() + Duration::from_secs(2);
-    while replica.ledger.take_backfill_request().is_none() {
+    while replica.take_request().is_none() {
         assert!(Instant::now() < deadline, "the damage is not detected");
         std::thread::sleep(Duration::from_millis(10));
     }
@@ -1097,7 +1077,6 @@ fn damage_without_a_source_is_not_pending_after_a_restart_with_a_silent_peer() {
 }
 
 #[test]
-#[should_panic(expected = "the damaged copies are not merged")]
 fn copies_of_equal_length_with_different_damaged_blocks_are_merged() {
     let order = Order::generate(47, BATCH_COUNT);
     let mut holder = build_damaged_holder(&order).0;

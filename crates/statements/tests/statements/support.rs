@@ -152,6 +152,8 @@ pub struct TestReplica {
     pub disk: MemoryDisk,
     pub ledger: StatementLedger,
     pub batch_count: usize,
+    /// The snapshots from which the index may replay.
+    pub kept_snapshots: Vec<Snapshot>,
 }
 
 /// A number of batches, and the ledger's snapshot after them.
@@ -165,7 +167,12 @@ impl TestReplica {
             ClusterId([1; 16]),
             options,
         );
-        TestReplica { disk: disk.clone(), ledger: ledger.unwrap(), batch_count: 0 }
+        TestReplica {
+            disk: disk.clone(),
+            ledger: ledger.unwrap(),
+            batch_count: 0,
+            kept_snapshots: Vec::new(),
+        }
     }
 
     pub fn apply_until(&mut self, order: &Order, batch_count: usize) {
@@ -190,6 +197,17 @@ impl TestReplica {
     pub fn restore_snapshot(&mut self, (batch_count, bytes): &Snapshot) {
         self.ledger.restore_snapshot(&mut &bytes[..]).unwrap();
         self.batch_count = *batch_count;
+    }
+
+    /// Takes the next request of the backfill, and answers those for the snapshots.
+    pub fn take_request(&mut self) -> Option<BackfillRequest> {
+        let request = self.ledger.take_backfill_request()?;
+        let BackfillRequest::OpenSnapshots { reply } = request else { return Some(request) };
+        let snapshots = self.kept_snapshots.iter().map(|(batch_count, bytes)| {
+            (Order::get_position(*batch_count), Box::new(std::io::Cursor::new(bytes.clone())) as _)
+        });
+        reply.send(snapshots.collect()).ok();
+        None
     }
 
     pub fn list_files(&self) -> Vec<PathBuf> {

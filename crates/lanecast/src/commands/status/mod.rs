@@ -9,6 +9,7 @@ mod snapshot_report;
 #[cfg(test)]
 mod tests;
 mod text;
+mod trim_report;
 
 use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;

@@ -12,6 +12,7 @@ use super::collection::Answers;
 use super::lane_report::{LaneReport, build_lane_reports};
 use super::merge_report::{MergeReport, build_merge_report};
 use super::role_report::{RoleReport, build_role_report};
+use super::trim_report::describe_trim_wait;
 
 #[derive(Serialize)]
 pub struct ClusterReport<'a> {
@@ -29,6 +30,8 @@ pub struct ClusterReport<'a> {
     pub has_serving_replica: bool,
     /// Whether a role answers, but no longer receives the order or, as a gateway, results.
     pub has_disconnected_role: bool,
+    /// What trimming waits for with `history = "discard"`, and why.
+    pub trim_wait: Option<String>,
     pub merge: Option<MergeReport<'a>>,
     pub nodes: Vec<NodeReport<'a>>,
     pub lanes: Vec<LaneReport<'a>>,
@@ -103,6 +106,7 @@ pub fn build_report<'a>(
         has_divergence,
         has_serving_replica,
         has_disconnected_role,
+        trim_wait: describe_trim_wait(config, answers),
         merge,
         nodes,
         lanes,

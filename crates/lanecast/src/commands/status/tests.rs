@@ -252,3 +252,27 @@ fn lane_that_waits_for_ids_is_not_healthy_and_names_its_absent_member() {
     assert!(text.contains("Nothing is admitted in lane 1 until the IDs"), "{text}");
     assert!(text.contains("upgrade, waits for node-5.") && !text.contains("for node-8."), "{text}");
 }
+
+#[test]
+fn missing_second_copy_is_named_as_the_cause_of_a_wait_for_trimming() {
+    let (mut config, mut answers) = build_cluster();
+    let describe_wait = |config: &_, answers: &_| build_report(config, answers, false).trim_wait;
+    assert_eq!(describe_wait(&config, &answers), None);
+    config.retention.history = HistoryPolicy::Discard;
+    let text = format_text(&config, &answers, TableFlags::default());
+    assert!(
+        text.contains("Trimming waits for two replicas: the cluster file lists fewer"),
+        "{text}"
+    );
+    for node in [7, 8] {
+        config.nodes[usize::from(node)].roles.push(Role::Replica);
+        config.nodes[usize::from(node)].statements = true;
+        let answer = Ok((RoleStatus::Replica(build_replica()), Some(ProcessStatus::default())));
+        answers.insert(Endpoint { node: NodeId(node), role: Role::Replica }, answer);
+    }
+    assert_eq!(describe_wait(&config, &answers), None);
+    let error = ClientError::Unreachable("no answer".into());
+    answers.insert(Endpoint { node: NodeId(8), role: Role::Replica }, Err(error));
+    let expected = "two replicas with statements: node-8 does not answer";
+    assert_eq!(describe_wait(&config, &answers).as_deref(), Some(expected));
+}

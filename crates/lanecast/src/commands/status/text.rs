@@ -178,6 +178,9 @@ fn write_summary(output: &mut impl Write, report: &ClusterReport) -> io::Result<
     if let Some((free_bytes, name)) = disks.min() {
         writeln!(output, "The least free disk is {}, on {name}.", DecimalBytes(free_bytes))?;
     }
+    if let Some(wait) = &report.trim_wait {
+        writeln!(output, "Trimming waits for {}.", escape_message(wait))?;
+    }
     if !report.has_serving_replica {
         writeln!(
             output,

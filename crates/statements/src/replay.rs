@@ -1,0 +1,105 @@
+//! Rebuilds the statements of a gap from a snapshot of the ledger and the order after it.
+
+use std::io::{self, ErrorKind, Read};
+use std::ops::Range;
+use std::sync::mpsc::{Receiver, channel, sync_channel};
+use std::time::Duration;
+
+use lanecast_ledger::Ledger;
+use lanecast_protocol::{BackfillRequest, Batch, HistoryBatch, Position, StateMachine};
+
+use crate::backfill::Backfill;
+use crate::balances::Balances;
+use crate::indexer::Indexer;
+
+/// The groups of batches, of about 1 MiB each, that wait for this thread.
+const QUEUED_GROUP_COUNT: usize = 8;
+
+impl Backfill {
+    /// Tries the replica's snapshots at or before `gap`, newest first, the empty ledger, and then the snapshots
+    /// within `gap`. Fails with [`ErrorKind::NotFound`] if the order can be read from none of them.
+    pub fn replay_gap(&self, gap: &Range<Position>) -> io::Result<()> {
+        let (reply, receiver) = channel();
+        self.requests.send(BackfillRequest::OpenSnapshots { reply }).ok();
+        let snapshots = self.receive_reply(&receiver, Duration::MAX)?.into_iter();
+        let snapshots = snapshots.filter(|&(start, _)| Position(0) < start && start < gap.end);
+        let mut starts = Vec::from_iter(snapshots.map(|(start, state)| (start, Some(state))));
+        starts.push((Position(0), None));
+        starts.sort_by_key(|&(start, _)| (start > gap.start, start.0.abs_diff(gap.start.0)));
+        let mut outcome = Ok(());
+        for (start, state) in starts {
+            outcome = self.replay_order(start, state, gap);
+            if !outcome.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound)
+                || !self.is_unchanged(gap)
+            {
+                break;
+            }
+        }
+        outcome
+    }
+
+    /// Indexes `gap` as far as the replica can read the order from `start`, the position of `state`.
+    fn replay_order(
+        &self,
+        start: Position,
+        state: Option<Box<dyn Read + Send>>,
+        gap: &Range<Position>,
+    ) -> io::Result<()> {
+        let (groups, receiver) = sync_channel(QUEUED_GROUP_COUNT);
+        self.requests.send(BackfillRequest::ReadHistory { positions: start..gap.end, groups }).ok();
+        let mut group = self.receive_group(&receiver)?;
+        let mut ledger = Ledger::default();
+        if let Some(mut state) = state {
+            ledger.restore_snapshot(&mut state).map_err(|error| {
+                let message = format!("cannot read the snapshot at position={start}: {error}");
+                io::Error::new(ErrorKind::NotFound, message)
+            })?;
+        }
+        // The ledger applies the positions before the gap, and the indexer continues with its balances.
+        let (mut indexer, mut position) = (None, start);
+        let outcome = loop {
+            for HistoryBatch { first_position, time, batch, results } in group {
+                let end = gap.end.min(Position(first_position.0 + results.len() as u64));
+                let list_transactions = |positions: Range<Position>| {
+                    let count = (positions.end.0 - first_position.0) as usize;
+                    let skipped_count = (positions.start.0 - first_position.0) as usize;
+                    batch.iter().zip(&results).take(count).skip(skipped_count)
+                };
+                let indexed_start = gap.start.clamp(position, end);
+                if position < indexed_start {
+                    let earlier = list_transactions(position..indexed_start);
+                    let earlier = Batch::from_iter(earlier.map(|(transaction, _)| transaction));
+                    time.into_iter().for_each(|time| ledger.set_commit_time(time));
+                    ledger.apply_batch(position, &earlier, &mut Vec::new());
+                }
+                if indexed_start < end {
+                    let indexer = indexer.get_or_insert_with(|| {
+                        let balances = Balances::from(&std::mem::take(&mut ledger));
+                        Indexer::new_backfill(self.catalog.clone(), self.options, balances)
+                    });
+                    let transactions = list_transactions(indexed_start..end);
+                    indexer.index_transactions(indexed_start, time, transactions);
+                }
+                position = end;
+            }
+            if position == gap.end {
+                break Ok(());
+            }
+            match self.catalog.check_free_space().and_then(|()| self.receive_group(&receiver)) {
+                Ok(next_group) => group = next_group,
+                Err(error) => break Err(error),
+            }
+        };
+        indexer.iter_mut().for_each(Indexer::store_open_segment);
+        outcome
+    }
+
+    fn receive_group(&self, groups: &Receiver<Vec<HistoryBatch>>) -> io::Result<Vec<HistoryBatch>> {
+        let group = self.receive_reply(groups, Duration::MAX)?;
+        if group.is_empty() {
+            let message = "the order can be read, but only a silent peer may have its results";
+            return Err(io::Error::new(ErrorKind::TimedOut, message));
+        }
+        Ok(group)
+    }
+}
