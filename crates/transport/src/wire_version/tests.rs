@@ -8,7 +8,8 @@ use std::fmt::Debug;
 use std::path::PathBuf;
 
 use lanecast_protocol::{
-    Batch, ClientId, Message, Request, Response, Transaction, decode_message, encode_to_vec,
+    Batch, ClientId, Message, NodeMessage, Request, Response, Transaction, decode_message,
+    encode_to_vec,
 };
 
 use super::*;
@@ -74,6 +75,17 @@ fn latest_client_version_has_its_committed_bytes() {
         format_samples::<Response>(|_| true),
     ];
     compare_samples(&format!("client-{}", CLIENT_WIRE_VERSIONS.end()), &parts.concat());
+}
+
+/// Nodes also send the client messages, which the previous test covers.
+#[test]
+fn latest_node_version_has_its_committed_bytes() {
+    let parts = [
+        format_samples(|hello| !is_from_client(hello)),
+        format_samples(|reply| !is_for_client(reply)),
+        format_samples::<NodeMessage>(|_| true),
+    ];
+    compare_samples(&format!("node-{}", NODE_WIRE_VERSIONS.end()), &parts.concat());
 }
 
 #[test]
