@@ -255,6 +255,8 @@ pub struct Cluster {
     pub gateway_messages: Vec<NodeMessage>,
     /// The `snapshot_indexes` of the last retention report.
     pub reported_indexes: Vec<LogIndex>,
+    /// The number of feed requests that have ended a stream.
+    pub closed_stream_count: usize,
     pub probe_replies: Vec<NodeMessage>,
     pub peer_messages: Vec<(NodeId, ReplicaMessage)>,
 }
@@ -348,6 +350,7 @@ impl Cluster {
             read_pause_ends_ms: BTreeMap::new(),
             gateway_messages: Vec::new(),
             reported_indexes: Vec::new(),
+            closed_stream_count: 0,
             probe_replies: Vec::new(),
             peer_messages: Vec::new(),
         }
@@ -597,6 +600,7 @@ impl Cluster {
                     index,
                     NodeMessage::Lane(LaneMessage::FeedRequest { stream_id, cursors }),
                 ) => {
+                    self.closed_stream_count += usize::from(cursors.is_empty());
                     self.sources[index].handle_request(stream_id, &cursors);
                 }
                 Delivery::ToSource(

@@ -98,10 +98,9 @@ fn suspended_replica_opens_no_scan_for_its_missing_results() {
     replicas.alter_digest(1, 1);
     replicas.run_rounds(3 * SECOND);
     assert!(replicas.clusters[0].replica.is_suspended());
-    for _ in 0..20 * SECOND {
-        replicas.run_rounds(1);
-        assert!(replicas.clusters[0].count_streams() <= 1);
-    }
+    let expected = replicas.clusters[0].closed_stream_count;
+    replicas.run_rounds(20 * SECOND);
+    assert_eq!(replicas.clusters[0].closed_stream_count, expected);
 }
 
 fn is_ready(cluster: &Cluster) -> bool {
