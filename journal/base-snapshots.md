@@ -57,6 +57,7 @@ Nothing was measured under a high load. Seven changes that each disable one rule
 - **Latency.** None on the path of a transaction. A base follows its snapshot by the confirmation, the read, and up to three polls of 100 ms.
 - **Reads.** Each new segment file, result block and candidate snapshot once, on at most four replicas per region plus those with statements. The open segment is written, and so
   read, again for each snapshot. A restart reads one snapshot and the positions since the verified one again.
+- **Code.** 1343 lines added and 543 deleted, without tests. The read-back, the block repair and the cause in `status` are new, so this is no net deletion.
 - **Disk.** Two more snapshots while the base waits, and usually none otherwise.
 - **Rebuilds.** Without a snapshot before it and without a peer's copy, a gap in the statements is replayed from position 0, where the segments' balances allowed a start at the gap.
   Under `"keep"` and `"archive"` that takes as long as a replay of the order up to there, and a second ledger in memory.
