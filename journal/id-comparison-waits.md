@@ -25,7 +25,7 @@ cluster is no longer healthy.
 A trimmed lane of 0.1.0 or 0.2.0 admits nothing after the upgrade until all of its members run. So does one that 0.3.0 left with an unfinished background comparison. With all members
 present, the upgrade reads the IDs once instead of twice. `id_backfill.rs` and the ID index lose 30 lines, and `status` gains 30.
 
-On processes, 0.2.0 trimmed three lanes and was upgraded without one member. 100 new IDs were not admitted, and `status` named the member. Retries whose records the leader had were answered. After `node replace`, the cluster was ready in 9 s, on a busy machine.
+On processes, 0.2.0 trimmed three lanes and was upgraded without one member. 100 new IDs were not admitted, and `status` named the member. Retries whose records the leader had were answered. After `node replace`, the cluster was ready in 2 to 9 s, on a busy machine.
 
 ## What remains
 

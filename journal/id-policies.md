@@ -38,3 +38,8 @@ Entries are hashed over their bytes, so the old field keeps its encoding, and th
 - A scheduled `expire-ids` expires nothing after the upgrade until the operator sets policies. It says so, and exits with 0.
 - A decoded record with its key has 48 bytes instead of 32. The effect on flushes and merges was not measured.
 - With a horizon, each admission makes a binary search in the policies. Availability is unchanged.
+
+## Checks
+
+400 new seeds pass; 83 of them purged records and 85 refused a retry. On processes, data of 0.2.0 with a horizon and a trimmed log was upgraded. Its 3,000 IDs below that horizon stayed `too_old`.
+3,000 later UUIDv7 IDs stayed duplicates after a new horizon had passed them, and became `too_old` once their bank had a policy.

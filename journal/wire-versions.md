@@ -43,3 +43,5 @@ those commands of 0.2.0 without refusing those of 0.3.0.
 
 One more write of 6 bytes per handshake, and no further round trip. No code reads the selected version yet, because no range of nodes has two. The release that first
 supports two must pass it to the link.
+
+The text has a price. Its first failure was a false alarm: a status gained two fields that are not sent, so the text of version 2 had to be edited beside unchanged bytes.

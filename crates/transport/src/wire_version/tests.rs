@@ -103,7 +103,11 @@ fn earlier_client_versions_keep_their_bytes_and_meaning() {
                 "Response" => decode_message::<Response>(&frame).map(format_line),
                 type_name => panic!("unknown type_name={type_name}"),
             };
-            assert_eq!(actual.as_deref(), Ok(line), "clients of version {version} would break");
+            assert_eq!(
+                actual.as_deref(),
+                Ok(line),
+                "clients of version {version} would break, unless only the name of a field or a field that is not sent differs"
+            );
         }
     }
 }
