@@ -1,4 +1,6 @@
-# Open: an intact majority waits for a witness
+# An intact majority waits for a witness
+
+Closed by [disk proofs](disk-proofs.md).
 
 **Found by** a model testing the fix for [disks that vote after losing entries](bug-old-disk-votes.md).
 

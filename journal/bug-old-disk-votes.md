@@ -1,5 +1,7 @@
 # A disk that had lost acknowledged entries voted
 
+Closed by [disk proofs](disk-proofs.md).
+
 The documents stated it as a limit, and a model then showed it on processes.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A directory that `rsync` had rolled back voted
 
+Its limit is closed by [disk proofs](disk-proofs.md).
+
 - **Found by** a model testing the [recognition of `cp -a`](bug-old-disk-votes.md).
 - **How it showed:** after `rsync -a` of a backup over the directory, its fingerprint was unchanged, so only the recovery peers could notice.
 - **Cause:** `rsync` skips the identity file and `overwrite-marker`, whose sizes and times are equal.
