@@ -215,8 +215,10 @@ async fn separate_archives_are_reported_and_nothing_is_trimmed_until_they_are_on
     wait_until_archived(&cluster, Position(1)).await;
     cluster.kill_nodes(&REPLICA_NAMES).unwrap();
 
-    // Alone, the second replica writes an archive of its own. The third one's stays empty.
-    switch_archive(&mut cluster, central, "central-archive").await;
+    // Without the first replica, the others write an archive of their own. The third then moves to one that stays empty.
+    for name in [central, west] {
+        switch_archive(&mut cluster, name, "central-archive").await;
+    }
     wait_until_archived(&cluster, Position(1)).await;
     switch_archive(&mut cluster, east, "archive").await;
     switch_archive(&mut cluster, west, "west-archive").await;

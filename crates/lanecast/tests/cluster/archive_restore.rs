@@ -184,6 +184,12 @@ async fn restore_refuses_a_live_cluster_names_damage_and_can_be_repeated() {
     archive_whole_order(&cluster).await;
     wipe_all_nodes(&mut cluster);
     cluster.assert_refused_operation("restore --from-archive", "add --new-epoch").await;
+    let contents = fs::read_to_string(directory.get_config_path()).unwrap();
+    let mut config = ClusterConfig::from_toml(&contents).unwrap();
+    config.settings.state_machine = "key-value".into();
+    fs::write(directory.get_config_path(), config.to_toml()).unwrap();
+    cluster.assert_refused_operation(NEW_EPOCH, r#"the results of state_machine="ledger""#).await;
+    fs::write(directory.get_config_path(), contents).unwrap();
 
     // Each failure leaves incomplete directories, in which no node starts.
     let block_path = find_last_block(&cluster);
