@@ -83,6 +83,7 @@ fn list_metric_names<'a>(lines: impl Iterator<Item = &'a str>) -> BTreeSet<&'a s
 async fn check_metrics(cluster: &TestCluster) -> Vec<Call> {
     let calls = cluster.submit_postings(build_transfers(1, "counted", 100)).await;
     cluster.assert_deduplication(&calls, &build_client_options()).await;
+    run_command(&mut cluster.build_command("set-id-policy uuid-v7 1"), 0).await;
     run_command(&mut cluster.build_command("expire-ids --before 2020-01-01T00:00:00Z"), 0).await;
     let expired_id = "00000000-0001-7000-8000-000000000000";
     cluster.submit_postings([Posting::build_transfer(1, expired_id)]).await;
