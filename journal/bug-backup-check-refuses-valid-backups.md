@@ -1,5 +1,7 @@
 # The backup check stopped or refused valid backups
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the [backup check](bug-slightly-later-directory-votes.md) on processes. All three were regressions of that fix.
 
 | How it showed | Cause | Fix | Test |

@@ -1,5 +1,7 @@
 # A cold restore accepted an archive from after the backup
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by:** an intermittent failure of `cold_backup_restores_the_order_up_to_its_position`, and a model testing the restore fixes.
 - **Symptom:** `restore --new-epoch` succeeded, and all replicas then reported that the archive "is not of this cluster's order". On a spare
   machine that reached no node, the same command fenced the archive of a running cluster.

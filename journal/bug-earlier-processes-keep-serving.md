@@ -1,5 +1,7 @@
 # Processes from before a restore kept serving the discarded order
 
+**Closed:** [a restore](restore-manifest.md) now refuses unless an old majority is fenced or revoked.
+
 - **Found by** a model auditing the promises.
 - **How it showed:** restored nodes refused an earlier process, but that process went on answering, and with a majority acknowledging, every client with the old cluster file.
 - **Cause:** a process learned of a restore only from its own cluster file.

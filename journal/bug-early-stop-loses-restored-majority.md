@@ -1,5 +1,7 @@
 # A backup with a member that stopped early elects no leader beside an empty member
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 **Open.** It is an outage, which `lane recover` ends.
 
 - **Found by** a model testing the restore procedures.

@@ -1,5 +1,7 @@
 # The backup check omitted the epoch's last rounds
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** the model that added the [start round](bug-restore-waits-for-absent-region.md), with random restores of mixed directories.
 - **How it showed:** the directory that started the epoch was from after the backup, and was refused. The others passed, and assigned positions below `first_position` again: in 6 of 10,000 seeds with
   three backups, 6 with two backups and empty nodes, and 2 with two backups and absent nodes. It was not reproduced on processes.

@@ -1,5 +1,7 @@
 # A restored member that followed without a vote never raised its bound
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the [backup check](bug-backup-check-refuses-valid-backups.md) on processes, in 3 of 3 runs.
 - **How it showed:** five members, and a valid backup during an election. Three elected a leader after the restore, and a fourth started later. Two of the three then crashed, and the member that was
   elected at the backup started. It never passed, so nothing was ordered with three intact members.

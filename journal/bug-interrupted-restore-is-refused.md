@@ -1,5 +1,7 @@
 # An interrupted restore could not be repeated
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** the author of the [voter markers](bug-second-restore-of-a-voter.md), who stated it as a cost.
 - **How it showed:** a command failed between creating the marker and completing the directory. Each repetition was refused, so the node had to start empty.
 - **Cause:** nothing tied a marker to the directory for which it was created.

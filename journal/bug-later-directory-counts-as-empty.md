@@ -1,5 +1,7 @@
 # Directories from three times passed the backup check
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the fixes of the [backup check](bug-later-majority-passes-backup-check.md) and of commit times.
 - **How it showed:** two lanes on six nodes, none empty. The backup holds uncommitted entries of the first lane's leader, which the restarted cluster replaced. Two directories of the second lane
   are from after that restart, and one of the first lane is later still. Positions below the printed `first_position` were acknowledged again in 3 of 8 runs on processes, and in one of them

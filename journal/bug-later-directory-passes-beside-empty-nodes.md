@@ -1,5 +1,7 @@
 # A later directory passed the backup check beside empty nodes
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the [backup check](bug-slightly-later-directory-votes.md) on processes.
 - **How it showed:** one of six lane nodes kept a directory from seconds after the backup. Three others first ran empty, and were then restored. 46 to 60 of 120 answers had wrong positions, in 4 of 4 runs.
 - **Cause:** a member without a vote did not count against the requirement, so a lane in which no member held it was covered. The pass is durable, but an empty node can still be restored.

@@ -1,5 +1,7 @@
 # A backup continued the epoch of a later directory
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** the model that wrote the [backup check](bug-slightly-later-directory-votes.md), by reasoning. It had assumed a window of 128 ms.
 - **How it showed:** `restore --new-epoch` ran on a directory from after the backup, and printed its position. The other nodes passed their check, and assigned positions below it again.
   The window is much wider: a leader's uncommitted entry in the backup can close seconds of rounds, which the restarted cluster then uses for other entries.

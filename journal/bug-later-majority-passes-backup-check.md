@@ -1,5 +1,7 @@
 # Two later directories passed the backup check
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the [backup check](bug-later-directory-starts-epoch.md) on processes. It was a regression of that fix.
 - **How it showed:** two lanes on six nodes. The backup held an uncommitted entry of one lane's leader, which the restarted cluster replaced. Two directories were from after that restart: both of the
   other lane, or one of each. Positions below the printed `first_position` were acknowledged again, in 9 of 9 runs.

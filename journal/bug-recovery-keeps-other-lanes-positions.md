@@ -1,5 +1,7 @@
 # After `lane recover`, other lanes answered with positions of the discarded order
 
+**Closed:** since [the restore manifest](restore-manifest.md), a position that a node cannot state causes a refusal.
+
 - **Found by** a model testing the restore procedures.
 - **How it showed:** the leader of lane 0 was cut off and paused. Its successor ordered 10 payments, and lane 1 ordered 10 more. All nodes crashed, and the successor's majority and the
   replicas lost their disks. `lane recover` accepted the deposed leader. A retry on lane 1 then got its old position, and with it the result of another bank's transaction.

@@ -1,5 +1,7 @@
 # One lost response of the store made a restore unrepeatable
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by:** a model testing the restore fixes.
 - **Symptom:** S3 stored a voter's marker and the connection dropped. The repeated request got 412, and the command refused that node for the epoch.
 - **Cause:** the marker was empty, so the command could not recognize its own.

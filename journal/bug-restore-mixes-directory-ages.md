@@ -1,5 +1,7 @@
 # A cold restore admitted lane directories of different times
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model reviewing the restore procedures.
 - **How it showed:** `restore` gave votes to a directory that the operator had not replaced with the backup. It holds entries and positions that the other lanes have lost.
 - **Cause:** the epoch did not state which backup it continues.

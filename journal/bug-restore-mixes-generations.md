@@ -1,5 +1,7 @@
 # A cold restore admitted a lane directory of another generation
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the restore procedures, by reading.
 - **How it showed:** one backup was restored twice within seconds, and one node kept its directory from between. `restore` gave it a vote, and it never became ready.
 - **Cause:** the age check compared only rounds, with a tolerance of 7 s.

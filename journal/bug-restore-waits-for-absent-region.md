@@ -1,5 +1,7 @@
 # A valid backup waited for an absent region
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the restore procedures. It was a regression of [another fix](bug-later-majority-passes-backup-check.md).
 - **How it showed:** six lane nodes stopped 0.5 s apart for a cold backup. A restore without one region ordered nothing until that region started, in 8 of 8 runs.
 - **Cause:** one running member had closed the last complete round without a record of its commit, and the other lagged. Directories from before a restart that replaced those entries give the same

@@ -1,5 +1,7 @@
 # A cold restore refused a directory of the same backup
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the restore procedures.
 - **How it showed:** one lane node stopped earlier than the others for a backup, by more than the age check tolerates. An older backup was restored, and then this one. `restore` called that node's
   directory "of an earlier epoch".

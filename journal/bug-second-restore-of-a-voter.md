@@ -1,5 +1,7 @@
 # A repeated restore gave a voter its vote back
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the restore procedures.
 - **How it showed:** two of three lane nodes were restored and acknowledged ten transactions. One lost its disk while the other was down, and
   was restored again together with the late third. Those two elected a leader, and acknowledged other transactions at the same positions.

@@ -1,5 +1,7 @@
 # A cold restore gave a vote to a directory from seconds after the backup
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model testing the restore procedures, by reading. The model that fixed it reproduced the wrong answers on processes.
 - **How it showed:** the cluster ran for under 7 s of rounds after a backup, and the operator left one lane node's directory in place.
 

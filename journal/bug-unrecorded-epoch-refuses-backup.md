@@ -1,5 +1,7 @@
 # A backup from just after a restore was refused
 
+**Closed:** [one restore manifest](restore-manifest.md) has replaced this mechanism, and its limits.
+
 - **Found by** a model reading the restore code.
 - **How it showed:** a lane node was stopped within 100 ms of its first vote after a restore. The next `restore` called its directory "of another epoch".
 - **Cause:** the command took the directory's generation from `epochs`, which a thread writes when it next polls the node's status.

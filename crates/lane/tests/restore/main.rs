@@ -5,7 +5,7 @@
 mod cluster;
 
 use cluster::{Directory, TestCluster};
-use lanecast_lane::RestoreRefusal;
+use lanecast_lane::{Conflict, RestoreRefusal};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -239,6 +239,28 @@ fn directories_from_three_backups_are_refused() {
     cluster.run_ticks(400);
     backup[2] = cluster.take_backup().remove(2);
     assert_conflict(&mut cluster, backup, &[]);
+}
+
+/// Directories of 0.2.0 and earlier record no forced recovery, so only the hashes show this.
+#[test]
+fn member_whose_commits_an_earlier_recovery_has_discarded_is_refused() {
+    let mut cluster = TestCluster::new(0, ONE_LANE);
+    cluster.assert_lanes_commit();
+    let earlier_backup = cluster.take_backup();
+    cluster.start_nodes(&cluster.list_nodes());
+    cluster.assert_lanes_commit();
+    let lost_directory = cluster.take_backup().remove(2);
+    assert!(restore_and_run(&mut cluster, earlier_backup, &[1, 2]));
+    let mut backup = cluster.take_backup();
+    backup[2] = lost_directory;
+    let result = cluster.restore_backup(backup, &[]);
+    assert!(
+        matches!(
+            result,
+            Err(RestoreRefusal::Conflict { conflict: Conflict::CommittedEntry { .. }, .. })
+        ),
+        "{result:?}"
+    );
 }
 
 /// With a short `tick_count`, the other lane may have recorded no position of the new leader, or equal counts.
