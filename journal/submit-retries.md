@@ -18,7 +18,10 @@ A missing result is not retried without progress. No row depends on it, and a re
 
 **Deleted.** The repetition keys, logical times and failure index of `schedule.rs`, `recent_keys.rs`, and the command's stall detection: 362 lines removed and 153 added.
 
-**Cost.** Without `--timeout`, the command waits for as long as the outage lasts, also for a file. A pipe's payloads are kept until their answers, within the pipeline's 32 MiB.
+At first a regular file lost its default timeout too, and a stall exited with 2. A file had no wrong answer, and that change would hang a scheduled job during an outage, so
+files keep the 30 s and exit code 1 of 0.3.0. A pipe was silent for 30 s before its first note; it now has one after 5 s.
+
+**Cost.** Without `--timeout`, a pipe waits for as long as the outage lasts. A pipe's payloads are kept until their answers, within the pipeline's 32 MiB.
 
 **Throughput.** One million transfers with skewed accounts, all posted; release builds, alternating, each on a new cluster of 3 lanes with 3 members and 3 replicas. The client and all
 nodes shared 4 cores of a busy AMD EPYC machine, so the wall times are within their noise. In one new run, 18,301 rows were resent and reported as `duplicate`.

@@ -58,8 +58,9 @@ def run_streams(binary, is_control):
         for name in paused_names:
             cluster.signal_node(name, signal.SIGSTOP)
         outcomes = executor.map(exchange_rows, processes, [bulk_rows, debits, timed_debits])
-        for process in processes:
-            print(process.stderr.readline(), end="")
+        # Each command says why it waits, and then that a call has timed out.
+        notes = [[process.stderr.readline() for _ in range(2)] for process in processes]
+        print(notes)
         for name in paused_names:
             cluster.signal_node(name, signal.SIGCONT)
         (bulk_code, bulk_results), sequential, timed = outcomes
@@ -68,6 +69,7 @@ def run_streams(binary, is_control):
         posted_count, repeated = bulk_results.count("posted"), [row["result"] for row in answers]
         is_right = (
             (bulk_code, posted_count) == (0, len(bulk_rows))
+            and all(is_control or "waits for the cluster" in note for note, _ in notes)
             and sequential == (0, repeated) == expected
             and timed == (expected if is_control else (2, [None, None]))
         )

@@ -423,6 +423,20 @@ fn rows_are_not_written_to_a_descriptor_that_is_closed_or_read_only() {
         read_stdout(&run_shell(&fixture, &format!("$0 {arguments}"), Stdio::null()), 2);
     }
     assert_eq!(std::fs::read_to_string(fixture.get_path("rows")).unwrap(), "input");
+    std::fs::write(fixture.get_path("transfer"), format_transfer("pay", 1)).unwrap();
+    let commands = ["export", "export -o /dev/stdout", "tail --no-follow", "balance 1"];
+    for arguments in commands.iter().chain(&["submit --client bank-1 transfer"]) {
+        for redirection in [">&-", "<&- >&- 2>&-"] {
+            let script = format!("$0 {arguments} {redirection}");
+            read_stdout(&run_shell(&fixture, &script, Stdio::null()), 2);
+        }
+    }
+    assert_eq!(fixture.get_balance(2), 0);
+    read_stdout(&run_shell(&fixture, "$0 export -o /dev/stderr 2>&-", Stdio::null()), 2);
+    // Python's `subprocess.DEVNULL` opens the device for reading too.
+    for arguments in ["export 1<>/dev/null", "export -o copy <&- >&- 2>&-"] {
+        read_stdout(&run_shell(&fixture, &format!("$0 {arguments}"), Stdio::null()), 0);
+    }
     // As with `flock FILE`, a descriptor that only reads does not prevent the replacement.
     read_stdout(&run_shell(&fixture, "$0 export -o rows 3<rows", Stdio::null()), 0);
     assert!(std::fs::read_to_string(fixture.get_path("rows")).unwrap().starts_with("position,"));
@@ -496,14 +510,17 @@ fn submit_orders_a_row_after_the_row_that_funds_it() {
 
 #[test]
 fn submit_withholds_the_rows_whose_funding_is_not_acknowledged() {
-    let fixture = Fixture::start_with_inputs();
-    fixture.order.lock().unwrap().refused_id = Some(b"fund-720");
-    let input = include_str!("inputs/fund-then-pay.csv").to_owned() + "other,700,101,5,x\n";
-    let errors = fixture.submit_rows("--timeout 3", &input, 2, "error");
-    assert_eq!(errors[1..11], ["it depends on line 2, which was not acknowledged"; 10]);
-    assert_eq!(fixture.get_balance(101), 5);
-    fixture.order.lock().unwrap().refused_id = None;
-    assert_eq!(fixture.submit_rows("-", &input, 0, "result"), ["posted"; 12]);
+    let rows = include_str!("inputs/fund-then-pay.csv").to_owned() + "other,700,101,5,x\n";
+    for (arguments, input, exit_code) in [("rows --timeout 3", "", 1), ("--timeout 3", &rows, 2)] {
+        let fixture = Fixture::start_with_inputs();
+        std::fs::write(fixture.get_path("rows"), &rows).unwrap();
+        fixture.order.lock().unwrap().refused_id = Some(b"fund-720");
+        let errors = fixture.submit_rows(arguments, input, exit_code, "error");
+        assert_eq!(errors[1..11], ["it depends on line 2, which was not acknowledged"; 10]);
+        assert_eq!(fixture.get_balance(101), 5);
+        fixture.order.lock().unwrap().refused_id = None;
+        assert_eq!(fixture.submit_rows("-", &rows, 0, "result"), ["posted"; 12]);
+    }
 }
 
 #[test]
@@ -512,12 +529,19 @@ fn sequential_submit_sends_no_row_after_an_unacknowledged_one() {
     fixture.order.lock().unwrap().refused_id = Some(b"rent");
     fixture.submit_rows("-", &format_transfer("paid", 1), 0, "status");
     let cases = [("rent", "unavailable", 2), ("paid", "conflict", 1), ("", "invalid", 1)];
-    for (id, expected, exit_code) in cases {
-        let input = format_transfer(id, 2) + &format_transfer("bonus", 50);
-        let statuses = fixture.submit_rows("--sequential --timeout 2", &input, exit_code, "status");
-        assert_eq!(statuses[1], "unavailable", "id={id}");
-        // A repeated call that is in flight at its deadline ends as `unknown`.
-        assert!(statuses[0] == expected || (id == "rent" && statuses[0] == "unknown"));
+    for (id, expected, pipe_exit_code) in cases {
+        let rows = format_transfer(id, 2) + &format_transfer("bonus", 50);
+        std::fs::write(fixture.get_path("rows"), &rows).unwrap();
+        // A file with an invalid row is refused before its first row is sent.
+        let file_case = (expected != "invalid").then_some(("rows", "", 1));
+        for (path, input, exit_code) in file_case.into_iter().chain([("-", &*rows, pipe_exit_code)])
+        {
+            let arguments = format!("{path} --sequential --timeout 2");
+            let statuses = fixture.submit_rows(&arguments, input, exit_code, "status");
+            assert_eq!(statuses[1], "unavailable", "id={id}");
+            // A repeated call that is in flight at its deadline ends as `unknown`.
+            assert!(statuses[0] == expected || (id == "rent" && statuses[0] == "unknown"));
+        }
     }
     assert_eq!(fixture.get_balance(2), 1);
 }
@@ -531,6 +555,8 @@ fn submit_retries_a_row_beyond_the_deadline_of_its_call() {
     let input = "transaction_id,debit,credit,amount\nfunding,700,720,5\ndebit,720,100,5\n";
     child.stdin.as_ref().unwrap().write_all(input.as_bytes()).unwrap();
     let mut messages = BufReader::new(child.stderr.take().unwrap()).lines();
+    let note = messages.next().unwrap().unwrap();
+    assert!(note.starts_with("note: line 2 waits for the cluster"), "{note}");
     let note = messages.next().unwrap().unwrap();
     assert!(note.starts_with("note: line 2 timed out") && note.ends_with("retrying"), "{note}");
     child.stdin.take().unwrap().write_all(b"debit,720,100,5\n").unwrap();
@@ -570,9 +596,18 @@ fn submit_answers_every_row_of_a_file_after_its_timeout() {
     fixture.order.lock().unwrap().refused_id = Some(b"row-0");
     let rows: String = (0..5000).map(|index| format_transfer(&format!("row-{index}"), 1)).collect();
     std::fs::write(fixture.get_path("rows.jsonl"), rows).unwrap();
-    let errors = fixture.submit_rows("rows.jsonl --sequential --timeout 1", "", 2, "error");
+    let errors = fixture.submit_rows("rows.jsonl --sequential --timeout 1", "", 1, "error");
     assert_eq!(errors[1..], ["line 1 was not acknowledged within --timeout"; 4999]);
     assert_eq!(fixture.get_balance(2), 0);
+}
+
+#[test]
+fn submit_ends_a_file_at_the_default_timeout() {
+    let fixture = Fixture::start();
+    fixture.order.lock().unwrap().refused_id = Some(b"rent");
+    std::fs::write(fixture.get_path("rows"), format_transfer("rent", 1)).unwrap();
+    let output = run_shell(&fixture, "timeout 90 $0 submit --client bank-1 <rows", Stdio::null());
+    assert_eq!(read_stdout(&output, 1).lines().count(), 1);
 }
 
 #[test]

@@ -59,7 +59,7 @@ pub struct ClientFlags {
     /// Prefer the nodes of this region [default: the client's home region].
     #[arg(long, value_name = "REGION")]
     region: Option<String>,
-    /// Give up on a call after this many seconds [default: 30, but submit retries without a limit].
+    /// Give up on a call after this many seconds [default: 30, but submit retries a pipe's rows].
     #[arg(long, value_name = "SECONDS", value_parser = parse_timeout)]
     pub timeout: Option<Duration>,
 }

@@ -5,16 +5,33 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::path::{Path, PathBuf};
 
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::{OFlags, Stat, fcntl_getfl, fstat, stat};
+use rustix::fs::{Mode, OFlags, Stat, fcntl_getfl, fstat, open, stat};
 use rustix::io::{FdFlags, fcntl_getfd, retry_on_intr};
 
 const DESCRIPTOR_DIRECTORY: &str = "/dev/fd";
 /// The kernel's limit on the symbolic links in a path.
 const LINK_COUNT_MAX: usize = 40;
+
+/// Runs before Rust's runtime, which would replace a closed output with a writable `/dev/null`.
+#[used]
+#[expect(unsafe_code, reason = "a closed standard descriptor is visible only before `main`")]
+#[cfg_attr(target_os = "linux", unsafe(link_section = ".init_array"))]
+#[cfg_attr(target_os = "macos", unsafe(link_section = "__DATA,__mod_init_func"))]
+static INITIALIZER: extern "C" fn() = fill_closed_descriptors;
+
+/// Opens `/dev/null` read-only as each closed standard descriptor, so that no row counts as written to it.
+extern "C" fn fill_closed_descriptors() {
+    // `open` returns the lowest free number.
+    while let Ok(descriptor) = open(c"/dev/null", OFlags::RDONLY, Mode::empty())
+        && descriptor.as_raw_fd() <= libc::STDERR_FILENO
+    {
+        std::mem::forget(descriptor);
+    }
+}
 
 /// An unbuffered output that is written in place. Unlike `io::Stdout`, it waits if its descriptor is
 /// non-blocking, and fails if that is read-only.
@@ -22,6 +39,9 @@ pub struct OutputStream(File);
 
 impl OutputStream {
     pub fn open_standard_output() -> io::Result<OutputStream> {
+        if !is_writable(io::stdout().as_fd()) {
+            return Err(io::Error::other("standard output is not open for writing"));
+        }
         OutputStream::new(io::stdout().as_fd().try_clone_to_owned()?)
     }
 

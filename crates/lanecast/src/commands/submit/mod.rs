@@ -34,7 +34,7 @@ As JSON Lines:
 
 Submitting a row again is safe: its ID is ordered at most once.
 Nothing of a file is submitted if a row is invalid, or an ID has two payloads.
-A row is retried until it has a final status. With --timeout, a stall ends the command with 2.
+A stall ends a file after --timeout. A pipe waits without a limit, or exits with 2 after --timeout.
 Exits with 1 unless every row is acknowledged and has its result from the ledger."#)]
 pub struct Arguments {
     /// A CSV or JSON Lines file. Without it, or with -, standard input is read.

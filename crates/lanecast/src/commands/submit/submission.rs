@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{self, Write};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
@@ -14,6 +14,7 @@ use lanecast_client::{ClientError, Event, EventReceiver, Outcome, Submitter, Try
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
+use tokio::time::{Instant, sleep_until};
 
 use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
 use crate::commands::posting_input::{InputRow, RowReceiver};
@@ -23,6 +24,8 @@ use crate::commands::row_output::{AnswerPrinter, print_message};
 const WINDOW_ROW_COUNT_MAX: usize = 1 << 17;
 /// The limit on the payloads of the rows that wait for another row or for the pipeline.
 const WAITING_BYTES_MAX: usize = 32 << 20;
+/// The writer of a pipe is told why it waits once no call has had an answer for this long.
+const WAIT_NOTE_DELAY: Duration = Duration::from_secs(5);
 
 /// The reason why a valid row was not submitted.
 #[derive(Clone, Copy)]
@@ -67,7 +70,7 @@ pub struct Submission {
     schedule: Schedule,
     is_sequential: bool,
     is_regular_file: bool,
-    /// Whether the user has set `deadline`, after which a stall ends the command.
+    /// Whether a stall ends the command after `deadline`. A pipe otherwise waits without a limit.
     has_timeout: bool,
     /// The line whose timeout is ending the command. Nothing more is submitted.
     timed_out_line_number: Option<u64>,
@@ -90,6 +93,8 @@ pub struct Submission {
     waiting_bytes: usize,
     /// The submitted rows that are not finished.
     call_count: usize,
+    /// When the note on a silent cluster is due, unless it has been printed or a call is answered.
+    wait_note_time: Option<Instant>,
     printer: AnswerPrinter,
     /// The acknowledged postings that the ledger refused.
     rejected_count: u64,
@@ -114,7 +119,7 @@ impl Submission {
             },
             is_sequential: arguments.sequential,
             is_regular_file,
-            has_timeout: arguments.client.timeout.is_some(),
+            has_timeout: is_regular_file || arguments.client.timeout.is_some(),
             timed_out_line_number: None,
             stops_at_invalid_row: !arguments.no_precheck,
             withholding: None,
@@ -127,6 +132,7 @@ impl Submission {
             deadline,
             waiting_bytes: 0,
             call_count: 0,
+            wait_note_time: None,
             printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
             rejected_count: 0,
             missing_result_count: 0,
@@ -163,6 +169,8 @@ impl Submission {
             // The rest of a file is still answered. A stream may never end.
             is_input_open &= self.is_regular_file || self.timed_out_line_number.is_none();
             let needs_rows = is_input_open && self.queued_rows.is_empty();
+            let needs_note = !self.is_regular_file && self.call_count > 0;
+            let note_time = self.wait_note_time.filter(|_| needs_note);
             tokio::select! {
                 row_count = rows.recv_many(&mut new_rows, QUEUED_ROW_COUNT_MAX), if needs_rows => {
                     is_input_open = row_count > 0;
@@ -174,10 +182,14 @@ impl Submission {
                     event_count?;
                     self.handle_events(&mut events, progress);
                 }
+                () = sleep_until(note_time.unwrap_or_else(Instant::now)), if note_time.is_some() => {
+                    self.print_wait_note(progress);
+                }
                 else => break,
             }
         }
-        if let Some(line_number) = self.timed_out_line_number {
+        // Each row of a file has its answer, which decides the exit code.
+        if let Some(line_number) = self.timed_out_line_number.filter(|_| !self.is_regular_file) {
             let cause = SkipReason::Timeout { line_number }.format_message();
             bail!("{cause}; submit again from the first row without a result");
         }
@@ -269,6 +281,9 @@ impl Submission {
             // An empty pipeline is never full. A failed one still ends its calls.
             return if self.call_count == 0 { Err(error) } else { Ok(false) };
         }
+        if self.call_count == 0 {
+            self.schedule_wait_note(Instant::now());
+        }
         self.call_count += 1;
         Ok(true)
     }
@@ -287,9 +302,27 @@ impl Submission {
         }
     }
 
+    /// A retry has its own note.
+    fn schedule_wait_note(&mut self, now: Instant) {
+        let is_timed_out = !self.retried_tags.is_empty() || self.timed_out_line_number.is_some();
+        self.wait_note_time = (!is_timed_out).then(|| now + WAIT_NOTE_DELAY);
+    }
+
+    fn print_wait_note(&mut self, progress: &ProgressBar) {
+        self.wait_note_time = None;
+        let line_number = self.get_row(self.first_tag).input.row.line_number;
+        let limit = if self.has_timeout { "until --timeout" } else { "without a time limit" };
+        let note = format!(
+            "note: line {line_number} waits for the cluster, which has answered no row for \
+             {WAIT_NOTE_DELAY:?}; retrying {limit}. `lanecast status` shows the cause"
+        );
+        print_message(progress, &note);
+    }
+
     fn handle_events(&mut self, events: &mut Vec<Event>, progress: &ProgressBar) {
         let (now, was_retrying) = (Instant::now(), !self.retried_tags.is_empty());
         events.drain(..).for_each(|event| self.handle_event(now, event));
+        self.schedule_wait_note(now);
         if !was_retrying
             && self.timed_out_line_number.is_none()
             && let Some(&tag) = self.retried_tags.first()
