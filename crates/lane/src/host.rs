@@ -9,6 +9,7 @@ mod reconfiguration;
 mod recovery_probe;
 mod timeliness;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -73,7 +74,9 @@ pub struct LaneHost {
     worker_timers: WorkerTimers,
     next_announcement: Timestamp,
     next_remote_announcement: Timestamp,
-    /// The size of the batches in ID commands that have not completed.
+    /// The requests that wait for a peer to confirm the time, each with its arrival.
+    held_forwards: VecDeque<(Timestamp, forwards::ForwardRequest)>,
+    /// The size of the batches in `held_forwards`, and in ID commands that have not completed.
     id_queue_bytes: usize,
 }
 
@@ -140,6 +143,7 @@ impl LaneHost {
             worker_timers: WorkerTimers::default(),
             next_announcement: now,
             next_remote_announcement: now,
+            held_forwards: VecDeque::new(),
             id_queue_bytes: 0,
         };
         host.start_lanes(now, |member| recovery.hosted_lanes.contains(&member.get_lane()));

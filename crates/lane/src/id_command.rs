@@ -77,6 +77,8 @@ pub enum IdCommand {
 pub struct AdmissionLookup {
     /// The number of lookups that the host had issued before this one.
     pub sequence: u64,
+    /// If false, the new IDs are refused.
+    pub may_admit: bool,
     pub gateway: NodeId,
     pub request_id: u64,
     pub lanes: Vec<LaneId>,

@@ -6,7 +6,7 @@
 //!
 //! Ages are measured on both local clocks, and the greater one counts. A pause, a suspension or a step
 //! therefore expires the samples, and nothing has to tell these causes apart. See
-//! `journal/clock-agreement.md`.
+//! `journal/clock-agreement.md`. A stop of both clocks expires nothing: see `journal/suspended-leader.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -38,6 +38,9 @@ fn is_recent(stamp: ClockStamp, now: ClockStamp, age_ms_max: u64) -> bool {
         && measure_elapsed_ms(stamp, now) <= age_ms_max
 }
 
+/// Another clock's time in milliseconds, and the local clocks at its arrival.
+type Reading = (ClockStamp, u64);
+
 struct Sample {
     requested_at: ClockStamp,
     received_at: ClockStamp,
@@ -66,9 +69,12 @@ pub struct WallClock {
     pub local_unix_ms: u64,
     /// The other lane nodes.
     peers: BTreeMap<NodeId, Peer>,
-    /// How far each gateway's clock was ahead of the local one at its last request.
-    gateway_leads_ms: BTreeMap<NodeId, u64>,
-    last_time: Option<CommitTime>,
+    /// For each node whose clock is ahead of the agreed time, the reading that discarded the samples.
+    leading_readings: BTreeMap<NodeId, Reading>,
+    /// No sample that was requested before this time is valid.
+    discarded_at: Timestamp,
+    /// The last agreed time, and when it was decided.
+    last_time: Option<(ClockStamp, CommitTime)>,
     /// Since when the clocks have not agreed.
     unconfirmed_since: Option<Timestamp>,
     /// Since when the clocks have not agreed, or the local clock has differed from their time.
@@ -95,7 +101,7 @@ impl WallClock {
     /// Returns the time at the last `update_time` at which the clocks agreed. Each admission follows such
     /// an update, so this time is valid for an open batch even if the agreement has ended since.
     pub fn get_last_time(&self) -> Option<CommitTime> {
-        self.last_time
+        self.last_time.map(|(_, time)| time)
     }
 
     /// Returns the fault that has lasted for `FAULT_DURATION_MIN`, if any.
@@ -119,7 +125,7 @@ impl WallClock {
         one_way_delay: Duration,
     ) {
         let now = self.build_stamp(now);
-        let peer = self.peers.get_mut(&source);
+        let peer = self.peers.get_mut(&source).filter(|_| requested_at.time >= self.discarded_at);
         let Some(peer) = peer.filter(|_| is_recent(requested_at, now, TOLERANCE_MS)) else {
             return;
         };
@@ -133,27 +139,51 @@ impl WallClock {
         peer.samples.push(Sample { requested_at, received_at: now, unix_ms });
     }
 
-    /// Discards the samples of `source` if its clock has already shown `unix_ms`, which is too late for them.
-    /// A report proves that even if its echo has expired.
-    pub fn discard_refuted_samples(&mut self, now: Timestamp, source: NodeId, unix_ms: u64) {
+    /// Records that the clock of `source`, a peer or a gateway, has already shown `unix_ms`.
+    ///
+    /// If both local clocks have stopped for a while, all samples are older than they appear. A reading that is
+    /// too late for the agreed time therefore discards them. A clock that stays ahead causes that once.
+    pub fn record_reading(&mut self, now: Timestamp, source: NodeId, unix_ms: u64) {
         let now = self.build_stamp(now);
-        if let Some(peer) = self.peers.get_mut(&source) {
-            peer.samples.retain(|sample| {
-                let sample_ms = sample.extrapolate_unix_ms(now);
-                sample_ms.is_some_and(|sample_ms| unix_ms.saturating_sub(sample_ms) <= TOLERANCE_MS)
-            });
+        let extrapolate_ms =
+            |(stamp, unix_ms): Reading| unix_ms.saturating_add(measure_elapsed_ms(stamp, now));
+        let last_reading = self.last_time.map(|(stamp, time)| (stamp, time.to_unix_ms()));
+        let expected_ms = last_reading.map_or(now.unix_ms, extrapolate_ms);
+        // The margin keeps a clock near `TOLERANCE_MS` from discarding them repeatedly.
+        let is_ahead = |unix_ms: u64| unix_ms.saturating_sub(expected_ms) > TOLERANCE_MS / 2;
+        let last_lead = self.leading_readings.get(&source).copied().map(extrapolate_ms);
+        if !is_ahead(unix_ms) {
+            self.leading_readings.remove(&source);
+        } else if unix_ms - expected_ms > TOLERANCE_MS && !last_lead.is_some_and(is_ahead) {
+            self.leading_readings.insert(source, (now, unix_ms));
+            self.peers.values_mut().for_each(|peer| *peer = Peer::default());
+            self.discarded_at = now.time;
         }
     }
 
-    /// Records the clock of `gateway`, which it read after it had received the transactions of a request.
-    ///
-    /// If both local clocks have stopped for a while, the samples are older than they appear. The gateway's
-    /// lead then jumps, which discards them. A gateway with a wrong clock causes that once.
-    pub fn record_gateway_time(&mut self, gateway: NodeId, unix_ms: u64) {
-        let lead_ms = unix_ms.saturating_sub(self.local_unix_ms);
-        let previous_lead_ms = self.gateway_leads_ms.insert(gateway, lead_ms).unwrap_or(0);
-        if lead_ms.saturating_sub(previous_lead_ms) > TOLERANCE_MS {
-            self.peers.values_mut().for_each(|peer| *peer = Peer::default());
+    /// Returns whether the clocks agreed at the last `update_time`, and a sample that was requested at or
+    /// after `start` agrees too. No stop of the local clocks before `start` has then made the time early.
+    pub fn is_confirmed_since(&self, start: Timestamp) -> bool {
+        let Some((now, time)) = self.last_time.filter(|_| self.has_time()) else { return false };
+        let samples = self.peers.values().filter_map(|peer| peer.samples.last());
+        (samples.filter(|sample| sample.requested_at.time >= start))
+            .filter_map(|sample| sample.extrapolate_unix_ms(now))
+            .any(|unix_ms| unix_ms.abs_diff(time.to_unix_ms()) <= TOLERANCE_MS)
+    }
+
+    pub fn has_peers(&self) -> bool {
+        !self.peers.is_empty()
+    }
+
+    /// Probes the peers that have a valid sample, however recent it is.
+    pub fn send_confirmation_probes(&self, now: Timestamp, outbox: &mut Outbox) {
+        let stamp = self.build_stamp(now);
+        for (&node, peer) in &self.peers {
+            if peer.samples.last().is_some_and(|sample| sample.extrapolate_unix_ms(stamp).is_some())
+            {
+                let destination = Endpoint { node, role: Role::Lane };
+                outbox.send_message(destination, LaneMessage::WallClockProbe(stamp));
+            }
         }
     }
 
@@ -179,9 +209,10 @@ impl WallClock {
         now: Timestamp,
         find_reported_ms: impl Fn(NodeId) -> Option<u64>,
     ) {
-        let unix_ms = self.find_agreed_unix_ms(self.build_stamp(now), find_reported_ms);
+        let stamp = self.build_stamp(now);
+        let unix_ms = self.find_agreed_unix_ms(stamp, find_reported_ms);
         let time = unix_ms.and_then(CommitTime::from_unix_ms);
-        self.last_time = time.or(self.last_time);
+        self.last_time = time.map(|time| (stamp, time)).or(self.last_time);
 
         let is_faulty =
             time.is_none_or(|time| time.to_unix_ms().abs_diff(self.local_unix_ms) > TOLERANCE_MS);

@@ -98,6 +98,7 @@ impl Arguments {
     /// The request's ID is `first_number`, and its sequence `batch_number`.
     fn build_lookup(&self, batch_number: u64, first_number: u64, record_count: u64) -> IdCommand {
         IdCommand::AdmissionLookup(AdmissionLookup {
+            may_admit: true,
             sequence: batch_number,
             gateway: NodeId(1),
             request_id: first_number,

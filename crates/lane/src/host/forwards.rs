@@ -1,10 +1,13 @@
 //! Handles a gateway's `Forward` request in two steps. `handle_forward` passes it to the ID index,
 //! which runs on another thread. `admit_transactions` takes the completion, admits the new IDs, and
 //! queues the admission results for the end of the round.
+//!
+//! A request of this node's own gateway may first be held until a peer has confirmed the time: see
+//! `journal/suspended-leader.md`.
 
 use lanecast_protocol::{
     AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey, IdRecord, LaneId,
-    LaneMessage, PayloadHash, RecordChecksum, Refusal, Role, Round, Timestamp, Transaction,
+    LaneMessage, NodeId, PayloadHash, RecordChecksum, Refusal, Role, Round, Timestamp, Transaction,
 };
 
 use super::LaneHost;
@@ -15,35 +18,90 @@ use crate::id_command::{AdmissionLookup, AdmissionLookupReply, IdCommand};
 use crate::lane::Lane;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 
+pub(super) struct ForwardRequest {
+    pub gateway: NodeId,
+    pub request_id: u64,
+    pub lanes: Vec<LaneId>,
+    pub checksum: ForwardChecksum,
+    pub batch: Batch,
+}
+
 impl LaneHost {
     pub(super) fn handle_forward(
         &mut self,
-        gateway: Endpoint,
-        request_id: u64,
-        lanes: Vec<LaneId>,
-        checksum: ForwardChecksum,
-        batch: Batch,
+        now: Timestamp,
+        request: ForwardRequest,
         effects: &mut Effects,
     ) {
-        assert_eq!(
-            lanes.len(),
-            batch.get_count() as usize,
-            "gateway={} omitted lanes",
-            gateway.node
-        );
-        if !self.forward_filter.accept_request(gateway.node, request_id) {
+        let ForwardRequest { gateway, request_id, ref lanes, ref batch, .. } = request;
+        assert_eq!(lanes.len(), batch.get_count() as usize, "gateway={gateway} omitted lanes");
+        if !self.forward_filter.accept_request(gateway, request_id) {
             return;
         }
         // Half of the queue is reserved for inserts, which followers need in order to make progress.
         if self.id_queue_bytes > ID_QUEUE_BYTES_MAX / 2 {
             let refusal = build_refusal(request_id, lanes.len(), Refusal::Busy);
+            let gateway = Endpoint { node: gateway, role: Role::Gateway };
             return effects.outbox.send_message(gateway, refusal);
         }
         self.id_queue_bytes += batch.as_bytes().len();
-        let (sequence, gateway) = (self.context.lookup_count, gateway.node);
+        // Another node's gateway has stated its clock, which reveals a stop of this node's clocks.
+        if gateway != self.node || (self.held_forwards.is_empty() && !self.needs_confirmation()) {
+            return self.start_admission_lookup(request, true, effects);
+        }
+        if self.held_forwards.is_empty() {
+            self.context.wall_clock.send_confirmation_probes(now, &mut effects.outbox);
+        }
+        self.held_forwards.push_back((now, request));
+    }
+
+    /// Returns whether this node leads a lane whose other voters cannot elect a leader. No later term
+    /// would then void the batches that it closes after a stop of both of its clocks.
+    fn needs_confirmation(&self) -> bool {
+        let HostContext { peers, wall_clock, .. } = &self.context;
+        let members = self.lanes.iter().map(Lane::get_member);
+        wall_clock.has_peers()
+            && members.filter(|member| member.is_leader()).any(|member| {
+                let voters = member.get_log().get_voters();
+                let live_voters = (voters.iter())
+                    .filter(|voter| voter.node != self.node)
+                    .filter(|voter| peers.find_live_report(voter.node).is_some());
+                live_voters.count() <= voters.len() / 2
+            })
+    }
+
+    /// Starts the lookups of the held requests whose time a peer has confirmed, or that need that no more.
+    /// Without a commit time, it starts all of them, so that retries are answered. A request therefore waits
+    /// at most until the samples from before its arrival have expired.
+    pub(super) fn release_forwards(&mut self, now: Timestamp, effects: &mut Effects) {
+        if self.held_forwards.is_empty() {
+            return;
+        }
+        self.context.update_commit_time(now);
+        let needs_confirmation = self.needs_confirmation();
+        while let Some(&(arrived_at, _)) = self.held_forwards.front() {
+            let wall_clock = &self.context.wall_clock;
+            let may_admit = !needs_confirmation || wall_clock.is_confirmed_since(arrived_at);
+            if !may_admit && wall_clock.has_time() {
+                return;
+            }
+            let (_, request) = self.held_forwards.pop_front().expect("the queue has a front");
+            self.start_admission_lookup(request, may_admit, effects);
+        }
+    }
+
+    fn start_admission_lookup(
+        &mut self,
+        request: ForwardRequest,
+        may_admit: bool,
+        effects: &mut Effects,
+    ) {
+        let ForwardRequest { gateway, request_id, lanes, checksum, batch } = request;
+        let sequence = self.context.lookup_count;
         self.context.lookup_count += 1;
         self.worker_timers.issued_lookup_count += 1;
-        let request = AdmissionLookup { sequence, gateway, request_id, lanes, batch, checksum };
+        let request =
+            AdmissionLookup { sequence, may_admit, gateway, request_id, lanes, batch, checksum };
         effects.id_commands.push(IdCommand::AdmissionLookup(request));
     }
 
@@ -93,7 +151,8 @@ impl LaneHost {
         // The process may have been paused since the last tick.
         self.context.update_commit_time(now);
         let header_count_max = self.context.limits.header_count;
-        let sequence = self.context.wall_clock.has_time().then_some(request.sequence);
+        let sequence =
+            (request.may_admit && self.context.wall_clock.has_time()).then_some(request.sequence);
         for (index, transaction) in request.batch.iter().enumerate() {
             let lane = self.find_lane(request.lanes[index]);
             let (hashes, record) = (hashes[index], records[index]);

@@ -6,6 +6,7 @@ use lanecast_protocol::{
 };
 
 use super::LaneHost;
+use super::forwards::ForwardRequest;
 use crate::effects::Effects;
 use crate::forced_recovery::list_lane_batches;
 use crate::id_query::ClientLookup;
@@ -97,8 +98,10 @@ impl LaneHost {
                 }
             }
             LaneMessage::Forward { request_id, unix_ms, lanes, checksum, batch } => {
-                self.context.wall_clock.record_gateway_time(source.node, unix_ms);
-                self.handle_forward(source, request_id, lanes, checksum, batch, effects);
+                self.context.wall_clock.record_reading(now, source.node, unix_ms);
+                let request =
+                    ForwardRequest { gateway: source.node, request_id, lanes, checksum, batch };
+                self.handle_forward(now, request, effects);
             }
             LaneMessage::IdQuery(query) => {
                 let lane = self.find_lane_index(query.lane).map(|index| &mut self.lanes[index]);
@@ -180,6 +183,7 @@ impl LaneHost {
                 effects.outbox.send_message(source, reply);
             }
             LaneMessage::WallClockReply { echoed_stamp, unix_ms } => {
+                self.context.wall_clock.record_reading(now, source.node, unix_ms);
                 self.context.record_clock_sample(now, source.node, echoed_stamp, unix_ms);
             }
             LaneMessage::RateProbe { sent_at } => {

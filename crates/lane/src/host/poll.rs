@@ -53,6 +53,7 @@ impl RoleCore<Effects> for LaneHost {
         } else {
             self.poll_between_ticks(now, new_identity, effects);
         }
+        self.release_forwards(now, effects);
         self.poll_feeds(now, effects);
         let next_tick = self.context.ticks.get_next_tick();
         let deadline = next_tick.min(now + self.context.peers.get_time_to_next_check());
@@ -92,6 +93,9 @@ impl LaneHost {
         order.poll(now, &mut effects.outbox);
         self.poll_links(&mut effects.outbox);
         self.context.wall_clock.send_probes(now, &mut effects.outbox);
+        if !self.held_forwards.is_empty() {
+            self.context.wall_clock.send_confirmation_probes(now, &mut effects.outbox);
+        }
         self.poll_maintenance(now, effects);
         self.id_queries.start_lookup(now, &mut self.context, effects);
         effects.outbox.messages.append(&mut self.context.deferred_messages);

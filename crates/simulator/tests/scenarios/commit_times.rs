@@ -7,7 +7,7 @@ use lanecast_client_core::ClientOptions;
 use lanecast_protocol::DegradationCause::{self, UnconfirmedClock, WrongClock};
 use lanecast_protocol::{ClientId, LaneMessage, NodeId, NodeMessage, Role};
 use lanecast_simulator::{
-    ClientSetup, Cluster, Delivery, LinkState, Load, Topology, WALL_CLOCK_ORIGIN,
+    ClientHandle, ClientSetup, Cluster, Delivery, LinkState, Load, Topology, WALL_CLOCK_ORIGIN,
 };
 
 use crate::support::*;
@@ -937,4 +937,114 @@ fn diverging_wall_clock_is_followed_only_within_the_tolerance() {
         }
         assert_wait_until_repair(&mut cluster, Cluster::heal_all);
     }
+}
+
+/// Stops both clocks of `leader` for `duration`, as a suspension of its virtual machine does.
+fn suspend_machine(cluster: &mut Cluster, leader: NodeId, duration: Duration) {
+    cluster.pause_node(leader);
+    cluster.set_clock_rate(leader, 0.0);
+    cluster.run_for(duration);
+    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - duration);
+    cluster.set_clock_rate(leader, 1.0);
+    cluster.resume_node(leader);
+}
+
+/// Returns a cluster of one lane, its leader, and a client of the gateway in the leader's process.
+fn start_with_colocated_gateway(member_count: usize) -> (Cluster, NodeId, ClientHandle) {
+    let topology = Topology { member_count, ..build_single_lane_topology() };
+    let mut cluster = Cluster::start(topology, 1);
+    let (leader, options) = (cluster.get_leader(LANE), ClientOptions::default());
+    let client =
+        cluster.add_client(ClientSetup { client_id: ClientId(1), gateway: Some(leader), options });
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.wait_until_delivered(call, TIMEOUT);
+    cluster.run_for(Duration::from_secs(1));
+    (cluster, leader, client)
+}
+
+/// Suspends the machine of `leader`, which loses the other nodes' messages meanwhile and for `loss_duration`
+/// afterwards. `client` submits `submission_delay` after the suspension.
+fn check_calls_after_suspension(
+    (mut cluster, leader, client): (Cluster, NodeId, ClientHandle),
+    fault_during_suspension: impl FnOnce(&mut Cluster),
+    loss_duration: Duration,
+    submission_delay: Duration,
+) {
+    let call_count = cluster.iter_calls().count();
+    let filter = cluster.add_filter(move |envelope| {
+        let is_lost = envelope.destination.node == leader && envelope.source.node != leader;
+        if is_lost { Delivery::Drop } else { Delivery::Deliver }
+    });
+    fault_during_suspension(&mut cluster);
+    suspend_machine(&mut cluster, leader, Duration::from_secs(4));
+    cluster.run_for(loss_duration.min(submission_delay));
+    if loss_duration <= submission_delay {
+        cluster.remove_filter(filter);
+        cluster.run_for(submission_delay - loss_duration);
+    }
+    (0..3).for_each(|_| _ = cluster.submit_transfer(client, LANE));
+    if loss_duration > submission_delay {
+        cluster.run_for(loss_duration - submission_delay);
+        cluster.remove_filter(filter);
+    }
+    cluster.run_for(Duration::from_secs(3));
+    assert_times_follow_submissions(&mut cluster, call_count);
+}
+
+/// No election deposes the leader: it is the only member, or one follower has crashed before.
+#[test]
+fn suspended_machine_of_an_irreplaceable_leader_gives_no_early_commit_time() {
+    for member_count in [1, 3] {
+        for loss_duration in [0, 20, 300, 3000].map(Duration::from_millis) {
+            println!("member_count={member_count} loss_duration={loss_duration:?}");
+            let (mut cluster, leader, client) = start_with_colocated_gateway(member_count);
+            let lane_nodes = cluster.list_nodes_with_role(Role::Lane);
+            cluster.crash_node(lane_nodes.into_iter().rfind(|&node| node != leader).unwrap());
+            cluster.run_for(Duration::from_millis(500));
+            let setup = (cluster, leader, client);
+            check_calls_after_suspension(setup, |_| {}, loss_duration, Duration::ZERO);
+        }
+    }
+}
+
+#[test]
+fn suspended_machine_of_a_leader_with_both_followers_gives_no_early_commit_time() {
+    let setup = start_with_colocated_gateway(3);
+    check_calls_after_suspension(setup, |_| {}, Duration::from_millis(300), Duration::ZERO);
+}
+
+fn check_crash_during_suspension(loss_duration: Duration, submission_delay: Duration) {
+    let setup = start_with_colocated_gateway(3);
+    let follower = get_members(&setup.0)[2];
+    let crash_follower = |cluster: &mut Cluster| cluster.crash_node(follower);
+    check_calls_after_suspension(setup, crash_follower, loss_duration, submission_delay);
+}
+
+/// The leader's clock and its old sample of the crashed follower are two clocks that agree.
+#[test]
+fn one_later_clock_reveals_the_suspension_of_a_leaders_machine() {
+    for submission_delay in [50, 100, 300].map(Duration::from_millis) {
+        check_crash_during_suspension(Duration::ZERO, submission_delay);
+    }
+}
+
+/// An open bug: see `journal/suspended-leader.md`.
+#[test]
+#[should_panic(expected = "commit times")]
+fn crash_of_a_follower_during_the_suspension_of_a_leader_gives_no_early_commit_time() {
+    check_crash_during_suspension(Duration::from_millis(50), Duration::ZERO);
+}
+
+/// The gateway's requests wait for the leader, and each is less than 2 s later than the one before.
+#[test]
+fn gateway_that_sends_throughout_a_stop_of_both_clocks_reveals_it() {
+    let (mut cluster, leader, others) = start_sole_member();
+    cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
+    cluster.run_for(Duration::from_millis(500));
+    others.into_iter().for_each(|node| cluster.pause_node(node));
+    suspend_machine(&mut cluster, leader, Duration::from_millis(2500));
+    cluster.run_for(Duration::from_millis(100));
+    let count = cluster.get_order().len();
+    cluster.run_for(Duration::from_secs(2));
+    assert_eq!(cluster.get_order().len(), count, "the order has advanced");
 }

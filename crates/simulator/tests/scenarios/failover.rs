@@ -14,12 +14,15 @@ use crate::support::*;
 
 #[test]
 fn isolated_leader_acknowledges_none_of_its_overwritten_entries() {
-    let mut cluster = Cluster::start(build_single_lane_topology(), 1);
-    let [leader, successor, _] = get_members(&cluster);
+    // A leader without followers admits nothing from the gateway in its own process.
+    let mut cluster = Cluster::start(separate_roles(build_single_lane_topology()), 1);
+    let (leader, gateways) =
+        (cluster.get_leader(LANE), cluster.list_nodes_with_role(Role::Gateway));
     let options = ClientOptions { deadline: Duration::from_secs(1), ..ClientOptions::default() };
-    let isolated_client = add_client_at(&mut cluster, leader, options);
-    let other_client = add_client_at(&mut cluster, successor, ClientOptions::default());
-    cluster.set_partition(&[leader.into(), isolated_client.into()], LinkState::Down);
+    let isolated_client = add_client_at(&mut cluster, gateways[0], options);
+    let other_client = add_client_at(&mut cluster, gateways[1], ClientOptions::default());
+    let isolated_hosts = [leader.into(), gateways[0].into(), isolated_client.into()];
+    cluster.set_partition(&isolated_hosts, LinkState::Down);
     let mut calls = Vec::new();
     for _ in 0..100 {
         calls.push(cluster.submit_transfer(isolated_client, LANE));
@@ -33,7 +36,8 @@ fn isolated_leader_acknowledges_none_of_its_overwritten_entries() {
 
     let replacements = entries.iter().map(|entry| get_committed_entry(&cluster, entry));
     assert!(replacements.clone().all(|replacement| replacement.term > entries[0].term));
-    assert!(replacements.filter(|replacement| replacement.batch.get_count() == 1).count() > 10);
+    let pairs = replacements.zip(&entries);
+    assert!(pairs.filter(|(new, old)| new.batch.get_count() == old.batch.get_count()).count() > 10);
     for call in calls {
         assert_eq!(cluster.get_call(call).status, Some(SubmitStatus::Unknown));
         assert_eq!(cluster.find_position(call), None);
