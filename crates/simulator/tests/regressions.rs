@@ -212,3 +212,28 @@ fn restarted_replica_does_not_wait_for_a_donor_whose_last_snapshot_failed() {
         cluster.is_delivered(call)
     });
 }
+
+/// The latest log may be that of the former member, and its voters may be a joint configuration.
+#[test]
+fn backup_from_any_time_of_a_move_is_restored() {
+    for delay_ms in (0..1200).step_by(40) {
+        let mut cluster =
+            Cluster::start(Topology { lane_count: 1, ..Topology::default() }, delay_ms);
+        cluster.submit_to_lane(LANE);
+        cluster.wait_until_converged(TIMEOUT);
+        let (from, region) =
+            (cluster.list_members(LANE)[0], cluster.get_config().regions[0].clone());
+        let to = cluster.add_node(&region, &[Role::Lane]);
+        cluster.move_member(LANE, from, to);
+        cluster.distribute_config();
+        cluster.start_node(to);
+        cluster.run_for(Duration::from_millis(delay_ms));
+        let (backup, order) = (cluster.back_up_cluster(), cluster.get_order().to_vec());
+        cluster.restore_cluster(backup);
+        cluster.heal_all();
+        cluster.wait_until(TIMEOUT, "the move commits", Cluster::are_moves_complete);
+        cluster.submit_to_lane(LANE);
+        cluster.wait_until_converged(TIMEOUT);
+        assert!(cluster.get_order().len() > order.len() && cluster.get_order().starts_with(&order));
+    }
+}
