@@ -31,9 +31,10 @@ def restore_with_foreign_credentials(cluster, is_control):
     credentials = ("--credentials", other_directory / "nodes" / NAME / "credentials")
 
     def is_accepted(step, *options):
-        return not is_control and not run_step(
-            cluster, step, NAME, *credentials, *options, check=False
-        ).returncode
+        return (
+            not is_control
+            and not run_step(cluster, step, NAME, *credentials, *options, check=False).returncode
+        )
 
     if is_accepted("inspect", "--from-archive"):
         return True, "`restore inspect` accepts the credentials of another cluster"

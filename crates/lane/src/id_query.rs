@@ -68,6 +68,9 @@ impl ClientLookup {
     fn list_query_results(&self, lane: &mut Lane) -> Vec<IdQueryResult> {
         let ids = self.query.batch.iter().zip(&self.keys).zip(&self.records);
         ids.map(|((transaction, &IdLookup { key, .. }), record)| {
+            if !lane.get_member().has_enough_voters() {
+                return IdQueryResult::Unavailable;
+            }
             match (record, lane.find_expiry_refusal(transaction), lane.get_admission()) {
                 (Some(record), ..) => IdQueryResult::Final(record.position),
                 (None, Some(Refusal::TooOld), _) => IdQueryResult::Expired,

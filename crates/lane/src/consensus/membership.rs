@@ -56,10 +56,12 @@ impl Member {
     }
 
     /// Returns whether a majority of the voters is as large as a majority of the members. Only a
-    /// forced recovery leaves fewer voters than that.
+    /// forced recovery or a restore leaves fewer voters than that. An added voter counts once its addition is
+    /// committed: only then is the earlier log on enough disks.
     #[inline]
     pub fn has_enough_voters(&self) -> bool {
-        self.log.get_voters().len() / 2 >= self.members.len() / 2
+        let (_, committed_voters) = self.log.get_membership_at(self.log.get_commit_index());
+        self.log.get_voters().len().min(committed_voters.len()) / 2 >= self.members.len() / 2
     }
 
     pub fn is_draining(&self, node: NodeId) -> bool {

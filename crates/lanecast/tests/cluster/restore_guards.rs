@@ -295,7 +295,7 @@ async fn second_cold_restore_of_a_node_reassigns_no_position() {
     let data_path = cluster.get_directory().get_node_data_path(NODE);
     copy_directory(&data_path, &data_path.with_extension("backup")).await;
     cluster.run_operation("restore --new-epoch").await;
-    for name in [NODE, "lane-central-1", "replica-central-1"] {
+    for name in [NODE, "lane-central-1", "replica-east-1", "replica-central-1"] {
         cluster.restart_node(name).unwrap();
     }
     assert_all_acknowledged(&cluster.submit_postings(build_transfers(1, "central", 1)).await);
