@@ -72,6 +72,10 @@ The last rule never applies within one Raft history. It got a test of its own, w
 In the simulator, 1,200 new seeds with 326 restores passed. Its oracle had required a majority of the members for every commit. It now accepts a majority of the voters between a restore and the return of enough of them,
 unless the commit has a new batch. Backups that the binaries of 0.1.0, 0.2.0 and 0.3.0 wrote kept all 203 positions, and answered all 200 retries with them.
 
+Seeds 9895 and 9903 of a longer run then failed the oracle's unchanged rule for answers. The sole voter had committed a batch that only it held, recorded its position, and answered a retry from its ID index.
+Admission had refused only new IDs, after `lane recover` too. Retries and lookups must wait until the addition of enough voters is committed. Withholding the position from the log instead was rejected by
+reasoning: the low watermark would stall, and all other lanes would become `busy` during a long catch-up.
+
 ## Cost
 
 Code: 2,542 lines deleted and 1,653 added, with moved ones on both sides. The estimate for the new code had been 600. Tests and simulator: 1,729 deleted and 1,255 added.
