@@ -196,7 +196,10 @@ fn decide_admission_result(
     if let Some(refusal) = lane.as_ref().and_then(|lane| lane.find_expiry_refusal(transaction)) {
         return AdmissionResult::Refused(refusal);
     }
-    let lane = lane.filter(|lane| lane.get_member().has_enough_voters());
+    // Even a recorded batch may then be on one disk only.
+    if lane.as_ref().is_some_and(|lane| !lane.get_member().has_enough_voters()) {
+        return AdmissionResult::Refused(Refusal::Unavailable);
+    }
     let is_full = (lane.as_ref())
         .is_some_and(|lane| lane.get_member().get_log().get_header_count() >= header_count_max);
     match (record, lane.and_then(Lane::get_admission)) {
