@@ -126,6 +126,7 @@ impl Harness {
             request_id,
             admission_results,
             slack_us: Some(0),
+            held_us: 0,
         });
     }
 

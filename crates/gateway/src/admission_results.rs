@@ -34,7 +34,8 @@ struct WaitingAttempt {
 }
 
 impl Gateway {
-    /// `slack_us` is the time that remained of the round when `leader` admitted the request.
+    /// `slack_us` is the time that remained of the round when `leader` admitted the request, after it had held
+    /// it for `hold_duration`.
     pub(super) fn handle_admission_results(
         &mut self,
         now: Timestamp,
@@ -42,19 +43,24 @@ impl Gateway {
         request_id: u64,
         admission_results: Vec<AdmissionResult>,
         slack_us: Option<u32>,
+        hold_duration: Duration,
     ) {
         self.results.expire_results(now);
         let sent_at = self.dispatcher.get_send_time(request_id);
         if let Some((sent_at, slack_us)) = sent_at.zip(slack_us)
             && let Some(leader) = self.config.find_node(leader)
         {
-            let cutoff = sent_at + Duration::from_micros(slack_us.into());
+            let cutoff = sent_at + hold_duration + Duration::from_micros(slack_us.into());
             if leader.region == self.region {
                 self.cutoff.record_sample(cutoff);
             }
             let round_trip = self.config.get_round_trip(&self.region, &leader.region);
             let remote_round_trip = (leader.region != self.region).then_some(round_trip);
-            self.congestion.record_leader(remote_round_trip, admission_results.len());
+            self.congestion.record_leader(
+                remote_round_trip,
+                hold_duration,
+                admission_results.len(),
+            );
             let old_end = self.sessions.old_end;
             let is_old = |result: &AdmissionResult| match *result {
                 AdmissionResult::Final { position, .. } => position < old_end,

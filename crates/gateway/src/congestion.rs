@@ -125,7 +125,7 @@ pub struct CongestionControl {
     /// The configured round trip to the nearest other region, plus a round.
     path_latency_s: f64,
     path_excess: PathExcess,
-    /// The one-way delay to the leaders, averaged over the attempts of the last interval that had any.
+    /// The one-way delay to the leaders and their holds, averaged over the attempts of the last interval that had any.
     leader_delay_s: f64,
     leader_delay_sum_s: f64,
     leader_attempt_count: usize,
@@ -196,11 +196,17 @@ impl CongestionControl {
         lower_minimum(&mut self.index_delay_s, delay.as_secs_f64());
     }
 
-    /// Records that a leader has answered `count` attempts. `round_trip` is the configured one, or `None`
-    /// if the leader is in this region.
-    pub fn record_leader(&mut self, round_trip: Option<Duration>, count: usize) {
+    /// Records that a leader has answered `count` attempts, which it held for `hold_duration`. `round_trip` is
+    /// the configured one, or `None` if the leader is in this region.
+    pub fn record_leader(
+        &mut self,
+        round_trip: Option<Duration>,
+        hold_duration: Duration,
+        count: usize,
+    ) {
         let delay = round_trip.map(|round_trip| (round_trip + self.path_excess.get_estimate()) / 2);
-        self.leader_delay_sum_s += delay.unwrap_or_default().as_secs_f64() * count as f64;
+        self.leader_delay_sum_s +=
+            (delay.unwrap_or_default() + hold_duration).as_secs_f64() * count as f64;
         self.leader_attempt_count += count;
     }
 

@@ -250,13 +250,19 @@ impl Gateway {
     ) {
         let now = self.clock.read_time(raw_now);
         match message {
-            GatewayMessage::AdmissionResults { request_id, admission_results, slack_us } => {
+            GatewayMessage::AdmissionResults {
+                request_id,
+                admission_results,
+                slack_us,
+                held_us,
+            } => {
                 self.handle_admission_results(
                     now,
                     source.node,
                     request_id,
                     admission_results,
                     slack_us,
+                    Duration::from_micros(held_us.into()),
                 );
             }
             GatewayMessage::Summary(summary) => self.handle_summary(now, source, &summary),

@@ -87,6 +87,7 @@ impl Harness {
                 position: POSITION,
             }],
             slack_us: None,
+            held_us: 0,
         };
         let mut responses = self.send_message(1, Role::Lane, message).responses.into_iter();
         let answers = responses.find_map(|(_, response)| match response {

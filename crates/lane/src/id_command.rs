@@ -79,6 +79,8 @@ pub struct AdmissionLookup {
     pub sequence: u64,
     /// If false, the new IDs are refused.
     pub may_admit: bool,
+    /// How long the request has waited for a peer to confirm the time.
+    pub held_us: u32,
     pub gateway: NodeId,
     pub request_id: u64,
     pub lanes: Vec<LaneId>,

@@ -99,6 +99,7 @@ impl Arguments {
     fn build_lookup(&self, batch_number: u64, first_number: u64, record_count: u64) -> IdCommand {
         IdCommand::AdmissionLookup(AdmissionLookup {
             may_admit: true,
+            held_us: 0,
             sequence: batch_number,
             gateway: NodeId(1),
             request_id: first_number,

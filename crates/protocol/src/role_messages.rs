@@ -95,11 +95,13 @@ pub enum GatewayMessage {
     /// `is_degraded`, a gateway on the same node sends its clients to another.
     Leaderships { leaderships: Vec<(LaneId, Term)>, is_disk_full: bool, is_degraded: bool },
     /// The reply to [`LaneMessage::Forward`]: one admission result per transaction. `slack_us` is the time that
-    /// remained of the round when they were decided.
+    /// remained of the round when they were decided. `held_us` is how long the request had waited for a peer to
+    /// confirm the time, which is part of its path and no queue.
     AdmissionResults {
         request_id: u64,
         admission_results: Vec<AdmissionResult>,
         slack_us: Option<u32>,
+        held_us: u32,
     },
     /// The reply to [`LaneMessage::IdQuery`].
     IdQueryReply(IdQueryReply),

@@ -17,6 +17,7 @@ use crate::host_context::HostContext;
 use crate::id_command::{AdmissionLookup, AdmissionLookupReply, IdCommand};
 use crate::lane::Lane;
 use crate::limits::ID_QUEUE_BYTES_MAX;
+use crate::peer_monitor::convert_to_us;
 
 pub(super) struct ForwardRequest {
     pub gateway: NodeId,
@@ -47,7 +48,7 @@ impl LaneHost {
         self.id_queue_bytes += batch.as_bytes().len();
         // Another node's gateway has stated its clock, which reveals a stop of this node's clocks.
         if gateway != self.node || (self.held_forwards.is_empty() && !self.needs_confirmation()) {
-            return self.start_admission_lookup(request, true, effects);
+            return self.start_admission_lookup(request, true, 0, effects);
         }
         if self.held_forwards.is_empty() {
             self.context.wall_clock.send_confirmation_probes(now, &mut effects.outbox);
@@ -86,7 +87,8 @@ impl LaneHost {
                 return;
             }
             let (_, request) = self.held_forwards.pop_front().expect("the queue has a front");
-            self.start_admission_lookup(request, may_admit, effects);
+            let held_us = convert_to_us(now.duration_since(arrived_at));
+            self.start_admission_lookup(request, may_admit, held_us, effects);
         }
     }
 
@@ -94,14 +96,23 @@ impl LaneHost {
         &mut self,
         request: ForwardRequest,
         may_admit: bool,
+        held_us: u32,
         effects: &mut Effects,
     ) {
         let ForwardRequest { gateway, request_id, lanes, checksum, batch } = request;
         let sequence = self.context.lookup_count;
         self.context.lookup_count += 1;
         self.worker_timers.issued_lookup_count += 1;
-        let request =
-            AdmissionLookup { sequence, may_admit, gateway, request_id, lanes, batch, checksum };
+        let request = AdmissionLookup {
+            sequence,
+            may_admit,
+            held_us,
+            gateway,
+            request_id,
+            lanes,
+            batch,
+            checksum,
+        };
         effects.id_commands.push(IdCommand::AdmissionLookup(request));
     }
 
@@ -171,6 +182,7 @@ impl LaneHost {
             request_id: request.request_id,
             admission_results,
             slack_us,
+            held_us: request.held_us,
         };
         self.context.deferred_messages.push((gateway, message.into()));
     }
@@ -178,7 +190,7 @@ impl LaneHost {
 
 fn build_refusal(request_id: u64, transaction_count: usize, refusal: Refusal) -> GatewayMessage {
     let admission_results = vec![AdmissionResult::Refused(refusal); transaction_count];
-    GatewayMessage::AdmissionResults { request_id, admission_results, slack_us: None }
+    GatewayMessage::AdmissionResults { request_id, admission_results, slack_us: None, held_us: 0 }
 }
 
 /// Admits `transaction` to `lane` if its ID is new and this node leads. `record` is what the lookup

@@ -1,4 +1,4 @@
-//! libfaketime steps the wall clocks of running nodes, and leaves their monotonic clocks alone.
+//! libfaketime steps the wall clocks of running nodes, and in one test their monotonic clocks too.
 
 use std::env::consts::ARCH;
 use std::fs;
@@ -37,6 +37,10 @@ fn set_clock_offsets(scenario: &Scenario, offset_s: i64) {
 }
 
 async fn restart_nodes_with_libfaketime(scenario: &mut Scenario) {
+    restart_nodes_with_fake_clocks(scenario, false).await;
+}
+
+async fn restart_nodes_with_fake_clocks(scenario: &mut Scenario, fakes_monotonic_clock: bool) {
     let library = format!("/usr/lib/{ARCH}-linux-gnu/faketime/libfaketimeMT.so.1");
     assert!(Path::new(&library).exists(), "{library} is missing; install libfaketime");
     set_clock_offsets(scenario, 0);
@@ -46,7 +50,7 @@ async fn restart_nodes_with_libfaketime(scenario: &mut Scenario) {
             ("LD_PRELOAD", library.as_str()),
             ("FAKETIME_TIMESTAMP_FILE", offset_path.to_str().unwrap()),
             ("FAKETIME_CACHE_DURATION", "0"),
-            ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", if fakes_monotonic_clock { "0" } else { "1" }),
             ("NO_FAKE_STAT", "1"),
         ] {
             scenario.set_node_variable(&node.name, key, value).unwrap();
@@ -152,5 +156,34 @@ async fn wall_clock_steps_harm_neither_order_nor_latency() {
     scenario.restart_node(CENTRAL).unwrap();
 
     assert_prompt_answers(&scenario.finish_load(load).await);
+    scenario.verify_history().await;
+}
+
+/// Both clocks of a leader and its gateway step back by the length of their pause, as in a suspended virtual
+/// machine. No election deposes it, and no peer's report waits for it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs libfaketime"]
+async fn suspended_machine_of_a_leader_gives_no_early_commit_time() {
+    let mut scenario = Scenario::start(|_| {}).await;
+    restart_nodes_with_fake_clocks(&mut scenario, true).await;
+    let load = scenario.start_load().await;
+    scenario.kill_node(WEST).unwrap();
+    load.wait_for_acknowledgements(3 * PROGRESS_COUNT).await;
+    for name in [EAST, CENTRAL] {
+        scenario.pause_node(name).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    set_clock_offset(&scenario, EAST, -4);
+    let later_load = Load::start(&scenario, "later", LoadOptions::default());
+    scenario.resume_node(EAST).unwrap();
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    scenario.resume_node(CENTRAL).unwrap();
+    wait_for_cause(&scenario, EAST, UnconfirmedClock).await;
+
+    scenario.restart_node(WEST).unwrap();
+    for load in [load, later_load] {
+        let calls = scenario.finish_load(load).await;
+        assert_correct_times(&scenario, &calls).await;
+    }
     scenario.verify_history().await;
 }

@@ -7,7 +7,8 @@ use lanecast_client_core::ClientOptions;
 use lanecast_protocol::DegradationCause::{self, UnconfirmedClock, WrongClock};
 use lanecast_protocol::{ClientId, LaneMessage, NodeId, NodeMessage, Role};
 use lanecast_simulator::{
-    ClientHandle, ClientSetup, Cluster, Delivery, LinkState, Load, Topology, WALL_CLOCK_ORIGIN,
+    ClientHandle, ClientSetup, Cluster, Delivery, LinkState, Load, MeasuredRun, Topology,
+    WALL_CLOCK_ORIGIN,
 };
 
 use crate::support::*;
@@ -939,14 +940,18 @@ fn diverging_wall_clock_is_followed_only_within_the_tolerance() {
     }
 }
 
-/// Stops both clocks of `leader` for `duration`, as a suspension of its virtual machine does.
-fn suspend_machine(cluster: &mut Cluster, leader: NodeId, duration: Duration) {
-    cluster.pause_node(leader);
-    cluster.set_clock_rate(leader, 0.0);
+/// Stops both clocks of `nodes` for `duration`, as a suspension of their virtual machine does.
+fn suspend_machine(cluster: &mut Cluster, nodes: &[NodeId], duration: Duration) {
+    for &node in nodes {
+        cluster.pause_node(node);
+        cluster.set_clock_rate(node, 0.0);
+    }
     cluster.run_for(duration);
-    cluster.set_wall_clock_origin(leader, WALL_CLOCK_ORIGIN - duration);
-    cluster.set_clock_rate(leader, 1.0);
-    cluster.resume_node(leader);
+    for &node in nodes {
+        cluster.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN - duration);
+        cluster.set_clock_rate(node, 1.0);
+        cluster.resume_node(node);
+    }
 }
 
 /// Returns a cluster of one lane, its leader, and a client of the gateway in the leader's process.
@@ -976,7 +981,7 @@ fn check_calls_after_suspension(
         if is_lost { Delivery::Drop } else { Delivery::Deliver }
     });
     fault_during_suspension(&mut cluster);
-    suspend_machine(&mut cluster, leader, Duration::from_secs(4));
+    suspend_machine(&mut cluster, &[leader], Duration::from_secs(4));
     cluster.run_for(loss_duration.min(submission_delay));
     if loss_duration <= submission_delay {
         cluster.remove_filter(filter);
@@ -1042,9 +1047,57 @@ fn gateway_that_sends_throughout_a_stop_of_both_clocks_reveals_it() {
     cluster.start_load(Load { retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() });
     cluster.run_for(Duration::from_millis(500));
     others.into_iter().for_each(|node| cluster.pause_node(node));
-    suspend_machine(&mut cluster, leader, Duration::from_millis(2500));
+    suspend_machine(&mut cluster, &[leader], Duration::from_millis(2500));
     cluster.run_for(Duration::from_millis(100));
     let count = cluster.get_order().len();
     cluster.run_for(Duration::from_secs(2));
     assert_eq!(cluster.get_order().len(), count, "the order has advanced");
+}
+
+/// An open bug: see `journal/suspended-leader.md`.
+#[test]
+#[should_panic(expected = "commit times")]
+fn suspended_machine_with_a_separate_gateway_gives_no_early_commit_time() {
+    let (mut cluster, leader, others) = start_sole_member();
+    let gateway = cluster.list_nodes_with_role(Role::Gateway)[0];
+    cluster.revise_config(|config| {
+        let address = format!("{}:2", config.find_node(leader).unwrap().get_host());
+        config.nodes.iter_mut().find(|node| node.id == gateway).unwrap().address = address;
+    });
+    cluster.distribute_config();
+    let client = add_client_at(&mut cluster, gateway, ClientOptions::default());
+    cluster.run_for(Duration::from_secs(2));
+    let call_count = cluster.iter_calls().count();
+    others.into_iter().for_each(|node| cluster.pause_node(node));
+    suspend_machine(&mut cluster, &[leader, gateway], Duration::from_secs(4));
+    (0..3).for_each(|_| _ = cluster.submit_transfer(client, LANE));
+    cluster.run_for(Duration::from_secs(1));
+    assert_times_follow_submissions(&mut cluster, call_count);
+}
+
+/// The other lane nodes are 30 and 80 ms away, and a round lasts up to 24 ms.
+#[test]
+fn confirmation_of_the_time_takes_one_round_trip_to_the_nearest_lane_node() {
+    let (mut cluster, _, client) = start_with_colocated_gateway(1);
+    for _ in 0..20 {
+        let call = cluster.submit_transfer(client, LANE);
+        let is_ordered = |cluster: &Cluster| cluster.find_position(call).is_some();
+        cluster.wait_until(Duration::from_millis(30 + 2 * 24), "the call is ordered", is_ordered);
+        cluster.run_for(Duration::from_millis(7));
+    }
+}
+
+/// Without the central node, a confirmation takes 80 ms, which the gateways must not take for a queue.
+#[test]
+fn confirmation_of_the_time_costs_no_throughput() {
+    let mut run = MeasuredRun::start(Topology::default(), 0, 1);
+    run.cluster.crash_node(NodeId(2));
+    let (rate, memo_bytes_max) = (8000.0, 16_000);
+    run.cluster.start_load(Load { rate, memo_bytes_max, retry_ratio: 0.0, conflict_ratio: 0.0 });
+    run.run_for(Duration::from_secs(5));
+    let window = run.run_for(Duration::from_secs(1));
+    run.run_for(Duration::from_secs(1));
+    let p99 = run.measure_latency(window, 0.99);
+    println!("M p99={p99:?}");
+    assert!(p99 < Duration::from_millis(400), "p99={p99:?}");
 }
