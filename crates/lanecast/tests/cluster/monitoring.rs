@@ -19,6 +19,7 @@ const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deplo
 const ALERT_RULES: &str = include_str!("../../../../deploy/alerts.yml");
 const UNIT: &str = include_str!("../../../../deploy/lanecast@.service");
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
+pub const BASE_LAG_METRIC: &str = "lanecast_base_snapshot_lag_seconds";
 const INSTALLED_BINARY: &str = "/usr/local/bin/lanecast";
 
 /// Returns the status code and the body, or `None` if the node `name` does not listen.
@@ -95,7 +96,9 @@ async fn check_metrics(cluster: &TestCluster) -> Vec<Call> {
     })
     .await;
 
-    let exported = list_metric_names(scrape.0.lines().filter(|line| !line.starts_with('#')));
+    let mut exported = list_metric_names(scrape.0.lines().filter(|line| !line.starts_with('#')));
+    // This cluster has an archive, and so no base. `statements::base_snapshot` checks that metric.
+    assert!(exported.insert(BASE_LAG_METRIC), "a replica without a base hides the alert");
     assert_eq!(exported, list_metric_names(MANUAL.lines().filter(|line| line.starts_with('|'))));
     assert_eq!(&list_metric_names(ALERT_RULES.lines()) - &exported, BTreeSet::new());
     assert!(!scrape.0.contains("bank-") && !scrape.0.contains("counted"), "{}", scrape.0);

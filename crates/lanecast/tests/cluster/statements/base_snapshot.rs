@@ -7,6 +7,7 @@ use lanecast_protocol::{HistoryPolicy, Position};
 
 use super::{REPLICAS, Row, open_reader_at, read_with_rust, run_business_day};
 use crate::archive::{build_retention, trim_first_positions};
+use crate::monitoring::{BASE_LAG_METRIC, fetch_page};
 use crate::support::*;
 
 const RESULT_BLOCK_BYTES: usize = 4008;
@@ -41,6 +42,8 @@ async fn results_and_statements_that_all_replicas_lose_after_the_base_are_rebuil
     .await;
     trim_first_positions(&cluster).await;
     assert!(!read_status(&cluster).await.contains("Trimming waits"));
+    let (_, metrics) = fetch_page(&cluster, REPLICAS[0], "/metrics").await.unwrap();
+    assert!(metrics.lines().any(|line| line.starts_with(BASE_LAG_METRIC)), "{metrics}");
 
     // Two of the three replicas cannot store a segment from here on.
     for name in &REPLICAS[1..] {
