@@ -212,8 +212,9 @@ fn step_wall_clock(injector: &mut FaultInjector<'_>, mut node: NodeId) {
     injector.cluster.set_wall_clock_origin(node, origin);
     if error_ms_max == 6400 && injector.random.random() {
         injector.cluster.pause_node(node);
-        // A stop of both clocks behind a cut is outside the fault model.
-        injector.cluster.set_clock_rate(node, if origin > WALL_CLOCK_ORIGIN { 0.0 } else { 1.0 });
+        // An open bug needs a stop of both clocks and a further fault: see `journal/suspended-leader.md`.
+        let is_stopped = origin > WALL_CLOCK_ORIGIN || !injector.has_pending_repair();
+        injector.cluster.set_clock_rate(node, if is_stopped { 0.0 } else { 1.0 });
         injector.run_until(error, |_| false);
         injector.cluster.set_clock_rate(node, 1.0);
         injector.cluster.resume_node(node);
