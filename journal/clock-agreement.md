@@ -1,5 +1,7 @@
 # Commit times from clocks that agree now
 
+[A later design](suspended-leader.md) replaces the two rules for a stop of both clocks.
+
 ## Problem
 
 A leader took the median of the lane nodes' clocks from one-way reports. With two clocks or one, it chose from history: the last median, each clock's error

@@ -60,7 +60,8 @@ def run_lookup(binary, is_control):
         cluster.run_command("submit", "--client", "bank-1", "--timeout", 2, input=row)
 
         start, lookup = time.monotonic(), executor.submit(look_up_ids, cluster)
-        time.sleep(0.5)
+        # The gateway gives its first answer once it has stopped waiting for the result.
+        time.sleep(3)
         if lookup.done():
             raise SetupError(f"the lookup did not wait: {lookup.result()}")
         if is_control:
