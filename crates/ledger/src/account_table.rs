@@ -9,7 +9,7 @@ use std::ops::{Bound, Range};
 
 use lanecast_protocol::{ClientId, prefetch_value};
 
-use crate::account_index::{AccountHandle, AccountIndex, AccountRange};
+use crate::account_index::{AccountHandle, AccountIndex, AccountRange, panic_on_damaged_index};
 use crate::block_checksums::{BLOCK_ROW_COUNT, BlockChecksums};
 use crate::frozen_rows::FrozenRows;
 use crate::interest::InterestRate;
@@ -95,7 +95,19 @@ impl AccountTable {
 
     #[inline(always)]
     pub fn find_account(&self, id: AccountId) -> Option<AccountHandle> {
-        self.index.find_account(id)
+        let handle = self.index.find_account(id);
+        if handle.is_none() {
+            self.assert_absent(id);
+        }
+        handle
+    }
+
+    /// A damaged key of the index hides its account, and no checksum is read then.
+    #[cold]
+    fn assert_absent(&self, id: AccountId) {
+        if self.iter_ranges_from(id).next().is_some_and(|stored| stored.range.first == id) {
+            panic_on_damaged_index(id);
+        }
     }
 
     #[inline]
@@ -256,6 +268,16 @@ mod tests {
         }
         table.add_interest_to_all(InterestRate::new(100_000_000).unwrap());
         (0..3).try_for_each(|_| table.verify_next_block())
+    }
+
+    #[test]
+    #[should_panic(expected = "the index entry of account=8 is corrupt")]
+    fn lookup_of_an_account_that_the_index_has_lost_panics() {
+        let mut table = AccountTable::default();
+        let range = AccountRange::new(AccountId(7), 2, ClientId(1)).unwrap();
+        table.insert_range(range, [Account { balance: 0, overdraft_limit: 0 }; 2].into_iter());
+        table.index = AccountIndex::default();
+        assert!([6, 9, 8].into_iter().all(|id| table.find_account(AccountId(id)).is_none()));
     }
 
     #[test]

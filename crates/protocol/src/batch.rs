@@ -4,8 +4,11 @@
 //! A [`Batch`] always holds whole records.
 
 use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::num::NonZeroU32;
 
 use bytes::Bytes;
+use crc_fast::crc32_iscsi;
 use prefetch_index::prefetch_index;
 
 use crate::limits::RECORD_HEADER_BYTES;
@@ -49,10 +52,26 @@ fn prefetch_next_records(rest: &[u8]) {
 }
 
 /// An immutable sequence of transactions. Cloning shares the bytes.
-#[derive(Clone, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Default)]
 pub struct Batch {
     bytes: Bytes,
     count: u32,
+    /// Present after `add_checksum`. It is neither sent nor stored.
+    checksum: Option<NonZeroU32>,
+}
+
+impl PartialEq for Batch {
+    fn eq(&self, other: &Batch) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Batch {}
+
+impl Hash for Batch {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.bytes.hash(state);
+    }
 }
 
 impl Batch {
@@ -65,7 +84,23 @@ impl Batch {
             (_, rest) = split_record(rest).ok_or(DecodeError::TruncatedRecord { index: count })?;
             count += 1;
         }
-        Ok(Batch { bytes, count })
+        Ok(Batch { bytes, count, checksum: None })
+    }
+
+    /// Lets `assert_intact` of this batch and its later clones detect a change of their bytes.
+    pub fn add_checksum(&mut self) {
+        self.checksum = self.checksum.or_else(|| Some(self.compute_checksum()));
+    }
+
+    /// # Panics
+    /// If this process's memory has changed the batch since `add_checksum`.
+    pub fn assert_intact(&self) {
+        let is_intact = self.checksum.is_none_or(|checksum| checksum == self.compute_checksum());
+        assert!(is_intact, "{self:?} is corrupt in this process's memory");
+    }
+
+    fn compute_checksum(&self) -> NonZeroU32 {
+        NonZeroU32::new(crc32_iscsi(&self.bytes)).unwrap_or(NonZeroU32::MAX)
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -167,6 +202,6 @@ impl BatchBuilder {
         if bytes.capacity() > 2 * bytes.len() {
             bytes.shrink_to_fit();
         }
-        Batch { bytes: Bytes::from(bytes), count: std::mem::take(&mut self.count) }
+        Batch { bytes: Bytes::from(bytes), count: std::mem::take(&mut self.count), checksum: None }
     }
 }

@@ -140,6 +140,21 @@ impl StoredBatch {
         }
     }
 
+    /// Calls [`Batch::add_checksum`] for a plain batch. A compressed one has a checksum.
+    pub fn add_checksum(&mut self) {
+        if let BatchEncoding::Plain(batch) = &mut self.0 {
+            batch.add_checksum();
+        }
+    }
+
+    /// Like `to_batch`, with a checksum that continues that of this batch.
+    pub fn to_checksummed_batch(&self) -> Batch {
+        let mut batch = self.to_batch();
+        batch.add_checksum();
+        assert!(self.has_valid_checksum(), "{batch:?} is corrupt in this process's memory");
+        batch
+    }
+
     /// Returns the transactions. Allocates `get_record_bytes()`, whatever the frame holds.
     pub fn decompress(&self) -> Result<Batch, DecodeError> {
         let bytes = match &self.0 {

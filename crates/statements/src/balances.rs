@@ -1,7 +1,16 @@
 //! The indexer's copy of all balances. Accounts are ranges of rows, so that finding a row reads
 //! little memory, and the loads of many rows can overlap.
+//!
+//! No peer confirms this copy, so each block of rows has a sum. A read of a damaged block panics.
 
 use lanecast_ledger::{AccountId, Ledger};
+
+const BLOCK_ROW_COUNT: usize = 512;
+
+/// The weights are odd, so a change of one row always shows, and differ, so opposite changes of two rarely cancel.
+fn weigh_amount(row_index: usize, amount: i64) -> i64 {
+    amount.wrapping_mul(2 * row_index as i64 + 3)
+}
 
 #[derive(Clone, Copy)]
 struct AccountRange {
@@ -21,7 +30,9 @@ impl AccountRange {
 #[derive(Default)]
 pub(crate) struct Balances {
     /// In the order in which the accounts were added.
-    pub rows: Vec<i64>,
+    rows: Vec<i64>,
+    /// The wrapping sum of `weigh_amount` over each block of `rows`.
+    block_sums: Vec<i64>,
     /// Ascending.
     ranges: Vec<AccountRange>,
     /// The accounts that were added since `sort_accounts`. No search finds them yet.
@@ -49,7 +60,43 @@ impl Balances {
                 first_row_index: self.rows.len() as u32,
             }),
         }
-        self.rows.push(balance);
+        self.rows.push(0);
+        self.block_sums.resize(self.rows.len().div_ceil(BLOCK_ROW_COUNT), 0);
+        self.add_to_row(self.rows.len() - 1, balance);
+    }
+
+    pub fn add_to_row(&mut self, row_index: usize, amount: i64) {
+        self.rows[row_index] = self.rows[row_index].wrapping_add(amount);
+        let sum = &mut self.block_sums[row_index / BLOCK_ROW_COUNT];
+        *sum = sum.wrapping_add(weigh_amount(row_index, amount));
+    }
+
+    /// Returns the rows without verifying them.
+    pub fn get_rows(&self) -> &[i64] {
+        &self.rows
+    }
+
+    /// Returns the verified balance of `account`, or 0 if it is not open.
+    pub fn read_balance(&self, account: AccountId) -> i64 {
+        self.find_row(account).map_or(0, |row_index| {
+            self.assert_block_intact(row_index / BLOCK_ROW_COUNT);
+            self.rows[row_index]
+        })
+    }
+
+    pub fn assert_intact(&self) {
+        (0..self.block_sums.len()).for_each(|index| self.assert_block_intact(index));
+    }
+
+    fn assert_block_intact(&self, index: usize) {
+        let rows = self.rows.chunks(BLOCK_ROW_COUNT).nth(index).expect("each sum has a block");
+        let terms = (index * BLOCK_ROW_COUNT..)
+            .zip(rows)
+            .map(|(row_index, &row)| weigh_amount(row_index, row));
+        assert!(
+            terms.fold(0, i64::wrapping_add) == self.block_sums[index],
+            "the statements' balances of block={index} are corrupt in this process's memory"
+        );
     }
 
     pub fn sort_accounts(&mut self) {
@@ -84,5 +131,22 @@ impl Balances {
                 (AccountId(first.0 + u64::from(offset)), (first_row_index + offset) as usize)
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "block=1 are corrupt")]
+    fn read_of_a_balance_with_a_flipped_bit_panics() {
+        let mut balances = Balances::default();
+        (0..600).for_each(|id| balances.add_account(AccountId(id), 7));
+        balances.sort_accounts();
+        balances.rows[599] ^= 1;
+        balances.add_to_row(599, 5);
+        assert_eq!(balances.read_balance(AccountId(0)), 7);
+        balances.read_balance(AccountId(599));
     }
 }

@@ -51,7 +51,13 @@ impl AccountRecord {
 pub(crate) struct TransactionBlock {
     pub key: TransactionKey,
     last: TransactionKey,
-    pub bytes: Vec<u8>,
+    bytes: Vec<u8>,
+    /// The result of `sum_bytes` for `bytes`.
+    byte_sum: u32,
+}
+
+fn sum_bytes(bytes: &[u8]) -> u32 {
+    bytes.iter().fold(0, |sum, &byte| sum.wrapping_add(byte.into()))
 }
 
 /// The position and the time of a block's first transaction.
@@ -79,7 +85,23 @@ pub(crate) fn build_error(cause: &str) -> io::Error {
 
 impl TransactionBlock {
     pub fn new(key: TransactionKey) -> TransactionBlock {
-        TransactionBlock { key, last: key, bytes: Vec::with_capacity(BLOCK_BYTES + 128) }
+        TransactionBlock {
+            key,
+            last: key,
+            bytes: Vec::with_capacity(BLOCK_BYTES + 128),
+            byte_sum: 0,
+        }
+    }
+
+    /// # Panics
+    /// If this process's memory has changed a record.
+    pub fn read_bytes(&self) -> &[u8] {
+        assert!(
+            sum_bytes(&self.bytes) == self.byte_sum,
+            "the statements' transactions from position={} are corrupt in this process's memory",
+            self.key.0
+        );
+        &self.bytes
     }
 
     pub fn is_full(&self) -> bool {
@@ -91,8 +113,10 @@ impl TransactionBlock {
         let TransactionRecord { position, time, client_id, id } = record;
         let (last_position, last_time) = std::mem::replace(&mut self.last, (position, time));
         let steps = (position.0 - last_position.0, convert_to_ms(time) - convert_to_ms(last_time));
+        let start = self.bytes.len();
         append_fields((steps, client_id, id.len()), &mut self.bytes);
         self.bytes.extend_from_slice(id);
+        self.byte_sum = self.byte_sum.wrapping_add(sum_bytes(&self.bytes[start..]));
     }
 }
 
@@ -222,7 +246,7 @@ impl<'a> SegmentWriter<'a> {
         self.finish_account_block()?;
         for block in transactions {
             let start = self.unwritten.len();
-            self.unwritten.extend_from_slice(&block.bytes);
+            self.unwritten.extend_from_slice(block.read_bytes());
             let reference = self.finish_block(block.key, start)?;
             self.footer.transaction_blocks.push(reference);
         }

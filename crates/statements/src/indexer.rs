@@ -194,7 +194,7 @@ impl Indexer {
         self.delta_entry_count = earlier_count + self.entries.count_entries();
         self.entries.drain_into(&mut self.balances);
         let is_full = !is_stored
-            || self.delta_entry_count >= FULL_SEGMENT_INTERVAL * self.balances.rows.len();
+            || self.delta_entry_count >= FULL_SEGMENT_INTERVAL * self.balances.get_rows().len();
         self.open_segment(head.extent.end_position, is_full)
     }
 
@@ -221,10 +221,15 @@ impl Indexer {
         rate: InterestRate,
         funding_account: AccountId,
     ) -> SegmentHead {
+        self.balances.assert_intact();
         let funding_index =
             self.balances.find_row(funding_account).expect("the ledger has posted it");
-        let others =
-            self.balances.rows.iter().enumerate().filter(|&(index, _)| index != funding_index);
+        let others = self
+            .balances
+            .get_rows()
+            .iter()
+            .enumerate()
+            .filter(|&(index, _)| index != funding_index);
         let funding_amount = others
             .fold(0, |sum: i64, (_, &balance)| sum.wrapping_sub(rate.compute_interest(balance)));
         let compute_amount = |row_index, balance| match row_index == funding_index {
@@ -237,14 +242,15 @@ impl Indexer {
         head.push_position(record.time);
         let is_stored = self.store_segment(&head, |writer| {
             self.balances.iter_accounts().try_for_each(|(account, row_index)| {
-                let balance = self.balances.rows[row_index];
+                let balance = self.balances.get_rows()[row_index];
                 let amount = compute_amount(row_index, balance);
                 let change = (amount != 0).then_some((position, Change::Interest { amount }));
                 writer.push_account(account, balance, change.as_slice())
             })
         });
-        for (row_index, balance) in self.balances.rows.iter_mut().enumerate() {
-            *balance = balance.wrapping_add(compute_amount(row_index, *balance));
+        for row_index in 0..self.balances.get_rows().len() {
+            let amount = compute_amount(row_index, self.balances.get_rows()[row_index]);
+            self.balances.add_to_row(row_index, amount);
         }
         self.delta_entry_count = 0;
         self.open_segment(head.extent.end_position, !is_stored)

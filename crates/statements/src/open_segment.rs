@@ -1,4 +1,6 @@
 //! The entries of the newest positions, in memory.
+//!
+//! No peer confirms them, so they have checksums. A read or a write of a damaged one panics.
 
 use std::io;
 use std::sync::Arc;
@@ -63,11 +65,44 @@ struct AccountGroup {
     opening_balance: i64,
 }
 
+#[derive(Clone, Copy)]
+struct EntryKey {
+    account: AccountId,
+    change_index: u32,
+    checksum: u32,
+}
+
+/// Shows each change of one bit of its arguments.
+#[inline]
+fn compute_checksum(account: AccountId, (position, change): (Position, Change)) -> u32 {
+    let fields = match change {
+        Change::Transfer { amount, counterparty } => amount as u64 ^ counterparty.0,
+        Change::Interest { amount } => amount as u64 ^ 1,
+        Change::Opened { overdraft_limit } => overdraft_limit ^ 2,
+        Change::LimitChanged { overdraft_limit } => overdraft_limit ^ 3,
+    };
+    let word = account.0 ^ position.0.rotate_left(16) ^ fields.rotate_left(8);
+    word as u32 ^ (word >> 32) as u32
+}
+
+impl EntryKey {
+    #[inline]
+    fn assert_intact(&self, change: (Position, Change)) {
+        assert!(
+            self.checksum == compute_checksum(self.account, change),
+            "a statement entry of account={} is corrupt in this process's memory",
+            self.account
+        );
+    }
+}
+
 /// The entries of the open segment.
 #[derive(Default)]
 pub(crate) struct EntryBuffer {
-    /// Each entry's account, and its index in `changes`. Those of one account ascend.
-    keys: Vec<(AccountId, u32)>,
+    /// Those of one account ascend.
+    keys: Vec<EntryKey>,
+    /// The wrapping sum of the accounts of `keys`. A search does not read the checksum of a key whose account is damaged.
+    account_sum: u64,
     changes: Vec<(Position, Change)>,
     /// The result of `sort_entries`, by ascending account.
     groups: Vec<AccountGroup>,
@@ -81,29 +116,40 @@ impl EntryBuffer {
 
     #[inline]
     pub fn push_entry(&mut self, account: AccountId, position: Position, change: Change) {
-        self.keys.push((account, self.changes.len() as u32));
+        let checksum = compute_checksum(account, (position, change));
+        self.keys.push(EntryKey { account, change_index: self.changes.len() as u32, checksum });
+        self.account_sum = self.account_sum.wrapping_add(account.0);
         self.changes.push((position, change));
     }
 
     /// `balances` are those before the first entry.
     pub fn build_record(&self, account: AccountId, balances: &Balances) -> AccountRecord {
-        let keys = self.keys.iter().filter(|&&(other, _)| other == account);
-        AccountRecord {
-            opening_balance: balances.find_row(account).map_or(0, |index| balances.rows[index]),
-            changes: keys.map(|&(_, index)| self.changes[index as usize]).collect(),
+        let (mut changes, mut account_sum) = (Vec::new(), 0u64);
+        for key in &self.keys {
+            account_sum = account_sum.wrapping_add(key.account.0);
+            if key.account == account {
+                key.assert_intact(*changes.push_mut(self.changes[key.change_index as usize]));
+            }
         }
+        assert!(
+            account_sum == self.account_sum,
+            "the account of a statement entry is corrupt in this process's memory"
+        );
+        AccountRecord { opening_balance: balances.read_balance(account), changes }
     }
 
     /// Each random access to memory has a loop of its own, so that its cache misses overlap.
     pub fn sort_entries(&mut self, balances: &Balances) {
-        let EntryBuffer { keys, changes, groups, sorted_changes } = self;
-        radsort::sort_by_key(keys, |(account, _)| account.0);
+        let EntryBuffer { keys, changes, groups, sorted_changes, .. } = self;
+        radsort::sort_by_key(keys, |key| key.account.0);
         sorted_changes.clear();
-        sorted_changes.extend(keys.iter().map(|&(_, index)| changes[index as usize]));
+        sorted_changes.extend(keys.iter().map(|key| changes[key.change_index as usize]));
+        keys.iter().zip(&*sorted_changes).for_each(|(key, &change)| key.assert_intact(change));
+        balances.assert_intact();
         let mut find_row = balances.start_search();
         groups.clear();
-        groups.extend(keys.chunk_by(|(first, _), (second, _)| first == second).map(|keys| {
-            let (account, _) = keys[0];
+        groups.extend(keys.chunk_by(|first, second| first.account == second.account).map(|keys| {
+            let account = keys[0].account;
             AccountGroup {
                 account,
                 row_index: find_row(account),
@@ -111,7 +157,9 @@ impl EntryBuffer {
                 opening_balance: 0,
             }
         }));
-        groups.iter_mut().for_each(|group| group.opening_balance = balances.rows[group.row_index]);
+        groups
+            .iter_mut()
+            .for_each(|group| group.opening_balance = balances.get_rows()[group.row_index]);
     }
 
     fn iter_groups(&self) -> impl Iterator<Item = (&AccountGroup, &[(Position, Change)])> {
@@ -138,7 +186,7 @@ impl EntryBuffer {
             let changes = groups
                 .next_if(|(group, _)| group.account == account)
                 .map_or(&[][..], |(_, changes)| changes);
-            writer.push_account(account, balances.rows[row_index], changes)
+            writer.push_account(account, balances.get_rows()[row_index], changes)
         })
     }
 
@@ -146,10 +194,46 @@ impl EntryBuffer {
     pub fn drain_into(&mut self, balances: &mut Balances) {
         for (group, changes) in self.iter_groups() {
             let amounts = changes.iter().map(|(_, change)| change.get_amount());
-            balances.rows[group.row_index] = amounts.fold(group.opening_balance, i64::wrapping_add);
+            balances.add_to_row(group.row_index, amounts.fold(0, i64::wrapping_add));
         }
+        self.account_sum = 0;
         self.keys.clear();
         self.changes.clear();
         self.groups.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::{AssertUnwindSafe, catch_unwind};
+
+    use super::*;
+
+    #[test]
+    fn entry_with_a_flipped_bit_is_neither_read_nor_stored() {
+        const ACCOUNT: AccountId = AccountId(0);
+        const fn build_change(amount: i64) -> Change {
+            Change::Transfer { amount, counterparty: AccountId(1) }
+        }
+        let mut balances = Balances::default();
+        (0..2).for_each(|id| balances.add_account(AccountId(id), 0));
+        balances.sort_accounts();
+        let alterations: [fn(&mut EntryBuffer); 5] = [
+            |_| {},
+            |entries| entries.keys[0].account.0 ^= 1,
+            |entries| entries.keys[0].change_index ^= 1,
+            |entries| entries.changes[0].0.0 ^= 1 << 40,
+            |entries| entries.changes[0].1 = build_change(5 ^ 1 << 62),
+        ];
+        for (index, alter_entries) in alterations.into_iter().enumerate() {
+            let mut entries = EntryBuffer::default();
+            (0..2).for_each(|position| {
+                entries.push_entry(ACCOUNT, Position(position), build_change(5))
+            });
+            alter_entries(&mut entries);
+            let read = catch_unwind(|| entries.build_record(ACCOUNT, &balances));
+            let sort = catch_unwind(AssertUnwindSafe(|| entries.sort_entries(&balances)));
+            assert_eq!([read.is_ok(), sort.is_ok()], [index == 0; 2], "alteration {index}");
+        }
     }
 }

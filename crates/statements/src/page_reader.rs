@@ -66,8 +66,8 @@ impl Segment<'_> {
                 .iter_blocks()
                 .nth(block_index)
                 .expect("it has a key")
-                .bytes
-                .clone()),
+                .read_bytes()
+                .to_vec()),
         };
         block
             .and_then(|block| {

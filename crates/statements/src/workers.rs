@@ -251,6 +251,7 @@ fn run_task(
         }
         Task::IndexBatch(HistoryBatch { first_position, time, batch, results }) => {
             retry_loop.run_operation(|| indexer.load_directory(first_position, None))?;
+            batch.assert_intact();
             indexer.index_transactions(first_position, time, batch.iter().zip(&results));
         }
         Task::ConfirmPositions(end) => indexer.confirm_positions(end),

@@ -20,11 +20,34 @@ struct Contributor {
     expiry: Timestamp,
 }
 
+/// A rejection in the window, which may be read long after the checksum of its message.
+struct Rejection {
+    position: Position,
+    result: ResultCode,
+    checksum: u32,
+}
+
+impl Rejection {
+    fn new((position, result): (Position, ResultCode)) -> Rejection {
+        let checksum = position.0 as u32 ^ (position.0 >> 32) as u32 ^ u32::from(result.0);
+        Rejection { position, result, checksum }
+    }
+
+    /// # Panics
+    /// If this process's memory has changed a field.
+    fn read_fields(&self) -> (Position, ResultCode) {
+        let fields = (self.position, self.result);
+        let is_intact = Rejection::new(fields).checksum == self.checksum;
+        assert!(is_intact, "the rejection {fields:?} is corrupt in this process's memory");
+        fields
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ResultWindow {
     /// The results of these positions are known: success, except for `rejections`.
     positions: Range<Position>,
-    rejections: VecDeque<(Position, ResultCode)>,
+    rejections: VecDeque<Rejection>,
     contributors: BTreeMap<Endpoint, Contributor>,
 }
 
@@ -36,9 +59,11 @@ impl ResultWindow {
     #[inline]
     pub fn find_result(&self, position: Position) -> Option<ResultCode> {
         self.positions.contains(&position).then(|| {
-            let rejection =
-                self.rejections.binary_search_by_key(&position, |rejection| rejection.0);
-            rejection.map_or(ResultCode::SUCCESS, |index| self.rejections[index].1)
+            let index = self.rejections.partition_point(|known| known.position < position);
+            // If a damaged position misleads the search, it is next to `index`.
+            let neighbors = self.rejections.range(index.saturating_sub(1)..).take(2);
+            let rejection = neighbors.map(Rejection::read_fields).find(|known| known.0 == position);
+            rejection.map_or(ResultCode::SUCCESS, |(_, result)| result)
         })
     }
 
@@ -78,10 +103,11 @@ impl ResultWindow {
             return None;
         }
         let new_start = std::mem::replace(&mut self.positions.end, range.end);
-        self.rejections.extend(rejections.iter().filter(|rejection| rejection.0 >= new_start));
+        let new_rejections = rejections.iter().filter(|rejection| rejection.0 >= new_start);
+        self.rejections.extend(new_rejections.copied().map(Rejection::new));
         if let Some(excess_count) = self.rejections.len().checked_sub(REJECTION_COUNT_MAX) {
             self.rejections.drain(..excess_count);
-            self.positions.start = self.rejections[0].0;
+            self.positions.start = self.rejections[0].read_fields().0;
         }
         Some(new_start)
     }
@@ -89,9 +115,44 @@ impl ResultWindow {
     /// Returns whether the window has the same results for the positions that it shares with `range`.
     fn is_matching(&self, range: &Range<Position>, rejections: &[(Position, ResultCode)]) -> bool {
         let shared = range.start.max(self.positions.start)..range.end.min(self.positions.end);
-        let is_shared = |rejection: &&(Position, ResultCode)| shared.contains(&rejection.0);
-        let first_index = self.rejections.partition_point(|rejection| rejection.0 < shared.start);
-        let known = self.rejections.range(first_index..).take_while(is_shared);
-        known.eq(rejections.iter().filter(is_shared))
+        let is_shared = |rejection: &(Position, ResultCode)| shared.contains(&rejection.0);
+        let first_index = self.rejections.partition_point(|known| known.position < shared.start);
+        let known =
+            self.rejections.range(first_index..).map(Rejection::read_fields).take_while(is_shared);
+        known.eq(rejections.iter().copied().filter(is_shared))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::panic::catch_unwind;
+
+    use lanecast_protocol::{NodeId, Role};
+
+    use super::*;
+
+    #[test]
+    fn rejection_with_a_flipped_bit_changes_no_result() {
+        let source = Endpoint { node: NodeId(1), role: Role::Replica };
+        let rejections = [1, 3, 4, 9, 12].map(|position| (Position(position), ResultCode(7)));
+        for (index, bit_index) in
+            (0..rejections.len()).flat_map(|index| (0..5).map(move |bit_index| (index, bit_index)))
+        {
+            let mut window = ResultWindow::default();
+            window.add_results(Timestamp(0), source, Position(0)..Position(16), &rejections);
+            let expected =
+                Vec::from_iter((0..16).map(|position| window.find_result(Position(position))));
+            match bit_index {
+                4 => window.rejections[index].result.0 ^= 1,
+                _ => window.rejections[index].position.0 ^= 1 << bit_index,
+            }
+            for (position, expected) in (0..).map(Position).zip(expected) {
+                let actual = catch_unwind(|| window.find_result(position)).unwrap_or(expected);
+                assert_eq!(
+                    actual, expected,
+                    "position={position} index={index} bit_index={bit_index}"
+                );
+            }
+        }
     }
 }

@@ -52,7 +52,7 @@ impl LazyBatch {
 
     /// Waits if another thread is decompressing this batch.
     fn get_plain(&self) -> &Batch {
-        self.plain.get_or_init(|| self.stored.to_batch())
+        self.plain.get_or_init(|| self.stored.to_checksummed_batch())
     }
 }
 

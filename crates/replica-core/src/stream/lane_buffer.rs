@@ -129,7 +129,7 @@ impl LaneBuffer {
     /// that index is committed or `entry` is already held.
     pub fn insert_entry(
         &mut self,
-        entry: Entry,
+        mut entry: Entry,
         sink: &mut impl EntrySink,
     ) -> Result<bool, FeedError> {
         let (id, previous) = (entry.compute_id(), entry.get_previous_id());
@@ -139,6 +139,7 @@ impl LaneBuffer {
         if !self.holds_id(previous) {
             return Err(FeedError::BrokenChain(id.index));
         }
+        entry.batch.add_checksum();
         if entry.lane != self.lane || !entry.has_valid_content() {
             return Err(FeedError::InvalidContent(id.index));
         }

@@ -2,10 +2,11 @@
 
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClientId, CommitTime, Position, ResultCode, StateMachine, Transaction, find_time,
-    push_time,
+    Batch, ClientId, CommitTime, Position, ResultCode, StateMachine, Timestamp, Transaction,
+    find_time, push_time,
 };
 
 use super::reader_index::ReaderIndex;
@@ -16,6 +17,8 @@ use crate::stream::StreamCursor;
 pub(super) const CHUNK_BYTES: usize = 1 << 20;
 /// What a search of the index counts as scanned, besides the records that it finds.
 const INDEX_SEARCH_BYTES: usize = 256;
+/// Tails that read a chunk within this time share one verification of it.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Chunk {
@@ -29,6 +32,13 @@ pub(super) struct Chunk {
     times: Vec<(Position, CommitTime)>,
     byte_count: usize,
     index: Option<ReaderIndex>,
+    /// The wrapping sum of `results`.
+    result_sum: u32,
+    next_verification: Timestamp,
+}
+
+fn sum_results(results: &[ResultCode]) -> u32 {
+    results.iter().fold(0, |sum, result| sum.wrapping_add(result.0.into()))
 }
 
 impl Chunk {
@@ -45,7 +55,12 @@ impl Chunk {
     }
 
     /// Requires that `batch` follows the last one, and one element of `results` per transaction.
-    pub fn push_batch(&mut self, first_position: Position, batch: Batch, results: &BatchResults) {
+    pub fn push_batch(
+        &mut self,
+        first_position: Position,
+        mut batch: Batch,
+        results: &BatchResults,
+    ) {
         let BatchResults { codes: results, time } = results;
         if self.is_empty() {
             self.first_position = first_position;
@@ -54,8 +69,27 @@ impl Chunk {
         assert_eq!(results.len(), batch.get_count() as usize, "expected one result per position");
         self.byte_count += batch.as_bytes().len();
         self.results.extend_from_slice(results);
+        self.result_sum = self.result_sum.wrapping_add(sum_results(results));
+        // A batch from the archive has none yet.
+        batch.add_checksum();
         self.batches.push(batch);
         push_time(&mut self.times, first_position, *time);
+    }
+
+    /// Call it before a tail reads the chunk: a peer's confirmation does not cover this copy of the transactions.
+    ///
+    /// # Panics
+    /// If this process's memory has changed a batch or a result.
+    pub fn verify_contents(&mut self, now: Timestamp) {
+        if now >= self.next_verification {
+            self.next_verification = now + VERIFICATION_INTERVAL;
+            self.batches.iter().for_each(Batch::assert_intact);
+            assert!(
+                sum_results(&self.results) == self.result_sum,
+                "the results at positions={:?} are corrupt in this process's memory",
+                self.get_positions()
+            );
+        }
     }
 
     pub fn find_time(&self, position: Position) -> Option<CommitTime> {

@@ -320,6 +320,7 @@ impl TailSet {
                     if chunk.get_positions().end > released {
                         break;
                     }
+                    chunk.verify_contents(now);
                     if bank_count >= INDEXED_READER_COUNT_MIN {
                         scanned_bytes += chunk.build_index(&state.state_machine);
                     }
