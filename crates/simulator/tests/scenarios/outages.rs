@@ -164,3 +164,44 @@ fn lane_is_unavailable_2_s_after_its_majority_dies() {
 fn lane_is_unavailable_2_s_after_its_slow_majority_dies() {
     check_refusal_after_majority_loss(Duration::from_millis(600));
 }
+
+/// Three replicas are the fewest that `init` accepts. Most random runs have two, so they need no results after a loss.
+#[test]
+fn loss_of_one_replica_or_region_delays_no_result_by_two_seconds() {
+    let faults: [fn(&mut Cluster, NodeId); 4] =
+        [Cluster::crash_node, Cluster::cut_power, Cluster::pause_node, |cluster, node| {
+            cluster.isolate_host(node)
+        }];
+    // The fault after the last of `faults` is the loss of the region.
+    for (replica_count, fault_index) in
+        [3, 4, 6].into_iter().flat_map(|count| (0..=faults.len()).map(move |index| (count, index)))
+    {
+        for region_index in 0..3 {
+            let topology = Topology { lane_count: 3, replica_count, ..Topology::default() };
+            let mut cluster = Cluster::start(topology, 1);
+            let mut banks = cluster.list_clients()[1..=3].to_vec();
+            if let Some(inject_fault) = faults.get(fault_index) {
+                let replica = cluster.list_nodes_with_role(Role::Replica)[region_index];
+                inject_fault(&mut cluster, replica);
+            } else {
+                cluster.isolate_region(&cluster.get_config().regions[region_index].clone());
+                banks.remove(region_index);
+            }
+            let mut lanes = cluster.list_lanes();
+            lanes.retain(|&lane| banks.contains(&cluster.get_bank(lane)));
+            let mut calls = Vec::new();
+            for &lane in lanes.iter().cycle().take(100) {
+                calls.push(cluster.submit_transfer(cluster.get_bank(lane), lane));
+                cluster.run_for(Duration::from_millis(30));
+            }
+            cluster.run_for(Duration::from_secs(2));
+            for call in calls.into_iter().map(|call| cluster.get_call(call)) {
+                assert!(
+                    call.result_time
+                        .is_some_and(|time| time - call.start_time < Duration::from_secs(2)),
+                    "replica_count={replica_count} fault_index={fault_index} region_index={region_index} {call:?}"
+                );
+            }
+        }
+    }
+}
