@@ -63,6 +63,11 @@ pub enum StorageError {
     UnusedBackup(PathBuf),
     #[error("{0} is damaged, so the restored logs cannot be checked; start the node empty")]
     DamagedRestoreRecord(PathBuf),
+    #[error(
+        "the disk proof of an earlier process can be neither updated nor removed, and would match a \
+         later rollback; make its directory writable, or remove the file"
+    )]
+    StaleProof(#[source] std::io::Error),
     #[error(transparent)]
     DataDirectory(#[from] DataDirectoryError),
     #[error(transparent)]

@@ -158,7 +158,7 @@ fn replay_log(
     recovery.set_record_count(wal.get_record_count());
     let wal_maintainer = wal.take_maintainer();
     let fingerprint = recovery.get_directory().fingerprint;
-    let proof_store = ProofStore::open(&*options.disk, options.path, fingerprint);
+    let proof_store = ProofStore::open(&*options.disk, options.path, fingerprint)?;
     Ok(LaneStorage { directory, wal, wal_reader, wal_maintainer, id_store, proof_store })
 }
 

@@ -7,6 +7,8 @@ use lanecast_lane::DiskProof;
 use lanecast_protocol::Incarnation;
 use lanecast_storage::disk::{Disk, VolatileWords};
 
+use crate::StorageError;
+
 /// The first word while the others hold a proof. Another layout needs another value.
 const VALID_TAG: u64 = u64::from_le_bytes(*b"LCPROOF1");
 
@@ -16,12 +18,14 @@ pub struct ProofStore {
 }
 
 impl ProofStore {
-    /// Opens the store of the directory at `path`. A failure only costs a wait at the next start.
-    pub(crate) fn open(disk: &dyn Disk, path: &std::path::Path, fingerprint: u64) -> ProofStore {
-        let words = disk.map_volatile_words(fingerprint, path).inspect_err(|error| {
-            tracing::warn!(%error, "cannot keep a disk proof, so each restart counts as a reboot");
-        });
-        ProofStore { words: words.ok() }
+    /// Opens the store of the directory at `path`. One that can keep no proof costs a wait at the next start.
+    pub(crate) fn open(
+        disk: &dyn Disk,
+        path: &std::path::Path,
+        fingerprint: u64,
+    ) -> Result<ProofStore, StorageError> {
+        let words = disk.map_volatile_words(fingerprint, path).map_err(StorageError::StaleProof)?;
+        Ok(ProofStore { words })
     }
 
     pub(crate) fn load_proof(&self) -> Option<DiskProof> {

@@ -344,8 +344,8 @@ impl Disk for MemoryDisk {
         &self,
         key: u64,
         _directory: &Path,
-    ) -> io::Result<Arc<dyn VolatileWords>> {
-        Ok(self.lock_state().volatile_words.entry(key).or_default().clone())
+    ) -> io::Result<Option<Arc<dyn VolatileWords>>> {
+        Ok(Some(self.lock_state().volatile_words.entry(key).or_default().clone()))
     }
 
     fn get_free_bytes(&self, _path: &Path) -> io::Result<u64> {

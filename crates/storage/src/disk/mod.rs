@@ -90,12 +90,13 @@ pub trait Disk: Debug + Send + Sync {
         Ok(0)
     }
     /// Returns the machine's words for `key`, which describe `directory`. They are no part of the disk.
+    /// Returns `None` if it can keep none, and fails if earlier words then remain.
     fn map_volatile_words(
         &self,
         _key: u64,
         _directory: &Path,
-    ) -> io::Result<Arc<dyn VolatileWords>> {
-        Err(io::ErrorKind::Unsupported.into())
+    ) -> io::Result<Option<Arc<dyn VolatileWords>>> {
+        Ok(None)
     }
     /// Returns the bytes that can still be written to the file system of `path`.
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64>;

@@ -144,8 +144,12 @@ impl Disk for SystemDisk {
         super::overwrite_marker::renew_marker(path)
     }
 
-    fn map_volatile_words(&self, key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
-        super::volatile_file::map_words(key, directory)
+    fn map_volatile_words(
+        &self,
+        key: u64,
+        directory: &Path,
+    ) -> io::Result<Option<Arc<dyn VolatileWords>>> {
+        super::volatile_file::map_words(&super::volatile_file::get_parent_path(), key, directory)
     }
 
     fn get_free_bytes(&self, path: &Path) -> io::Result<u64> {

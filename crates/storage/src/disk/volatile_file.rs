@@ -43,13 +43,30 @@ impl VolatileWords for VolatileFile {
     }
 }
 
-/// See [`super::Disk::map_volatile_words`].
-pub(super) fn map_words(key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
-    let parent = open_parent_directory()?;
-    if fs::read_dir(&parent)?.count() > 2 * KEPT_FILE_COUNT {
-        remove_stale_files(&parent, KEPT_FILE_COUNT)?;
+/// See [`super::Disk::map_volatile_words`]. The files are in `parent`.
+pub(super) fn map_words(
+    parent: &Path,
+    key: u64,
+    directory: &Path,
+) -> io::Result<Option<Arc<dyn VolatileWords>>> {
+    let error =
+        match prepare_parent_directory(parent).and_then(|()| map_file(parent, key, directory)) {
+            Ok(words) => return Ok(Some(words)),
+            Err(error) => error,
+        };
+    // Words that this process cannot update would match a later rollback to the present state.
+    let path = build_file_path(parent, key);
+    if fs::symlink_metadata(&path).is_ok_and(|file| file.uid() == geteuid().as_raw()) {
+        let add_path = |error| io::Error::other(format!("{}: {error}", path.display()));
+        fs::remove_file(&path).map_err(add_path)?;
     }
-    map_file(&parent, key, directory)
+    let path = parent.display();
+    tracing::warn!(%path, %error, "cannot keep a disk proof, so each restart counts as a reboot");
+    Ok(None)
+}
+
+fn build_file_path(parent: &Path, key: u64) -> PathBuf {
+    parent.join(format!("{key:016x}"))
 }
 
 fn remove_stale_files(parent: &Path, kept_count: usize) -> io::Result<()> {
@@ -66,7 +83,7 @@ fn list_paths(parent: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn map_file(parent: &Path, key: u64, directory: &Path) -> io::Result<Arc<dyn VolatileWords>> {
-    let path = parent.join(format!("{key:016x}"));
+    let path = build_file_path(parent, key);
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     file.lock_shared()?;
     // The write allocates the page, so a full tmpfs fails here and not with SIGBUS at a store.
@@ -79,31 +96,36 @@ fn map_file(parent: &Path, key: u64, directory: &Path) -> io::Result<Arc<dyn Vol
 
 /// Removes the words that describe `directory`, as a reboot does. Its node must be stopped.
 pub fn remove_volatile_words(directory: &Path) -> io::Result<()> {
-    let expected = fs::canonicalize(directory)?;
-    remove_files(list_paths(&open_parent_directory()?)?.iter(), |_, directory| {
-        directory == expected
-    });
+    let (expected, parent) = (fs::canonicalize(directory)?, get_parent_path());
+    prepare_parent_directory(&parent)?;
+    remove_files(list_paths(&parent)?.iter(), |_, directory| directory == expected);
     Ok(())
 }
 
-/// Returns this user's directory, which must be in memory and closed to other users.
-fn open_parent_directory() -> io::Result<PathBuf> {
+/// Returns the directory of this user's files.
+pub(super) fn get_parent_path() -> PathBuf {
     let root = std::env::var_os(VOLATILE_DIRECTORY_VARIABLE).unwrap_or(OsString::from("/dev/shm"));
-    let user_id = geteuid().as_raw();
-    let path = Path::new(&root).join(format!("lanecast-{user_id}"));
-    let refuse = |cause: String| io::Error::other(format!("{}: {cause}", path.display()));
-    if statfs(&root).map_err(|error| refuse(error.to_string()))?.f_type != libc::TMPFS_MAGIC {
-        return Err(refuse("the file system is not a tmpfs".to_owned()));
+    Path::new(&root).join(format!("lanecast-{}", geteuid().as_raw()))
+}
+
+/// Creates `parent`, which must be in memory and closed to other users, and removes its stale files.
+fn prepare_parent_directory(parent: &Path) -> io::Result<()> {
+    if statfs(parent.parent().unwrap_or(parent))?.f_type != libc::TMPFS_MAGIC {
+        return Err(io::Error::other("the file system is not a tmpfs"));
     }
-    match DirBuilder::new().mode(0o700).create(&path) {
-        Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(refuse(error.to_string()))?,
+    match DirBuilder::new().mode(0o700).create(parent) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
         _ => {}
     }
-    let metadata = fs::symlink_metadata(&path)?;
+    let (metadata, user_id) = (fs::symlink_metadata(parent)?, geteuid().as_raw());
     if !metadata.is_dir() || metadata.uid() != user_id || metadata.mode() & 0o077 != 0 {
-        return Err(refuse(format!("expected a directory of user {user_id} with mode 0700")));
+        let message = format!("expected a directory of user {user_id} with mode 0700");
+        return Err(io::Error::other(message));
     }
-    Ok(path)
+    if fs::read_dir(parent)?.count() > 2 * KEPT_FILE_COUNT {
+        remove_stale_files(parent, KEPT_FILE_COUNT)?;
+    }
+    Ok(())
 }
 
 /// Removes each of `paths` for which `is_selected(file, described_directory)` holds.
@@ -123,21 +145,40 @@ fn remove_files<'a>(
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::PermissionsExt;
     use std::sync::atomic::Ordering::SeqCst;
 
     use super::*;
 
     fn read_first_word(key: u64, directory: &Path) -> u64 {
-        map_words(key, directory).unwrap().get_words()[0].load(SeqCst)
+        map_words(&get_parent_path(), key, directory).unwrap().unwrap().get_words()[0].load(SeqCst)
     }
 
     #[test]
     fn words_outlive_their_mapping_until_they_are_removed() {
         let (key, directory) = (rand::random(), tempfile::tempdir().unwrap());
-        map_words(key, directory.path()).unwrap().get_words()[0].store(7, SeqCst);
+        let words = map_words(&get_parent_path(), key, directory.path()).unwrap();
+        words.unwrap().get_words()[0].store(7, SeqCst);
         assert_eq!(read_first_word(key, directory.path()), 7);
         remove_volatile_words(directory.path()).unwrap();
         assert_eq!(read_first_word(key, directory.path()), 0);
+    }
+
+    #[test]
+    fn words_that_a_process_cannot_update_are_removed_or_stop_it() {
+        let root = get_parent_path().with_file_name("");
+        let [parent, directory] = [(); 2].map(|()| tempfile::tempdir_in(&root).unwrap());
+        let map_with_mode = |mode| {
+            fs::set_permissions(parent.path(), fs::Permissions::from_mode(mode)).unwrap();
+            map_words(parent.path(), 1, directory.path())
+        };
+        map_with_mode(0o700).unwrap().unwrap().get_words()[0].store(7, SeqCst);
+        assert!(map_with_mode(0o755).unwrap().is_none());
+        assert_eq!(map_with_mode(0o700).unwrap().unwrap().get_words()[0].load(SeqCst), 0);
+
+        // No user can write or unlink a directory, as none can a file on a read-only mount.
+        fs::create_dir(build_file_path(parent.path(), 2)).unwrap();
+        assert!(map_words(parent.path(), 2, directory.path()).is_err());
     }
 
     #[test]
