@@ -65,13 +65,13 @@ pub fn check_id_chunk(input: &[u8]) -> bool {
 pub fn build_id_chunk_seeds() -> Vec<Vec<u8>> {
     let (lane, start, end) = (LaneId(0), Position(0), Position(9));
     let gap = IdGap { lane, after_index: LogIndex(0), last_index: LogIndex(3), start, end };
-    let record =
-        IdRecord { position: Position(4), payload_hash: PayloadHash(5), can_expire: false };
+    let record = IdRecord::new(Position(4), PayloadHash(5), false);
     let chunk =
         IdChunk::new(gap, IdKey(1), Some(IdKey(8)), &[(IdKey(2), record), (IdKey(7), record)]);
     vec![encode_to_vec(NodeMessage::Lane(LaneMessage::IdChunkReply {
         lane,
         chunk: Some(Box::new(chunk)),
+        horizon: lanecast_protocol::IdTime(0),
     }))]
 }
 

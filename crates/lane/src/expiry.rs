@@ -2,7 +2,8 @@
 //!
 //! Only the operator adds to that state, and nothing takes from it. P3 holds because:
 //! - A record is dropped only below a committed horizon, and only if its client had a committed policy,
-//!   on this node or on the donor of a gap.
+//!   on this node or on the donor of a gap. This node's log has synced both by then, so a forced recovery
+//!   or a restore that continues from its disk keeps them.
 //! - A leader admits no ID that has expired by the horizons and policies in its log, committed or not. Its
 //!   log holds all committed ones, unless a later term has committed one; then its new entries never commit.
 //! - That check runs when a lookup has been answered, so it covers each drop that the lookup saw.

@@ -254,6 +254,17 @@ impl LaneRecovery {
         identity
     }
 
+    /// Fails if the ID index has a batch that the log of `member` lacks. It would answer for the IDs of that
+    /// batch, and skip those of the batch that takes its index.
+    fn check_id_index(&self, member: &Member) -> Result<(), (NodeId, Conflict)> {
+        let index = self.lanes[member.get_lane().to_index()].1.get_recovered_index();
+        let last_index = member.get_log().get_last().id.index;
+        match index <= last_index {
+            true => Ok(()),
+            false => Err((member.get_id().node, Conflict::CommittedEntry { index, last_index })),
+        }
+    }
+
     /// Requires `log_state` from every other node of the cluster, taken while this one was stopped.
     /// `new_incarnation` is random.
     pub fn plan_forced_recovery(
@@ -287,7 +298,10 @@ impl LaneRecovery {
             let lane = member.get_lane();
             plan.logs.push((lane, member.get_log().clone()));
             let check_positions = |round| log_state.check_positions(lane_count, lane, round);
-            match log_state.check_log(lane, member.get_log()).and_then(check_positions) {
+            let committed_round = self
+                .check_id_index(member)
+                .and_then(|()| log_state.check_log(lane, member.get_log()));
+            match committed_round.and_then(check_positions) {
                 Err((node, conflict)) => plan.conflicts.push((lane, node, conflict)),
                 Ok(committed_round) => {
                     let last = member.get_log().get_last();

@@ -7,13 +7,16 @@
 //! A donor with a damaged page gives an incomplete chunk, which the store joins with those of the next
 //! donors. A comparison joins the chunks of all members, because any of them may be the only one with an ID.
 //! It has no timeout: it ends when each member has answered or has been replaced.
+//!
+//! A chunk lacks the records that have expired on its donor. It is therefore imported only once this
+//! member's own disk holds the donor's horizon, which refuses those IDs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Endpoint, IdChunk, IdGap, IdKey, ImportState, LaneId, LaneMessage, LogIndex, NodeId, Outbox,
-    Position, Role, Timestamp,
+    Endpoint, IdChunk, IdGap, IdKey, IdTime, ImportState, LaneId, LaneMessage, LogIndex, NodeId,
+    Outbox, Position, Role, Timestamp,
 };
 use lanecast_timing::ChunkFetcher;
 
@@ -34,6 +37,13 @@ enum Step {
         due: Timestamp,
     },
     WaitForStore,
+    /// Has the chunks for `first_key`. It requests them again at `deadline`, since a donor's horizon may
+    /// never commit.
+    WaitForHorizon {
+        gap: IdGap,
+        first_key: IdKey,
+        deadline: Timestamp,
+    },
     Request {
         gap: IdGap,
         first_key: IdKey,
@@ -47,8 +57,10 @@ pub struct IdBackfill {
     /// Those of `donors` that are present members.
     members: Vec<NodeId>,
     fetcher: ChunkFetcher<(IdGap, IdKey)>,
-    /// The last chunk of each donor for the gap and key that are being requested.
-    chunks: BTreeMap<NodeId, IdChunk>,
+    /// The last chunk of each donor for the gap and key that are being requested, with its horizon.
+    chunks: BTreeMap<NodeId, (IdChunk, IdTime)>,
+    /// The highest horizon that is committed, and synced in this member's log.
+    synced_horizon: IdTime,
     /// Oldest first; `None` until the store has been asked for them.
     gaps: Option<Vec<IdGap>>,
     unrecorded_gap_count: usize,
@@ -71,6 +83,7 @@ impl IdBackfill {
             members: Vec::new(),
             fetcher: ChunkFetcher::new(Timestamp(0), None, REQUEST_TIMEOUT_MAX),
             chunks: BTreeMap::new(),
+            synced_horizon: IdTime(0),
             gaps: None,
             unrecorded_gap_count: 0,
             step: Step::Query { due: Timestamp(0) },
@@ -83,6 +96,13 @@ impl IdBackfill {
     pub fn set_donors(&mut self, donors: Vec<NodeId>, members: &[NodeId]) {
         self.members = donors.iter().copied().filter(|donor| members.contains(donor)).collect();
         self.donors = donors;
+    }
+
+    /// Returns whether `horizon` is above all earlier ones.
+    pub fn raise_synced_horizon(&mut self, horizon: IdTime) -> bool {
+        let previous = self.synced_horizon;
+        self.synced_horizon = previous.max(horizon);
+        horizon > previous
     }
 
     /// Returns whether the store is known to have no gap and no unfinished comparison.
@@ -131,7 +151,8 @@ impl IdBackfill {
         (self.step, self.received_percent) = match state {
             ImportState::Receiving { next_key } => {
                 let mut due = now;
-                if chunks.values().any(|chunk| (chunk.gap, chunk.first_key) == (gap, next_key)) {
+                if chunks.values().any(|(chunk, _)| (chunk.gap, chunk.first_key) == (gap, next_key))
+                {
                     due = now + INCOMPLETE_CHUNK_DELAY;
                     self.select_next_donor(now);
                     self.chunks = if gap.is_comparison() { BTreeMap::new() } else { chunks };
@@ -180,8 +201,16 @@ impl IdBackfill {
                 self.chunks.clear();
                 self.step = Step::Query { due: now };
             }
-            Step::Request { gap, .. } if self.has_all_compared_chunks(gap) => {
+            Step::Request { gap, first_key, .. } if self.has_all_compared_chunks(gap) => {
+                self.import_or_wait(now, gap, first_key, effects);
+            }
+            Step::WaitForHorizon { gap, .. } if self.has_donor_horizons() => {
                 self.start_import(gap, effects);
+            }
+            Step::WaitForHorizon { gap, first_key, deadline } if now >= deadline => {
+                self.chunks.clear();
+                self.select_next_donor(now);
+                self.step = Step::Request { gap, first_key, due: now };
             }
             Step::Request { gap, first_key, due } if now >= due.max(*next_request_time) => {
                 let members = self.list_pending_members(gap);
@@ -192,7 +221,10 @@ impl IdBackfill {
                     *next_request_time = now.max(*next_request_time + REQUEST_INTERVAL);
                 }
             }
-            Step::Query { .. } | Step::WaitForStore | Step::Request { .. } => {}
+            Step::Query { .. }
+            | Step::WaitForStore
+            | Step::WaitForHorizon { .. }
+            | Step::Request { .. } => {}
         }
     }
 
@@ -211,6 +243,7 @@ impl IdBackfill {
         now: Timestamp,
         source: NodeId,
         chunk: Option<Box<IdChunk>>,
+        horizon: IdTime,
         effects: &mut Effects,
     ) {
         let Some(chunk) = chunk else { return self.fetcher.handle_refusal(now, source) };
@@ -218,9 +251,9 @@ impl IdBackfill {
             && (chunk.gap, chunk.first_key) == (gap, first_key)
         {
             self.fetcher.accept_chunk(now, (gap, first_key));
-            self.chunks.insert(source, *chunk);
+            self.chunks.insert(source, (*chunk, horizon));
             if !gap.is_comparison() || self.has_all_compared_chunks(gap) {
-                self.start_import(gap, effects);
+                self.import_or_wait(now, gap, first_key, effects);
             }
         }
     }
@@ -242,16 +275,39 @@ impl IdBackfill {
         &mut self,
         peer: NodeId,
         chunk: Option<Box<IdChunk>>,
+        horizon: IdTime,
         outbox: &mut Outbox,
     ) {
         self.served_peers.retain(|&other| other != peer);
-        outbox
-            .send_message(to_endpoint(peer), LaneMessage::IdChunkReply { lane: self.lane, chunk });
+        outbox.send_message(
+            to_endpoint(peer),
+            LaneMessage::IdChunkReply { lane: self.lane, chunk, horizon },
+        );
+    }
+
+    /// Records expire by the hour, so a later horizon within the same hour has dropped no others.
+    fn has_donor_horizons(&self) -> bool {
+        self.chunks.values().all(|(_, horizon)| horizon.to_hour() <= self.synced_horizon.to_hour())
+    }
+
+    fn import_or_wait(
+        &mut self,
+        now: Timestamp,
+        gap: IdGap,
+        first_key: IdKey,
+        effects: &mut Effects,
+    ) {
+        if self.has_donor_horizons() {
+            self.start_import(gap, effects);
+        } else {
+            self.step =
+                Step::WaitForHorizon { gap, first_key, deadline: now + REQUEST_TIMEOUT_MAX };
+        }
     }
 
     fn start_import(&mut self, gap: IdGap, effects: &mut Effects) {
         self.step = Step::WaitForStore;
-        let chunks = self.chunks.values().cloned().collect();
+        let chunks = self.chunks.values().map(|(chunk, _)| chunk.clone()).collect();
         effects.transfer_commands.push(TransferCommand::Import { gap, chunks });
     }
 }

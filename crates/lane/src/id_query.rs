@@ -72,7 +72,7 @@ impl ClientLookup {
                 return IdQueryResult::Unavailable;
             }
             match (record, lane.find_expiry_refusal(transaction), lane.get_admission()) {
-                (Some(record), ..) => IdQueryResult::Final(record.position),
+                (Some(record), ..) => IdQueryResult::Final(record.get_position()),
                 (None, Some(Refusal::TooOld), _) => IdQueryResult::Expired,
                 (None, None, Some(admission)) => admission.find_id(self.sequence, key),
                 (None, Some(_), _) | (None, None, None) => IdQueryResult::Unavailable,

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{BatchHeader, Entry, IdExpiry, LaneCheckpoint, LogIndex, Position};
+use lanecast_protocol::{BatchHeader, Entry, IdExpiry, IdTime, LaneCheckpoint, LogIndex, Position};
 
 use crate::IdCommand;
 
@@ -59,6 +59,11 @@ impl IdTracker {
     /// Returns whether batches of a checkpoint are neither in the index nor in a gap yet.
     pub fn is_gap_pending(&self) -> bool {
         self.pending_gap_end.is_some()
+    }
+
+    /// Returns the expiry horizon as of the last entry or checkpoint handled.
+    pub fn get_horizon(&self) -> IdTime {
+        self.expiry.horizon
     }
 
     pub fn get_recovered_index(&self) -> LogIndex {

@@ -6,8 +6,8 @@ mod output;
 mod succession;
 
 use lanecast_protocol::{
-    ClusterConfig, ConsensusMessage, ElectionCause, Entry, IdTime, Incarnation, LaneCheckpoint,
-    LogEnd, LogIndex, MarkReport, MemberId, MemberMeasurements, MemberStatus, NodeHealth, NodeId,
+    ClusterConfig, ConsensusMessage, ElectionCause, Entry, Incarnation, LaneCheckpoint, LogEnd,
+    LogIndex, MarkReport, MemberId, MemberMeasurements, MemberStatus, NodeHealth, NodeId,
     Readiness, Round, Term, Timestamp, VoterStatus,
 };
 
@@ -27,8 +27,6 @@ pub struct Lane {
     output: MemberOutput,
     liveness: Liveness,
     id_tracker: IdTracker,
-    /// The last expiry horizon passed to the ID index.
-    issued_horizon: IdTime,
     pub backfill: IdBackfill,
     leadership: Option<Leadership>,
     /// Whether followers have left this member as their leader since the last tick.
@@ -45,8 +43,6 @@ pub struct Lane {
     member_ranks: std::collections::BTreeMap<lanecast_protocol::NodeId, usize>,
     /// What a member without a disk proof has adopted, until its disk holds as much.
     peer_bound: Option<PeerBound>,
-    /// The committed entry that the recovery peers knew at the start.
-    recovery_frontier: LogEnd,
 }
 
 impl Lane {
@@ -62,12 +58,10 @@ impl Lane {
             is_replaced: false,
             member_ranks: Default::default(),
             peer_bound: None,
-            recovery_frontier: LogEnd::default(),
             liveness: Liveness::new(&member, now),
             member,
             output: MemberOutput::default(),
             id_tracker,
-            issued_horizon: IdTime(0),
             leadership: None,
             was_deposed: false,
             reported_mark: Default::default(),
@@ -82,7 +76,7 @@ impl Lane {
         &self.member
     }
 
-    /// Returns whether every ID of the committed log is in the ID index or queued for insertion.
+    /// Returns whether every ID of the committed and synced log is in the ID index or queued for insertion.
     pub fn has_all_ids(&self) -> bool {
         self.backfill.is_complete() && !self.id_tracker.is_gap_pending()
     }
@@ -159,13 +153,12 @@ impl Lane {
 
     /// Applies what the disk check found, and starts the timers.
     pub fn start_voting(&mut self, now: Timestamp, incarnation: Incarnation, check: &DiskCheck) {
-        self.recovery_frontier = check.get_frontier(self.member.get_lane());
         self.peer_bound = check.find_peer_bound(&self.member);
         self.member.set_incarnation(incarnation);
-        self.member.raise_required_log_end(self.recovery_frontier);
+        self.member.raise_required_log_end(check.get_frontier(self.member.get_lane()));
         if let Some(PeerBound { term, log_end }) = self.peer_bound {
             self.member.raise_term(term, &mut self.output);
-            self.member.raise_required_log_end(log_end);
+            self.member.set_peer_log_end(log_end);
         }
         self.liveness = Liveness::new(&self.member, now);
     }
@@ -181,7 +174,7 @@ impl Lane {
     pub fn confirm_disk(&mut self) {
         if let Some(bound) = &mut self.peer_bound {
             bound.log_end = LogEnd::default();
-            self.member.lower_required_log_end(self.recovery_frontier);
+            self.member.set_peer_log_end(bound.log_end);
         }
     }
 

@@ -187,7 +187,7 @@ fn admit_ids(
             let Completion::AdmissionLookup(reply) = completion else { continue };
             let AdmissionLookup { sequence, request_id, .. } = reply.request;
             if let [record] = reply.records[..] {
-                assert_eq!(record.map(|record| record.position), Some(Position(request_id)));
+                assert_eq!(record.map(|record| record.get_position()), Some(Position(request_id)));
                 continue;
             }
             assert!(reply.records.iter().all(Option::is_none), "batch {sequence} is not new");

@@ -89,15 +89,15 @@ fn has_retained_batches(
             let mut records = Vec::new();
             id_store.look_up(&[first, last], &mut records)?;
             let is_own_batch = matches!(records[..], [Some(first), Some(last)]
-                if last_position.is_some_and(|position| position < first.position)
-                    && first.position.0 + lookups.len() as u64 == last.position.0 + 1);
+                if last_position.is_some_and(|position| position < first.get_position())
+                    && first.get_position().0 + lookups.len() as u64 == last.get_position().0 + 1);
             if !is_own_batch {
                 id_store.look_up(&lookups, &mut records)?;
             }
             if records.contains(&None) {
                 return Ok(false);
             }
-            let positions = records.iter().flatten().map(|record| record.position);
+            let positions = records.iter().flatten().map(|record| record.get_position());
             last_position = last_position.max(positions.max());
         }
     }
@@ -168,7 +168,7 @@ mod tests {
                 key.map(|key| items.map(|item| IdHasher::new(&key).hash_transaction(item)));
             let records = (2 * index..).map(Position).zip(hashes.into_iter().flatten());
             let records = records.map(|(position, (key, payload_hash))| {
-                (key, IdRecord { position, payload_hash, can_expire: false })
+                (key, IdRecord::new(position, payload_hash, false))
             });
             store.insert_batch(lane, LogIndex(index), &Vec::from_iter(records))?;
             let entry =

@@ -45,18 +45,39 @@ impl PayloadHash {
 /// What the ID index stores about a transaction whose position is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct IdRecord {
-    pub position: Position,
+    /// The position, with [`IdRecord::can_expire`] in its top bit. It is stored and sent in this form.
+    pub(crate) flagged_position: u64,
     pub payload_hash: PayloadHash,
-    /// Whether the lane had committed a policy that gives the ID a time when it indexed the ID. Releases
-    /// up to 0.3.0 never set it.
-    pub can_expire: bool,
 }
 
+const _: () = assert!(size_of::<(IdKey, IdRecord)>() == crate::ID_RECORD_BYTES);
+
 impl IdRecord {
+    const CAN_EXPIRE_FLAG: u64 = 1 << 63;
+
+    /// Requires `position < 2^63`.
+    #[inline]
+    pub const fn new(position: Position, payload_hash: PayloadHash, can_expire: bool) -> IdRecord {
+        let flag = if can_expire { Self::CAN_EXPIRE_FLAG } else { 0 };
+        IdRecord { flagged_position: position.0 | flag, payload_hash }
+    }
+
+    #[inline]
+    pub const fn get_position(self) -> Position {
+        Position(self.flagged_position & !Self::CAN_EXPIRE_FLAG)
+    }
+
+    /// Returns whether the lane had committed a policy that gives the ID a time when it indexed the ID.
+    /// It is false in the records of releases up to 0.3.0.
+    #[inline]
+    pub const fn can_expire(self) -> bool {
+        self.flagged_position >= Self::CAN_EXPIRE_FLAG
+    }
+
     /// Returns the hour after whose expiry the record may be dropped.
     #[inline]
     pub fn get_expiry_hour(self) -> Option<IdHour> {
-        self.payload_hash.get_id_hour().filter(|_| self.can_expire)
+        self.payload_hash.get_id_hour().filter(|_| self.can_expire())
     }
 
     #[inline]
@@ -118,7 +139,7 @@ impl IdHasher {
         let (key, payload_hash) = self.hash_transaction(transaction);
         let can_expire = payload_hash.get_id_hour().is_some()
             && policies.find_policy(transaction.client_id).is_some();
-        (key, IdRecord { position, payload_hash, can_expire })
+        (key, IdRecord::new(position, payload_hash, can_expire))
     }
 }
 

@@ -9,16 +9,13 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{IdKey, IdRecord, LaneId, LogIndex, PayloadHash, Position};
 
 pub const ID_RECORD_BYTES: usize = 32;
-/// `IdRecord::can_expire`, in the encoded position.
-const CAN_EXPIRE_FLAG: u64 = 1 << 63;
 
-/// Encodes `key: u128, position: u64, payload_hash: u64`, little-endian.
+/// Encodes `key: u128, flagged_position: u64, payload_hash: u64`, little-endian.
 #[inline]
 pub fn encode_id_record((key, record): (IdKey, IdRecord)) -> [u8; ID_RECORD_BYTES] {
     let mut bytes = [0; ID_RECORD_BYTES];
     bytes[..16].copy_from_slice(&key.0.to_le_bytes());
-    let flag = if record.can_expire { CAN_EXPIRE_FLAG } else { 0 };
-    bytes[16..24].copy_from_slice(&(record.position.0 | flag).to_le_bytes());
+    bytes[16..24].copy_from_slice(&record.flagged_position.to_le_bytes());
     bytes[24..].copy_from_slice(&record.payload_hash.0.to_le_bytes());
     bytes
 }
@@ -26,11 +23,10 @@ pub fn encode_id_record((key, record): (IdKey, IdRecord)) -> [u8; ID_RECORD_BYTE
 #[inline]
 pub fn decode_id_record(bytes: &[u8; ID_RECORD_BYTES]) -> (IdKey, IdRecord) {
     let (words, _) = bytes.as_chunks();
-    let [low, high, position, hash] = std::array::from_fn(|index| u64::from_le_bytes(words[index]));
+    let [low, high, flagged_position, hash] =
+        std::array::from_fn(|index| u64::from_le_bytes(words[index]));
     let key = IdKey(u128::from(high) << 64 | u128::from(low));
-    let (position, can_expire) =
-        (Position(position & !CAN_EXPIRE_FLAG), position >= CAN_EXPIRE_FLAG);
-    (key, IdRecord { position, payload_hash: PayloadHash(hash), can_expire })
+    (key, IdRecord { flagged_position, payload_hash: PayloadHash(hash) })
 }
 
 /// The IDs of the batches with `after_index < index <= last_index`, which an ID index lacks. They are
@@ -63,7 +59,7 @@ impl IdGap {
     }
 
     pub fn contains(&self, record: IdRecord) -> bool {
-        (self.start..self.end).contains(&record.position)
+        (self.start..self.end).contains(&record.get_position())
     }
 
     /// Returns whether an index with the lane's batches through `indexed_through`, except those of

@@ -9,7 +9,7 @@ use strum::IntoStaticStr;
 use crate::{
     AdmissionResult, AppliedHashes, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage,
     FeedCursor, FeedEntries, HealthReport, IdChunk, IdExpiry, IdGap, IdKey, IdQuery, IdQueryReply,
-    Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, Position, Readiness,
+    IdTime, Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, Position, Readiness,
     RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
     SyncedRecords, Term, Timestamp,
 };
@@ -35,8 +35,9 @@ pub enum LaneMessage {
     Voters { lane: LaneId, commit_index: LogIndex, voters: Vec<MemberId> },
     /// From a lane node: asks for the chunk of the sender's `gap` that starts at `first_key`.
     IdChunkRequest { gap: IdGap, first_key: IdKey },
-    /// The reply, without a chunk if the sender's ID index lacks a part of the gap.
-    IdChunkReply { lane: LaneId, chunk: Option<Box<IdChunk>> },
+    /// The reply, without a chunk if the sender's ID index lacks a part of the gap. `horizon` is the
+    /// highest in the sender's log; the chunk may lack the records that have expired by it.
+    IdChunkReply { lane: LaneId, chunk: Option<Box<IdChunk>>, horizon: IdTime },
     /// From a lane node, periodically unless history is kept: for each lane that both hold, the index
     /// through which the sender durably has all IDs, or 0.
     IdIndexReport(Vec<(LaneId, LogIndex)>),

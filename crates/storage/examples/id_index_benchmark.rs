@@ -64,14 +64,7 @@ fn compute_lane(batch_number: u64) -> LaneId {
 /// Half of the payload hashes have the bit that marks a UUIDv7.
 fn generate_record(number: u64) -> (IdKey, IdRecord) {
     let key = xxh3_128(&number.to_le_bytes());
-    (
-        IdKey(key),
-        IdRecord {
-            position: Position(number),
-            payload_hash: PayloadHash(!key as u64),
-            can_expire: true,
-        },
-    )
+    (IdKey(key), IdRecord::new(Position(number), PayloadHash(!key as u64), true))
 }
 
 impl Benchmark {

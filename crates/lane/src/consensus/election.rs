@@ -121,7 +121,8 @@ impl Member {
         // A new term would discard that work, and its own sync would be no faster.
         if self.is_leader_suspected
             && self.is_fully_synced()
-            && (last >= self.get_required_end() || can_extend_log)
+            && (last >= self.log.get_last().to_log_end().max(self.required_log_end)
+                || can_extend_log)
         {
             let message = ConsensusMessage::PreVote { request_term, term: self.term };
             output.messages.push((source, message));
@@ -298,7 +299,7 @@ impl Member {
         if let MemberState::Candidate { supporters, .. } = &self.state
             && self.synced_term == self.term
             && self.is_voter()
-            && self.log.get_last().to_log_end() >= self.required_log_end
+            && self.log.get_last().to_log_end() >= self.get_required_end()
             && is_majority(self.log.get_weighted_voters(), |voter| {
                 voter == self.id || supporters.contains(&voter)
             })

@@ -153,6 +153,11 @@ impl Log {
         self.commit_index
     }
 
+    /// Returns the last entry that `take_next_committed` has returned, or that a checkpoint covers.
+    pub fn get_applied_index(&self) -> LogIndex {
+        self.applied_index
+    }
+
     pub fn get_synced_index(&self) -> LogIndex {
         self.synced_index
     }

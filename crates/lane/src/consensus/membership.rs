@@ -161,14 +161,14 @@ impl Member {
         self.required_log_end = self.required_log_end.max(log_end);
     }
 
-    /// Withdraws an earlier requirement, as far as it exceeds `log_end`.
-    pub fn lower_required_log_end(&mut self, log_end: LogEnd) {
-        self.required_log_end = self.required_log_end.min(log_end);
+    /// Does the same for the longest log of the peers, in place of any earlier one.
+    pub fn set_peer_log_end(&mut self, log_end: LogEnd) {
+        self.peer_log_end = log_end;
     }
 
     /// Returns the least up-to-date log that this member helps to elect.
     pub(super) fn get_required_end(&self) -> LogEnd {
-        self.log.get_last().to_log_end().max(self.required_log_end)
+        self.log.get_last().to_log_end().max(self.required_log_end).max(self.peer_log_end)
     }
 
     /// Returns the weighted voters after the next step that promotes the member on `node`, unless that is

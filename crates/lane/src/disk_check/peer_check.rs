@@ -109,9 +109,23 @@ fn find_leader_end(answers: &PeerAnswers<'_>) -> Option<LogEnd> {
 }
 
 /// Returns the end and the weighted voters of the most up-to-date log, including that of `member`.
+///
+/// A node that is a voter in no log counts only while voters are missing. Otherwise each quorum of the next
+/// configuration has two present voters, and an entry that only such a learner holds is not committed.
 fn find_longest_log<'a>(member: &'a Member, answers: &PeerAnswers<'a>) -> (LogEnd, &'a [MemberId]) {
     let log = member.get_log();
     let own_log = (log.get_last().to_log_end(), log.get_weighted_voters());
-    let logs = answers.values().map(|answer| (answer.last, &answer.weighted_voters[..]));
-    logs.fold(own_log, |longest, log| if log.0 > longest.0 { log } else { longest })
+    let find_longest = |is_counted: &dyn Fn(&NodeId) -> bool| {
+        let answers = answers.iter().filter(|(node, _)| is_counted(node));
+        let logs = answers.map(|(_, answer)| (answer.last, &answer.weighted_voters[..]));
+        logs.fold(own_log, |longest, log| if log.0 > longest.0 { log } else { longest })
+    };
+    let mut voter_nodes = log.list_voter_nodes();
+    voter_nodes.extend(answers.values().flat_map(|answer| &answer.voter_nodes));
+    let voter_log = find_longest(&|node| voter_nodes.contains(node));
+    if voter_log.1.len() >= member.get_members().len() {
+        voter_log
+    } else {
+        find_longest(&|_| true)
+    }
 }

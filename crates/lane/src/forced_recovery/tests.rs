@@ -84,6 +84,18 @@ fn remaining_member_must_hold_each_committed_entry_with_its_term() {
 }
 
 #[test]
+fn remaining_member_must_hold_each_batch_of_its_id_index() {
+    let last_index = LogIndex(5);
+    for index in [last_index, last_index.next()] {
+        let mut recovery = replay_node(0, last_index.0);
+        recovery.lanes[0].1 = crate::id_tracker::IdTracker::new(index);
+        let plan = recovery.plan_forced_recovery(ClusterLogState::default(), 1, Incarnation(7));
+        let conflict = (LANE, NodeId(0), Conflict::CommittedEntry { index, last_index });
+        assert_eq!(plan.conflicts, Vec::from_iter((index > last_index).then_some(conflict)));
+    }
+}
+
+#[test]
 fn remaining_member_must_have_closed_each_complete_round() {
     let conflict = Conflict::CompleteRound { round: Round(6), closed_round: Round(5) };
     for (round, expected) in [(5, Ok(true)), (6, Err(conflict))] {

@@ -6,6 +6,7 @@ use lanecast_protocol::{AggregatorMessage, Entry, LogIndex, Timestamp};
 
 use super::LaneHost;
 use crate::effects::{Completion, Consumer, DiskRead, Effects, WriteToken};
+use crate::expiry::find_logged_expiry;
 
 impl LaneHost {
     pub(super) fn route_completion(
@@ -66,9 +67,10 @@ impl LaneHost {
                 });
             }
             Completion::Exported { lane, peer, chunk } => {
-                self.update_backfill(lane, |backfill| {
-                    backfill.handle_exported(peer, chunk, &mut effects.outbox)
-                });
+                if let Some(lane) = self.find_lane(lane) {
+                    let horizon = find_logged_expiry(lane.get_member().get_log()).horizon;
+                    lane.backfill.handle_exported(peer, chunk, horizon, &mut effects.outbox);
+                }
             }
             Completion::Read { read, entries } => self.finish_read(now, read, entries, effects),
         }

@@ -217,7 +217,7 @@ fn decide_admission_result(
     match (record, lane.and_then(Lane::get_admission)) {
         (Some(record), _) => AdmissionResult::Final {
             duplicate_status: compare_payloads(record.payload_hash, payload_hash),
-            position: record.position,
+            position: record.get_position(),
         },
         (None, Some(_)) if is_full => AdmissionResult::Refused(Refusal::Busy),
         (None, Some(admission)) => admission.admit_transaction(sequence, checked, hashes),

@@ -135,9 +135,9 @@ impl LaneHost {
                     backfill.handle_request(source.node, gap, first_key, effects)
                 });
             }
-            LaneMessage::IdChunkReply { lane, chunk } => {
+            LaneMessage::IdChunkReply { lane, chunk, horizon } => {
                 self.update_backfill(lane, |backfill| {
-                    backfill.handle_reply(now, source.node, chunk, effects)
+                    backfill.handle_reply(now, source.node, chunk, horizon, effects)
                 });
             }
             LaneMessage::VotersRequest { lane } => {

@@ -11,6 +11,7 @@ struct Receiver {
     backfill: IdBackfill,
     now: Timestamp,
     chunk_count_min: usize,
+    donor_horizon: IdTime,
     /// The closed gaps, with the number of their chunks.
     imports: Vec<(IdGap, usize)>,
 }
@@ -20,7 +21,13 @@ impl Receiver {
         let mut backfill = IdBackfill::new(LaneId(0));
         backfill.set_donors(PEERS.to_vec(), &[NodeId(0), PEERS[0], PEERS[1]]);
         backfill.gaps = Some(gaps.to_vec());
-        Receiver { backfill, now: Timestamp(0), chunk_count_min, imports: Vec::new() }
+        Receiver {
+            backfill,
+            now: Timestamp(0),
+            chunk_count_min,
+            donor_horizon: IdTime(0),
+            imports: Vec::new(),
+        }
     }
 
     fn run_for_seconds(&mut self, second_count: usize, running_peers: &[NodeId]) {
@@ -33,7 +40,13 @@ impl Receiver {
                     && running_peers.contains(&endpoint.node)
                 {
                     let chunk = Box::new(IdChunk::new(gap, first_key, None, &[]));
-                    self.backfill.handle_reply(now, endpoint.node, Some(chunk), &mut effects);
+                    self.backfill.handle_reply(
+                        now,
+                        endpoint.node,
+                        Some(chunk),
+                        self.donor_horizon,
+                        &mut effects,
+                    );
                 }
             }
             for command in effects.transfer_commands {
@@ -115,4 +128,23 @@ fn comparison_ends_when_the_lane_has_moved_away_from_a_lost_member() {
     assert!(!receiver.backfill.is_complete());
     receiver.run_for_seconds(5, &members);
     assert_eq!(receiver.imports, [(comparison, 2)]);
+}
+
+#[test]
+fn chunk_waits_until_the_horizon_of_its_donor_is_synced_or_overwritten() {
+    const DAY: IdTime = IdTime(86_400_000);
+    for gap in [build_gap(), build_gap().to_comparison()] {
+        for is_committed in [true, false] {
+            let mut receiver = Receiver { donor_horizon: DAY, ..Receiver::new(&[gap], 1) };
+            receiver.run_for_seconds(60, &PEERS);
+            assert_eq!(receiver.imports, []);
+            if is_committed {
+                receiver.backfill.raise_synced_horizon(DAY);
+            } else {
+                receiver.donor_horizon = IdTime(0);
+            }
+            receiver.run_for_seconds(2, &PEERS);
+            assert!(receiver.backfill.is_complete());
+        }
+    }
 }

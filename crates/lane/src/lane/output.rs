@@ -66,7 +66,8 @@ impl Lane {
         self.output.truncated_index.take()
     }
 
-    /// Passes what has been installed or committed since the last call to the ID index.
+    /// Passes what has been installed, or committed and synced, since the last call to the ID index. A
+    /// forced recovery may continue from this disk alone, so the index must not be ahead of its log.
     fn issue_id_commands(&mut self, commands: &mut Vec<IdCommand>) {
         let first_index = commands.len();
         for record in &self.output.records {
@@ -74,12 +75,16 @@ impl Lane {
                 self.id_tracker.handle_checkpoint(checkpoint, commands);
             }
         }
-        while let Some(entry) = self.member.take_next_committed() {
+        while self.member.get_log().get_applied_index() < self.member.get_log().get_synced_index()
+            && let Some(entry) = self.member.take_next_committed()
+        {
             self.id_tracker.handle_committed(entry, commands);
         }
         let (lane, log) = (self.member.get_lane(), self.member.get_log());
-        let horizon = log.get_totals().id_expiry.horizon;
-        if std::mem::replace(&mut self.issued_horizon, horizon) != horizon {
+        let horizon = self.id_tracker.get_horizon();
+        if log.get_applied_index() <= log.get_synced_index()
+            && self.backfill.raise_synced_horizon(horizon)
+        {
             tracing::info!(%lane, horizon_ms = horizon.0, "expiry horizon committed");
             commands.push(IdCommand::Expire { lane, horizon });
         }

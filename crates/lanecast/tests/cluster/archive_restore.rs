@@ -63,9 +63,9 @@ pub async fn archive_whole_order(cluster: &TestCluster) -> Position {
 #[ignore = "slow"]
 async fn cluster_that_is_destroyed_under_load_continues_from_its_archive() {
     let mut cluster = start_cluster().await;
+    cluster.run_operation(expiry::POLICY_COMMAND).await;
     let expired_postings = build_uuid_transfers(IdTime(HORIZON.0 - 1), 20);
     assert_all_acknowledged(&cluster.submit_postings(expired_postings.clone()).await);
-    cluster.run_operation(expiry::POLICY_COMMAND).await;
     cluster.run_operation(expiry::COMMAND).await;
     let mut calls = cluster.submit_postings(build_uuid_transfers(HORIZON, 20)).await;
     calls.extend(trim_first_positions(&cluster).await);

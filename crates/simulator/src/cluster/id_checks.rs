@@ -56,7 +56,7 @@ impl Cluster {
         role.workers.get_id_index_mut().look_up(&keys, &mut answers).expect("the index is intact");
         for (answer, record) in answers.into_iter().zip(expected) {
             assert_eq!(
-                answer.map(|record| (record.position, record.payload_hash)),
+                answer.map(|record| (record.get_position(), record.payload_hash)),
                 Some(record),
                 "violation of P3: node={node} lacks an ID of lane={lane}"
             );

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lanecast_protocol::{HistoryPolicy, NodeId, Role, TransferStatus};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
 use super::injector::FaultInjector;
@@ -328,11 +329,52 @@ fn restore_copy(injector: &mut FaultInjector<'_>, node: NodeId) {
 /// Rolls the disk back during any other faults. With a reboot only the peers can tell, and a power loss
 /// of all nodes also makes them forget the node's record count.
 fn roll_back_disk(injector: &mut FaultInjector<'_>, node: NodeId) {
+    if injector.random.random() {
+        return roll_back_acknowledged_entry(injector);
+    }
     if !injector.snapshots.contains_key(&node) || !injector.try_lose_data(node) {
         return;
     }
     choose_item(injector.random, &[crash_node, cut_power, cut_all_power])(injector, node);
     injector.cluster.restore_disk(node, &injector.snapshots[&node], RestoreMode::InPlace);
+}
+
+/// Commits an entry on a bare majority, cuts all power before a replica has stored that, and rolls one
+/// holder back. The other holders return last, so only the wait for a proof protects the entry.
+fn roll_back_acknowledged_entry(injector: &mut FaultInjector<'_>) {
+    let lane = choose_item(injector.random, &injector.cluster.list_lanes());
+    let Some(leader) = injector.cluster.find_leader(lane) else { return };
+    let mut holders = injector.cluster.list_members(lane);
+    holders.shuffle(injector.random);
+    holders.sort_by_key(|&node| node == leader);
+    let lagging_nodes = Vec::from_iter(holders.drain(..holders.len() / 2));
+    let node = holders.remove(0);
+    if !injector.try_lose_data(node) {
+        return;
+    }
+    let cluster = &mut *injector.cluster;
+    let mut stopped_nodes = cluster.list_nodes_with_role(Role::Replica);
+    stopped_nodes.retain(|replica| *replica != node && !holders.contains(replica));
+    stopped_nodes.into_iter().chain(lagging_nodes).for_each(|node| cluster.cut_power(node));
+    let (snapshot, entry_count) =
+        (cluster.take_disk_snapshot(node), cluster.get_committed_entries(lane).len());
+    let extra_count = choose_item(injector.random, &[0, 2, 8]);
+    cluster.run_until(Duration::from_millis(600), |cluster| {
+        cluster.get_committed_entries(lane).len() > entry_count + extra_count
+    });
+    cluster.list_nodes().into_iter().for_each(|node| cluster.cut_power(node));
+    cluster.restore_disk(node, &snapshot, RestoreMode::InPlace);
+    // A message in flight would tell its receiver the record count of `node`.
+    cluster.run_for(Duration::from_millis(MESSAGE_DELAY_MS_MAX));
+    for other in injector.cluster.list_nodes().into_iter().filter(|node| !holders.contains(node)) {
+        injector.cluster.start_node(other);
+        if injector.random.random() {
+            injector.confirm_intact_disk(other);
+        }
+    }
+    let duration = draw_duration(injector.random, 800, 3200);
+    injector.run_until(duration, |_| false);
+    holders.into_iter().for_each(|node| schedule_start(injector, node));
 }
 
 /// Submits more than a pushed vote, a message or a batch can hold, and stops `node` soon after.

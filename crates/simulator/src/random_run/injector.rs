@@ -130,6 +130,23 @@ impl<'a> FaultInjector<'a> {
         is_allowed
     }
 
+    /// Returns the nodes that some log counts as voters, and that have left its lane or have another
+    /// identity there. A member that reboots before it has the entry that adds it loses its vote so, if the
+    /// move was cancelled.
+    fn list_nodes_with_lost_votes(&self) -> BTreeSet<NodeId> {
+        let (cluster, mut nodes) = (&*self.cluster, BTreeSet::new());
+        for (lane, config) in cluster.get_config().iter_lanes() {
+            let members = config.iter_holders().filter_map(|node| cluster.find_member(node, lane));
+            let logs = members.filter(|member| !member.is_retired()).map(|member| member.get_log());
+            let lost_voters = logs.flat_map(|log| log.get_voters()).filter(|voter| {
+                (cluster.find_member(voter.node, lane))
+                    .is_some_and(|member| member.get_id() != **voter || member.is_retired())
+            });
+            nodes.extend(lost_voters.map(|voter| voter.node));
+        }
+        nodes
+    }
+
     pub fn update_lost_nodes(&mut self) {
         (self.lost_nodes).retain(|&node| {
             self.damaged_nodes.contains(&node)
@@ -137,6 +154,7 @@ impl<'a> FaultInjector<'a> {
                 || !self.cluster.is_full_voter(node)
         });
         self.lossy_nodes.retain(|node| self.lost_nodes.contains(node));
+        self.lost_nodes.extend(self.list_nodes_with_lost_votes());
     }
 
     fn take_snapshot(&mut self) {

@@ -367,3 +367,62 @@ fn forgotten_vote_that_arrives_late_elects_no_log_without_later_entries() {
     assert_no_election(&mut cluster, &[successor]);
     assert_recovery(&mut cluster);
 }
+
+/// Cuts all power while only `holder` has synced the leader's last entries.
+fn lose_power_after_entries_that_only_one_member_has(cluster: &mut Cluster, holder: NodeId) {
+    let mut others = cluster.list_nodes_with_role(Role::Lane);
+    others.retain(|&node| node != holder);
+    others.iter().for_each(|&node| cluster.stall_disk(node));
+    cluster.run_for(Duration::from_millis(100));
+    let get_end = |cluster: &Cluster, node| {
+        cluster.find_member(node, LANE).unwrap().get_log().get_last().to_log_end()
+    };
+    cut_all_power(cluster);
+    others.iter().for_each(|&node| cluster.heal_disk(node));
+    start_all_except(cluster, &[]);
+    assert!(others.iter().all(|&node| get_end(cluster, node) < get_end(cluster, holder)));
+}
+
+fn start_move_to_a_new_node(cluster: &mut Cluster, from: NodeId) -> NodeId {
+    let region = cluster.get_config().regions[0].clone();
+    let new_node = cluster.add_node(&region, &[Role::Lane]);
+    cluster.move_member(LANE, from, new_node);
+    cluster.distribute_config();
+    cluster.start_node(new_node);
+    new_node
+}
+
+/// The move is cancelled, so that the learner's entries reach nobody.
+#[test]
+fn longest_log_on_a_learner_delays_no_election_after_a_power_loss() {
+    let mut cluster = start_lane(3);
+    let [_, _, old_node] = get_members(&cluster);
+    let learner = start_move_to_a_new_node(&mut cluster, old_node);
+    cluster.wait_until(TIMEOUT, "the learner has entries", |cluster| {
+        cluster.find_member_status(learner, LANE).is_some_and(|status| status.commit_index.0 > 0)
+    });
+    lose_power_after_entries_that_only_one_member_has(&mut cluster, learner);
+    assert!(!cluster.find_member(learner, LANE).unwrap().is_voter());
+    cluster.wait_until(TIMEOUT, "the disks are checked", |cluster| {
+        cluster.list_nodes_with_role(Role::Lane).iter().all(|&node| cluster.is_disk_checked(node))
+    });
+    cluster.move_member(LANE, learner, old_node);
+    cluster.distribute_config();
+    assert_election(&mut cluster);
+    assert_recovery(&mut cluster);
+}
+
+#[test]
+fn longest_log_on_a_removed_voter_delays_no_election_after_a_power_loss() {
+    let mut cluster = start_lane(3);
+    let [leader, _, old_node] = get_members(&cluster);
+    start_move_to_a_new_node(&mut cluster, old_node);
+    cluster.wait_until(TIMEOUT, "the joint configuration commits", |cluster| {
+        let log = cluster.find_member(leader, LANE).unwrap().get_log();
+        log.get_membership_at(log.get_commit_index()).1.len() == 6
+    });
+    lose_power_after_entries_that_only_one_member_has(&mut cluster, old_node);
+    assert!(!cluster.find_member(old_node, LANE).unwrap().is_voter());
+    assert_election(&mut cluster);
+    assert_recovery(&mut cluster);
+}

@@ -293,3 +293,82 @@ fn overwritten_policy_expires_nothing() {
     assert_recovery(&mut cluster);
     assert_eq!(fetch_retry_status(&mut cluster, call), expected);
 }
+
+/// `lane recover` or a restore may continue from the disk of `node` alone, so that must refuse each ID
+/// whose record it lacks. Cuts the node's power, and requires that its log states `horizon` or that it
+/// has `record_count` records or knows that it lacks some.
+#[track_caller]
+fn assert_disk_prevents_a_second_order(
+    cluster: &mut Cluster,
+    node: NodeId,
+    horizon: IdTime,
+    record_count: usize,
+) {
+    cluster.cut_power(node);
+    cluster.isolate_host(node);
+    cluster.heal_disk(node);
+    cluster.start_node(node);
+    cluster.run_for(Duration::from_secs(1));
+    let log = cluster.find_member(node, LANE).unwrap().get_log();
+    assert!(lanecast_lane::find_logged_expiry(log).horizon < horizon, "the log has the horizon");
+    let has_gap = cluster.find_member_status(node, LANE).unwrap().id_copy_percent.is_some();
+    assert!(
+        has_gap || cluster.count_id_records(node, LANE) == record_count,
+        "node={node} has dropped a record by a horizon that its log lacks"
+    );
+    cluster.heal_all();
+    cluster.wait_until_converged(TIMEOUT);
+    cluster.check_id_stores();
+    assert_eq!(get_horizon(cluster, node), horizon);
+}
+
+#[test]
+fn member_drops_no_record_before_it_has_synced_the_horizon() {
+    let (mut cluster, _, horizon) = start_with_old_id(build_single_lane_topology());
+    let [_, _, follower] = get_members(&cluster);
+    let record_count = cluster.count_id_records(follower, LANE);
+    cluster.set_disk_latency(follower, Duration::from_secs(5));
+    cluster.run_for(Duration::from_millis(100));
+    commit_horizon(&mut cluster, horizon);
+    cluster.run_for(Duration::from_secs(2));
+    assert_disk_prevents_a_second_order(&mut cluster, follower, horizon, record_count);
+}
+
+#[test]
+fn member_copies_no_ids_from_a_donor_whose_horizon_its_log_lacks() {
+    let topology = build_trimming_topology(HistoryPolicy::Discard, 1);
+    let (mut cluster, _, horizon) = start_with_old_id(topology);
+    let [leader, _, follower] = get_members(&cluster);
+    let batch_index = cluster.get_committed_entries(LANE).len() as u64;
+    cluster.start_load(Load::default());
+    cluster.wait_until(TIMEOUT, "the leader trims the batch", |cluster| {
+        cluster.find_member_status(leader, LANE).unwrap().first_index.0 > batch_index
+    });
+    cluster.stop_load();
+    cluster.wait_until_converged(TIMEOUT);
+    cluster.wait_for_id_flush();
+    let record_count = cluster.count_id_records(leader, LANE);
+
+    // The emptied member gets the log up to the horizon, and the IDs only after the purge.
+    let chunk_filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::IdChunkRequest { .. }) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.wipe_disk(follower);
+    cluster.start_node(follower);
+    cluster.run_for(Duration::from_secs(2));
+    cluster.add_filter(move |envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus { .. })
+            if envelope.destination.node == follower =>
+        {
+            Delivery::Drop
+        }
+        _ => Delivery::Deliver,
+    });
+    cluster.request_expiry(leader, horizon);
+    cluster.run_for(Duration::from_secs(2));
+    assert!(cluster.count_id_records(leader, LANE) < record_count);
+    cluster.remove_filter(chunk_filter);
+    cluster.run_for(Duration::from_secs(5));
+    assert_disk_prevents_a_second_order(&mut cluster, follower, horizon, record_count);
+}

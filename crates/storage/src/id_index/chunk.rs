@@ -40,7 +40,7 @@ impl ChunkRecords {
             }
             // A leader with a wrong key has ordered this ID twice. A chunk has only the first position.
             if let Some((_, first)) = records.last_mut().filter(|last| last.0 == key) {
-                if gap.contains(record) && record.position < first.position {
+                if gap.contains(record) && record.get_position() < first.get_position() {
                     *first = record;
                 }
                 continue;
@@ -81,7 +81,7 @@ impl ChunkRecords {
         let mut next_key = self.next_key.into_iter().chain(other.next_key).min();
         let mut records = [self.records, other.records].concat();
         records.retain(|&(key, _)| next_key.is_none_or(|next_key| key < next_key));
-        records.sort_by_key(|&(key, record)| (key, record.position));
+        records.sort_by_key(|&(key, record)| (key, record.get_position()));
         records.dedup_by_key(|record| record.0);
         if let Some(&(key, _)) = records.get(IdChunk::RECORD_COUNT_MAX) {
             records.truncate(IdChunk::RECORD_COUNT_MAX);

@@ -74,7 +74,7 @@ impl Memtable {
         }
         self.indexed_through.insert(lane, log_index);
         if let Some((_, last)) = batch.last() {
-            self.end_positions.insert(lane, Position(last.position.0.saturating_add(1)));
+            self.end_positions.insert(lane, Position(last.get_position().0.saturating_add(1)));
         }
     }
 

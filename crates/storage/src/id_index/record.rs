@@ -17,5 +17,5 @@ pub(super) fn compute_bucket(key: IdKey, bucket_count: u64) -> u64 {
 /// Returns the digest of a run that holds `records`. The digest of a union is the XOR of the
 /// digests of its parts, so a merge knows it before it writes the first page.
 pub(super) fn compute_digest(records: &[KeyedRecord]) -> u64 {
-    records.iter().fold(0, |digest, (key, record)| digest ^ key.0 as u64 ^ record.position.0)
+    records.iter().fold(0, |digest, (key, record)| digest ^ key.0 as u64 ^ record.get_position().0)
 }

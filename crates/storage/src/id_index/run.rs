@@ -204,7 +204,7 @@ impl RunWriter {
         self.hour_sample.add_record(self.appended_count, record.1);
         self.hours.insert_hour(record.1.payload_hash.get_id_hour());
         self.appended_count += 1;
-        let end_position = Position(record.1.position.0.saturating_add(1));
+        let end_position = Position(record.1.get_position().0.saturating_add(1));
         self.descriptor.end_position = self.descriptor.end_position.max(end_position);
         self.filter.append_key(key)?;
         let home_index = self.first_record_page_index + compute_bucket(key, self.home_page_count);

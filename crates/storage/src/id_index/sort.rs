@@ -8,8 +8,7 @@ use super::record::KeyedRecord;
 
 /// A larger bucket means that the keys are not uniform, and insertion sort would be quadratic.
 const BUCKET_RECORD_COUNT_MAX: u32 = 32;
-const PLACEHOLDER: KeyedRecord =
-    (IdKey(0), IdRecord { position: Position(0), payload_hash: PayloadHash(0), can_expire: false });
+const PLACEHOLDER: KeyedRecord = (IdKey(0), IdRecord::new(Position(0), PayloadHash(0), false));
 
 /// A bucket sort with one bucket per record, and its reused memory.
 #[derive(Default)]

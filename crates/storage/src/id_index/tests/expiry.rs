@@ -14,7 +14,7 @@ const BATCH_RECORD_COUNT: u64 = 50;
 fn generate_timed_record(number: u64, kept_period: u64) -> KeyedRecord {
     let (key, record) = generate_record(number);
     let time = (!number.is_multiple_of(kept_period)).then_some(IdTime(1000 * number));
-    (key, IdRecord { payload_hash: PayloadHash::new(!number, time), can_expire: true, ..record })
+    (key, IdRecord::new(record.get_position(), PayloadHash::new(!number, time), true))
 }
 
 fn insert_records(index: &mut IdIndex, numbers: Range<u64>, kept_period: u64) {
@@ -113,11 +113,11 @@ fn purge_keeps_an_old_record_that_cannot_expire() {
     let mut index = open_index(directory.path(), build_options()).unwrap();
     let records = Vec::from_iter((1..=BATCH_RECORD_COUNT).map(|number| {
         let (key, record) = generate_timed_record(number, u64::MAX);
-        (key, IdRecord { can_expire: number % 5 != 0, ..record })
+        (key, IdRecord::new(record.get_position(), record.payload_hash, number % 5 != 0))
     }));
     index.insert_batch(LANES[0], LogIndex(1), &records).unwrap();
     complete_purges(&mut index, LANES[0], IdTime(HOUR_MS));
-    let mut expected = Vec::from_iter(records.into_iter().filter(|record| !record.1.can_expire));
+    let mut expected = Vec::from_iter(records.into_iter().filter(|record| !record.1.can_expire()));
     expected.sort_by_key(|record| record.0);
     let actual = index.scan_lane(LANES[0]).unwrap().1.map(|record| record.unwrap());
     assert_eq!(Vec::from_iter(actual), expected);

@@ -37,7 +37,7 @@ fn compute_lane(number: u64) -> LaneId {
 fn build_record(number: u64, hour: Option<u64>) -> KeyedRecord {
     let (key, record) = generate_record(number);
     let payload_hash = PayloadHash::new(!number, hour.map(|hour| IdTime(hour * HOUR_MS)));
-    (key, IdRecord { payload_hash, can_expire: hour.is_some(), ..record })
+    (key, IdRecord::new(record.get_position(), payload_hash, hour.is_some()))
 }
 
 /// Completes all background work after each batch.

@@ -7,7 +7,7 @@ use super::*;
 
 const RECORD: KeyedRecord = (
     IdKey(0x0f0e0d0c_0b0a0908_07060504_03020100),
-    IdRecord { position: Position(0x2221), payload_hash: PayloadHash(0x3231), can_expire: false },
+    IdRecord::new(Position(0x2221), PayloadHash(0x3231), false),
 );
 
 const MANIFEST_1_HEX: &str = "4c43494d 0100 30313233343536373839616263646566 \
@@ -26,7 +26,7 @@ const MANIFEST_4_HEX: &str = "4c43494d 0400 30313233343536373839616263646566 \
 
 #[test]
 fn top_bit_of_the_position_marks_a_record_that_can_expire() {
-    let record = (RECORD.0, IdRecord { can_expire: true, ..RECORD.1 });
+    let record = (RECORD.0, IdRecord::new(RECORD.1.get_position(), RECORD.1.payload_hash, true));
     let bytes = lanecast_protocol::encode_id_record(record);
     assert_eq!(bytes[16..], decode_hex("2122000000000080 3132000000000000"));
     assert_eq!(lanecast_protocol::decode_id_record(&bytes), record);

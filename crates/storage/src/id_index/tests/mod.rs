@@ -48,14 +48,7 @@ fn open_index(directory: &Path, options: IdIndexOptions) -> Result<IdIndex> {
 
 fn generate_record(number: u64) -> KeyedRecord {
     let key = IdKey(xxh3_128(&number.to_le_bytes()));
-    (
-        key,
-        IdRecord {
-            position: Position(number),
-            payload_hash: PayloadHash(!number),
-            can_expire: false,
-        },
-    )
+    (key, IdRecord::new(Position(number), PayloadHash(!number), false))
 }
 
 fn build_lookup(lane: LaneId, (key, record): KeyedRecord) -> IdLookup {

@@ -172,7 +172,7 @@ fn id_that_was_ordered_twice_is_copied_with_its_first_position() {
     let mut donor = open_index(directories[0].path(), build_options()).unwrap();
     let (key, first) = generate_record(0);
     for (index, position) in [(1, 0), (2, 1)] {
-        let record = IdRecord { position: Position(position), ..first };
+        let record = IdRecord::new(Position(position), first.payload_hash, first.can_expire());
         donor.insert_batch(LANE, LogIndex(index), &[(key, record)]).unwrap();
         donor.flush_batches().unwrap();
     }
