@@ -72,6 +72,8 @@ pub struct PeerBound {
     pub term: Term,
     /// The least up-to-date log that it may help to elect.
     pub log_end: LogEnd,
+    /// The least that gets its pre-vote. It is lower only if the holder of `log_end` cannot campaign.
+    pub candidate_end: LogEnd,
 }
 
 pub struct DiskCheck {
@@ -236,7 +238,14 @@ impl DiskCheck {
         // A confirmed disk leaves its term too, since the peers' checks rely on that.
         let term = compute_skipped_term(member, &self.get_answers(member.get_lane()));
         let log_end = self.find_required_end(member).filter(|_| !self.is_confirmed);
-        Some(PeerBound { term, log_end: log_end.unwrap_or_default() })
+        let log_end = log_end.unwrap_or_default();
+        let candidate_end =
+            self.peer_checks.get(&member.get_lane()).map(PeerCheck::get_candidate_end);
+        Some(PeerBound {
+            term,
+            log_end,
+            candidate_end: candidate_end.unwrap_or_default().min(log_end),
+        })
     }
 
     fn find_required_end(&self, member: &Member) -> Option<LogEnd> {

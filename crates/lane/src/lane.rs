@@ -156,16 +156,16 @@ impl Lane {
         self.peer_bound = check.find_peer_bound(&self.member);
         self.member.set_incarnation(incarnation);
         self.member.raise_required_log_end(check.get_frontier(self.member.get_lane()));
-        if let Some(PeerBound { term, log_end }) = self.peer_bound {
+        if let Some(PeerBound { term, log_end, candidate_end }) = self.peer_bound {
             self.member.raise_term(term, &mut self.output);
-            self.member.set_peer_log_end(log_end);
+            self.member.set_peer_log_ends(log_end, candidate_end);
         }
         self.liveness = Liveness::new(&self.member, now);
     }
 
     /// Returns whether the member's votes no longer depend on a bound that only this process knows.
     pub fn has_reached_peer_bound(&self) -> bool {
-        self.peer_bound.is_none_or(|PeerBound { term, log_end }| {
+        self.peer_bound.is_none_or(|PeerBound { term, log_end, .. }| {
             self.member.has_synced(term, log_end) || self.is_dormant()
         })
     }
@@ -173,8 +173,8 @@ impl Lane {
     /// Stops requiring the peers' longest log, whose holder may have been lost since it answered.
     pub fn confirm_disk(&mut self) {
         if let Some(bound) = &mut self.peer_bound {
-            bound.log_end = LogEnd::default();
-            self.member.set_peer_log_end(bound.log_end);
+            (bound.log_end, bound.candidate_end) = (LogEnd::default(), LogEnd::default());
+            self.member.set_peer_log_ends(bound.log_end, bound.candidate_end);
         }
     }
 

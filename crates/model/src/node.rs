@@ -271,7 +271,7 @@ impl Node {
             }
             Input::AdoptBound(term, log_end) => {
                 self.member.raise_term(term, output);
-                self.member.set_peer_log_end(log_end);
+                self.member.set_peer_log_ends(log_end, log_end);
             }
             Input::Renew(incarnation) => {
                 self.durable.set_incarnation(incarnation);

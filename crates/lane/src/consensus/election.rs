@@ -95,7 +95,9 @@ impl Member {
     /// Asks whether a majority would elect this member. A member that cannot win, such as one that
     /// is partitioned or has a stalled disk, thereby raises no term.
     pub fn start_pre_vote(&mut self, output: &mut MemberOutput) {
-        if !self.is_leader_suspected || !self.is_fully_synced() || !self.is_voter() {
+        // A campaign that cannot win would keep resetting the timer of the voter with the longer log.
+        let is_behind = self.log.get_last().to_log_end() < self.peer_candidate_end;
+        if !self.is_leader_suspected || !self.is_fully_synced() || !self.is_voter() || is_behind {
             return;
         }
         self.pre_votes = Some(Vec::new());
@@ -121,8 +123,7 @@ impl Member {
         // A new term would discard that work, and its own sync would be no faster.
         if self.is_leader_suspected
             && self.is_fully_synced()
-            && (last >= self.log.get_last().to_log_end().max(self.required_log_end)
-                || can_extend_log)
+            && (last >= self.get_pre_vote_end() || can_extend_log)
         {
             let message = ConsensusMessage::PreVote { request_term, term: self.term };
             output.messages.push((source, message));

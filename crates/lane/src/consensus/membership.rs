@@ -161,9 +161,15 @@ impl Member {
         self.required_log_end = self.required_log_end.max(log_end);
     }
 
-    /// Does the same for the longest log of the peers, in place of any earlier one.
-    pub fn set_peer_log_end(&mut self, log_end: LogEnd) {
-        self.peer_log_end = log_end;
+    /// Does the same for the longest log of the peers, in place of any earlier one. A pre-vote needs only
+    /// `candidate_end`.
+    pub fn set_peer_log_ends(&mut self, log_end: LogEnd, candidate_end: LogEnd) {
+        (self.peer_log_end, self.peer_candidate_end) = (log_end, candidate_end);
+    }
+
+    /// Returns the least up-to-date log that gets this member's pre-vote.
+    pub(super) fn get_pre_vote_end(&self) -> LogEnd {
+        self.log.get_last().to_log_end().max(self.required_log_end).max(self.peer_candidate_end)
     }
 
     /// Returns the least up-to-date log that this member helps to elect.

@@ -87,9 +87,11 @@ pub struct Member {
     truncation_count: u32,
     /// This member does not vote for a log that ends below this value, even if its own log does.
     required_log_end: LogEnd,
-    /// The same for the longest log of a disk check. Its holder may be unable to campaign, so a shorter
-    /// log still gets pre-votes, and then that holder's suffix.
+    /// The same for the longest log of a disk check.
     peer_log_end: LogEnd,
+    /// Replaces `peer_log_end` for pre-votes. If that log's holder cannot campaign, the longest log of a
+    /// voter must, and gets the rest with the holder's vote.
+    peer_candidate_end: LogEnd,
     state: MemberState,
     /// Whether the leader's silence has outlasted the failure timeout, or there is no leader.
     is_leader_suspected: bool,
@@ -117,6 +119,7 @@ impl Member {
             truncation_count: 0,
             required_log_end: LogEnd::default(),
             peer_log_end: LogEnd::default(),
+            peer_candidate_end: LogEnd::default(),
             state: MemberState::Waiting { unsent_vote: None },
             is_leader_suspected: true,
             held_votes: Vec::new(),

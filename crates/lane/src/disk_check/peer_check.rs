@@ -47,6 +47,7 @@ pub fn list_required_peers(member: &Member, answers: &PeerAnswers<'_>) -> BTreeS
 pub struct PeerCheck {
     fence: Option<Term>,
     required_end: Option<LogEnd>,
+    candidate_end: LogEnd,
 }
 
 impl PeerCheck {
@@ -55,13 +56,21 @@ impl PeerCheck {
         self.required_end
     }
 
+    /// Returns the longest log whose holder could campaign when the required one became known.
+    pub fn get_candidate_end(&self) -> LogEnd {
+        self.candidate_end
+    }
+
     /// Evaluates `answers`. Returns the peers that have yet to enter the fence, each with that term.
     pub fn evaluate_answers(
         &mut self,
         member: &Member,
         answers: &PeerAnswers<'_>,
     ) -> Vec<(NodeId, Term)> {
-        self.required_end = self.required_end.or_else(|| find_leader_end(answers));
+        if self.required_end.is_none() {
+            self.candidate_end = find_candidate_end(answers);
+            self.required_end = find_leader_end(answers);
+        }
         if self.required_end.is_some() {
             return Vec::new();
         }
@@ -93,6 +102,15 @@ fn find_answer<'a>(answers: &PeerAnswers<'a>, voter: MemberId) -> Option<&'a Mem
     answers.get(&voter.node).copied().filter(|answer| {
         answer.incarnation == voter.incarnation && answer.disk_status != VoterStatus::NonVoter
     })
+}
+
+/// Returns the end of the most up-to-date log that lists its holder as a voter.
+fn find_candidate_end(answers: &PeerAnswers<'_>) -> LogEnd {
+    let candidates = answers.iter().filter(|&(&node, answer)| {
+        answer.disk_status != VoterStatus::NonVoter
+            && answer.weighted_voters.contains(&MemberId { node, incarnation: answer.incarnation })
+    });
+    candidates.map(|(_, answer)| answer.last).max().unwrap_or_default()
 }
 
 /// Returns the end of the log of a leader whose term a majority of its voters has not left.

@@ -426,3 +426,32 @@ fn longest_log_on_a_removed_voter_delays_no_election_after_a_power_loss() {
     assert_election(&mut cluster);
     assert_recovery(&mut cluster);
 }
+
+/// The confirmed member would elect the rolled-back one, which lacks more than a vote can carry.
+#[test]
+fn member_behind_its_required_log_starts_no_campaign() {
+    let (mut cluster, [leader, lagging, holder]) =
+        lose_power_and_the_leader(Replicas::StoppedBefore(Duration::ZERO), true);
+    cluster.confirm_disk(lagging);
+    let requests = record_messages(&mut cluster, move |envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::PreVoteRequest { .. },
+            ..
+        }) => Some(envelope.source.node),
+        _ => None,
+    });
+    let filter = cluster.add_filter(|envelope| match envelope.message {
+        NodeMessage::Lane(LaneMessage::Consensus {
+            message: ConsensusMessage::PreVote { .. },
+            ..
+        }) => Delivery::Drop,
+        _ => Delivery::Deliver,
+    });
+    cluster.start_node(leader);
+    cluster.run_for(Duration::from_secs(5));
+    assert!(cluster.is_disk_checked(holder) && requests.borrow().contains(&leader), "{cluster}");
+    assert!(!requests.borrow().contains(&holder));
+    cluster.remove_filter(filter);
+    assert_election(&mut cluster);
+    assert_recovery(&mut cluster);
+}
