@@ -414,15 +414,16 @@ fn longest_log_on_a_learner_delays_no_election_after_a_power_loss() {
 
 #[test]
 fn longest_log_on_a_removed_voter_delays_no_election_after_a_power_loss() {
-    let mut cluster = start_lane(3);
-    let [leader, _, old_node] = get_members(&cluster);
+    let mut cluster = start_lane(5);
+    let (leader, old_node) = (cluster.get_leader(LANE), cluster.list_members(LANE)[4]);
     start_move_to_a_new_node(&mut cluster, old_node);
     cluster.wait_until(TIMEOUT, "the joint configuration commits", |cluster| {
         let log = cluster.find_member(leader, LANE).unwrap().get_log();
-        log.get_membership_at(log.get_commit_index()).1.len() == 6
+        log.get_membership_at(log.get_commit_index()).1.len() == 10
     });
     lose_power_after_entries_that_only_one_member_has(&mut cluster, old_node);
     assert!(!cluster.find_member(old_node, LANE).unwrap().is_voter());
+    assert!(cluster.find_member(leader, LANE).unwrap().has_surplus_voter());
     assert_election(&mut cluster);
     assert_recovery(&mut cluster);
 }
