@@ -317,6 +317,21 @@ pub async fn request_snapshot(
     }
 }
 
+/// Makes one replica read all its results, unless `request_id` is that of the last call. Returns the number of
+/// blocks that it has yet to read or repair. Requires the operator's credentials.
+pub async fn request_result_scrub(
+    connector: &Connector,
+    endpoint: Endpoint,
+    request_id: u64,
+) -> Result<u64, ClientError> {
+    let exchange = exchange_frames(connector, endpoint, [Request::ScrubResults { request_id }]);
+    match timeout(STATUS_TIMEOUT, exchange).await {
+        Ok(Ok(Response::ResultScrub { pending_block_count })) => Ok(pending_block_count),
+        Ok(Err(error)) => Err(error),
+        _ => Err(ClientError::Unreachable(format!("no scrub status within {STATUS_TIMEOUT:?}"))),
+    }
+}
+
 /// Sends `requests` over a new connection, and returns the first frame unless it is an error.
 async fn exchange_frames(
     connector: &Connector,

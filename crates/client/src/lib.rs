@@ -39,7 +39,7 @@ mod statement_discovery;
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
     FullStatus, confirm_disk, fetch_frontiers, fetch_full_status, fetch_lane_batches, fetch_status,
-    request_id_expiry, request_snapshot, update_id_expiry,
+    request_id_expiry, request_result_scrub, request_snapshot, update_id_expiry,
 };
 pub use error::{ClientError, TrySubmitError};
 pub use lanecast_client_core::{

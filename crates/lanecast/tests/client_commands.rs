@@ -93,6 +93,7 @@ impl SerialOrder {
             | Request::TailPong
             | Request::Frontiers
             | Request::LaneBatches
+            | Request::ScrubResults { .. }
             | Request::ConfirmDisk
             | Request::ReplicaList
             | Request::Query { .. }

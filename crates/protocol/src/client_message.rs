@@ -77,6 +77,9 @@ pub enum Request {
     /// From the operator to a lane node: add these to the [`crate::IdExpiry`] of the lanes that it
     /// leads. [`Response::IdExpiries`] shows what has committed so far.
     UpdateIdExpiry { horizon: IdTime, policies: crate::IdPolicies },
+    /// From the operator to a replica: a new `request_id` makes it read all its results, and repair the damaged
+    /// ones. [`Response::ResultScrub`] has the progress.
+    ScrubResults { request_id: u64 },
 }
 
 /// A frame from a node to a client.
@@ -149,6 +152,10 @@ pub enum Response {
     LaneBatches(Vec<crate::LaneBatches>),
     /// The committed state of each lane of the node.
     IdExpiries(Vec<(crate::LaneId, crate::IdExpiry)>),
+    ResultScrub {
+        /// The blocks that are still to be read or repaired. Those that no replica has do not count.
+        pending_block_count: u64,
+    },
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -7,10 +7,12 @@ use std::time::Duration;
 use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 
-use crate::{ConfigError, LogIndex, Round};
+use crate::{ClusterConfig, ConfigError, LogIndex, NodeConfig, Role, Round};
 
 /// The limit on each duration: 10 years.
 const DURATION_S_MAX: f64 = 315_360_000.0;
+/// The replicas per region that report their snapshots, each of which costs every lane node a socket.
+const REPORTER_COUNT: usize = 4;
 
 /// What happens to the part of the log that snapshots cover.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +70,17 @@ pub struct RelativeArchiveUrl(pub Option<String>);
 impl PartialEq for RelativeArchiveUrl {
     fn eq(&self, _: &RelativeArchiveUrl) -> bool {
         true
+    }
+}
+
+impl ClusterConfig {
+    /// Returns whether the replica `node` tells the lanes how far they may trim: fewer than four replicas of its
+    /// region precede it, not counting draining ones.
+    pub fn is_retention_reporter(&self, node: &NodeConfig) -> bool {
+        let predecessors = self.nodes.iter().take_while(|peer| peer.id != node.id).filter(|peer| {
+            peer.region == node.region && peer.roles.contains(&Role::Replica) && !peer.draining
+        });
+        predecessors.count() < REPORTER_COUNT
     }
 }
 

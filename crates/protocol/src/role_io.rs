@@ -152,6 +152,7 @@ impl Outbox {
             Request::EnableReceipts => {
                 refuse("only the transport accepts an EnableReceipts request")
             }
+            Request::ScrubResults { .. } => refuse("only a replica accepts a ScrubResults request"),
             Request::Snapshot { .. } => refuse("only a replica accepts a Snapshot request"),
             Request::SelectStateMachine { .. } => {
                 refuse("only a replica accepts a SelectStateMachine request")

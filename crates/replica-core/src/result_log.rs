@@ -192,9 +192,15 @@ impl ResultLog {
         }
     }
 
-    /// Removes the blocks from `block_count` on from the file. Requires that they are missing.
-    pub fn truncate_file(&self, block_count: u64) -> io::Result<()> {
-        self.file.set_length(self.file.get_length()?.min(block_count * BLOCK_BYTES as u64))
+    /// Removes the blocks from `block_count` on from the file. Requires that they are missing. Those
+    /// beyond the end of a file that is already shorter become missing too.
+    pub fn truncate_file(&mut self, block_count: u64) -> io::Result<()> {
+        let length = self.file.get_length()?.min(block_count * BLOCK_BYTES as u64);
+        let absent_blocks = length / BLOCK_BYTES as u64..block_count.min(self.block_count);
+        if !absent_blocks.is_empty() {
+            self.record_missing_blocks(absent_blocks);
+        }
+        self.file.set_length(length)
     }
 
     /// Records that the file now holds `filled`.
@@ -213,11 +219,16 @@ impl ResultLog {
     /// Records that the written block at `block_index` cannot be read.
     pub fn record_damage(&mut self, block_index: u64) {
         tracing::error!(block_index, "a block of the result log is damaged");
-        if self.find_missing_blocks(block_index).is_none() {
+        self.record_missing_blocks(block_index..block_index + 1);
+    }
+
+    /// Requires `blocks` not to be empty.
+    fn record_missing_blocks(&mut self, blocks: Range<u64>) {
+        if self.find_missing_blocks(blocks.end - 1).is_none() {
             self.missing_end = Position(u64::MAX);
         }
-        let index = self.missing_blocks.partition_point(|blocks| blocks.start <= block_index);
-        self.missing_blocks.insert(index, block_index..block_index + 1);
+        let index = self.missing_blocks.partition_point(|other| other.start <= blocks.start);
+        self.missing_blocks.insert(index, blocks);
         self.missing_blocks.dedup_by(|next, previous| {
             let is_joined = next.start <= previous.end;
             if is_joined {

@@ -285,6 +285,7 @@ impl PipelineCore {
             | Response::ProcessStatus(_)
             | Response::Frontiers(_)
             | Response::LaneBatches(_)
+            | Response::ResultScrub { .. }
             | Response::IdExpiries(_)
             | Response::ReplicaList { .. }
             | Response::Revision(_)

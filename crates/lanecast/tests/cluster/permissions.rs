@@ -196,6 +196,7 @@ async fn bank_reaches_only_its_own_data_and_an_auditor_only_reads() {
                 },
             ),
             (Role::Replica, Request::Snapshot { round: Round(0) }),
+            (Role::Replica, Request::ScrubResults { request_id: 1 }),
             (Role::Lane, Request::ExpireIds { horizon: IdTime(1) }),
         ] {
             let is_read = matches!(request, Request::LookUp { .. } | Request::Query { .. });

@@ -19,7 +19,6 @@ use lanecast_protocol::{
 
 use super::probe::{EntryRequester, TrimProbe};
 use super::{ArchiveLink, send_to_replica};
-use crate::replica::retention_reports::is_reporter;
 
 /// Each further reporter of a region waits this much longer before it reads a new segment.
 const CHECK_STAGGER: Duration = Duration::from_secs(3);
@@ -101,8 +100,9 @@ impl BlockChecker {
     }
 
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
-        let reporters = (config.nodes.iter())
-            .filter(|peer| peer.roles.contains(&Role::Replica) && is_reporter(config, peer));
+        let reporters = (config.nodes.iter()).filter(|peer| {
+            peer.roles.contains(&Role::Replica) && config.is_retention_reporter(peer)
+        });
         let mut local_reporters = reporters.clone().filter(|peer| peer.region == node.region);
         self.reporter_index =
             local_reporters.position(|peer| peer.id == node.id).map(|index| index as u32);

@@ -13,13 +13,15 @@ use std::collections::BTreeMap;
 use std::io;
 
 use lanecast_protocol::{
-    ClusterConfig, HistoryPolicy, NodeConfig, NodeId, OrderPoint, Outbox, Position, Role, Round,
-    SnapshotManifest, SnapshotMessage, StateMachine, Timestamp, VerificationReport,
+    ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, OrderPoint, Outbox,
+    Position, Response, Role, Round, SnapshotManifest, SnapshotMessage, StateMachine, Timestamp,
+    VerificationReport,
 };
 
 use super::Replica;
-use super::retention_reports::{HOLD_INTERVAL, REPORT_INTERVAL, is_reporter};
+use super::retention_reports::{HOLD_INTERVAL, REPORT_INTERVAL};
 use crate::snapshot::read_back::{ReadBack, ReadBackOutcome};
+use crate::snapshot::result_scrub::ResultScrub;
 use crate::snapshot::send_to_peer;
 use crate::stream::StreamCursor;
 
@@ -37,6 +39,8 @@ pub(super) struct BaseSnapshot {
     reports: BTreeMap<NodeId, VerificationReport>,
     next_report: Timestamp,
     pub next_poll: Timestamp,
+    /// Also runs on the replicas that keep no base, and continues in a later epoch.
+    scrub: ResultScrub,
 }
 
 fn list_replicas(config: &ClusterConfig) -> impl Iterator<Item = &NodeConfig> {
@@ -97,19 +101,23 @@ impl<S: StateMachine> Replica<S> {
     /// Call it before expired snapshots are removed.
     pub(super) fn poll_base(&mut self, now: Timestamp, outbox: &mut Outbox) -> io::Result<()> {
         let (state, epoch) = (&mut self.base_snapshot, self.config.get_epoch());
+        if self.config.retention.history == HistoryPolicy::Discard {
+            state.scrub.start_due_pass(now, &self.state.result_log);
+        }
+        self.snapshots.tasks.extend(state.scrub.poll_task(now, &self.state.result_log));
         if now < state.next_poll && state.epoch == epoch {
             return Ok(());
         }
         let has_index = self.state.state_machine.get_history_index().is_some();
         let keeps_base = self.config.retention.history == HistoryPolicy::Discard
-            && (has_index || self.node.statements || is_reporter(&self.config, &self.node));
+            && (has_index || self.node.statements || self.config.is_retention_reporter(&self.node));
         let verified_position = &mut self.comparator.standing.verified_position;
         if let Some(position) = self.config.find_first_reassigned_position(state.epoch) {
             *verified_position = position.min(*verified_position);
         }
         if state.epoch != epoch || !keeps_base {
-            *state =
-                BaseSnapshot { pending_round: state.pending_round, ..BaseSnapshot::new(epoch) };
+            let (pending_round, scrub) = (state.pending_round, std::mem::take(&mut state.scrub));
+            *state = BaseSnapshot { pending_round, scrub, ..BaseSnapshot::new(epoch) };
             self.snapshots.producer.catalog.pinned_rounds = [None; 2];
         }
         state.next_poll = now + HOLD_INTERVAL;
@@ -194,15 +202,36 @@ impl<S: StateMachine> Replica<S> {
 
     pub(super) fn handle_read_back(&mut self, now: Timestamp, outcome: ReadBackOutcome) {
         let state = &mut self.base_snapshot;
+        let (read_outcome, damaged_blocks) = match outcome {
+            ReadBackOutcome::Candidate { state, damaged_blocks } => (state, damaged_blocks),
+            ReadBackOutcome::Scrub(damaged_blocks) => {
+                return state.scrub.handle_outcome(damaged_blocks, &mut self.state.result_log);
+            }
+        };
         state.next_poll = now;
-        for block_index in outcome.damaged_blocks {
+        for block_index in damaged_blocks {
             self.state.result_log.record_damage(block_index);
             state.candidate.iter_mut().for_each(|candidate| candidate.handle_damage(block_index));
         }
-        if let (Some(round), Err(error)) = (state.pending_round.take(), outcome.state) {
+        if let (Some(round), Err(error)) = (state.pending_round.take(), read_outcome) {
             tracing::error!(%round, %error, "cannot read a snapshot back");
             (state.unreadable_round, state.candidate) = (Some(round), None);
         }
+    }
+
+    pub(super) fn answer_scrub_request(
+        &mut self,
+        client_id: ClientId,
+        request_id: u64,
+    ) -> Response {
+        if client_id != ClientId::OPERATOR {
+            let message = "only the operator may request a scrub".to_owned();
+            return Response::Error { kind: ErrorKind::Unauthorized, message };
+        }
+        let unread_count =
+            self.base_snapshot.scrub.request_pass(request_id, &self.state.result_log);
+        let missing_count = self.build_snapshot_status().missing_result_block_count;
+        Response::ResultScrub { pending_block_count: unread_count + missing_count }
     }
 
     /// Sends `report` to the other replicas with a base, if it has changed or is due again.
@@ -220,7 +249,7 @@ impl<S: StateMachine> Replica<S> {
         for peer in list_replicas(&self.config).filter(|peer| peer.id != self.node.id) {
             if peer.statements
                 || state.reports.contains_key(&peer.id)
-                || is_reporter(&self.config, peer)
+                || self.config.is_retention_reporter(peer)
             {
                 send_to_peer(peer.id, SnapshotMessage::Verification(report), outbox);
             }

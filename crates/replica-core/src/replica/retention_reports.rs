@@ -16,17 +16,6 @@ pub(super) const HOLD_INTERVAL: Duration = Duration::from_millis(100);
 /// A replica that is this far behind holds the lanes' logs, so that a short `log_retention_s` does not
 /// turn a change of source into a snapshot transfer.
 const BRIEF_LAG: std::ops::Range<Duration> = Duration::from_millis(150)..Duration::from_secs(2);
-/// The replicas per region that report their snapshots, each of which costs every lane node a socket.
-const REPORTER_COUNT: usize = 4;
-
-/// Returns whether fewer than [`REPORTER_COUNT`] replicas of its region precede `node` in the
-/// cluster file, not counting draining ones.
-pub(crate) fn is_reporter(config: &ClusterConfig, node: &NodeConfig) -> bool {
-    let predecessors = config.nodes.iter().take_while(|peer| peer.id != node.id).filter(|peer| {
-        peer.region == node.region && peer.roles.contains(&Role::Replica) && !peer.draining
-    });
-    predecessors.count() < REPORTER_COUNT
-}
 
 pub(super) struct ReportSchedule {
     is_reporter: bool,
@@ -38,7 +27,7 @@ pub(super) struct ReportSchedule {
 impl ReportSchedule {
     pub fn new(config: &ClusterConfig, node: &NodeConfig) -> ReportSchedule {
         ReportSchedule {
-            is_reporter: is_reporter(config, node),
+            is_reporter: config.is_retention_reporter(node),
             next_report: Timestamp(0),
             next_hold: None,
         }
@@ -48,7 +37,7 @@ impl ReportSchedule {
 impl<S: StateMachine> Replica<S> {
     /// Follows a change of `config`.
     pub(super) fn update_reporter(&mut self, outbox: &mut Outbox) {
-        let is_reporter = is_reporter(&self.config, &self.node);
+        let is_reporter = self.config.is_retention_reporter(&self.node);
         if !is_reporter {
             self.withdraw_report(outbox);
         }

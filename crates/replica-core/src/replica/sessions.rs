@@ -104,6 +104,9 @@ impl<S: StateMachine> Replica<S> {
             Request::TailPong => {
                 self.tails.handle_pong(now, session, self.state.get_recent_start())
             }
+            Request::ScrubResults { request_id } => {
+                outbox.send_response(session, self.answer_scrub_request(client_id, request_id));
+            }
             Request::Snapshot { round } => {
                 self.handle_snapshot_request(now, session, round, outbox)
             }

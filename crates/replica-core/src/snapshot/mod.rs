@@ -13,6 +13,7 @@ pub(crate) mod format;
 mod offers;
 pub(crate) mod producer;
 pub(crate) mod read_back;
+pub(crate) mod result_scrub;
 pub(crate) mod store;
 mod writer;
 

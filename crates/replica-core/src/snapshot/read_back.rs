@@ -57,8 +57,9 @@ impl ReadBack {
     }
 }
 
-/// What a [`DiskTask::ReadBack`] has found.
-pub struct ReadBackOutcome {
-    pub(crate) state: io::Result<()>,
-    pub(crate) damaged_blocks: Vec<u64>,
+pub enum ReadBackOutcome {
+    /// What a [`DiskTask::ReadBack`] has found.
+    Candidate { state: io::Result<()>, damaged_blocks: Vec<u64> },
+    /// The damaged blocks that a [`DiskTask::ScrubResults`] has found.
+    Scrub(Vec<u64>),
 }

@@ -67,6 +67,8 @@ pub enum DiskTask {
         blocks: Range<u64>,
         bytes: Bytes,
     },
+    /// Verifies these blocks of the result log.
+    ScrubResults(Range<u64>),
     /// Syncs the result log, and verifies `blocks` of it and `chunks` of a snapshot.
     ReadBack {
         manifest: Box<SnapshotManifest>,
@@ -208,6 +210,10 @@ impl SnapshotStore {
             DiskTask::FillResults { blocks, bytes } => Some(
                 self.fill_results(blocks, &bytes).unwrap_or_else(DiskCompletion::ResultLogFailed),
             ),
+            DiskTask::ScrubResults(blocks) => Some(match self.list_damaged_blocks(blocks) {
+                Ok(blocks) => DiskCompletion::ReadBack(ReadBackOutcome::Scrub(blocks)),
+                Err(error) => DiskCompletion::ResultLogFailed(error),
+            }),
             DiskTask::ReadBack { manifest, chunks, blocks } => Some(
                 self.read_back(&manifest, chunks, blocks)
                     .unwrap_or_else(DiskCompletion::ResultLogFailed),
@@ -355,18 +361,23 @@ impl SnapshotStore {
             // A block that was repaired after the snapshot is not durable yet.
             self.result_file.sync()?;
         }
-        let mut damaged_blocks = Vec::new();
-        for index in blocks {
-            damaged_blocks
-                .extend(read_valid_block(&*self.result_file, index)?.is_none().then_some(index));
-        }
+        let damaged_blocks = self.list_damaged_blocks(blocks)?;
         let round = manifest.get_round();
         let state = self.open_committed_state(round).and_then(|file| {
             chunks.try_for_each(|index| {
                 read_chunk(&*file, round, index, locate_chunk(manifest, index)).map(drop)
             })
         });
-        Ok(DiskCompletion::ReadBack(ReadBackOutcome { state, damaged_blocks }))
+        Ok(DiskCompletion::ReadBack(ReadBackOutcome::Candidate { state, damaged_blocks }))
+    }
+
+    fn list_damaged_blocks(&self, blocks: Range<u64>) -> io::Result<Vec<u64>> {
+        let mut damaged_blocks = Vec::new();
+        for index in blocks {
+            damaged_blocks
+                .extend(read_valid_block(&*self.result_file, index)?.is_none().then_some(index));
+        }
+        Ok(damaged_blocks)
     }
 
     fn fill_results(&self, blocks: Range<u64>, bytes: &[u8]) -> io::Result<DiskCompletion> {

@@ -11,6 +11,7 @@ mod ordering;
 mod query_limits;
 mod recovery_probe;
 mod result_repair;
+mod result_scrub;
 mod sessions;
 mod shared_history;
 mod source;

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use lanecast_client::{
-    ClientError, confirm_disk, fetch_frontiers, fetch_lane_batches, fetch_status, request_snapshot,
+    ClientError, confirm_disk, fetch_frontiers, fetch_lane_batches, fetch_status,
+    request_result_scrub, request_snapshot,
 };
 use lanecast_protocol::{
     ClusterConfig, Endpoint, EntryId, LaneId, MemberStatus, NodeConfig, NodeId, Role, RoleStatus,
@@ -110,6 +111,14 @@ impl Prober {
         self.ask_roles(nodes, &[Role::Replica], async |connector, endpoint| {
             request_snapshot(connector, endpoint, round, timeout).await
         })
+    }
+
+    /// Returns the number of blocks that the replica has yet to read or repair for `request_id`.
+    pub fn request_result_scrub(&self, node: &NodeConfig, request_id: u64) -> Result<u64, String> {
+        let request = async |connector: &Connector, endpoint| {
+            request_result_scrub(connector, endpoint, request_id).await
+        };
+        Ok(self.ask_roles(std::slice::from_ref(node), &[Role::Replica], request).remove(0)?.1)
     }
 
     /// Does what [`Prober::fetch_statuses`] does for a lane node, after confirming its disk.

@@ -1,11 +1,14 @@
 //! The checks that the cluster no longer depends on a node that `lanecast node remove` is to remove.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use lanecast_protocol::{NodeConfig, NodeId, ReplicaStatus, Role, RoleStatus, Round};
+use lanecast_protocol::{
+    HistoryPolicy, NodeConfig, NodeId, ReplicaStatus, Role, RoleStatus, Round,
+};
 
 use super::probe::{Prober, poll_blockers};
+use super::statement_coverage::{VERIFICATION_POLL_INTERVAL, VERIFICATION_TIMEOUT};
 
 /// The time in which a healthy replica applies what another one has applied.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -49,7 +52,8 @@ pub fn list_incomplete_lanes(
 /// at or after the returned round. Only that of the cluster file's state machine is protected.
 ///
 /// The lanes may have trimmed up to the last snapshot of `removed`, so that no earlier one survives a
-/// restart. Every replica that has caught up is therefore asked for a new one.
+/// restart. Every replica that has caught up is therefore asked for a new one. With
+/// `history = "discard"`, a replica counts only once it has read all its results.
 pub fn store_remaining_state(
     prober: &Prober,
     nodes: &[NodeConfig],
@@ -94,9 +98,29 @@ pub fn store_remaining_state(
         if complete_nodes.is_empty() { blockers } else { Vec::new() }
     });
     for answer in prober.request_snapshots(&complete_nodes, snapshot_round, SNAPSHOT_TIMEOUT) {
+        let answer = answer.and_then(|(id, _)| match prober.config.retention.history {
+            HistoryPolicy::Discard => scrub_results(prober, id),
+            HistoryPolicy::Keep | HistoryPolicy::Archive => Ok(()),
+        });
         let Err(blocker) = answer else { return Ok(snapshot_round) };
         blockers.push(blocker);
     }
     blockers.insert(0, format!("{}: may be the last replica that has the state", removed.name));
     Err(blockers)
+}
+
+/// Waits until the replica has read all its results and repaired the damaged ones, or makes no progress for
+/// [`VERIFICATION_TIMEOUT`].
+fn scrub_results(prober: &Prober, id: NodeId) -> Result<(), String> {
+    let node = prober.config.find_node(id).expect("the node was dialed");
+    let (request_id, mut count_min, mut progress_time) = (rand::random(), u64::MAX, Instant::now());
+    loop {
+        match prober.request_result_scrub(node, request_id)? {
+            0 => return Ok(()),
+            count if count < count_min => (count_min, progress_time) = (count, Instant::now()),
+            _ if progress_time.elapsed() < VERIFICATION_TIMEOUT => {}
+            count => return Err(format!("{}: lacks {count} blocks of results", node.name)),
+        }
+        std::thread::sleep(VERIFICATION_POLL_INTERVAL);
+    }
 }

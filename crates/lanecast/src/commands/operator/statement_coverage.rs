@@ -19,8 +19,8 @@ use crate::commands::client_flags::build_runtime;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The time for which a verification may make no progress.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
-const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(60);
+pub const VERIFICATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SAMPLE_ACCOUNT_COUNT: u32 = 1000;
 
 /// What some replicas have of the statements from a position on.

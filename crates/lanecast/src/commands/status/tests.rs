@@ -254,6 +254,25 @@ fn lane_that_waits_for_ids_is_not_healthy_and_names_its_absent_member() {
 }
 
 #[test]
+fn replica_that_does_not_report_to_the_lanes_ends_no_wait_for_trimming() {
+    let (mut config, mut answers) = build_cluster();
+    config.retention.history = HistoryPolicy::Discard;
+    for node in 7..12 {
+        config.nodes[usize::from(node)].roles.push(Role::Replica);
+        config.nodes[usize::from(node)].region = "west".to_owned();
+        let answer = match node {
+            11 => Ok((RoleStatus::Replica(build_replica()), Some(ProcessStatus::default()))),
+            _ => Err(ClientError::Unreachable("no answer".into())),
+        };
+        answers.insert(Endpoint { node: NodeId(node), role: Role::Replica }, answer);
+    }
+    let wait = build_report(&config, &answers, false).trim_wait.expect("no wait is reported");
+    assert!(wait.starts_with("replicas in two regions: node-7 does not answer"), "{wait}");
+    config.nodes[7].draining = true;
+    assert_eq!(build_report(&config, &answers, false).trim_wait, None);
+}
+
+#[test]
 fn missing_second_copy_is_named_as_the_cause_of_a_wait_for_trimming() {
     let (mut config, mut answers) = build_cluster();
     let describe_wait = |config: &_, answers: &_| build_report(config, answers, false).trim_wait;

@@ -41,7 +41,12 @@ pub fn describe_trim_wait(config: &ClusterConfig, answers: &Answers) -> Option<S
     let has_statements = replicas.clone().any(|node| node.statements);
     [false, true].into_iter().take(1 + usize::from(has_statements)).find_map(|needs_statements| {
         let (mut copies, mut defects) = (BTreeSet::new(), Vec::new());
-        for node in replicas.clone().filter(|node| node.statements || !needs_statements) {
+        let is_counted = |node: &&NodeConfig| match needs_statements {
+            true => node.statements,
+            // With several regions, the lanes themselves need a report from two.
+            false => config.is_retention_reporter(node) || (node.statements && !has_regions),
+        };
+        for node in replicas.clone().filter(is_counted) {
             match find_defect(config, answers, node, needs_statements) {
                 Some(defect) => defects.push(format!("{} {defect}", node.name)),
                 None if has_regions && !needs_statements => _ = copies.insert(&node.region),
