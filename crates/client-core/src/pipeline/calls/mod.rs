@@ -55,8 +55,8 @@ struct Call {
     attempt_number: u16,
     refusal_count: u8,
     latest_refusal: Option<Refusal>,
-    /// The gateway that failed the latest attempt of a call older than `OVERDUE_AGE`. The resend
-    /// prefers another.
+    /// The gateway that failed the latest attempt of a call older than `OVERDUE_AGE`. Only the next
+    /// attempt prefers another, which may be degraded and then hand the call back without an answer.
     avoided_gateway: Option<GatewayIndex>,
     /// Bit `n` is set unless the `n`th attempt before the latest was refused or does not exist. The highest
     /// bit stands for all earlier ones, and is never cleared.
@@ -72,6 +72,7 @@ impl Call {
     fn start_attempt(&mut self, gateway: GatewayIndex, in_flight_counts: &mut [usize]) {
         let attempts = self.unrefused_attempts;
         self.unrefused_attempts = (attempts & 1 << (u32::BITS - 1)) | attempts << 1 | 1;
+        self.avoided_gateway = None;
         self.set_phase(Phase::InFlight(gateway), in_flight_counts);
     }
 

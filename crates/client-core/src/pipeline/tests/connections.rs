@@ -217,6 +217,20 @@ fn an_overdue_call_alternates_between_the_gateways_and_new_calls_stay() {
     assert_eq!(harness.get_routes(), expected);
 }
 
+#[test]
+fn an_overdue_call_returns_from_a_degraded_standby() {
+    let mut harness = Harness::connect_default();
+    let credit = Credit { is_slow: true, ..harness.initial_credit };
+    for response in [Response::Draining(true), Response::Credit(credit)] {
+        harness.core.handle_response(harness.now, SECOND, response);
+    }
+    harness.submit_call(0);
+    harness.advance_time_with_frames(300);
+    harness.deliver_status(0, UNKNOWN);
+    harness.advance_time_with_frames(100);
+    assert_eq!(harness.get_routes(), [(0, FIRST), (300, SECOND), (300, FIRST)]);
+}
+
 /// 64 gateways in the client's region, followed by two in another.
 fn list_large_region() -> Vec<&'static str> {
     [vec!["east"; 64], vec!["west"; 2]].concat()
