@@ -13,7 +13,9 @@ use lanecast_protocol::{
     Batch, ChainHash, ClusterId, CommitTime, LaneId, Position, ResultCode, Round,
 };
 
-use crate::codec::{check_cluster, check_field, read_header, read_slice, write_header};
+use crate::codec::{
+    BASE_FORMAT_VERSION, check_cluster, check_field, read_header, read_slice, write_header,
+};
 use crate::{FormatError, ObjectHash};
 
 const MAGIC: &str = "LCARCBLK";
@@ -75,7 +77,7 @@ pub fn encode_block(cluster_id: ClusterId, batches: &[ArchivedBatch]) -> (BlockR
     assert!(byte_count as u64 <= BLOCK_BYTES_MAX, "a block cannot have byte_count={byte_count}");
     let first_position = batches[0].first_position;
     let mut output = Vec::with_capacity(byte_count);
-    write_header(MAGIC, crate::codec::BASE_FORMAT_VERSION, cluster_id, &mut output);
+    write_header(MAGIC, BASE_FORMAT_VERSION, cluster_id, &mut output);
     output.put_u64_le(first_position.0);
     let mut end_position = first_position;
     for archived in batches {
@@ -104,6 +106,9 @@ pub fn decode_block(
         return Err(FormatError::HashMismatch);
     }
     let (version, actual_cluster_id) = read_header(MAGIC, &mut input)?;
+    if version > BASE_FORMAT_VERSION {
+        return Err(FormatError::UnknownVersion(version));
+    }
     check_cluster(actual_cluster_id, cluster_id)?;
     let mut position = reference.first_position;
     check_field("first_position", input.try_get_u64_le()?, position.0)?;

@@ -151,7 +151,7 @@ impl Segment {
         let convert_length = |length| u16::try_from(length).expect("a length exceeds 65535");
         let mut output = Vec::new();
         let version =
-            if id_expiry.needs_extension() { FORMAT_VERSION } else { BASE_FORMAT_VERSION };
+            if has_policy_fields(id_expiry) { FORMAT_VERSION } else { BASE_FORMAT_VERSION };
         write_header(MAGIC, version, self.cluster_id, &mut output);
         output.put_u64_le(self.sequence);
         output.put_slice(&self.previous_hash);
@@ -177,7 +177,7 @@ impl Segment {
         }
         output.put_u64_le(generation_id.unwrap_or(0));
         output.put_u64_le(id_expiry.universal_horizon.0);
-        if id_expiry.needs_extension() {
+        if has_policy_fields(id_expiry) {
             output.put_u64_le(id_expiry.horizon.0);
             output.put_u32_le(id_expiry.policies.as_slice().len() as u32);
             for &(client_id, policy) in id_expiry.policies.as_slice() {
@@ -187,6 +187,11 @@ impl Segment {
         }
         output
     }
+}
+
+/// Returns whether a segment with `id_expiry` has version 4.
+fn has_policy_fields(id_expiry: &IdExpiry) -> bool {
+    id_expiry.horizon > IdTime(0) || !id_expiry.policies.as_slice().is_empty()
 }
 
 fn read_policy(input: &mut Bytes) -> Result<(ClientId, IdPolicy), FormatError> {
@@ -235,8 +240,14 @@ fn read_contents(
         IdExpiry { universal_horizon: IdTime(read_field()?), ..IdExpiry::default() };
     if version >= 4 {
         id_expiry.horizon = IdTime(input.try_get_u64_le()?);
-        id_expiry.policies =
+        let policies: Vec<_> =
             (0..input.try_get_u32_le()?).map(|_| read_policy(input)).collect::<Result<_, _>>()?;
+        id_expiry.policies = policies.iter().copied().collect();
+        if id_expiry.policies.as_slice() != policies || !has_policy_fields(&id_expiry) {
+            return Err(FormatError::InvalidField(format!(
+                "a segment of version={version} needs a horizon or policies, in ascending order of client_id"
+            )));
+        }
     }
     Ok(SegmentContents { state_machine, blocks, end, sample, generation_id, id_expiry })
 }
