@@ -35,36 +35,60 @@ pub struct Report {
     pub failures: Vec<String>,
 }
 
+/// A simulation continues for up to this many times its `step_count` while an expected event is missing.
+/// Which executions it runs depends on the scheduling of its threads.
+const SIMULATION_PASS_COUNT_MAX: u64 = 8;
+
 pub fn check_configuration(configuration: &Configuration, thread_count: usize) -> Report {
-    let builder = configuration.clone().checker().threads(thread_count);
-    let builder = builder.finish_when(HasDiscoveries::AnyFailures);
+    let build_checker = || {
+        let builder = configuration.clone().checker().threads(thread_count);
+        builder.finish_when(HasDiscoveries::AnyFailures)
+    };
+    let mut report = Report { state_count: 0, depth_max: 0, failures: Vec::new() };
+    let properties = configuration.properties().into_iter();
+    let events = properties.filter(|property| !property.expectation.discovery_is_failure());
+    let mut missing_events = Vec::from_iter(events.map(|property| property.name));
     match configuration.search {
-        Search::Exhaustive | Search::SlowExhaustive => build_report(&builder.spawn_dfs().join()),
+        Search::Exhaustive | Search::SlowExhaustive => {
+            record_search(&build_checker().spawn_dfs().join(), &mut report, &mut missing_events);
+        }
         Search::Simulation { step_count } => {
-            let builder = builder.target_state_count(step_count);
-            build_report(&builder.spawn_simulation(0, ProgressChooser).join())
+            for pass_index in 0..SIMULATION_PASS_COUNT_MAX {
+                // The checker gives its threads consecutive seeds.
+                let seed = pass_index * thread_count as u64;
+                let builder = build_checker().target_state_count(step_count);
+                let checker = builder.spawn_simulation(seed, ProgressChooser).join();
+                record_search(&checker, &mut report, &mut missing_events);
+                if missing_events.is_empty() || !report.failures.is_empty() {
+                    break;
+                }
+            }
         }
     }
+    if report.failures.is_empty() {
+        report.failures.extend(missing_events.iter().map(|name| format!("not reached: {name}")));
+    }
+    report
 }
 
-fn build_report(checker: &impl Checker<Configuration>) -> Report {
+/// Adds the states and violations of `checker` to `report`, and removes its events from `missing_events`.
+fn record_search(
+    checker: &impl Checker<Configuration>,
+    report: &mut Report,
+    missing_events: &mut Vec<&str>,
+) {
     let mut discoveries = checker.discoveries();
-    let (mut violations, mut missing_events) = (Vec::new(), Vec::new());
     for Property { name, expectation, .. } in checker.model().properties() {
-        match (expectation.discovery_is_failure(), discoveries.remove(name)) {
-            (true, Some(path)) => {
-                let actions = path.into_actions().into_iter().map(|step| format!("\n  {step:?}"));
-                violations.push(format!("violated: {name}{}", actions.collect::<String>()));
-            }
-            (false, None) => missing_events.push(format!("not reached: {name}")),
-            (true, None) | (false, Some(_)) => {}
+        let Some(path) = discoveries.remove(name) else { continue };
+        if expectation.discovery_is_failure() {
+            let actions = path.into_actions().into_iter().map(|step| format!("\n  {step:?}"));
+            report.failures.push(format!("violated: {name}{}", actions.collect::<String>()));
+        } else {
+            missing_events.retain(|event| *event != name);
         }
     }
-    Report {
-        state_count: checker.unique_state_count(),
-        depth_max: checker.max_depth(),
-        failures: if violations.is_empty() { missing_events } else { violations },
-    }
+    report.state_count += checker.unique_state_count();
+    report.depth_max = report.depth_max.max(checker.max_depth());
 }
 
 impl Model for Configuration {
