@@ -7,7 +7,7 @@ from math import inf
 
 from audit.faults.context import Context
 from audit.faults.local_cluster import BANK_NAMES
-from audit.record import Denial, IdExpiry
+from audit.record import OPERATOR_ID, Denial, IdExpiry
 from audit.recording.cluster import parse_json_lines, record_hashes
 from audit.recording.load import Load
 from audit.recording.postings import EXPIRY_HORIZON_MS
@@ -58,6 +58,7 @@ def expire_ids(context: Context) -> None:
     expiry = IdExpiry(EXPIRY_HORIZON_MS, time.monotonic(), inf)
     context.recorder.record.id_expiries.append(expiry)
     client_ids = [context.local.cluster.load_identity(name).client_id for name in BANK_NAMES]
+    client_ids.append(OPERATOR_ID)
     context.run_operator_command("set-id-policy", "uuid-v7", *client_ids, "--timeout", 5)
     context.run_operator_command("expire-ids", "--before", f"{horizon:%FT%TZ}", "--timeout", 5)
     expiry.end_s = time.monotonic()
