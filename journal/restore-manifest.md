@@ -17,6 +17,8 @@ positions that count the true leader's batches, and `lane recover` already compa
 
 ## Design
 
+[A later test](test-review-0.4.0-restore.md) added a checksum of the contents, and widened the fence to former members.
+
 `inspect` writes an inventory per directory, `plan` compares all of them once, and `apply` makes the most up-to-date member of each lane its only voter, with the entry of `lane recover`.
 [The manual](../docs/recovery-internals.md#the-restore-manifest) has the checks. The planner is in the `lane` crate and has no I/O, so the simulator's restores run it, half of them without one member's backup.
 

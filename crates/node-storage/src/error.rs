@@ -3,7 +3,7 @@
 use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use lanecast_protocol::{LaneId, LogIndex};
+use lanecast_protocol::{LaneId, LogIndex, NodeId};
 use lanecast_storage::{DataDirectoryError, IdIndexError, WalError};
 
 use crate::ReplicaError;
@@ -40,9 +40,14 @@ pub enum StorageError {
     UnlistedRestore { generation_id: u64 },
     #[error(
         "data directory {0} was inspected for a restore; run `lanecast restore apply`. To abandon a \
-         restore that has no manifest yet, delete its file restore-nonce"
+         restore that has no manifest yet, delete all inventories, and then its file restore-nonce"
     )]
     InspectedDirectory(PathBuf),
+    #[error(
+        "the data directory of node_id={0} has changed since its inspection; extract the backup \
+         into empty directories, and only then inspect every node and plan again"
+    )]
+    ChangedBackup(NodeId),
     #[error(
         "version 0.3.0 has restored data directory {0}, and has not finished its backup check; start \
          the node empty if the cluster orders, and otherwise restore the backup again"

@@ -90,6 +90,7 @@ pub fn join_generation(
 
 /// The directory of a lane node. It holds the lock, so the node cannot start meanwhile.
 pub struct BackupDirectory<'a> {
+    node: NodeId,
     options: &'a StorageOptions<'a>,
     storage: LaneStorage,
     recovery: LaneRecovery,
@@ -107,7 +108,7 @@ impl<'a> BackupDirectory<'a> {
         {
             return Err(StorageError::UnusedBackup(options.path.to_owned()));
         }
-        Ok(BackupDirectory { options, storage, recovery })
+        Ok(BackupDirectory { node, options, storage, recovery })
     }
 
     fn open_generation_file(&self) -> GenerationFile {
@@ -160,9 +161,13 @@ impl<'a> BackupDirectory<'a> {
         manifest: &RestoreManifest,
         new_incarnation: Incarnation,
     ) -> Result<Vec<WalRecord>, StorageError> {
-        let records = self.recovery.build_restore_records(&manifest.sources, new_incarnation);
         let (file, StorageOptions { disk, path, .. }) = (self.open_generation_file(), self.options);
-        RestoreNonce::new(disk.clone(), path).apply_manifest(|| {
+        let nonce = RestoreNonce::new(disk.clone(), path);
+        if !nonce.is_partly_applied()? {
+            manifest.check_contents(self.node, Some(&self.build_inventory()?))?;
+        }
+        let records = self.recovery.build_restore_records(&manifest.sources, new_incarnation);
+        nonce.apply_manifest(|| {
             records.iter().for_each(|record| self.storage.wal.append(record.clone()));
             self.storage.wal.sync()?;
             self.storage.store_disk_proof(new_incarnation);

@@ -10,7 +10,7 @@ use lanecast_protocol::{ClusterConfig, ClusterId, EntryId, NodeId, Position, Res
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::StoredEpochs;
+use crate::{StorageError, StoredEpochs};
 
 const FORMAT_VERSION: u32 = 1;
 
@@ -35,6 +35,14 @@ pub struct BackupInventory {
     pub logs: Vec<LogInventory>,
 }
 
+impl BackupInventory {
+    /// It omits the logs without entries, which depend on the lane members in the cluster file.
+    fn compute_checksum(&self) -> u32 {
+        let logs = Vec::from_iter(self.logs.iter().filter(|log| log.get_last().id.index.0 > 0));
+        crc32_iscsi(&postcard::to_vec(&(&self.epochs, logs)).expect("an inventory is serializable"))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoreManifest {
     /// The entry of the cluster file that commits this manifest.
@@ -43,12 +51,34 @@ pub struct RestoreManifest {
     pub tokens: BTreeMap<NodeId, u64>,
     /// Indexed by lane. It is empty for a restore from the archive.
     pub sources: Vec<LaneSource>,
+    /// Those of the inventories that have a backup.
+    checksums: BTreeMap<NodeId, u32>,
 }
 
 impl RestoreManifest {
     pub fn new(restore: Restore, inventories: &[Inventory], sources: Vec<LaneSource>) -> Self {
         let tokens = inventories.iter().map(|inventory| (inventory.node, inventory.token));
-        RestoreManifest { restore, tokens: tokens.collect(), sources }
+        let checksums = (inventories.iter())
+            .filter_map(|item| Some((item.node, item.backup.as_ref()?.compute_checksum())));
+        RestoreManifest {
+            restore,
+            tokens: tokens.collect(),
+            sources,
+            checksums: checksums.collect(),
+        }
+    }
+
+    /// Fails unless this manifest was planned with `backup` as the contents of the directory of `node`. Files
+    /// that are extracted into an inspected directory leave its token unchanged.
+    pub fn check_contents(
+        &self,
+        node: NodeId,
+        backup: Option<&BackupInventory>,
+    ) -> Result<(), StorageError> {
+        match self.checksums.get(&node).copied() == backup.map(BackupInventory::compute_checksum) {
+            true => Ok(()),
+            false => Err(StorageError::ChangedBackup(node)),
+        }
     }
 
     pub fn get_generation_id(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! Ties a restore manifest to the data directories that were inspected for it.
 //!
 //! The inspection stores a random nonce, and the node refuses to start while that exists. The directory is
-//! therefore fenced, and still matches its inventory when the manifest is applied. That removes the nonce, so
+//! therefore fenced until the manifest is applied. That removes the nonce, so
 //! a manifest gives each node its vote once: a second extraction or a copy has another token.
 
 use std::io::{self, ErrorKind};
@@ -25,8 +25,12 @@ impl RestoreNonce {
         RestoreNonce { disk, directory: data_directory.to_owned() }
     }
 
-    /// Replaces any earlier nonce, and returns the directory's new token.
+    /// Returns the directory's token. An earlier nonce is kept, because a manifest may already have its token.
     pub fn store_nonce(&self, nonce: u64) -> Result<u64, StorageError> {
+        if let Some(token) = self.load_token()? {
+            self.disk.sync_directory(&self.directory).map_err(|error| self.add_path(error))?;
+            return Ok(token);
+        }
         let path = self.directory.join(RESTORE_NONCE_NAME);
         (self.disk.create_directory(&self.directory))
             .and_then(|()| write_file_atomically(&*self.disk, &path, &nonce.to_le_bytes()))
@@ -48,6 +52,14 @@ impl RestoreNonce {
     /// Lets the node start again, unless a manifest is partly applied.
     pub fn remove_nonce(&self) -> Result<(), StorageError> {
         self.remove_file(RESTORE_NONCE_NAME)
+    }
+
+    pub(crate) fn is_partly_applied(&self) -> Result<bool, StorageError> {
+        let names = self.disk.list_directory(&self.directory);
+        Ok(names
+            .map_err(|error| self.add_path(error))?
+            .iter()
+            .any(|name| name == APPLY_MARKER_NAME))
     }
 
     /// Runs `apply`. If that is interrupted, the node refuses to start even without the nonce.

@@ -6,6 +6,7 @@ mod cluster;
 
 use cluster::{Directory, TestCluster};
 use lanecast_lane::{Conflict, RestoreRefusal};
+use lanecast_protocol::Position;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -72,15 +73,21 @@ fn restore_without_node(cluster: &mut TestCluster, lost_node: usize) {
     let (backup, end) = (cluster.take_backup(), cluster.get_end_position());
     let plan = cluster.restore_backup(backup, &[lost_node]).unwrap();
     assert_eq!(plan.minority_lanes, []);
+    assert!(run_without_node(cluster, lost_node) >= end);
+}
+
+/// Returns the end of the order that the other nodes commit, before `lost_node` starts too.
+fn run_without_node(cluster: &mut TestCluster, lost_node: usize) -> Position {
     apply_in_turn(cluster, |cluster, nodes| {
         if nodes != [lost_node] {
             cluster.start_nodes(nodes);
         }
     });
     cluster.assert_lanes_commit();
-    assert!(cluster.get_end_position() >= end);
+    let end = cluster.get_end_position();
     cluster.start_nodes(&[lost_node]);
     cluster.assert_lanes_commit();
+    end
 }
 
 fn stop_random_cluster(seed: u64) -> TestCluster {
@@ -113,26 +120,51 @@ fn complete_backup_keeps_the_whole_order() {
     });
 }
 
-/// If the lost node was the only voter of a lane, or one of two, the remaining directories are restored again.
+/// Restores `backup`, and starts some of the nodes. Returns a random node.
+fn start_some_restored_nodes(cluster: &mut TestCluster, backup: Vec<Directory>) -> usize {
+    cluster.restore_backup(backup, &[]).unwrap();
+    let mut nodes = cluster.list_nodes();
+    nodes.shuffle(&mut cluster.rng);
+    let started_count = cluster.rng.random_range(0..=nodes.len());
+    for node in &nodes[..started_count] {
+        cluster.start_nodes(&[*node]);
+        let tick_count = cluster.rng.random_range(0..60);
+        cluster.run_ticks(tick_count);
+    }
+    cluster.rng.random_range(0..nodes.len())
+}
+
+#[test]
+fn restored_lanes_survive_an_outage_of_any_node_at_any_time() {
+    run_seeds(300, |seed| {
+        let mut cluster = stop_random_cluster(seed);
+        let backup = cluster.take_backup();
+        let failed_node = start_some_restored_nodes(&mut cluster, backup);
+        cluster.kill_nodes(&[failed_node]);
+        let mut nodes = cluster.list_nodes();
+        nodes.retain(|&node| node != failed_node && cluster.get_members(node).is_empty());
+        cluster.start_nodes(&nodes);
+        cluster.run_ticks(100);
+        cluster.start_nodes(&[failed_node]);
+        cluster.assert_lanes_commit();
+        true
+    });
+}
+
+/// If the lost node was the only voter of a lane, or one of two, the lane needs another restore. That is of the
+/// present directories, or else of the backup.
 #[test]
 fn valid_backup_survives_the_loss_of_any_node_at_any_time() {
     run_seeds(300, |seed| {
         let mut cluster = stop_random_cluster(seed);
         let backup = cluster.take_backup();
-        cluster.restore_backup(backup.clone(), &[]).unwrap();
-        let mut nodes = cluster.list_nodes();
-        nodes.shuffle(&mut cluster.rng);
-        let started_count = cluster.rng.random_range(0..=nodes.len());
-        for node in &nodes[..started_count] {
-            cluster.start_nodes(&[*node]);
-            let tick_count = cluster.rng.random_range(0..60);
-            cluster.run_ticks(tick_count);
-        }
-        let lost_node = cluster.rng.random_range(0..nodes.len());
+        let lost_node = start_some_restored_nodes(&mut cluster, backup.clone());
         let present_directories = cluster.take_backup();
-        restore_and_run(&mut cluster, present_directories, &[lost_node])
-            || restore_and_run(&mut stop_random_cluster(seed), backup, &[lost_node])
-            || panic!("the backup is refused without lost_node={lost_node}")
+        if cluster.restore_backup(present_directories, &[lost_node]).is_err() {
+            cluster.restore_backup(backup, &[lost_node]).unwrap();
+        }
+        run_without_node(&mut cluster, lost_node);
+        true
     });
 }
 

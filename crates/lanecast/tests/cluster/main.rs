@@ -41,6 +41,7 @@ mod reference;
 mod replica_history;
 mod restart;
 mod restore_guards;
+mod restore_mistakes;
 mod snapshots;
 mod state_machine;
 mod statements;

@@ -121,6 +121,51 @@ async fn lagging_members_continue_after_the_loss_of_the_member_whose_log_was_con
     assert_order_continues(&cluster, &calls).await;
 }
 
+/// Known issue: the position depends on rounds that only one disk has closed. After the loss of that disk, `lane
+/// recover` refuses, and restoring the backup again loses the posting.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "a posting is acknowledged while another lane has one voter")]
+async fn restored_cluster_acknowledges_nothing_while_a_lane_has_one_voter() {
+    let mut cluster = start_disjoint_lanes().await;
+    restore_without_nodes(&mut cluster, &SECOND_MEMBERS[1..], "--allow-minority").await;
+    let calls = cluster.submit_postings(build_transfers(1, "early", 1)).await;
+    assert!(
+        !calls[0].status.is_acknowledged(),
+        "a posting is acknowledged while another lane has one voter"
+    );
+}
+
+/// The lanes have only two voters, so the late member cannot replace the lost one by itself.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn forced_recovery_keeps_the_order_after_the_loss_of_one_of_two_restored_voters() {
+    let ([remaining_name, late_name, lost_name], mut cluster) =
+        (MEMBERS, TestCluster::start().await);
+    cluster.kill_node(late_name).unwrap();
+    let mut calls = cluster.submit_postings(build_transfers(1, "kept", 5)).await;
+    restore_present_data(&mut cluster, &[], "").await;
+    start_other_nodes(&mut cluster, &[late_name]);
+    for name in [remaining_name, lost_name] {
+        cluster.wait_until_rejoined(name).await;
+    }
+    calls.extend(cluster.submit_postings(build_transfers(1, "early", 5)).await);
+    assert_all_acknowledged(&calls);
+    cluster.wipe_node(lost_name).unwrap();
+    cluster.kill_node(remaining_name).unwrap();
+    [late_name, lost_name].iter().for_each(|name| cluster.restart_node(name).unwrap());
+    let (command, mut round) = (format!("lane recover {remaining_name}"), String::new());
+    wait_until("the command prints the last round", async || {
+        let output = cluster.build_command(&command).output().await.unwrap();
+        let message = String::from_utf8(output.stderr).unwrap();
+        let (_, suffix) = message.split_once("--accept-loss-after-round ").unwrap_or_default();
+        round = suffix.chars().take_while(char::is_ascii_digit).collect();
+        !round.is_empty()
+    })
+    .await;
+    cluster.run_operation(&format!("{command} --accept-loss-after-round {round}")).await;
+    cluster.restart_node(remaining_name).unwrap();
+    assert_order_continues(&cluster, &calls).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn member_that_missed_the_last_election_votes_without_the_third() {
     let topology = Topology { lane_count: 1, ..Topology::build_small() };

@@ -23,7 +23,7 @@ pub(super) struct LaneObservations {
     pub voters: Box<[MemberId]>,
     /// The highest term of any entry.
     latest_term: Term,
-    /// The term in which the last restore has left one voter.
+    /// The term in which the last restore has left one voter, until the lane has enough voters again.
     restore_term: Option<Term>,
     /// The term that each node has last handed to its disk.
     written_terms: HashMap<NodeId, Term>,
@@ -150,12 +150,21 @@ impl Oracle {
             let voters = new_entries.iter().find_map(|(_, entry)| entry.voters.as_ref());
             let voters = voters.unwrap_or(&history.voters);
             // Until a restored lane has enough voters, it commits only the backup's batches.
-            let is_restoring = history.restore_term.is_some_and(|term| {
-                let is_new_batch = |entry: &Entry| entry.term >= term && !entry.batch.is_empty();
-                voters.len() / 2 < history.member_count / 2
-                    && !new_entries.iter().any(|(_, entry)| is_new_batch(entry))
-            });
+            let has_enough_voters = voters.len() / 2 >= history.member_count / 2;
+            let restore_term = history.restore_term;
+            let has_later_entry = |is_counted: fn(&Entry) -> bool| {
+                let mut entries = new_entries.iter().map(|(_, entry)| entry);
+                restore_term.is_some_and(|term| {
+                    entries.any(|entry| entry.term >= term && is_counted(entry))
+                })
+            };
+            let is_restoring = restore_term.is_some()
+                && !has_enough_voters
+                && !has_later_entry(|entry| !entry.batch.is_empty());
             self.check_majority(lane, id, voters, is_restoring);
+            if has_enough_voters && has_later_entry(|_| true) {
+                self.lanes[lane.to_index()].restore_term = None;
+            }
             new_entries.into_iter().rev().for_each(|(id, entry)| self.commit_entry(id, entry));
             self.extend_order();
         }

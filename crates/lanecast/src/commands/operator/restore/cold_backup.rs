@@ -79,7 +79,12 @@ fn describe_refusal(config: &ClusterConfig, refusal: BackupRefusal) -> String {
             );
         }
         BackupRefusal::OtherEpoch(first, second) => {
-            format!("{} is of another epoch than {}", get_name(second), get_name(first))
+            format!(
+                "{} is of another epoch than {} (if the last restore was interrupted, run `lanecast \
+                 restore apply` instead)",
+                get_name(second),
+                get_name(first)
+            )
         }
         BackupRefusal::Logs(RestoreRefusal::Conflict { lane, source, reporter, conflict }) => {
             format!(
@@ -119,6 +124,7 @@ fn apply_to_directory(
         false => Ok(()),
     };
     if paths.is_empty()? {
+        manifest.check_contents(paths.node.id, None)?;
         paths.open_nonce().remove_nonce()?;
         return Ok("starts empty");
     } else if paths.is_lane_node() {

@@ -180,7 +180,14 @@ impl<'a> NodePaths<'a> {
         ensure!(
             token.is_none() && self.is_empty()?,
             "the manifest was not planned with this directory of {}, so it may lack votes and \
-             entries; empty it, and start the node, which then copies its peers",
+             entries. If the restored cluster orders, empty it and start the node, which then copies \
+             its peers; otherwise inspect every node and plan again",
+            self.node.name
+        );
+        ensure!(
+            manifest.sources.iter().all(|source| source.node != self.node.id),
+            "the directory of {} is empty, but lanes of the manifest continue from its log. If the \
+             restored cluster orders, start the node; otherwise restore the backup again",
             self.node.name
         );
         Ok(Some("is not in the manifest, and starts empty"))

@@ -1,24 +1,26 @@
 //! Excludes the old cluster's majority, and commits a manifest as a new epoch.
 //!
-//! The order stops with any one lane, so the old cluster acknowledges nothing once a majority of one lane is
-//! excluded. A member is excluded if no process answers at its address, and
+//! The order stops with any one lane, so the old cluster acknowledges nothing once the nodes that may vote in one
+//! lane are no majority. Those include its former members, since a move in the cluster file may be unfinished.
+//! A node is excluded if no process answers at its address, and
 //! - it is *fenced*: its directory was inspected on the machine of that address, and cannot start; or
 //! - it is *revoked*: the cluster file revokes all of its certificates, which declares its machine destroyed.
 
-use std::collections::BTreeSet;
-use std::net::UdpSocket;
+use std::collections::BTreeMap;
+use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use futures_util::future::join_all;
 use lanecast_archive::{Archive, Segment};
 use lanecast_lane::LaneSource;
 use lanecast_node_storage::{Inventory, RestoreManifest};
-use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Position, Restore, Role};
-use lanecast_setup::ClusterEditor;
+use lanecast_protocol::{ClusterConfig, LaneConfig, NodeConfig, NodeId, Position, Restore, Role};
+use lanecast_setup::{ClusterEditor, Registry};
 use lanecast_transport::Subject;
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::{TcpStream, UdpSocket, lookup_host};
 
 use super::{MANIFEST_NAME, RestoreFiles, print_line, write_restore_file};
 
@@ -34,51 +36,59 @@ pub struct NewEpoch<'a> {
 }
 
 impl NewEpoch<'_> {
-    /// Fails unless a majority of one lane is excluded.
+    /// Fails if the nodes that are not excluded can be a majority of every lane.
     pub async fn check_old_majority(&self) -> Result<()> {
-        let nodes = self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
+        let config = self.config;
+        let nodes = config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane));
         let answers = join_all(nodes.clone().map(|node| has_listener(&node.address))).await;
-        let stopped_nodes =
-            nodes.zip(answers).filter_map(|(node, answer)| (!answer).then_some(node));
-        let has_majority = |nodes: &[&NodeConfig]| {
-            let ids = BTreeSet::<NodeId>::from_iter(nodes.iter().map(|node| node.id));
-            let mut lanes = self.config.lanes.iter().map(|lane| &lane.members);
-            lanes.any(|members| {
-                members.iter().filter(|id| ids.contains(id)).count() > members.len() / 2
-            })
-        };
-        let stopped_nodes = Vec::from_iter(stopped_nodes);
+        let (running_nodes, stopped_nodes): (Vec<_>, Vec<_>) =
+            nodes.zip(answers).partition(|&(_, is_running)| is_running);
+        let mut names = BTreeMap::from_iter(
+            running_nodes.iter().map(|(node, _)| (node.id, node.name.as_str())),
+        );
         ensure!(
-            has_majority(&stopped_nodes),
+            !can_order(config, &names),
             "the cluster still runs: a majority of each lane answers; stop every node, and repeat this"
         );
         // Only the operator's directory has the registry.
         let registry = self.files.flags.load_registry().ok();
-        let is_excluded = |node: &&NodeConfig| {
-            let subject = Subject::for_node(node);
-            let is_revoked = registry.as_ref().is_some_and(|registry| {
-                registry.find_latest_certificate(&subject).is_some()
-                    && registry.find_active_certificate(&subject, &self.config.access).is_none()
-            });
-            is_revoked
-                || self.inventories.iter().any(|inventory| {
-                    inventory.node == node.id
-                        && inventory.fenced_address.as_ref() == Some(&node.address)
-                })
-        };
-        let (excluded_nodes, other_nodes): (Vec<_>, Vec<_>) =
-            stopped_nodes.into_iter().partition(is_excluded);
-        if !has_majority(&excluded_nodes) {
-            bail!(
-                "no lane has a majority that is fenced or revoked, so the old cluster may still \
-                 acknowledge transactions. Of {:?}, run `lanecast restore inspect` on each one's own \
-                 machine, and then `lanecast restore plan` with all inventories. If a machine is \
-                 destroyed, run `lanecast certificate revoke --node NAME`, and plan in the operator's \
-                 directory",
-                Vec::from_iter(other_nodes.iter().map(|node| &node.name))
-            );
+        let stopped_nodes = stopped_nodes.into_iter().map(|(node, _)| node);
+        names.extend(
+            (stopped_nodes.filter(|node| !self.is_fenced_or_revoked(node, registry.as_ref())))
+                .map(|node| (node.id, node.name.as_str())),
+        );
+        for certificate in
+            registry.iter().flat_map(|registry| registry.list_active_certificates(&config.access))
+        {
+            if let Subject::Node { id, name } = &certificate.identity.subject
+                && config.find_node(*id).is_none()
+            {
+                names.insert(*id, name);
+            }
         }
+        ensure!(
+            !can_order(config, &names),
+            "no lane has a majority that is fenced or revoked, so the old cluster may still \
+             acknowledge transactions. Stop each of {:?}, run `lanecast restore inspect` on its own \
+             machine, and then `lanecast restore plan` with all inventories. If a machine is \
+             destroyed, run `lanecast certificate revoke --node NAME`, and plan in the operator's \
+             directory. The cluster file must list each of these nodes",
+            Vec::from_iter(names.values())
+        );
         Ok(())
+    }
+
+    fn is_fenced_or_revoked(&self, node: &NodeConfig, registry: Option<&Registry>) -> bool {
+        let subject = Subject::for_node(node);
+        let is_revoked = registry.is_some_and(|registry| {
+            registry.find_latest_certificate(&subject).is_some()
+                && registry.find_active_certificate(&subject, &self.config.access).is_none()
+        });
+        is_revoked
+            || self.inventories.iter().any(|inventory| {
+                inventory.node == node.id
+                    && inventory.fenced_address.as_ref() == Some(&node.address)
+            })
     }
 
     /// Returns the cluster file's entry for the restore of a cold backup.
@@ -111,15 +121,38 @@ impl NewEpoch<'_> {
     }
 }
 
+/// Returns whether `nodes` can be a majority of the voters of every lane. A node that no lane of `config` names
+/// counts in all of them, since `config` may lack the move to it.
+fn can_order(config: &ClusterConfig, nodes: &BTreeMap<NodeId, &str>) -> bool {
+    let is_named = |lane: &LaneConfig, node: NodeId| {
+        lane.members.contains(&node) || lane.moves.iter().any(|item| item.from == node)
+    };
+    config.lanes.iter().all(|lane| {
+        let voters = nodes.keys().filter(|&&node| {
+            is_named(lane, node) || !config.lanes.iter().any(|lane| is_named(lane, node))
+        });
+        voters.count() >= lane.members.len().div_ceil(2)
+    })
+}
+
 async fn has_listener(address: &str) -> bool {
     matches!(tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await, Ok(Ok(_)))
 }
 
 /// Returns whether `address` is one of this machine, and no process listens on it.
 pub async fn is_local_and_unused(address: &str) -> bool {
-    let mut addresses = lookup_host(address).await.into_iter().flatten();
-    addresses.any(|address| UdpSocket::bind((address.ip(), 0)).is_ok())
-        && !has_listener(address).await
+    let addresses = lookup_host(address).await.into_iter().flatten();
+    let echo = |ip| tokio::time::timeout(CONNECT_TIMEOUT, receive_own_datagram(ip));
+    let results = join_all(addresses.map(|address| echo(address.ip()))).await;
+    results.iter().any(|result| matches!(result, Ok(Ok(_)))) && !has_listener(address).await
+}
+
+/// Under `ip_nonlocal_bind`, a socket binds to any address, but receives only at those of this machine.
+async fn receive_own_datagram(ip: IpAddr) -> io::Result<usize> {
+    let socket = UdpSocket::bind((ip, 0)).await?;
+    socket.connect(socket.local_addr()?).await?;
+    socket.send(&[0]).await?;
+    socket.recv(&mut [0]).await
 }
 
 /// A TOML integer has 63 bits, and the archive stores no generation as 0.

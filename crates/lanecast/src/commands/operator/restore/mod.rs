@@ -22,7 +22,7 @@ use lanecast_transport::{load_cluster_config, raise_open_file_limit};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use self::directories::{NodeFlags, NodePaths};
+use self::directories::NodeFlags;
 use self::epoch::NewEpoch;
 use super::OperatorFlags;
 use crate::commands::archive_progress::build_reader_runtime;
@@ -171,8 +171,11 @@ async fn run_all_steps(files: &RestoreFiles, nodes: &NodeFlags, plan: &PlanFlags
     let editor = files.flags.open_editor()?;
     let config = load_cluster_config(&files.flags.cluster)?;
     let nodes = nodes.select_nodes(&config, &files.flags, plan.from_archive)?;
-    let mut inventories = Vec::new();
+    let unfenced_nodes = Vec::from_iter(
+        nodes.iter().filter(|paths| matches!(paths.open_nonce().load_token(), Ok(None))),
+    );
     let run_steps = async {
+        let mut inventories = Vec::new();
         for paths in &nodes {
             let inventory = paths.inspect_directory(&config, plan.from_archive).await;
             inventories.extend(inventory.context("nothing was changed")?);
@@ -187,14 +190,9 @@ async fn run_all_steps(files: &RestoreFiles, nodes: &NodeFlags, plan: &PlanFlags
         }
     };
     let result = run_steps.await;
-    // Without a new epoch, the nodes may start again.
+    // Without a new epoch, the nodes may start again, unless an earlier inventory states their fence.
     if result.is_err() && load_cluster_config(&files.flags.cluster)?.restores == config.restores {
-        let is_inspected =
-            |paths: &&NodePaths| inventories.iter().any(|item| item.node == paths.node.id);
-        nodes
-            .iter()
-            .filter(is_inspected)
-            .try_for_each(|paths| paths.open_nonce().remove_nonce())?;
+        unfenced_nodes.iter().try_for_each(|paths| paths.open_nonce().remove_nonce())?;
     }
     result
 }
