@@ -23,7 +23,7 @@ def remove_replica(cluster, is_control):
     for name in [] if is_control else names:
         path = get_replica_directory(cluster, name) / "results"
         flip_bit(path, BLOCK_INDEX * RESULT_BLOCK_BYTES)
-    cluster.run_command("node", "remove", removed_name)
+    cluster.run_command("node", "remove", removed_name, "--reduce-redundancy")
     cluster.copy_cluster_file()
     cluster.processes[removed_name].wait(30)
     try:

@@ -12,7 +12,7 @@ def run_test(cluster, is_control):
     cluster.start_cluster()
     if not is_control:
         cluster.stop_node(NODE)
-    cluster.run_command("node", "remove", NODE)
+    cluster.run_command("node", "remove", NODE, "--reduce-redundancy")
     cluster.copy_cluster_file()
     if is_control:
         exit_codes = [cluster.processes[NODE].wait(10)]

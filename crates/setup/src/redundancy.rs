@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lanecast_protocol::{ClusterConfig, LaneConfig, NodeConfig, Role};
 
 /// Describes each node or region without which every lane has a majority, but no gateway or no
-/// aggregator remains.
+/// aggregator remains, or no two replicas.
 pub fn list_single_points_of_failure(config: &ClusterConfig) -> Vec<String> {
     let mut descriptions = Vec::new();
     for role in [Role::Gateway, Role::Aggregator] {
@@ -21,7 +21,33 @@ pub fn list_single_points_of_failure(config: &ClusterConfig) -> Vec<String> {
             descriptions.push(format!("region {region}: has all nodes with the role {role}"));
         }
     }
+    descriptions.extend(list_result_outages(config));
     descriptions
+}
+
+/// A result needs two running replicas, or the only one. A cluster without replicas gives no results, and
+/// one with a lane of one member tolerates no failure anyway.
+fn list_result_outages(config: &ClusterConfig) -> Vec<String> {
+    let replicas = config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
+    let replica_count = replicas.clone().count();
+    if replica_count == 0 || config.lanes.iter().any(|lane| lane.members.len() == 1) {
+        return Vec::new();
+    }
+    if replica_count < 3 {
+        return vec!["results: stop with any one of fewer than 3 replicas".to_owned()];
+    }
+    let is_needed = |region: &&String| {
+        replicas.clone().filter(|node| node.region != **region).count() < 2
+            && count_stopped_lanes(config, |node| node.region == **region) == 0
+    };
+    let regions = config.regions.iter().filter(is_needed);
+    regions
+        .map(|region| {
+            format!(
+                "region {region}: results stop with it, since fewer than 2 replicas are elsewhere"
+            )
+        })
+        .collect()
 }
 
 /// Describes each region that has a majority of a lane, although three members in three regions

@@ -59,6 +59,7 @@ impl MockCluster {
             lane_count: 1,
             lane_node_count,
             replica_count: 2,
+            force: true,
             bank_count,
             addresses: sockets
                 .iter()

@@ -138,7 +138,10 @@ async fn remove_replicas(cluster: &TestCluster, address: &str) {
         .run_operation(&format!("node add new --region west --roles replica --address {address}"))
         .await;
     cluster.run_operation("node remove replica-west-1").await;
-    cluster.run_operation("node remove replica-central-1").await;
+    cluster
+        .assert_refused_operation("node remove replica-central-1", "fewer than 3 replicas")
+        .await;
+    cluster.run_operation("node remove replica-central-1 --reduce-redundancy").await;
     cluster.assert_refused_operation("node remove replica-east-1", "may be the last replica").await;
     let _process = spawn_node(cluster, "new", "--name new");
     wait_until("the new replica has the state, but no statements", async || {

@@ -54,7 +54,7 @@ async fn replica_is_removed_only_once_another_has_stored_its_state() {
         fs::rename(directory, directory.with_extension("moved")).unwrap();
         fs::write(directory, "").unwrap();
     }
-    let arguments = "node remove replica-west-1";
+    let arguments = "node remove replica-west-1 --reduce-redundancy";
     wait_until("the failed snapshots block the removal", async || {
         let (_, message) = run_command(&mut cluster.build_command(arguments), 2).await;
         message.matches("cannot write the snapshot").count() == remaining_names.len()

@@ -260,7 +260,7 @@ async fn removal_waits_for_the_repair_of_damage_that_no_query_has_read() {
     damaged[expected.windows(9).position(|bytes| bytes == b"unread-id").unwrap()] ^= 1;
     paths.iter().for_each(|path| std::fs::write(path, &damaged).unwrap());
 
-    let arguments = format!("node remove {}", REPLICAS[0]);
+    let arguments = format!("node remove {} --reduce-redundancy", REPLICAS[0]);
     wait_until("the replica is removed", async || {
         cluster.build_command(&arguments).output().await.unwrap().status.success()
     })
@@ -287,7 +287,7 @@ async fn replica_is_removed_only_once_another_has_its_statements() {
         cluster.restart_node(name).unwrap();
     }
     let mut reader = open_reader_at(&cluster, REPLICAS[1]);
-    let arguments = format!("node remove {}", REPLICAS[0]);
+    let arguments = format!("node remove {} --reduce-redundancy", REPLICAS[0]);
     wait_until("only the statements block the removal", async || {
         let (_, message) = run_command(&mut cluster.build_command(&arguments), 2).await;
         message.contains("may be the last replica with some statements")
@@ -376,7 +376,7 @@ async fn removal_does_not_count_statements_that_are_only_in_memory() {
     wait_until("no segment is being written", async || std::fs::create_dir(&segment).is_ok()).await;
     let operation = Operation::SetLimit { account: AccountId(0), overdraft_limit: 1 << 40 };
     cluster.submit_postings([Posting::new(OPERATOR, "unstored-id", &operation)]).await;
-    let arguments = format!("node remove {}", REPLICAS[0]);
+    let arguments = format!("node remove {} --reduce-redundancy", REPLICAS[0]);
     wait_until("only the statements block the removal", async || {
         let (_, message) = run_command(&mut cluster.build_command(&arguments), 2).await;
         message.contains("may be the last replica with some statements")

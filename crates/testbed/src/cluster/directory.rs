@@ -91,8 +91,8 @@ fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortR
         format!("--proxy-scope={proxy_scope}"),
     ]);
     // A workload measures exactly the roles that it states.
-    command
-        .args((topology.aggregator_count == 1 || topology.gateway_count == 1).then_some("--force"));
+    let has_single_node = topology.aggregator_count == 1 || topology.gateway_count == 1;
+    command.args((has_single_node || topology.replica_count < 3).then_some("--force"));
     for (regions, rtt_ms) in topology.get_round_trips_ms() {
         command.arg(format!("--rtt-ms={regions}={rtt_ms}"));
     }

@@ -59,11 +59,18 @@ fn fleet_that_one_fault_stops_needlessly_is_refused() {
         ("0lga 0l 0l 1lga 1l 2l", 5, None),
         ("0lga 0lga 0l", 3, None),
         ("0lga", 1, None),
+        ("0lga 1lga 2lga 0r", 3, Some("stop with any one of fewer than 3 replicas")),
+        ("0lga 1lga 2lga 0r 1r", 3, Some("stop with any one of fewer than 3 replicas")),
+        ("0lga 1lga 2lga 0r 0r 1r", 3, Some("region east: results stop with it")),
+        ("0lga 1lga 2lga 0r 0r 1r 1r", 3, None),
+        ("0lgar 1lgar 2lgar", 3, None),
+        ("0lgar 0lgar 0lgar", 3, None),
+        ("0lga 0r", 1, None),
     ] {
         let fleet = layout.split(' ').zip(1..).map(|(word, port)| NodeConfig {
             address: format!("localhost:{port}"),
             region: InitOptions::default().regions[word[..1].parse::<usize>().unwrap()].clone(),
-            roles: ([Role::Lane, Role::Gateway, Role::Aggregator].into_iter())
+            roles: ([Role::Lane, Role::Gateway, Role::Aggregator, Role::Replica].into_iter())
                 .filter(|role| word.contains(&role.to_string()[..1]))
                 .collect(),
             ..NodeConfig::default()

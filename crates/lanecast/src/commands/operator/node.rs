@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use lanecast_protocol::{NodeConfig, Role, Round};
-use lanecast_setup::{ClusterEditor, Holder, Registry, list_single_points_of_failure};
+use lanecast_setup::{ClusterEditor, Holder, Registry};
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::{
     AUTHORITY_CERTIFICATE_FILE, RootCertificate, load_certificates,
@@ -19,7 +19,9 @@ use serde::de::IntoDeserializer;
 
 use super::outdated_directory::describe_outdated_directory;
 use super::probe::{Prober, ensure_no_blockers, find_outdated_revision, wait_until_unblocked};
-use super::removal::{list_incomplete_lanes, store_remaining_state};
+use super::removal::{
+    list_incomplete_lanes, list_new_weaknesses, remove_foreign_replica_roles, store_remaining_state,
+};
 use super::statement_coverage::check_remaining_statements;
 use super::{
     OperatorFlags, ValidityFlags, commit_and_report, confirm_disk, drain, find_node,
@@ -36,9 +38,12 @@ pub enum Command {
         /// The node's name.
         name: String,
         /// Do not check that every lane has all its members, that a replica with the state and the
-        /// statements remains, and that the gateways and aggregators stay redundant.
+        /// statements remains, and that the gateways, aggregators and replicas stay redundant.
         #[arg(long)]
         force: bool,
+        /// Skip only the last of those checks, which protects no data.
+        #[arg(long)]
+        reduce_redundancy: bool,
         #[command(flatten)]
         flags: OperatorFlags,
     },
@@ -115,7 +120,9 @@ pub struct MachineArguments {
 pub fn run_command(command: Command) -> Result<ExitCode> {
     match command {
         Command::Add(arguments) => add_node(arguments)?,
-        Command::Remove { name, force, flags } => remove_node(&flags, &name, force)?,
+        Command::Remove { name, force, reduce_redundancy, flags } => {
+            remove_node(&flags, &name, force, reduce_redundancy)?
+        }
         Command::Replace { timeout, same_disk, machine } => {
             return replace_machine(machine, timeout, same_disk);
         }
@@ -248,21 +255,31 @@ fn revoke_node_certificates(editor: &mut ClusterEditor, registry: &Registry, nod
     revoke_certificates(editor, certificates);
 }
 
-fn remove_node(flags: &OperatorFlags, name: &str, force: bool) -> Result<()> {
+fn remove_node(
+    flags: &OperatorFlags,
+    name: &str,
+    force: bool,
+    reduce_redundancy: bool,
+) -> Result<()> {
     let (mut editor, registry) = (flags.open_current_editor()?, flags.load_registry()?);
     let config = &mut editor.config;
     let node = find_node(config, name)?.clone();
     let lane_count = config.lanes.iter().filter(|lane| lane.members.contains(&node.id)).count();
     ensure!(lane_count == 0, "{name} is a member of {lane_count} lanes; move its members first");
-    let known_weaknesses = list_single_points_of_failure(config);
+    let mut previous_config = config.clone();
     config.nodes.retain(|other| other.id != node.id);
     revoke_node_certificates(&mut editor, &registry, &node);
     editor.validate_change()?;
-    if !force {
-        let mut weaknesses = list_single_points_of_failure(&editor.config);
-        weaknesses.retain(|weakness| !known_weaknesses.contains(weakness));
-        weaknesses.iter_mut().for_each(|weakness| *weakness += &format!(" after removing {name}"));
-        ensure_no_blockers(&weaknesses)?;
+    if !force && !reduce_redundancy {
+        if node.roles.contains(&Role::Replica) {
+            remove_foreign_replica_roles(&Prober::open(flags)?, &mut previous_config);
+        }
+        let weaknesses = list_new_weaknesses(previous_config, node.id);
+        ensure!(
+            weaknesses.is_empty(),
+            "nothing was changed; add another node first, or pass --reduce-redundancy. After removing {name}:\n  {}",
+            weaknesses.join("\n  ")
+        );
     }
     let remaining_nodes = &editor.config.nodes;
     let is_replica = |node: &NodeConfig| node.roles.contains(&Role::Replica);

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use lanecast_protocol::{
-    HistoryPolicy, NodeConfig, NodeId, ReplicaStatus, Role, RoleStatus, Round,
+    ClusterConfig, HistoryPolicy, NodeConfig, NodeId, ReplicaStatus, Role, RoleStatus, Round,
 };
+use lanecast_setup::list_single_points_of_failure;
 
 use super::probe::{Prober, poll_blockers};
 use super::statement_coverage::{VERIFICATION_POLL_INTERVAL, VERIFICATION_TIMEOUT};
@@ -14,6 +15,27 @@ use super::statement_coverage::{VERIFICATION_POLL_INTERVAL, VERIFICATION_TIMEOUT
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time in which a replica must store a requested snapshot.
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Takes the role from each replica that states another state machine than the primary one, since it confirms no results.
+pub fn remove_foreign_replica_roles(prober: &Prober, config: &mut ClusterConfig) {
+    for (id, status) in prober.fetch_statuses(&config.nodes, &[Role::Replica]).into_iter().flatten()
+    {
+        if matches!(status, RoleStatus::Replica(status) if status.state_machine != config.settings.state_machine)
+        {
+            let nodes = config.nodes.iter_mut().filter(|node| node.id == id);
+            nodes.for_each(|node| node.roles.retain(|&role| role != Role::Replica));
+        }
+    }
+}
+
+/// Lists the single points of failure that `config` gains without `removed`.
+pub fn list_new_weaknesses(mut config: ClusterConfig, removed: NodeId) -> Vec<String> {
+    let known_weaknesses = list_single_points_of_failure(&config);
+    config.nodes.retain(|node| node.id != removed);
+    let mut weaknesses = list_single_points_of_failure(&config);
+    weaknesses.retain(|weakness| !known_weaknesses.contains(weakness));
+    weaknesses
+}
 
 /// Lists the lanes that may still depend on `removed`: it is a voter, or a listed member does not
 /// yet vote and hold all IDs.
