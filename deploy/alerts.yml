@@ -50,6 +50,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} has halted, or differs from a peer."
 
+      - alert: LanecastResultsWithheld
+        expr: lanecast_replica_withholding_results > 0 and lanecast_replica_lag_seconds < 5
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} withholds results, because no other replica confirms them; start or reconnect one."
+
       - alert: LanecastReplicaLagging
         expr: lanecast_replica_lag_seconds > 5
         for: 2m

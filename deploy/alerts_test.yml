@@ -79,6 +79,20 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_replica_withholding_results{node="a"}', values: 0+0x15 1+0x15 }
+      - { series: 'lanecast_replica_lag_seconds{node="a"}', values: 0+0x31 }
+      - { series: 'lanecast_replica_withholding_results{node="replaying"}', values: 1+0x31 }
+      - { series: 'lanecast_replica_lag_seconds{node="replaying"}', values: 600+0x31 }
+    alert_rule_test:
+      - { alertname: LanecastResultsWithheld, eval_time: 15m, exp_alerts: [] }
+      - alertname: LanecastResultsWithheld
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: { severity: critical, node: a }
+            exp_annotations: { summary: "a withholds results, because no other replica confirms them; start or reconnect one." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_replica_halted{node="a"}', values: 0+0x15 1+0x15 }
       - { series: 'lanecast_replica_differing_peers{node="a"}', values: 0+0x15 0+0x15 }
     alert_rule_test:

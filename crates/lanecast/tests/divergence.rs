@@ -151,6 +151,15 @@ fn altered_replica_without_peers_gives_no_balance_or_result() {
         println!("{text}");
         assert!(!text.contains("overdraft_limit_exceeded") && !text.contains("Usage"), "{text}");
     }
+    let (report, exit_code) = wait_for_status(&cluster, |report| {
+        let mut nodes = report["nodes"].as_array().unwrap().iter();
+        let replica =
+            &nodes.find(|node| node["name"] == ALTERED_REPLICA).unwrap()["roles"]["replica"];
+        replica["not_ready_reason"]
+            .as_str()
+            .is_some_and(|reason| reason.contains("withholds results"))
+    });
+    assert_eq!((report["has_serving_replica"].as_bool(), exit_code), (Some(false), 1));
     peers.iter().for_each(|peer| cluster.restart_node(peer).unwrap());
     let output = run_command(&cluster, "submit transfer.jsonl --client bank-1");
     let text = String::from_utf8(output.stdout).unwrap();

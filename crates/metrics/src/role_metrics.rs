@@ -265,6 +265,8 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
     set.add_gauge("replica_halted", "Whether it has diverged.", status.halt_reason.is_some());
     let count = status.differing_peers.len() as u64;
     set.add_gauge("replica_differing_peers", "Peers with other hashes.", count);
+    let help = "Whether no peer has confirmed its results for 2 s.";
+    set.add_gauge("replica_withholding_results", help, status.snapshots.is_withholding_results);
     add_tail_metrics(set, &status.tails);
     let snapshot = status.snapshots.latest.unwrap_or_default();
     let help = "From the newest snapshot to the head.";

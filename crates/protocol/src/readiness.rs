@@ -98,6 +98,8 @@ fn check_replica(replica: &ReplicaStatus, round_duration: Duration) -> Result<()
         Err("the replica is fetching a snapshot or replaying the archive".to_owned())
     } else if lag > REPLICA_LAG_MAX {
         Err(format!("the replica is {lag:.1?} behind the head"))
+    } else if replica.snapshots.is_withholding_results {
+        Err("the replica withholds results, because no other replica confirms them".to_owned())
     } else if block_count > 0 {
         Err(format!("the replica lacks {block_count} blocks of results"))
     } else if replica.snapshots.is_rebuilding_statements {

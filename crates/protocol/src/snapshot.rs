@@ -170,6 +170,8 @@ pub struct SnapshotStatus {
     pub missing_result_block_count: u64,
     /// The result of [`crate::HistoryIndex::is_backfill_pending`].
     pub is_rebuilding_statements: bool,
+    /// Whether no peer has confirmed the state that the replica had 2 s ago.
+    pub is_withholding_results: bool,
     /// The base snapshot of a replica that keeps one, or the start of the order until it has one. This field and the
     /// next are not sent, so only the replica's own metrics have them.
     pub base: Option<OrderPoint>,
@@ -177,16 +179,19 @@ pub struct SnapshotStatus {
     pub lost_result_block_count: u64,
 }
 
-/// The layout of wire version 2. The last field is `missing_result_block_count` and [`REBUILD_FLAG`].
+/// The layout of wire version 2. The last field is `missing_result_block_count` and two flags.
 type WireSnapshotStatus = (Option<OrderPoint>, Option<TransferStatus>, u64, u64);
 
 /// Encodes `is_rebuilding_statements`. Version 0.2.0 decodes it as missing results, so also as not ready.
 const REBUILD_FLAG: u64 = 1 << 63;
+/// Encodes `is_withholding_results`, which versions up to 0.3.0 decode in the same way.
+const WITHHOLDING_FLAG: u64 = 1 << 62;
 
 impl From<SnapshotStatus> for WireSnapshotStatus {
     fn from(status: SnapshotStatus) -> WireSnapshotStatus {
-        let flag = if status.is_rebuilding_statements { REBUILD_FLAG } else { 0 };
-        let count_and_flag = status.missing_result_block_count | flag;
+        let count_and_flag = status.missing_result_block_count
+            | if status.is_rebuilding_statements { REBUILD_FLAG } else { 0 }
+            | if status.is_withholding_results { WITHHOLDING_FLAG } else { 0 };
         (status.latest, status.transfer, status.transfer_count, count_and_flag)
     }
 }
@@ -197,8 +202,9 @@ impl From<WireSnapshotStatus> for SnapshotStatus {
             latest,
             transfer,
             transfer_count,
-            missing_result_block_count: count_and_flag & !REBUILD_FLAG,
+            missing_result_block_count: count_and_flag & !(REBUILD_FLAG | WITHHOLDING_FLAG),
             is_rebuilding_statements: count_and_flag & REBUILD_FLAG != 0,
+            is_withholding_results: count_and_flag & WITHHOLDING_FLAG != 0,
             ..SnapshotStatus::default()
         }
     }

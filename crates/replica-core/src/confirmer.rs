@@ -18,6 +18,7 @@ use lanecast_protocol::{
     Role, StateDigest, Timestamp,
 };
 
+use crate::query_queue::CONFIRMATION_TIMEOUT;
 use crate::sample_log::{SAMPLE_INTERVAL, SampleLog};
 use crate::standing::Standing;
 
@@ -53,6 +54,9 @@ pub(crate) struct Confirmer {
     confirmed_state: Option<AppliedHashes>,
     /// Whether no peer runs this replica's state machine.
     is_sole: bool,
+    /// A position whose state is not confirmed yet, and the time at which the replica was there.
+    wait: Option<(Position, Timestamp)>,
+    is_withholding_results: bool,
 }
 
 fn rank_peers(config: &ClusterConfig, node: &NodeConfig) -> Vec<Endpoint> {
@@ -82,6 +86,8 @@ impl Confirmer {
             advanced_at: now,
             released_position,
             confirmed_state: None,
+            wait: None,
+            is_withholding_results: false,
         }
     }
 
@@ -98,7 +104,7 @@ impl Confirmer {
         self.own_hashes.clear();
         self.peers.values_mut().for_each(|peer| *peer = Peer::default());
         self.released_position = self.released_position.min(kept_position);
-        (self.unsent_count, self.confirmed_state) = (0, None);
+        (self.unsent_count, self.confirmed_state, self.wait) = (0, None, None);
     }
 
     /// Returns the position below which results may leave the replica.
@@ -114,6 +120,25 @@ impl Confirmer {
                 let is_unchanged = || self.find_hashes(position).is_none_or(|own| own == confirmed);
                 confirmed.position > position || (confirmed.position == position && is_unchanged())
             })
+    }
+
+    pub fn is_withholding_results(&self) -> bool {
+        self.is_withholding_results
+    }
+
+    /// Updates `is_withholding_results`. Call it after `compare_hashes`.
+    pub fn measure_wait(&mut self, now: Timestamp) {
+        let present = self.own_hashes.back().map(|own| (own.position, now));
+        let mut waits = self.wait.into_iter().chain(present);
+        self.wait = waits.find(|&(position, _)| !self.is_state_confirmed(position));
+        let overdue = self.wait.filter(|&(_, start)| now >= start + 2 * CONFIRMATION_TIMEOUT);
+        if let Some((position, _)) = overdue.filter(|_| !self.is_withholding_results) {
+            tracing::warn!(
+                %position,
+                "results are withheld until another replica of this state machine confirms them"
+            );
+        }
+        self.is_withholding_results = overdue.is_some();
     }
 
     /// Returns whether an independent peer other than `excluded` sends current hashes.

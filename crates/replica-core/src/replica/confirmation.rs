@@ -10,7 +10,7 @@ use lanecast_protocol::{
 };
 
 use super::Replica;
-use crate::query_queue::{CONFIRMATION_TIMEOUT, QueryQueue};
+use crate::query_queue::QueryQueue;
 
 /// The limits of the results that wait for their release. A gateway looks up the older ones.
 const HELD_MESSAGE_COUNT_MAX: usize = 1024;
@@ -30,8 +30,6 @@ pub(super) struct ResultPublisher {
     /// Ascending and contiguous.
     held: VecDeque<HeldResults>,
     held_rejection_count: usize,
-    /// The released position since which later ones wait, and when that wait is logged.
-    wait: Option<(Position, Timestamp)>,
 }
 
 impl ResultPublisher {
@@ -73,17 +71,6 @@ impl ResultPublisher {
         while let Some(results) = self.pop_results(released) {
             for gateway in self.gateways.iter_live(now) {
                 outbox.send_message(gateway, results.clone());
-            }
-        }
-        self.wait.take_if(|(position, _)| *position != released || self.held.is_empty());
-        if !self.held.is_empty() {
-            let (_, log_time) = self.wait.get_or_insert((released, now + 2 * CONFIRMATION_TIMEOUT));
-            if now >= *log_time {
-                *log_time = now + 60 * CONFIRMATION_TIMEOUT;
-                tracing::warn!(
-                    position = %released,
-                    "results are withheld until another replica of this state machine confirms them"
-                );
             }
         }
     }
@@ -141,6 +128,7 @@ impl<S: StateMachine> Replica<S> {
                 self.confirm_indexed_positions(sample.position);
             }
         }
+        self.confirmer.measure_wait(now);
         self.publisher.publish_results(now, self.confirmer.get_released_position(), outbox);
     }
 

@@ -166,6 +166,7 @@ impl<S: StateMachine> Replica<S> {
             transfer_count: *transfer_count,
             missing_result_block_count: self.state.result_log.count_missing_blocks()
                 - lost_result_block_count,
+            is_withholding_results: self.confirmer.is_withholding_results(),
             is_rebuilding_statements: self.index_service.is_backfill_pending,
         }
     }

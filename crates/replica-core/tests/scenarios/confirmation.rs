@@ -205,3 +205,16 @@ fn waiting_queries_are_confirmed_together_and_answered_in_order() {
     });
     assert!(answers.eq(0..100));
 }
+
+#[test]
+fn status_shows_results_that_have_waited_for_two_seconds() {
+    let mut replicas = Replicas::new(3);
+    let steps: [(&[usize], u64, bool); 4] =
+        [(&[0, 1], 3, false), (&[0], 1, false), (&[0], 2, true), (&[0, 2], 2, false)];
+    for (index, (running, second_count, expected)) in steps.into_iter().enumerate() {
+        pause_all_except(&mut replicas, running);
+        replicas.run_rounds(second_count * SECOND);
+        let status = replicas.clusters[0].replica.build_status();
+        assert_eq!(status.snapshots.is_withholding_results, expected, "step={index}");
+    }
+}

@@ -12,6 +12,7 @@ pub struct SnapshotReport {
     transfer_count: u64,
     missing_result_block_count: u64,
     is_rebuilding_statements: bool,
+    is_withholding_results: bool,
 }
 
 #[derive(Serialize)]
@@ -39,6 +40,7 @@ impl SnapshotReport {
             transfer_count: status.transfer_count,
             missing_result_block_count: status.missing_result_block_count,
             is_rebuilding_statements: status.is_rebuilding_statements,
+            is_withholding_results: status.is_withholding_results,
         }
     }
 }
