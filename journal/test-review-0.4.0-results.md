@@ -19,6 +19,8 @@ Bits were flipped through `/proc/PID/mem` of a stopped process. The figures are 
 
 - `init` accepted one or two replicas, and three with two in one region; `node remove` led to the same. One failure then stopped all results. Both now refuse. `drain` only moves leaders.
 - A replica that withheld results was ready, and no alert named it.
+- An edit of `settings.state_machine` after one start of this release is refused by every node, on data of all three releases, and the result is kept. An edit in the upgrade itself is refused only on data of 0.3.0 with a
+  revision above 0. Otherwise `overdraft_limit_exceeded` became `operator_required`. This stays open (`reproductions/clients/upgrade_changes_state_machine.py`): that data does not record the name.
 
 ## Changed tests
 
