@@ -90,6 +90,7 @@ pub fn encode_block(cluster_id: ClusterId, batches: &[ArchivedBatch]) -> (BlockR
         output.put_u16_le(archived.lane.unwrap_or(UNKNOWN_LANE).0);
         output.put_u32_le(archived.batch.as_bytes().len() as u32);
         output.put_slice(archived.batch.as_bytes());
+        archived.batch.assert_intact();
         output.extend(archived.results.iter().flat_map(|result| result.0.to_le_bytes()));
     }
     let hash = blake3::hash(&output).into();
