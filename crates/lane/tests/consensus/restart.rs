@@ -128,3 +128,17 @@ fn first_vote_request_waits_for_the_candidates_sync() {
     assert!(group.sync_write(0));
     assert_eq!(group.network.len(), 2);
 }
+
+#[test]
+fn candidate_adopts_the_required_log_of_a_holder_that_does_not_campaign() {
+    let mut group = Group::start(3);
+    let candidate_end = group.members[1].get_log().get_last().to_log_end();
+    group.append_batch(0, 2);
+    group.run_among(&[0]);
+    group.network.clear();
+    let log_end = group.members[0].get_log().get_last().to_log_end();
+    (1..3).for_each(|node| group.members[node].set_peer_log_ends(log_end, candidate_end));
+    assert_eq!(group.elect_any_leader(&[1, 2]), None);
+    group.elect_leader(1, &[0, 1, 2]);
+    assert_eq!(group.get_batch_rounds(1), [2]);
+}
