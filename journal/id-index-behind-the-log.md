@@ -29,6 +29,9 @@ Only the chosen ones were built.
 The donor states its logged horizon, not its committed one: after a restart it may have forgotten the commit by which it purged. `lane recover` now also refuses an index that is ahead of its log, which
 an earlier release or an unsynced checkpoint can leave.
 
+The first version took the horizon from `IdTracker`, and seeds 3721 and 9920 then never finished a copy. A replay gave that tracker no checkpoint, so each restart had always lost its policies:
+later records were never dropped. The replay now passes every checkpoint on.
+
 ## Cost
 
 - A member that catches up copies IDs only after its log has passed the donor's last horizon. Without expiry nothing waits.

@@ -11,7 +11,7 @@ All runs on processes used dev builds on 4 CPUs of a busy machine. Three banks s
 | A rolled-back member got the pre-vote of a confirmed one, and its campaigns kept resetting the timer of the only voter that could win | Processes: one lane had no leader for 30 s | A member behind the longest log of a voter does not campaign |
 | A node that ran without access to its proof left the old one, which would prove a rollback to that state | Reading | It removes the file, or refuses to start |
 | The random runs passed with every reboot counted as proven | Known | A fault rolls back an acknowledged entry while its other holders stay away. `vote-after-reboot.patch` failed 13 of the first 200 seeds. |
-| A new member reboots before it has the entry that adds it, after its move was cancelled. It renews its identity, so the lane has one vote less, and two further lost disks of five stopped it. | The trace of seed 869 | That wait is required. The injector now counts such a node as lost. |
+| A new member reboots before it has the entry that adds it, after its move was cancelled. It renews its identity, so the lane has one vote less, and two further lost disks of five stopped it. | The trace of seed 869 | That wait is required. The injector now counts such a node as lost, and confirms the other disks as it does beside an emptied member (seed 1954). |
 
 The first fix of the second row gave a pre-vote to any log that reached the member's own. It would have made the third row more likely, so the threshold is the longest log of a voter.
 Ignoring every learner is unsafe by reasoning: with two voters of three, the next configuration commits with one of them and the learner.

@@ -96,10 +96,12 @@ impl LaneRecovery {
         if matches!(record, WalRecord::LaneNonce { .. }) {
             self.hosted_lanes.insert(lane);
         }
-        if let WalRecord::Checkpoint(checkpoint) = &record
-            && id_tracker.get_recovered_index() < checkpoint.totals.last_batch_index
-        {
-            self.unindexed_lanes.insert(lane);
+        if let WalRecord::Checkpoint(checkpoint) = &record {
+            if id_tracker.get_recovered_index() < checkpoint.totals.last_batch_index {
+                self.unindexed_lanes.insert(lane);
+            } else {
+                id_tracker.handle_checkpoint(checkpoint, id_commands);
+            }
         }
         member.restore_record(record);
         while let Some(entry) = member.take_next_committed() {

@@ -99,9 +99,10 @@ impl<'a> FaultInjector<'a> {
         self.cluster.heal_all();
         // In all other lanes, the return of every member must end the wait.
         self.update_lost_nodes();
+        let lossy_nodes = &self.lossy_nodes | &self.list_nodes_with_lost_votes();
         for lane in self.cluster.get_config().lanes.clone() {
             if lane.members.len() == 1
-                || lane.iter_holders().any(|node| self.lossy_nodes.contains(&node))
+                || lane.iter_holders().any(|node| lossy_nodes.contains(&node))
             {
                 lane.iter_holders().for_each(|node| self.confirm_intact_disk(node));
             }

@@ -372,3 +372,22 @@ fn member_copies_no_ids_from_a_donor_whose_horizon_its_log_lacks() {
     cluster.run_for(Duration::from_secs(5));
     assert_disk_prevents_a_second_order(&mut cluster, follower, horizon, record_count);
 }
+
+#[test]
+fn policy_and_horizon_of_a_replayed_checkpoint_reach_the_id_index() {
+    let mut cluster = Cluster::start(build_trimming_topology(HistoryPolicy::Discard, 1), 1);
+    commit_policy(&mut cluster);
+    cluster.wait_for_id_flush();
+    cluster.run_for(Duration::from_secs(2));
+    get_members(&cluster).into_iter().for_each(|node| cluster.restart_node(node));
+    cluster.wait_until_converged(TIMEOUT);
+    let (mut cluster, _, horizon) = submit_old_id(cluster);
+    cluster.wait_for_id_flush();
+    let count_records =
+        |cluster: &Cluster| get_members(cluster).map(|node| cluster.count_id_records(node, LANE));
+    let expected = count_records(&cluster).map(|count| count - 1);
+    commit_horizon(&mut cluster, horizon);
+    cluster.wait_until(TIMEOUT, "every member drops the record", |cluster| {
+        count_records(cluster) == expected
+    });
+}
