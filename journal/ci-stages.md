@@ -22,8 +22,8 @@ The ignored tests run under nextest, whose `threads-required` stands for the sem
 - The README's command takes 11 minutes on 16 CPUs, because it runs its executables one after another. One of them takes 159 s, mostly in one single-threaded scenario. The audits ended
   after 4 minutes and left the other 16 CPUs idle, so the reproductions (123 s) and the heavy tests (248 s) now follow there.
 - Cargo replaces `target/debug/lanecast` whenever a command selects other features. Stages that run beside cargo therefore use copies.
-- `five_random_old_disk` missed its event `SkipBeatsBatch` once. The threads of a random search share one step count, so their executions depend on the scheduler. A search now continues
-  with new seeds, for up to eight times its steps, while an event is missing. Any violation still fails it.
+- `five_random_old_disk` missed its event `SkipBeatsBatch` once. The threads of a random search share one step count, so their executions depend on the scheduler. The first fix continued
+  with new seeds while an event was missing, which a review rejected as a rerun. The same steps are now divided among 32 fixed seeds.
 
 ## Bugs that the first run found
 

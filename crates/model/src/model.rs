@@ -35,12 +35,12 @@ pub struct Report {
     pub failures: Vec<String>,
 }
 
-/// A simulation continues for up to this many times its `step_count` while an expected event is missing.
-/// Which executions it runs depends on the scheduling of its threads.
-const SIMULATION_PASS_COUNT_MAX: u64 = 8;
+/// A simulation divides its steps among this many seeds, so that its executions depend neither on the
+/// number of threads nor on their scheduling.
+const SIMULATION_SEED_COUNT: u64 = 32;
 
 pub fn check_configuration(configuration: &Configuration, thread_count: usize) -> Report {
-    let build_checker = || {
+    let build_checker = |thread_count| {
         let builder = configuration.clone().checker().threads(thread_count);
         builder.finish_when(HasDiscoveries::AnyFailures)
     };
@@ -50,18 +50,21 @@ pub fn check_configuration(configuration: &Configuration, thread_count: usize) -
     let mut missing_events = Vec::from_iter(events.map(|property| property.name));
     match configuration.search {
         Search::Exhaustive | Search::SlowExhaustive => {
-            record_search(&build_checker().spawn_dfs().join(), &mut report, &mut missing_events);
+            record_search(
+                &build_checker(thread_count).spawn_dfs().join(),
+                &mut report,
+                &mut missing_events,
+            );
         }
         Search::Simulation { step_count } => {
-            for pass_index in 0..SIMULATION_PASS_COUNT_MAX {
-                // The checker gives its threads consecutive seeds.
-                let seed = pass_index * thread_count as u64;
-                let builder = build_checker().target_state_count(step_count);
-                let checker = builder.spawn_simulation(seed, ProgressChooser).join();
-                record_search(&checker, &mut report, &mut missing_events);
-                if missing_events.is_empty() || !report.failures.is_empty() {
-                    break;
-                }
+            let start_search = |seed| {
+                let step_count = step_count.div_ceil(SIMULATION_SEED_COUNT as usize);
+                build_checker(1)
+                    .target_state_count(step_count)
+                    .spawn_simulation(seed, ProgressChooser)
+            };
+            for checker in Vec::from_iter((0..SIMULATION_SEED_COUNT).map(start_search)) {
+                record_search(&checker.join(), &mut report, &mut missing_events);
             }
         }
     }
