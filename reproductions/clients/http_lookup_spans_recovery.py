@@ -46,7 +46,10 @@ def recover_lanes(cluster, remaining_name, lost_names):
 
 
 def run_lookup(binary, is_control):
-    with Cluster(binary, lane_count=1, fleet=FLEET) as cluster, ThreadPoolExecutor() as executor:
+    with (
+        Cluster(binary, lane_count=1, fleet=FLEET, init_arguments=["--force"]) as cluster,
+        ThreadPoolExecutor() as executor,
+    ):
         cluster.start_all()
         cluster.open_accounts(1, 2, 1, 1000)
         cluster.submit_rows("bank-1", [build_transfer("kept", 1, 2, 1)])
