@@ -25,7 +25,7 @@ The ignored tests run under nextest, whose `threads-required` stands for the sem
 - `five_random_old_disk` missed its event `SkipBeatsBatch` once. The threads of a random search share one step count, so their executions depend on the scheduler. The first fix continued
   with new seeds while an event was missing, which a review rejected as a rerun. The same steps are now divided among 32 fixed seeds.
 
-## Bugs that the first run found
+## Bugs that the first runs found
 
 Each change of the simulated code reshuffles the random runs, so the authors' samples of 200 to 2,500 seeds had missed causes that occur in 1 to 4 seeds of 10,000.
 
@@ -34,5 +34,6 @@ Each change of the simulated code reshuffles the random runs, so the authors' sa
 | Four seeds never converged | [The required log of a learner](test-review-0.4.0-votes-and-ids.md), and a gap in the injector's budget |
 | Two seeds violated P1 after a restore | [A sole voter answered a retry](restore-manifest.md) |
 | In one seed, two calls never ended beside a working gateway | An overdue call is diverted to the standby. A degraded standby hands its calls back without an answer, and only an answer ended the diversion, so the call was sent there about 170 times a second. A diversion now lasts one attempt. |
+| In two later seeds, a copy of IDs never began | A restart replayed a checkpoint without its horizon and policies, so the member waited for a horizon that it already had, and purged nothing |
 | Two fuzz targets failed their round trip | The decoders accepted objects of version 4 that no writer produces |
 | Nine corruption tests got `busy` for 60 s | [A leader's wait for a confirmed time](suspended-leader.md) counted as congestion |

@@ -1,6 +1,6 @@
 # Batches as columns
 
-**The product does not have this format yet.** The branch `columns` implements it, and has the benchmark. It is not merged, because it [slows replicas that take every byte](#what-the-implementation-costs),
+**The product does not have this format yet.** A branch that ends in commit `129b6c39` implements it, and has the benchmark. The history of main has that branch, without its changes; `git cherry-pick` applies them. They are left out because it [slows replicas that take every byte](#what-the-implementation-costs),
 and because its checks are incomplete.
 
 ## Problem
@@ -114,7 +114,7 @@ None of this is built. The branch has `PartialEntry`, its codec and its verifica
 8. **A lane node with `lanecast node` cannot split for another state machine.** It stores rows, so put the table into the cluster file.
 9. **Readers by lane** can use whole entries of those lanes only, beside the operations of all lanes for results. Readers by bank gain nothing from columns, because a batch mixes banks.
 
-## Before the branch is merged
+## Before the branch is applied
 
 The format adds no wait, and changes nothing in availability.
 
