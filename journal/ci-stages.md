@@ -35,5 +35,6 @@ Each change of the simulated code reshuffles the random runs, so the authors' sa
 | Two seeds violated P1 after a restore | [A sole voter answered a retry](restore-manifest.md) |
 | In one seed, two calls never ended beside a working gateway | An overdue call is diverted to the standby. A degraded standby hands its calls back without an answer, and only an answer ended the diversion, so the call was sent there about 170 times a second. A diversion now lasts one attempt. |
 | In two later seeds, a copy of IDs never began | A restart replayed a checkpoint without its horizon and policies, so the member waited for a horizon that it already had, and purged nothing |
+| In one later seed, an emptied replica downloaded the same state every 700 ms, and no replica gave results | The first guess, that a complete download counted as stalled, changed nothing in the trace. The donor kept six snapshots: two pinned, two newest, and two whose leases had outlived their downloads. It therefore dropped the one in use. An idle lease now goes first. |
 | Two fuzz targets failed their round trip | The decoders accepted objects of version 4 that no writer produces |
 | Nine corruption tests got `busy` for 60 s | [A leader's wait for a confirmed time](suspended-leader.md) counted as congestion |

@@ -149,8 +149,8 @@ impl Catalog {
         self.snapshots.extract_if(.., |(snapshot, _)| is_removed(&snapshot.manifest)).count() > 0
     }
 
-    /// Drops the old snapshots that are neither pinned nor leased. If too many are leased, it drops the newest,
-    /// whose downloads have made the least progress.
+    /// Drops the old snapshots that are neither pinned nor leased. If too many remain, it drops one that no peer
+    /// has asked for within [`OFFER_DURATION`], or else the newest, whose downloads have made the least progress.
     pub fn remove_expired_snapshots(&mut self, now: Timestamp) {
         let kept_count =
             RETAINED_COUNT_MIN + usize::from(now < self.offered_until) * OFFERED_COUNT_EXTRA;
@@ -165,8 +165,11 @@ impl Catalog {
             .for_each(drop);
         if self.snapshots.len() > RETAINED_COUNT_MAX {
             let old = &self.snapshots[..self.snapshots.len() - RETAINED_COUNT_MIN];
-            let index = old.iter().rposition(|(snapshot, _)| !is_pinned(snapshot));
-            self.snapshots.remove(index.expect("at most two are pinned"));
+            let is_idle = |lease_end: Timestamp| lease_end + OFFER_DURATION < now + LEASE_DURATION;
+            let unpinned = old.iter().enumerate().filter(|(_, (snapshot, _))| !is_pinned(snapshot));
+            let dropped =
+                unpinned.max_by_key(|&(index, &(_, lease_end))| (is_idle(lease_end), index));
+            self.snapshots.remove(dropped.expect("at most two are pinned").0);
         }
     }
 }
@@ -182,4 +185,36 @@ fn check_state_machine(manifest: &SnapshotManifest, name: &str) -> io::Result<()
         "it holds snapshots of state_machine={stored_name:?}; expected {name:?}. Remove the \
          directory to change the replica's state machine"
     )))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leases_of_finished_downloads_do_not_displace_a_running_one() {
+        let (mut catalog, now) = (Catalog::default(), Timestamp(0) + 3 * OFFER_DURATION);
+        for round in (1..=7).map(Round) {
+            let manifest = SnapshotManifest {
+                state_machine: String::new(),
+                order_point: lanecast_protocol::OrderPoint { round, ..Default::default() },
+                entries: Vec::new(),
+                chain_hash: [0; 32],
+                state_digest: [0; 32],
+                result_block_count: 0,
+                last_result_records: Vec::new(),
+                state_bytes: 0,
+                chunk_bytes: 1,
+                content_checksum: 0,
+            };
+            catalog.insert_snapshot(StoredSnapshot { manifest, complete_block_count: 0 });
+        }
+        catalog.pinned_rounds = [Some(Round(1)), Some(Round(2))];
+        for (round, time) in [(3, Timestamp(0)), (4, Timestamp(0)), (5, now)] {
+            catalog.renew_lease(time, Round(round)).unwrap();
+        }
+        catalog.remove_expired_snapshots(now);
+        let rounds = catalog.iter_manifests().map(|manifest| manifest.get_round().0);
+        assert_eq!(Vec::from_iter(rounds), [1, 2, 3, 5, 6, 7]);
+    }
 }
