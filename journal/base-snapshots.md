@@ -8,15 +8,15 @@ failures and two losses without a test followed from that:
 
 | Case | Now |
 |---|---|
-| [A damaged account block prevents a rebuild](bug-damaged-balances-prevent-rebuild.md) | The balances come from a snapshot |
-| [Balances from a segment that ends too early](bug-rebuild-uses-stale-balances.md) | Impossible: no balance is taken from a segment |
-| [A result block that no replica has](bug-lost-result-blocks.md) | Read back before the trim, and recomputed from the base |
-| [A statement range that no peer has](bug-restart-loses-statements.md) | Replayed from the base |
-| [The only index returns after a trim](bug-equal-snapshot-drops-statements.md) | No trim passes its snapshot until two indexes have verified the positions |
-| [Two damaged copies of equal length](bug-shorter-segment-replaces-damaged.md) | Merged by block, with the checksums of the replica's own footer |
-| [A lost block keeps all replicas not ready](bug-lost-result-block-blocks-readiness.md) | Replies state whether they are final |
-| [Retained entries without a cursor](bug-thinned-cursors-hide-retained-history.md) | The lanes trim to a pinned cursor |
-| [A stopped replica and a pending gap](bug-stopped-replica-blocks-trimming.md) | A gap below the verified position holds nothing; a later one waits |
+| [A damaged account block prevents a rebuild](bugs/damaged-balances-prevent-rebuild.md) | The balances come from a snapshot |
+| [Balances from a segment that ends too early](bugs/rebuild-uses-stale-balances.md) | Impossible: no balance is taken from a segment |
+| [A result block that no replica has](bugs/lost-result-blocks.md) | Read back before the trim, and recomputed from the base |
+| [A statement range that no peer has](bugs/restart-loses-statements.md) | Replayed from the base |
+| [The only index returns after a trim](bugs/equal-snapshot-drops-statements.md) | No trim passes its snapshot until two indexes have verified the positions |
+| [Two damaged copies of equal length](bugs/shorter-segment-replaces-damaged.md) | Merged by block, with the checksums of the replica's own footer |
+| [A lost block keeps all replicas not ready](bugs/lost-result-block-blocks-readiness.md) | Replies state whether they are final |
+| [Retained entries without a cursor](bugs/thinned-cursors-hide-retained-history.md) | The lanes trim to a pinned cursor |
+| [A stopped replica and a pending gap](bugs/stopped-replica-blocks-trimming.md) | A gap below the verified position holds nothing; a later one waits |
 
 ## Design
 

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Two fixes ([transactions](bug-gateway-bit-flip.md), [results](bug-lookup-reply-unchecked.md)) left buffers in which a flipped bit gave a wrong answer. All were found by reading.
+Two fixes ([transactions](bugs/gateway-bit-flip.md), [results](bugs/lookup-reply-unchecked.md)) left buffers in which a flipped bit gave a wrong answer. All were found by reading.
 
 | Buffer | How long data waits | Now | After a mismatch |
 |---|---|---|---|

@@ -3,7 +3,7 @@
 ## Problem
 
 A disk that is rolled back in place looks intact. Beside an absent member, a restarted one voted once a *witness* had followed the lane to within 4 s of its log.
-That was a guess, and [it lost acknowledged entries](bug-old-disk-votes.md) when the witnesses had stopped just before them. It also [stopped intact majorities](bug-lane-waits-for-a-witness.md)
+That was a guess, and [it lost acknowledged entries](bugs/old-disk-votes.md) when the witnesses had stopped just before them. It also [stopped intact majorities](bugs/lane-waits-for-a-witness.md)
 after plain process restarts. The proof that no fix exists assumed that an intact majority must continue after a power loss. It may wait.
 
 Reading the code showed three more holes:

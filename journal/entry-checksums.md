@@ -20,4 +20,4 @@ after it has copied the record, so the stored checksum covers verified bytes.
 
 ## Limit
 
-A bit that flips in the leader before it computes the checksum is not detected. [Another checksum](bug-gateway-bit-flip.md) covers the gateway.
+A bit that flips in the leader before it computes the checksum is not detected. [Another checksum](bugs/gateway-bit-flip.md) covers the gateway.

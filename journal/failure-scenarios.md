@@ -21,7 +21,7 @@ and a position from any lane resets the timeout, so one unreachable leader would
 | Resend a call older than 250 ms through the other gateway after `unknown` or `unavailable` | Chosen: it is per call, and ordinary takeovers end sooner. Alone, it did not fix the symptom. |
 | The gateway answers `unknown` after 500 ms if the lane has no leader | Chosen too; together they fix it |
 
-**What remained** is in [a later entry](bug-one-way-link-to-leader.md).
+**What remained** is in [a later entry](bugs/one-way-link-to-leader.md).
 
 ## Bug in the simulator: quadratic time in a stall
 

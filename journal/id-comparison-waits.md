@@ -2,7 +2,7 @@
 
 ## Problem
 
-An index of 0.1.0 or 0.2.0 may hold trimmed IDs under a [wrong key](bug-wrong-id-hash-key.md), so a member compares them with its peers' before it admits anything. It gave
+An index of 0.1.0 or 0.2.0 may hold trimmed IDs under a [wrong key](bugs/wrong-id-hash-key.md), so a member compares them with its peers' before it admits anything. It gave
 up on a peer after 2 s, and left the rest to a second comparison in the background. If only that peer had an ID under the right key, a retry was paid twice meanwhile.
 
 ## Options

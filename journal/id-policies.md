@@ -2,7 +2,7 @@
 
 ## Problem
 
-Expiry judged an ID by its form. One in 10,000 random 16-byte IDs [reads as an old UUIDv7](bug-random-id-expires.md), and was refused for ever. The argument that no fix exists
+Expiry judged an ID by its form. One in 10,000 random 16-byte IDs [reads as an old UUIDv7](bugs/random-id-expires.md), and was refused for ever. The argument that no fix exists
 holds only for records that are already dropped.
 
 ## Where the policy is

@@ -32,7 +32,7 @@ touches two cache lines of rows. Each step includes the ones above it.
   look-ups were reused.
 - Ranges shorter than 256 go to a hash map, which bounds the cost of inserting into the array. With 10
   million sparse IDs that gives 234 ns per transfer, 64 ms per interest run and an 881 ms stall when the map
-  doubles. These miss the targets. The map is now [sharded](bug-account-map-pause.md), which bounds the stall.
+  doubles. These miss the targets. The map is now [sharded](bugs/account-map-pause.md), which bounds the stall.
 - The prefetch was first plain loads through `black_box`. A prefetch instruction changed 94 to 147 ns into 87 to 92.
 - Doubling the row array stalled one `open_accounts` for 73 to 81 ms. Reserving address space for all rows
   once the ledger is large reduced the longest one to 1.4 to 7.2 ms.

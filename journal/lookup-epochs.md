@@ -1,6 +1,6 @@
 # A lookup's statuses are of one epoch
 
-**Problem.** A lookup [kept its conclusive statuses across a restore](bug-batches-span-a-restore.md) while it retried the other IDs, so one answer mixed two orders.
+**Problem.** A lookup [kept its conclusive statuses across a restore](bugs/batches-span-a-restore.md) while it retried the other IDs, so one answer mixed two orders.
 
 | Option | Verdict |
 |---|---|

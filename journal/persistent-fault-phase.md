@@ -8,7 +8,7 @@ and requires progress before and after a further crash (`crates/simulator/src/ra
 | `f292438` | 0 to 999 | 286 | 22, all in this phase: 17 with a cut, 5 without |
 | `da356ec`, with commits stated in marks | 0 to 399 | 400 | 7 |
 | With the hand-over by regions, and outages for a missing leader | 0 to 3,999 | 4,000 | 15, each a gateway without replicas |
-| With [all fixes](bug-cut-strands-bank.md) | 0 to 9,999 | 2,858 | 0 |
+| With [all fixes](bugs/cut-strands-bank.md) | 0 to 9,999 | 2,858 | 0 |
 
 A run with the phase has about a quarter more events, so the sample takes about 8% longer.
 

@@ -53,7 +53,7 @@ violations of P8.
    order stopped for good. The window lasts until the kernel's writeback, which was 600 s on this machine.
 2. **Refusals can start late.** If all members of a lane are killed and no majority returns, calls with a 1 s timeout can end as
    `unknown` for over 2.4 s. That is safe. In two longer outages, most were refused from the third or fourth second on.
-   Both causes are fixed: [late refusals](bug-late-refusals.md) and [refused calls that ended as `unknown`](bug-refused-calls-end-as-unknown.md).
+   Both causes are fixed: [late refusals](bugs/late-refusals.md) and [refused calls that ended as `unknown`](bugs/refused-calls-end-as-unknown.md).
 3. No lane node became ready, because followers did not report the head. That is fixed.
 4. During the stall of finding 1, two restarted replicas behind relays stayed 4,274 positions behind for 110 s, although one member
    had kept its log. No promise covers a lane without a majority.
@@ -127,7 +127,7 @@ The serial ledger now keeps each account's entries, and every row has its time. 
     SIGHUP and SIGCONT to the orphaned process group. Both nodes logged the signal. Run the audit in the foreground.
 
 Not checked: a full disk, S3, a custom state machine that starts from the archive, the latency of statements in a
-large order, and the fairness of admission. A statement that was paged across a restore was not refused, which is [fixed](bug-statement-pages-cross-a-restore.md).
+large order, and the fairness of admission. A statement that was paged across a restore was not refused, which is [fixed](bugs/statement-pages-cross-a-restore.md).
 
 ## Review of the restore rules
 

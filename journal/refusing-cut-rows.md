@@ -1,6 +1,6 @@
 # A last CSV row is refused if its last cell may be cut
 
-**Problem.** [A row that was cut within its memo was paid](bug-truncated-last-memo.md), and the complete row then got `conflict`. The cut input is also a complete file, so
+**Problem.** [A row that was cut within its memo was paid](bugs/truncated-last-memo.md), and the complete row then got `conflict`. The cut input is also a complete file, so
 the only safe answer is a refusal that the user can lift: with a line break, or with `--trust-last-row`.
 
 **Rule.** A row without a line break is accepted only if its last cell is not the prefix of another valid value. A test cuts 16 rows at every byte, and found more than the memo:

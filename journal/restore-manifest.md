@@ -42,7 +42,7 @@ positions that count the true leader's batches, and `lane recover` already compa
 - **The first lost position** first followed only the last round with a proven commit in every lane. An idle lane records its commit every 200 rounds, so that can be 1.6 s early. Two more proofs were added: the aggregators' rule (a
   majority has synced the entry during its term), and an order point that the proven batches alone reproduce. Without the first, `complete_backup_keeps_the_whole_order` fails.
 - **The commit index on disk is not all that a member knows.** Heartbeats advance it without a record, and the ID index keeps the result. An inventory takes the higher one.
-- **Positions are read from disk.** `lane recover` sees only those of cached entries, and [ignored the others](bug-recovery-keeps-other-lanes-positions.md). Both commands now refuse if an unknown position may count an unproven batch.
+- **Positions are read from disk.** `lane recover` sees only those of cached entries, and [ignored the others](bugs/recovery-keeps-other-lanes-positions.md). Both commands now refuse if an unknown position may count an unproven batch.
 - **A pending restore of 0.3.0** would have voted unchecked after the upgrade. The node recognizes its file, and refuses to start.
 
 ## Checks

@@ -4,7 +4,7 @@
 
 Replicas [compared samples](replica-divergence.md) four times a second, and a silent peer had no vote. That detects a divergence and prevents nothing.
 A diverged replica gave wrong results, balances, statements and tails for about a second, and for ever if it heard no peer. It also
-[archived them](bug-isolated-writer-archives-wrong-results.md). [Its copies](bug-ties-and-copies.md) confirmed it.
+[archived them](bugs/isolated-writer-archives-wrong-results.md). [Its copies](bugs/ties-and-copies.md) confirmed it.
 
 The earlier entry rejected prevention because it "would add the sample interval and a round trip to every result". Both guesses were wrong. The chain hash
 exists after every batch, so it needs no sample. Peers apply the same round at the same time, so a pushed hash costs one message delay, and no round trip.

@@ -1,7 +1,7 @@
 # `submit` retries each row itself
 
 **Problem.** On a pipe, `submit` answered `unavailable` at the deadline and left the retry to the writer. It then had to guess whether a repeated debit belonged at its first
-index or its new one. [Four rules later](bug-repeated-debit-overtakes-funding.md), a debit could still pass its funding and end as an overdraft. The proof that no rule works assumes
+index or its new one. [Four rules later](bugs/repeated-debit-overtakes-funding.md), a debit could still pass its funding and end as an overdraft. The proof that no rule works assumes
 that the writer repeats rows.
 
 **Mechanism.** A row keeps its index until it has a final status. Rows whose calls time out are sent again in input order, and no row enters the window meanwhile, so the pipe blocks.

@@ -3,7 +3,7 @@
 ## Problem
 
 A receiver took the first copy of a summary that started at its own end. A root with damaged memory could thus state a wrong count, and gateways
-acknowledged wrong positions ([the bug](bug-wrong-first-summary.md)). The lanes cannot confirm new positions, because they learn them from the same summaries.
+acknowledged wrong positions ([the bug](bugs/wrong-first-summary.md)). The lanes cannot confirm new positions, because they learn them from the same summaries.
 
 ## Options
 

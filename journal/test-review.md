@@ -77,7 +77,7 @@ These tests depend on real time:
 
 | Test | Risk |
 |---|---|
-| The audit's cold restore, and the tests of `backup_check.rs` that leave a member out | A backup during an election can meet the [open waits](bug-backup-check-refuses-valid-backups.md#what-stays-open) |
+| The audit's cold restore, and the tests of `backup_check.rs` that leave a member out | A backup during an election can meet the [open waits](bugs/backup-check-refuses-valid-backups.md#what-stays-open) |
 | `backup_does_not_continue_a_later_epoch_whose_round_it_has_closed` | Its first read indexes a status that is empty after a timeout. Its sleep of 15 ms must end within 40 ms to reach its subject. |
 | `silence_within_a_frame_is_measured_from_its_last_byte` | A scheduling delay of 800 ms fails it |
 | `a_tail_frame_that_takes_longer_than_the_deadline_...` | Its handshake and first bytes must arrive within the deadline of 2 s |
@@ -94,7 +94,7 @@ Each was read by a model that did not write it.
 | `cold_restore_gives_no_vote_...` starts the node instead of reading the command's output | Not weaker: it was an expected failure |
 | `a2e9923`: a replica may return to an earlier snapshot; a retry that races an expiry may get its position | Accepted. Seeds 204177 and 203059 failed on correct behaviour. The first applies only after a restore, before the replica has served or applied anything. |
 | `4ead419`: a node with an intact directory takes its peers' moves | Reversed on purpose, with three new refusals. An unrevoked stolen node key can now give moves to any node that restarts. |
-| `fac1823`: the audit and three tests take their backups outside elections | **Weaker**: they avoid the [open waits](bug-backup-check-refuses-valid-backups.md) of such backups. Since restored. |
+| `fac1823`: the audit and three tests take their backups outside elections | **Weaker**: they avoid the [open waits](bugs/backup-check-refuses-valid-backups.md) of such backups. Since restored. |
 | `fac1823`: the later directory starts beside empty peers, then restored ones; `bounds_rise_only_...` is replaced | Stronger assertions, but **narrower**: no test starts that directory after new commits, or combines `raise_bound` with `is_term_ahead`. Since added: `..._that_first_starts_after_new_commits` and `later_directory_is_refused_whenever_it_starts`. |
 
 ## Changes from `da20e2a` to `0544846`

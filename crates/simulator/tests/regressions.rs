@@ -182,7 +182,7 @@ fn held_call_resumes_after_a_power_loss_of_the_only_gateway() {
     check_held_call_resumes(Cluster::cut_power);
 }
 
-/// See `journal/bug-seed-300553-resumes-late.md`.
+/// See `journal/bugs/seed-300553-resumes-late.md`.
 #[test]
 fn restarted_replica_does_not_wait_for_a_donor_whose_last_snapshot_failed() {
     let (rtt_ms, disk_latency) = ([2, 4, 5], Duration::from_millis(16));

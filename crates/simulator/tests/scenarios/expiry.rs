@@ -229,7 +229,7 @@ fn clock_that_jumps_a_day_ahead_does_not_move_the_horizon() {
     assert_eq!(cluster.get_expiry_horizon(LANE), horizon);
 }
 
-/// The ID is one of the random ones that are also valid UUIDv7; see `journal/bug-random-id-expires.md`.
+/// The ID is one of the random ones that are also valid UUIDv7; see `journal/bugs/random-id-expires.md`.
 #[test]
 fn random_id_is_ordered_after_an_expiry() {
     let (mut cluster, _, horizon) = submit_old_id(Cluster::start(build_single_lane_topology(), 1));

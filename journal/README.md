@@ -1,0 +1,133 @@
+# Journal
+
+Each file records one design decision, with its options, numbers and failures as they were at that time. The [manual](../README.md#documentation) describes the present product.
+Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bugs) has the closed ones, and [`runs/`](runs) has measurements.
+
+## Consensus and the merge
+
+- [The consensus core](consensus-core.md)
+- [The merge: marks, aggregators and positions](merge-design.md)
+- [Checksums from the lanes in every summary](summary-checksums.md)
+- [Takeover, false suspicions and catch-up](failover.md)
+- [Lookahead, the round offset and idle ticks](round-timing.md)
+- [Slow nodes](slow-nodes.md)
+- [Moving members, and recovering a lost majority](member-moves.md)
+- [Catching up a member after trimming](member-installation.md)
+- [A commit time for each position](commit-time.md)
+- [Commit times from clocks that agree now](clock-agreement.md)
+- [A leader whose two clocks both stop](suspended-leader.md)
+
+## Disks and restores
+
+- [The write-ahead log](write-ahead-log.md)
+- [Verifying entries before they are synced](entry-checksums.md)
+- [Returning with an empty, old or damaged disk](disk-recovery.md)
+- [A restarted member votes only with proof](disk-proofs.md)
+- [Copies, restores and generations](restores.md)
+- [One restore manifest instead of the nodes' backup check](restore-manifest.md)
+- [Starting from the archive](archive-restore.md)
+- [Resuming after a restore](resuming-after-a-restore.md)
+- [Batch compression](compression.md)
+- [Stored-data fixtures](fixtures.md)
+
+## Transaction IDs
+
+- [The ID index: a specialized LSM tree in place of fjall](id-index.md)
+- [The ID index never runs ahead of its own log](id-index-behind-the-log.md)
+- [Expiry of UUIDv7 IDs](id-expiry.md)
+- [IDs expire only by a client's policy](id-policies.md)
+- [An upgrade's comparison of IDs waits for every member](id-comparison-waits.md)
+- [Look-ups by ID](lookups.md)
+- [A lookup's statuses are of one epoch](lookup-epochs.md)
+
+## Replicas and history
+
+- [How a replica reads the lanes](replica.md)
+- [Finding a replica that has diverged](replica-divergence.md)
+- [A replica releases only what a peer has confirmed](result-confirmation.md)
+- [A peer confirms hashes, not the copies that an answer is built from](damaged-answers.md)
+- [Snapshots](snapshots.md)
+- [Trimming to a base snapshot](base-snapshots.md)
+- [Scrubbing the results](result-scrub.md)
+- [Checkpoints, packing and trimming](log-retention.md)
+- [The archive](archive.md)
+- [Ledger: account layout, interest run and digest](ledger.md)
+- [Statements: an index of entries on selected replicas](statements.md)
+- [Tails for 900 banks](tail-index.md)
+- [Subscribers and exports share their reads](subscribers.md)
+
+## Feeds
+
+- [Bounded feeds and ranges](feeds.md)
+- [Fan-out trees](fan-out.md)
+- [What limited the replicas' rate](feed-rate.md)
+- [Latency while a replica or follower catches up](catch-up-latency.md)
+- [A replica that is down for 10 minutes](ten-minute-outage.md)
+
+## Clients and admission
+
+- [The client pipeline](client.md)
+- [One frame per client and round, and the CPU limit](client-cutoff.md)
+- [Admission by credit](credit.md)
+- [Fairness between banks](fairness.md)
+- [Overload](overload.md)
+- [Checksums for the remaining buffers of transactions and results](buffer-checksums.md)
+- [The HTTP API](http-api.md)
+- [CSV files and the Python package](files-and-python.md)
+- [Checking a file whole, and the order of its rows](file-checks.md)
+- [A last CSV row is refused if its last cell may be cut](refusing-cut-rows.md)
+- [`submit` retries each row itself](submit-retries.md)
+- [Inherited descriptors are duplicated, and permanent S3 errors fail at once](output-descriptors.md)
+
+## Operation
+
+- [Transport: the TLS stack and the I/O model](transport.md)
+- [Separate wire versions for clients and nodes](wire-versions.md)
+- [Changing clients, certificates and nodes while the cluster runs](access.md)
+- [Monitoring, planned restarts and backups](monitoring.md)
+- [`node wait` and `status` reported success falsely](false-success.md)
+- [Outages from outside the protocol](outages-outside-the-protocol.md)
+
+## Designs that are not in the product yet
+
+- [Batches as columns](columns.md)
+- [Control records and rule versions](control-records.md)
+
+## Measurements
+
+- [Reaching 1 million transactions per second](peak-load.md)
+- [The cost of a round](round-cost.md)
+- [The replica's cost per transaction and per round](replica-cost.md)
+- [Many processes on one machine](many-processes.md)
+- [Peak load on separate machines](separate-machines.md)
+- [Isolation on separate machines](fleet-isolation.md)
+- [1,000 machines](large-fleet.md)
+- [Measuring other systems through the link emulator](peer-comparison.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [The load generator](load-generator.md)
+- [The link emulator](link-emulator.md)
+- [Checking a run on several machines](distributed-benchmark.md)
+
+## Code and verification
+
+- [Assumptions about the kernel and libraries](assumptions.md)
+- [Checks of 0.3.0 outside CI](checks-of-0.3.0.md)
+- [CI's stages run side by side](ci-stages.md)
+- [Crate layout and message enums](crate-layout.md)
+- [End-to-end tests](end-to-end-tests.md)
+- [Scripted failure scenarios](failure-scenarios.md)
+- [The fault suite on real processes](fault-suite.md)
+- [Tests that failed by chance](flaky-tests.md)
+- [Fuzzing the decoders](fuzzing.md)
+- [Model checking the consensus core](model.md)
+- [Random runs with a persistent fault](persistent-fault-phase.md)
+- [Showing that the simulator catches bugs](planted-bugs.md)
+- [An independent check of the promises](promise-audit.md)
+- [The deterministic simulator](simulator.md)
+- [Review of changed tests](test-review.md)
+- [Review of the tests of commit times and of the clients' fixes](test-review-0.4.0-clocks-and-clients.md)
+- [Review of the tests that changed with the reviewers' fixes](test-review-0.4.0-later-changes.md)
+- [Independent test of the restore manifest](test-review-0.4.0-restore.md)
+- [Review of confirmed results, the fixed state machine and summary checksums](test-review-0.4.0-results.md)
+- [Review of the base snapshots' tests](test-review-0.4.0-retention.md)
+- [Review of the disk proofs, ID policies and wire versions](test-review-0.4.0-votes-and-ids.md)
