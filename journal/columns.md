@@ -1,6 +1,6 @@
 # Batches as columns
 
-**The product does not have this format yet.** A branch that ends in commit `129b6c39` implements it, and has the benchmark. The history of main has that branch, without its changes; `git cherry-pick` applies them. They are left out because it [slows replicas that take every byte](#what-the-implementation-costs),
+**The product does not have this format yet.** A branch from `61c9ec98` implements it, and has the benchmark; `git show e76b28d7:journal/patches/columns.patch | git am -3` applies it. It is left out because it [slows replicas that take every byte](#what-the-implementation-costs),
 and because its checks are incomplete.
 
 ## Problem
