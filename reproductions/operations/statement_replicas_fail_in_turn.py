@@ -115,7 +115,11 @@ class Faults:
 
     def inject_snapshot_loss(self, name):
         with self.stop_replicas(name):
-            for path in self.list_files(name, "snapshots/*.state"):
+            # A snapshot that had just begun at the kill has an empty file.
+            paths = [p for p in self.list_files(name, "snapshots/*.state") if p.stat().st_size]
+            if not paths:
+                raise SetupError(f"{name} has no snapshot")
+            for path in paths:
                 self.flip_random_bit(path)
 
     def inject_wipe(self, name):
