@@ -104,6 +104,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [1,000 machines](large-fleet.md)
 - [Measuring other systems through the link emulator](peer-comparison.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [What the replaced mechanisms of 0.4.0 cost](cost-of-the-replaced-mechanisms.md)
 - [The load generator](load-generator.md)
 - [The link emulator](link-emulator.md)
 - [Checking a run on several machines](distributed-benchmark.md)

@@ -16,6 +16,8 @@ A failed stage ended the run, so each run showed one failure. One test had hung 
 `cargo test` has no timeout per test, but prints a line whenever a test ends. Ten minutes without a line therefore end it, and its log names the tests that still ran.
 The ignored tests run under nextest, whose `threads-required` stands for the semaphore that tests share within one process. A test cluster counts as 4 CPUs instead of 8; the same tests pass on 2.
 
+A whole run now takes 1,526 s: 11 minutes for the first phase and 14 for the second.
+
 ## What went wrong first
 
 - The model waited for the debug build (350 s), and then ran alone for 272 s. It now has its own target directory.

@@ -29,3 +29,6 @@ The other weaker checks remain.
 | `permissions`, `divergence`, `transport/init.rs`, `inventory_and_manifest_are_read` | Stricter: further cases or assertions |
 | Wire samples and the manifest's fixture | As strict. The bytes of `client-2.txt` are unchanged. `node-3.txt` and the manifest changed in place, which is right only while their versions are unreleased. |
 | `IdRecord::new`, `get_position`, the horizon in `handle_reply`, `suspend_machine`, the match arm in `client_commands` | As strict: the same values and assertions |
+
+A second reading found the model's fixed seeds as strict, and so the skipping of empty snapshot files in `statement_replicas_fail_in_turn.py`. One more change is **weaker**: the random runs now confirm the disks of a lane in which
+a voter has renewed its identity or retired, so they no longer require such a lane to recover without the operator.
