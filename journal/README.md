@@ -46,6 +46,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Finding a replica that has diverged](replica-divergence.md)
 - [A replica releases only what a peer has confirmed](result-confirmation.md)
 - [A peer confirms hashes, not the copies that an answer is built from](damaged-answers.md)
+- [Checksums from the client to the leader, and back](attempt-checksums.md)
 - [Snapshots](snapshots.md)
 - [Trimming to a base snapshot](base-snapshots.md)
 - [Scrubbing the results](result-scrub.md)

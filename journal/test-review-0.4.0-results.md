@@ -16,7 +16,7 @@ Bits were flipped through `/proc/PID/mem` of a stopped process. The figures are 
 | 133 damages of a gateway, each of 200 IDs or memos | 284,740 | One run of three ordered 11 changed transactions. Not located; the likely cause is a stop between decryption and the first checksum, which only a client's checksum would cover. |
 
 After the fixes, 11 damages of a replica changed none of 133,670 answers, 1,572 reads and 149,426 tail rows. 224 flips of positions in a gateway still gave one of 140,810 answers the wrong result
-with the right position. The likely cause is the position of an attempt in `ResultTracker::waiters`, which has no checksum. This stays open.
+with the right position. The likely cause is the position of an attempt in `ResultTracker::waiters`, which has no checksum. [Both gateway findings are fixed](attempt-checksums.md).
 
 ## Other faults found
 

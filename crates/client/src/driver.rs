@@ -120,8 +120,9 @@ impl Link {
 }
 
 fn contains_position(response: &Response) -> bool {
-    matches!(response, Response::Answers { statuses, .. }
-        if statuses.iter().any(|(_, status)| status.get_position().is_some()))
+    response.as_answers().is_some_and(|(statuses, _)| {
+        statuses.iter().any(|(_, status)| status.get_position().is_some())
+    })
 }
 
 pub(crate) struct Driver {

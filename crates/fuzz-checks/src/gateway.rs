@@ -23,6 +23,7 @@ struct Harness {
     /// The open session of each client.
     sessions: BTreeMap<ClientId, SessionId>,
     session_count: u64,
+    bindings: BTreeMap<SessionId, ConnectionBinding>,
     unanswered_tags: BTreeMap<SessionId, Vec<AttemptTag>>,
     /// The valid transactions that were submitted and not forwarded, one per batch.
     forwardable: Vec<Batch>,
@@ -38,6 +39,7 @@ pub fn check_requests(input: &[u8]) -> bool {
         now: Timestamp(0),
         sessions: BTreeMap::new(),
         session_count: 0,
+        bindings: BTreeMap::new(),
         unanswered_tags: BTreeMap::new(),
         forwardable: Vec::new(),
         forwards: VecDeque::new(),
@@ -72,9 +74,14 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
     vec![join_chunks(&[announce, submit.clone(), wait, answer, status, submit, close])]
 }
 
+fn compute_checksum(tags: &[u64], batch: &Batch) -> SubmitChecksum {
+    let checksums = batch.iter().map(RecordChecksum::from_transaction);
+    SubmitChecksum::from_attempts(tags.iter().copied().zip(checksums))
+}
+
 impl Harness {
     fn send_request(&mut self, client_id: ClientId, frame: &[u8]) {
-        let Ok(request) = decode_message(&Bytes::copy_from_slice(frame)) else { return };
+        let Ok(request) = decode_message::<Request>(&Bytes::copy_from_slice(frame)) else { return };
         if !self.sessions.contains_key(&client_id) {
             self.session_count += 1;
             let session = SessionId(self.session_count);
@@ -83,8 +90,9 @@ impl Harness {
             self.deliver_input(Input::SessionOpened { session, identity });
         }
         let session = self.sessions[&client_id];
-        if let Request::Submit { tags, batch } = &request
+        if let Some((tags, batch)) = request.as_submit()
             && tags.len() == batch.get_count() as usize
+            && !matches!(request, Request::CheckedSubmit { checksum, .. } if checksum != self.bindings.entry(session).or_default().bind_submit(compute_checksum(tags, batch)))
         {
             self.unanswered_tags.entry(session).or_default().extend(tags);
             let valid_transactions = batch.iter().filter(|item| {
@@ -120,10 +128,11 @@ impl Harness {
                 _ => AdmissionResult::Refused(Refusal::Busy),
             }
         };
-        let admission_results =
+        let admission_results: Vec<_> =
             choices.iter().chain(&[0]).cycle().take(count).map(build_admission_result).collect();
         self.send_message(GatewayMessage::AdmissionResults {
             request_id,
+            checksum: AdmissionChecksum::from_results(request_id, &admission_results),
             admission_results,
             slack_us: Some(0),
             held_us: 0,
@@ -159,8 +168,8 @@ impl Harness {
             }
         }
         for (session, response) in outbox.responses {
-            let Response::Answers { statuses, .. } = response else { continue };
-            for (tag, status) in statuses {
+            let Some((statuses, _)) = response.as_answers() else { continue };
+            for &(tag, status) in statuses {
                 remove_item(self.unanswered_tags.entry(session).or_default(), &tag);
                 self.is_any_acknowledged |= status.is_acknowledged();
             }

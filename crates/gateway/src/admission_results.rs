@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AdmissionResult, DuplicateStatus, Endpoint, LaneId, NodeId, Position, Refusal, SubmitStatus,
-    Summary, Timestamp,
+    AdmissionResult, Checked, DuplicateStatus, Endpoint, LaneId, LogIndex, NodeId, Position,
+    Refusal, SubmitStatus, Summary, Term, Timestamp,
 };
 
 use super::Gateway;
@@ -23,9 +23,11 @@ pub(super) struct EntryWaiters {
     created_at: Timestamp,
     /// When the first of the attempts was sent to the leader.
     forwarded_at: Timestamp,
-    attempts: Vec<WaitingAttempt>,
+    /// The key is the lane, and the entry's index and term.
+    attempts: Vec<Checked<WaitingAttempt>>,
 }
 
+#[derive(Clone, Copy, Debug, Hash)]
 struct WaitingAttempt {
     attempt: Attempt,
     duplicate_status: DuplicateStatus,
@@ -41,7 +43,7 @@ impl Gateway {
         now: Timestamp,
         leader: NodeId,
         request_id: u64,
-        admission_results: Vec<AdmissionResult>,
+        admission_results: &[AdmissionResult],
         slack_us: Option<u32>,
         hold_duration: Duration,
     ) {
@@ -71,17 +73,17 @@ impl Gateway {
             }
         }
         let attempts = self.dispatcher.take_request(request_id).into_iter().flatten();
-        let mut admission_results = admission_results.into_iter();
-        for (lane, attempt) in attempts {
-            match (attempt, admission_results.next()) {
-                (Some(attempt), Some(admission_result)) => self.handle_admission_result(
+        let mut admission_results = admission_results.iter().copied();
+        for attempt in attempts {
+            match (attempt.map(|attempt| attempt.read_value()), admission_results.next()) {
+                (Some((lane, attempt)), Some(admission_result)) => self.handle_admission_result(
                     now,
                     sent_at.unwrap_or(now),
                     lane,
                     attempt,
                     admission_result,
                 ),
-                (Some(attempt), None) => {
+                (Some((_, attempt)), None) => {
                     self.sessions.finish_status(attempt, SubmitStatus::Unknown)
                 }
                 (None, _) => {}
@@ -114,9 +116,8 @@ impl Gateway {
             }
         };
         // The summary can arrive before the admission result.
-        let slots = self.order.get_slots(lane);
-        if slots.back().is_some_and(|last| last.header.index >= index) {
-            let slot = slots[slots.partition_point(|slot| slot.header.index < index)];
+        let next_slot = self.order.iter_slots(lane, |header| header.index < index).next();
+        if let Some(slot) = next_slot {
             let is_same_entry = (slot.header.index, slot.header.term) == (index, term);
             if is_same_entry && duplicate_status == DuplicateStatus::Original {
                 self.congestion.record_latency(now.duration_since(forwarded_at), 1);
@@ -127,7 +128,8 @@ impl Gateway {
         let waiters = (self.entries[lane.to_index()].entry((index, term))).or_insert_with(|| {
             EntryWaiters { created_at: now, forwarded_at, attempts: Vec::with_capacity(32) }
         });
-        waiters.attempts.push(WaitingAttempt { attempt, duplicate_status, offset });
+        let waiter = WaitingAttempt { attempt, duplicate_status, offset };
+        waiters.attempts.push(Checked::with_key((lane, (index, term)), waiter));
         self.waiter_count += 1;
     }
 
@@ -153,12 +155,18 @@ impl Gateway {
                     let count = waiters.attempts.len() as u64;
                     self.answers.ordering_latency.record_samples(latency, count);
                     // A retry can join an entry that is about to commit.
-                    if waiters.attempts[0].duplicate_status == DuplicateStatus::Original {
+                    if waiters.attempts[0].get_unverified().duplicate_status
+                        == DuplicateStatus::Original
+                    {
                         self.congestion.record_latency(latency, waiters.attempts.len());
                         self.slowness.record_entry(now, self.congestion.is_late(latency));
                     }
                 }
-                self.answer_waiters(waiters, (key == ordered_entry).then_some(slot.position));
+                self.answer_waiters(
+                    (slot.lane, key),
+                    waiters,
+                    (key == ordered_entry).then_some(slot.position),
+                );
             }
         }
         self.next_flush = now;
@@ -171,8 +179,12 @@ impl Gateway {
         self.dispatcher.abandon_lanes(lanes, |attempt| {
             self.sessions.finish_status(attempt, SubmitStatus::Unknown);
         });
-        for waiters in lanes.iter().flat_map(|lane| self.entries[lane.to_index()].values()) {
-            waiters.attempts.iter().for_each(|waiter| self.sessions.request_resend(waiter.attempt));
+        for &lane in lanes {
+            for (key, waiters) in &self.entries[lane.to_index()] {
+                for waiter in &waiters.attempts {
+                    self.sessions.request_resend(waiter.read_with_key((lane, key)).attempt);
+                }
+            }
         }
         self.next_flush = now;
     }
@@ -183,7 +195,7 @@ impl Gateway {
         });
         let mut expired = Vec::new();
         for (lane, entries) in (0..).map(LaneId).zip(&mut self.entries) {
-            expired.extend(entries.extract_if(.., |&(index, _), waiters| {
+            let expired_entries = entries.extract_if(.., |&(index, _), waiters| {
                 let timeout = if self.order.may_have_discarded(lane, index) {
                     DISCARDED_ENTRY_TIMEOUT
                 } else if self.dispatcher.has_leader(now, lane) {
@@ -192,15 +204,22 @@ impl Gateway {
                     LEADERLESS_ENTRY_TIMEOUT
                 };
                 now.duration_since(waiters.created_at) >= timeout
-            }));
+            });
+            expired.extend(expired_entries.map(|(key, waiters)| ((lane, key), waiters)));
         }
-        expired.into_iter().for_each(|(_, waiters)| self.answer_waiters(waiters, None));
+        expired.into_iter().for_each(|(entry, waiters)| self.answer_waiters(entry, waiters, None));
     }
 
     /// Answers the waiters of an entry whose batch starts at `first_position`, if that is known.
-    fn answer_waiters(&mut self, waiters: EntryWaiters, first_position: Option<Position>) {
+    fn answer_waiters(
+        &mut self,
+        entry: (LaneId, (LogIndex, Term)),
+        waiters: EntryWaiters,
+        first_position: Option<Position>,
+    ) {
         self.waiter_count -= waiters.attempts.len();
-        for WaitingAttempt { attempt, duplicate_status, offset } in waiters.attempts {
+        for waiter in waiters.attempts {
+            let WaitingAttempt { attempt, duplicate_status, offset } = waiter.read_with_key(entry);
             let position = first_position.map(|first| Position(first.0 + u64::from(offset)));
             self.answer_attempt(attempt, duplicate_status, position);
         }

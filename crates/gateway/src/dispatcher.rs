@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    BatchBuilder, Endpoint, ForwardChecksum, LaneId, LaneMessage, NodeId, Outbox, RecordChecksum,
-    Refusal, Role, Term, Timestamp, Transaction,
+    BatchBuilder, Checked, Endpoint, ForwardChecksum, LaneId, LaneMessage, NodeId, Outbox,
+    RecordChecksum, Refusal, Role, Term, Timestamp, Transaction,
 };
 use lanecast_timing::RoundCutoff;
 
@@ -38,21 +38,26 @@ struct Leadership {
     full_disk_until: Timestamp,
 }
 
+/// An attempt and its lane; `None` once the gateway has abandoned it.
+type SentAttempt = Option<Checked<(LaneId, Attempt)>>;
+
 /// What is being gathered for, or is in flight to, one leader.
 #[derive(Default)]
 struct LeaderQueue {
     batch: BatchBuilder,
     checksum: ForwardChecksum,
-    attempts: Vec<(LaneId, Option<Attempt>)>,
+    lanes: Vec<LaneId>,
+    attempts: Vec<SentAttempt>,
     unanswered_bytes: usize,
 }
 
 struct SentRequest {
-    leader: NodeId,
+    /// The key is the request ID.
+    leader: Checked<NodeId>,
     sent_at: Timestamp,
     byte_count: usize,
-    /// One element per transaction; `None` once the gateway has abandoned the attempt.
-    attempts: Vec<(LaneId, Option<Attempt>)>,
+    /// One element per transaction.
+    attempts: Vec<SentAttempt>,
 }
 
 pub struct Dispatcher {
@@ -61,7 +66,8 @@ pub struct Dispatcher {
     leaderships: Vec<Leadership>,
     queues: BTreeMap<NodeId, LeaderQueue>,
     requests: BTreeMap<u64, SentRequest>,
-    next_request_id: u64,
+    /// A repeated ID would give one request the admission results of another.
+    next_request_id: Checked<u64>,
     /// Set while a queue has transactions.
     flush_time: Option<Timestamp>,
     /// The rounds that have completed since `flush_time` was set.
@@ -78,7 +84,7 @@ impl Dispatcher {
             leaderships: vec![Leadership::default(); lane_count],
             queues: BTreeMap::new(),
             requests: BTreeMap::new(),
-            next_request_id: first_request_id,
+            next_request_id: Checked::new(first_request_id),
             flush_time: None,
             waited_round_count: 0,
             transaction_count: 0,
@@ -151,7 +157,8 @@ impl Dispatcher {
         self.transaction_count = self.transaction_count.saturating_add(1);
         queue.batch.push(transaction);
         queue.checksum.add_record(lane, checksum);
-        queue.attempts.push((lane, Some(attempt)));
+        queue.lanes.push(lane);
+        queue.attempts.push(Some(Checked::new((lane, attempt))));
         if queue.batch.get_byte_count() >= REQUEST_BYTES_MAX {
             self.send_request(now, leader, outbox);
         }
@@ -195,9 +202,10 @@ impl Dispatcher {
     }
 
     /// Removes the request and returns the lane and attempt of each of its transactions.
-    pub fn take_request(&mut self, request_id: u64) -> Option<Vec<(LaneId, Option<Attempt>)>> {
+    pub fn take_request(&mut self, request_id: u64) -> Option<Vec<SentAttempt>> {
         let request = self.requests.remove(&request_id)?;
-        self.queues.entry(request.leader).or_default().unanswered_bytes -= request.byte_count;
+        let leader = request.leader.read_with_key(request_id);
+        self.queues.entry(leader).or_default().unanswered_bytes -= request.byte_count;
         Some(request.attempts)
     }
 
@@ -205,9 +213,11 @@ impl Dispatcher {
     pub fn abandon_lanes(&mut self, lanes: &[LaneId], mut abandon: impl FnMut(Attempt)) {
         let sent = self.requests.values_mut().flat_map(|request| &mut request.attempts);
         let queued = self.queues.values_mut().flat_map(|queue| &mut queue.attempts);
-        for (lane, attempt) in sent.chain(queued) {
-            if let Some(attempt) = attempt.take_if(|_| lanes.contains(lane)) {
-                abandon(attempt);
+        for attempt in sent.chain(queued) {
+            if let Some(attempt) =
+                attempt.take_if(|attempt| lanes.contains(&attempt.read_value().0))
+            {
+                abandon(attempt.read_value().1);
             }
         }
     }
@@ -218,21 +228,24 @@ impl Dispatcher {
             && now.duration_since(request.sent_at) >= REQUEST_TIMEOUT
         {
             let attempts = self.take_request(request_id).into_iter().flatten();
-            attempts.filter_map(|(_, attempt)| attempt).for_each(&mut abandon);
+            attempts.flatten().for_each(|attempt| abandon(attempt.read_value().1));
         }
     }
 
     fn send_request(&mut self, now: Timestamp, leader: NodeId, outbox: &mut Outbox) {
         let queue = self.queues.entry(leader).or_default();
-        let (byte_count, request_id) = (queue.batch.get_byte_count(), self.next_request_id);
-        self.next_request_id += 1;
+        let (byte_count, request_id) =
+            (queue.batch.get_byte_count(), self.next_request_id.read_value());
+        self.next_request_id = Checked::new(request_id + 1);
         queue.unanswered_bytes += byte_count;
         let attempts: Vec<_> = queue.attempts.drain(..).collect();
-        let lanes = attempts.iter().map(|&(lane, _)| lane).collect();
-        let (checksum, batch) = (std::mem::take(&mut queue.checksum), queue.batch.take_batch());
+        let lanes = queue.lanes.drain(..).collect();
+        let checksum = std::mem::take(&mut queue.checksum).bind_request(request_id);
+        let batch = queue.batch.take_batch();
         let message =
             LaneMessage::Forward { request_id, unix_ms: self.unix_ms, lanes, checksum, batch };
         outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
+        let leader = Checked::with_key(request_id, leader);
         self.requests
             .insert(request_id, SentRequest { leader, sent_at: now, byte_count, attempts });
     }

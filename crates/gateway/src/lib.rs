@@ -7,10 +7,12 @@
 //! has admitted.
 //!
 //! An attempt passes through `submissions`, `dispatcher`, `admission_results` and `results`, in that order.
+//! Wherever it waits, it is `Checked` together with what is known of it, so damaged memory stops the process instead of changing an answer.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission_results;
+mod answer_queue;
 mod congestion;
 mod credit;
 mod dispatcher;
@@ -153,7 +155,9 @@ impl Gateway {
         let now = self.clock.read_time(raw_now);
         match input {
             Input::Message { source, message } => {
-                self.handle_message(raw_now, source, message, outbox)
+                self.handle_message(raw_now, source, &message, outbox);
+                // It was verified on arrival, and has since waited in a queue. No answer has left yet.
+                assert!(message.is_intact(), "{message:?} is corrupt in this process's memory");
             }
             Input::SessionOpened { session, identity } => {
                 self.sessions.open_session(session, &identity, &self.config);
@@ -211,7 +215,10 @@ impl Gateway {
         let Some(client) = self.sessions.find_session(session) else { return };
         match request {
             Request::Submit { tags, batch } => {
-                self.handle_submit(now, session, tags, batch, outbox)
+                self.handle_submit(now, session, &tags, None, batch, outbox)
+            }
+            Request::CheckedSubmit { tags, checksum, batch } => {
+                self.handle_submit(now, session, &tags, Some(checksum), batch, outbox)
             }
             Request::CutoffProbe { sent_at } => {
                 let slack_us = self.cutoff.get_slack(now).map(|slack| slack.as_micros() as u64);
@@ -245,16 +252,17 @@ impl Gateway {
         &mut self,
         raw_now: Timestamp,
         source: Endpoint,
-        message: GatewayMessage,
+        message: &GatewayMessage,
         outbox: &mut Outbox,
     ) {
         let now = self.clock.read_time(raw_now);
-        match message {
+        match *message {
             GatewayMessage::AdmissionResults {
                 request_id,
-                admission_results,
+                ref admission_results,
                 slack_us,
                 held_us,
+                ..
             } => {
                 self.handle_admission_results(
                     now,
@@ -265,8 +273,8 @@ impl Gateway {
                     Duration::from_micros(held_us.into()),
                 );
             }
-            GatewayMessage::Summary(summary) => self.handle_summary(now, source, &summary),
-            GatewayMessage::Leaderships { leaderships, is_disk_full, is_degraded } => {
+            GatewayMessage::Summary(ref summary) => self.handle_summary(now, source, summary),
+            GatewayMessage::Leaderships { ref leaderships, is_disk_full, is_degraded } => {
                 if source.node == self.node {
                     if is_degraded {
                         self.slowness.record_slowness(now);
@@ -283,26 +291,28 @@ impl Gateway {
                     lanes.for_each(|(lane, _)| self.dispatcher.record_full_disk(now, lane));
                 }
                 let changed_lanes =
-                    self.dispatcher.handle_leaderships(now, source.node, &leaderships);
+                    self.dispatcher.handle_leaderships(now, source.node, leaderships);
                 if !changed_lanes.is_empty() {
                     self.handle_new_leaders(now, &changed_lanes);
                 }
                 self.drop_unreachable_leader(now, source.node);
             }
-            GatewayMessage::Results { start, end, rejections, .. } => {
+            GatewayMessage::Results { start, end, ref rejections, .. } => {
                 self.results.handle_results(
                     now,
                     source,
                     start..end,
-                    &rejections,
+                    rejections,
                     &mut self.sessions,
                 );
             }
-            GatewayMessage::ResultLookupReply { results, .. } => {
-                self.results.handle_lookup_reply(&results, &mut self.sessions);
-                self.lookups.handle_results(&results);
+            GatewayMessage::ResultLookupReply { ref results, .. } => {
+                self.results.handle_lookup_reply(results, &mut self.sessions);
+                self.lookups.handle_results(results);
             }
-            GatewayMessage::IdQueryReply(reply) => self.lookups.handle_reply(&reply, &self.order),
+            GatewayMessage::IdQueryReply(ref reply) => {
+                self.lookups.handle_reply(reply, &self.order)
+            }
             GatewayMessage::LinkProbe { is_answered } => {
                 self.handle_link_probe(now, source.node, is_answered);
                 outbox.send_message(source, LaneMessage::LinkReply);

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AttemptTag, Batch, ClientId, ClientLimits, LimitsConfig, RecordChecksum, Refusal, SessionId,
-    SubmitStatus, Timestamp, TokenBucket,
+    AttemptTag, Batch, Checked, ClientId, ClientLimits, LimitsConfig, RecordChecksum, Refusal,
+    SessionId, SubmitStatus, Timestamp, TokenBucket,
 };
 
 use crate::congestion::{Usage, UsualRate, Windows};
@@ -37,10 +37,9 @@ pub struct QuotaIndex(u32);
 /// A `Submit` request whose attempts from `next_index` on are neither forwarded nor refused.
 pub struct QueuedRequest {
     pub session: SessionId,
-    pub tags: Vec<AttemptTag>,
     pub batch: Batch,
-    /// One element per record, computed when the request arrived.
-    pub checksums: Vec<RecordChecksum>,
+    /// One element per record. The key is `session`.
+    pub attempts: Vec<Checked<(AttemptTag, RecordChecksum)>>,
     pub next_index: usize,
     pub received_at: Timestamp,
 }

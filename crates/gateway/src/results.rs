@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use lanecast_merge::Subscription;
 use lanecast_protocol::{
-    CommitTime, Endpoint, Outbox, Position, ReplicaMessage, ResultCode, Timestamp,
+    Checked, CommitTime, Endpoint, Outbox, Position, ReplicaMessage, ResultCode, Timestamp,
 };
 
 use super::sessions::{Attempt, Sessions};
@@ -30,9 +30,9 @@ pub struct ResultTracker {
     window: ResultWindow,
     /// The attempts that were at or past the end of the window, in the order of their statuses.
     /// That is nearly the order of their positions; one that is out of order waits a little longer.
-    waiters: VecDeque<(Position, Attempt)>,
-    /// The attempts before the start of the window.
-    lookups: BTreeMap<Position, Vec<Attempt>>,
+    waiters: VecDeque<Checked<(Position, Attempt)>>,
+    /// The attempts before the start of the window. The key of each is its position.
+    lookups: BTreeMap<Position, Vec<Checked<Attempt>>>,
     lookup_count: usize,
     unsent_lookups: Vec<Position>,
     /// Where the next repeat starts, so that positions which no replica has do not block the others.
@@ -111,14 +111,14 @@ impl ResultTracker {
         if let Some(result) = self.window.find_result(position) {
             sessions.finish_result(attempt, Some(result));
         } else if position >= window.end && self.waiters.len() < WAITER_COUNT_MAX {
-            self.waiters.push_back((position, attempt));
+            self.waiters.push_back(Checked::new((position, attempt)));
         } else if position < window.start {
             if self.lookup_count == LOOKUP_COUNT_MAX
                 && let Some(&lowest) = self.lookups.keys().next()
             {
                 self.finish_lookup(lowest, None, sessions);
             }
-            self.lookups.entry(position).or_default().push(attempt);
+            self.lookups.entry(position).or_default().push(Checked::with_key(position, attempt));
             self.lookup_count += 1;
             self.unsent_lookups.push(position);
         } else {
@@ -139,9 +139,10 @@ impl ResultTracker {
         else {
             return;
         };
-        while let Some((position, attempt)) =
-            self.waiters.pop_front_if(|(position, _)| *position < range.end)
+        while let Some((position, attempt)) = self.waiters.front().map(Checked::read_value)
+            && position < range.end
         {
+            self.waiters.pop_front();
             if position >= new_start {
                 // A search of the whole window would miss the CPU cache several times.
                 let rejection = rejections.binary_search_by_key(&position, |rejection| rejection.0);
@@ -171,7 +172,7 @@ impl ResultTracker {
     ) {
         for attempt in self.lookups.remove(&position).into_iter().flatten() {
             self.lookup_count -= 1;
-            sessions.finish_result(attempt, result);
+            sessions.finish_result(attempt.read_with_key(position), result);
         }
     }
 

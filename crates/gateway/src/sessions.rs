@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 use lanecast_protocol::limits::CONGESTED_SILENCE;
@@ -10,12 +11,11 @@ use lanecast_protocol::{
     Position, Refusal, Response, ResultCode, SessionId, SubmitStatus, Timestamp, Transaction,
 };
 
+use super::answer_queue::AnswerQueue;
 use super::credit::{CreditTerms, SessionCredit};
 use super::quotas::{Quota, QuotaIndex, Quotas};
 
 const OUTAGE_CREDIT_BYTES: usize = 4 << 20;
-/// The most statuses, and the most results, in one frame.
-const ANSWER_COUNT_MAX: usize = 1 << 16;
 
 /// One attempt of one session.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,6 +31,14 @@ pub struct Attempt {
 impl Attempt {
     pub fn get_cost(self) -> usize {
         usize::from(self.record_bytes) + usize::from(self.index_cost)
+    }
+}
+
+/// Covers the fields that select the recipient of an answer. The others affect only the windows.
+impl Hash for Attempt {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.session, self.tag).hash(state);
     }
 }
 
@@ -51,8 +59,7 @@ pub struct Session {
     pub unanswered_count: usize,
     /// The acknowledged attempts that still await their result.
     acknowledged_count: usize,
-    pub statuses: Vec<(AttemptTag, SubmitStatus)>,
-    results: Vec<(AttemptTag, ResultCode)>,
+    pub answers: AnswerQueue,
     /// The reply to the last probe, which waits for the next frame.
     pub cutoff: Option<Timestamp>,
     sent_at: Timestamp,
@@ -124,8 +131,7 @@ impl Sessions {
             paused_until: Timestamp::default(),
             unanswered_count: 0,
             acknowledged_count: 0,
-            statuses: Vec::new(),
-            results: Vec::new(),
+            answers: AnswerQueue::default(),
             cutoff: None,
             sent_at: Timestamp::default(),
         };
@@ -189,14 +195,14 @@ impl Sessions {
         if let Some(session) = self.find_session(attempt.session) {
             session.unanswered_count -= 1;
             session.acknowledged_count += usize::from(status.is_acknowledged());
-            session.statuses.push((attempt.tag, status));
+            session.answers.push_status(attempt.tag, status);
         }
     }
 
     /// Tells the client to submit `attempt` again, while the gateway keeps waiting for it.
     pub fn request_resend(&mut self, attempt: Attempt) {
         if let Some(session) = self.find_session(attempt.session) {
-            session.statuses.push((attempt.tag, SubmitStatus::Unknown));
+            session.answers.push_status(attempt.tag, SubmitStatus::Unknown);
         }
     }
 
@@ -204,7 +210,9 @@ impl Sessions {
     pub fn finish_result(&mut self, attempt: Attempt, result: Option<ResultCode>) {
         if let Some(session) = self.find_session(attempt.session) {
             session.acknowledged_count -= 1;
-            session.results.extend(result.map(|result| (attempt.tag, result)));
+            if let Some(result) = result {
+                session.answers.push_result(attempt.tag, result);
+            }
         }
     }
 
@@ -218,7 +226,7 @@ impl Sessions {
         let mut is_any_waiting = false;
         // Writing to all sessions takes milliseconds, so those with the most answers go first.
         let mut sessions: Vec<_> = self.sessions.iter_mut().collect();
-        sessions.sort_by_key(|(_, session)| Reverse(session.statuses.len()));
+        sessions.sort_by_key(|(_, session)| Reverse(session.answers.get_status_count()));
         for (&id, session) in sessions {
             let quota = self.quotas.get_quota(session.quota);
             quota.active_session_count -= usize::from(session.is_active);
@@ -235,31 +243,22 @@ impl Sessions {
             let is_waiting = session.unanswered_count + session.acknowledged_count > 0
                 || now < session.paused_until;
             let silence = now.duration_since(session.sent_at);
-            let has_extra_delay = session.credit.is_congested() && session.results.is_empty();
+            let has_extra_delay = session.credit.is_congested() && !session.answers.has_results();
             let extra_delay = if has_extra_delay { CONGESTED_SILENCE } else { Duration::ZERO };
-            let mut is_due = !session.statuses.is_empty()
+            let mut is_due = session.answers.has_statuses()
                 || (has_credit_frame && is_waiting)
-                || (!session.results.is_empty() && !is_waiting)
+                || (session.answers.has_results() && !is_waiting)
                 || (is_waiting && silence >= self.keepalive_delay + extra_delay);
             if let Some(cutoff) = session.cutoff.take_if(|_| is_due) {
                 outbox.send_response(id, Response::Cutoff(cutoff));
             }
             while is_due {
-                let statuses = take_answers(&mut session.statuses);
-                // A result never overtakes its status.
-                let has_more_statuses = !session.statuses.is_empty();
-                let results =
-                    if has_more_statuses { Vec::new() } else { take_answers(&mut session.results) };
-                outbox.send_response(id, Response::Answers { statuses, results });
+                outbox.send_response(id, session.answers.take_frame());
                 session.sent_at = now;
-                is_due = has_more_statuses || !session.results.is_empty();
+                is_due = session.answers.has_statuses() || session.answers.has_results();
             }
             is_any_waiting |= is_waiting;
         }
         is_any_waiting
     }
-}
-
-fn take_answers<T>(answers: &mut Vec<T>) -> Vec<T> {
-    answers.drain(..answers.len().min(ANSWER_COUNT_MAX)).collect()
 }

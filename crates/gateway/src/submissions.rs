@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use lanecast_protocol::{
-    AttemptTag, Batch, ErrorKind, Outbox, RecordChecksum, Refusal, Response, SessionId,
-    SubmitStatus, Timestamp,
+    AttemptTag, Batch, Checked, ConnectionBinding, ErrorKind, Outbox, RecordChecksum, Refusal,
+    Response, SessionId, SubmitChecksum, SubmitStatus, Timestamp,
 };
 
 use crate::Gateway;
@@ -24,22 +24,50 @@ const QUEUED_BYTES_MAX: usize = 256 << 20;
 /// The most attempts of all sessions that wait for a summary. Further ones are refused as `busy`.
 const WAITER_COUNT_MAX: usize = 1 << 23;
 
+/// Returns the tag and checksum of each record of a request, or why the request is malformed. The values that
+/// are kept are those that `expected_checksum` has confirmed.
+fn check_attempts(
+    session: SessionId,
+    binding: &mut ConnectionBinding,
+    tags: &[AttemptTag],
+    expected_checksum: Option<SubmitChecksum>,
+    batch: &Batch,
+) -> Result<Vec<Checked<(AttemptTag, RecordChecksum)>>, String> {
+    let (tag_count, count) = (tags.len(), batch.get_count() as usize);
+    if tag_count != count {
+        return Err(format!("Submit has {tag_count} tags for {count} transactions"));
+    }
+    let (mut attempts, mut checksum) = (Vec::with_capacity(count), SubmitChecksum::default());
+    for (&tag, transaction) in tags.iter().zip(batch.iter()) {
+        let record_checksum = RecordChecksum::from_transaction(transaction);
+        checksum.add_attempt(tag, record_checksum);
+        attempts.push(Checked::with_key(session, (tag, record_checksum)));
+    }
+    if expected_checksum.is_some_and(|expected| expected != binding.bind_submit(checksum)) {
+        return Err("CheckedSubmit does not match its checksum; check the memory of the client and the gateway".to_owned());
+    }
+    Ok(attempts)
+}
+
 impl Gateway {
     pub(super) fn handle_submit(
         &mut self,
         now: Timestamp,
         session_id: SessionId,
-        tags: Vec<AttemptTag>,
+        tags: &[AttemptTag],
+        checksum: Option<SubmitChecksum>,
         batch: Batch,
         outbox: &mut Outbox,
     ) {
-        let (tag_count, count) = (tags.len(), batch.get_count() as usize);
-        if tag_count != count {
-            let message = format!("Submit has {tag_count} tags for {count} transactions");
-            outbox
-                .send_response(session_id, Response::Error { kind: ErrorKind::Malformed, message });
-            return;
-        }
+        let binding = &mut self.sessions.get_session_and_quota(session_id).0.answers.binding;
+        let attempts = match check_attempts(session_id, binding, tags, checksum, &batch) {
+            Ok(attempts) => attempts,
+            Err(message) => {
+                let error = Response::Error { kind: ErrorKind::Malformed, message };
+                return outbox.send_response(session_id, error);
+            }
+        };
+        let count = attempts.len();
         let (session, quota) = self.sessions.get_session_and_quota(session_id);
         let (quota_index, byte_count) = (session.quota, batch.as_bytes().len());
         let excess_bytes = session.credit.record_request(byte_count);
@@ -48,13 +76,10 @@ impl Gateway {
             (quota.queued_bytes, quota.record_bytes) =
                 (quota.queued_bytes + byte_count, byte_count / count);
             self.queued_bytes += byte_count;
-            let mut checksums = Vec::with_capacity(count);
-            checksums.extend(batch.iter().map(RecordChecksum::from_transaction));
             let request = QueuedRequest {
                 session: session_id,
-                tags,
                 batch,
-                checksums,
+                attempts,
                 next_index: 0,
                 received_at: now,
             };
@@ -95,12 +120,20 @@ impl Gateway {
                 && self.queued_bytes <= QUEUED_BYTES_MAX;
             let (session, quota) = self.sessions.get_session_and_quota(request.session);
             let (mut byte_count, mut invalid_bytes) = (0, 0);
-            let attempts = request.tags.iter().zip(request.batch.iter()).skip(request.next_index);
-            for (&tag, transaction) in attempts {
+            let attempts =
+                request.attempts.iter().zip(request.batch.iter()).skip(request.next_index);
+            for (attempt, transaction) in attempts {
+                let (tag, checksum) = attempt.read_with_key(request.session);
                 let record_bytes = transaction.get_record_bytes();
                 // `Some(Ok)` if forwarded, `Some(Err)` if refused, `None` if the attempt must wait.
                 let outcome = 'attempt: {
                     if let Err(refusal) = session.check_transaction(transaction) {
+                        // This refusal is final, and no leader verifies the record.
+                        let is_intact = RecordChecksum::from_transaction(transaction) == checksum;
+                        assert!(
+                            is_intact,
+                            "the record of tag={tag} is corrupt in this process's memory"
+                        );
                         invalid_bytes += record_bytes;
                         break 'attempt Some(Err(refusal));
                     }
@@ -128,7 +161,7 @@ impl Gateway {
                         lane,
                         attempt,
                         transaction,
-                        request.checksums[request.next_index],
+                        checksum,
                         outbox,
                     );
                     Some(result.map(|()| quota.add_attempt(attempt)))
@@ -136,7 +169,7 @@ impl Gateway {
                 let Some(result) = outcome else { break };
                 if let Err(refusal) = result {
                     session.unanswered_count -= 1;
-                    session.statuses.push((tag, SubmitStatus::Refused(refusal)));
+                    session.answers.push_status(tag, SubmitStatus::Refused(refusal));
                 }
                 request.next_index += 1;
                 byte_count += record_bytes;
@@ -145,7 +178,7 @@ impl Gateway {
             quota.queued_bytes -= byte_count;
             self.queued_bytes -= byte_count;
             let (session_id, is_waiting) =
-                (request.session, request.next_index < request.tags.len());
+                (request.session, request.next_index < request.attempts.len());
             if is_waiting {
                 quota.queue.push_front(request);
             }

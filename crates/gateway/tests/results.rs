@@ -80,12 +80,13 @@ impl Harness {
             _ => None,
         });
         let duplicate_status = DuplicateStatus::Duplicate;
+        let request_id = request_id.expect("the gateway forwards the transaction");
+        let admission_results =
+            vec![AdmissionResult::Final { duplicate_status, position: POSITION }];
         let message = GatewayMessage::AdmissionResults {
-            request_id: request_id.expect("the gateway forwards the transaction"),
-            admission_results: vec![AdmissionResult::Final {
-                duplicate_status,
-                position: POSITION,
-            }],
+            request_id,
+            checksum: AdmissionChecksum::from_results(request_id, &admission_results),
+            admission_results,
             slack_us: None,
             held_us: 0,
         };

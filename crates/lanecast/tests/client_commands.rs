@@ -95,6 +95,7 @@ impl SerialOrder {
             | Request::LaneBatches
             | Request::ScrubResults { .. }
             | Request::ConfirmDisk
+            | Request::CheckedSubmit { .. }
             | Request::ReplicaList
             | Request::Query { .. }
             | Request::LookUp { .. } => {

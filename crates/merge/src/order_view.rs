@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, LaneId, LogIndex, NodeConfig, OrderPoint, Outbox, Slot,
-    Summary, Timestamp,
+    BatchHeader, Checked, ClusterConfig, Endpoint, EntryId, LaneId, LogIndex, NodeConfig,
+    OrderPoint, Outbox, Slot, Summary, Timestamp,
 };
 
 use crate::summary_check::{SummaryCheck, SummaryEffect};
@@ -15,7 +15,7 @@ pub struct OrderView {
     subscription: SummarySubscription,
     check: SummaryCheck,
     roots: Vec<Endpoint>,
-    slots: Vec<VecDeque<Slot>>,
+    slots: Vec<VecDeque<Checked<Slot>>>,
     /// Per lane, a bound on the indexes of the slots at or below the low watermark, once one is known.
     discarded_bounds: Vec<Option<LogIndex>>,
     /// Per lane, the last committed entry that a summary has named.
@@ -80,7 +80,7 @@ impl OrderView {
             }
         };
         for slot in new_slots {
-            self.slots[slot.lane.to_index()].push_back(*slot);
+            self.slots[slot.lane.to_index()].push_back(Checked::new(*slot));
         }
         if summary.after_round > self.end.round {
             self.discarded_bounds.fill(None);
@@ -95,18 +95,32 @@ impl OrderView {
         if summary.low_watermark > self.low_watermark {
             self.low_watermark = summary.low_watermark;
             for (slots, bound) in self.slots.iter_mut().zip(&mut self.discarded_bounds) {
-                while let Some(slot) =
-                    slots.pop_front_if(|slot| slot.header.round <= self.low_watermark.round)
+                while let Some(slot) = slots
+                    .pop_front_if(|slot| slot.read_value().header.round <= self.low_watermark.round)
                 {
-                    *bound = bound.map(|index| index.max(slot.header.index));
+                    *bound = bound.map(|index| index.max(slot.read_value().header.index));
                 }
             }
         }
         Some(new_slots)
     }
 
-    pub fn get_slots(&self, lane: LaneId) -> &VecDeque<Slot> {
-        &self.slots[lane.to_index()]
+    /// Returns the slots of `lane` in order, after the prefix for which `is_skipped` holds.
+    #[inline]
+    pub fn iter_slots(
+        &self,
+        lane: LaneId,
+        is_skipped: impl Fn(&BatchHeader) -> bool,
+    ) -> impl Iterator<Item = Slot> {
+        let slots = &self.slots[lane.to_index()];
+        let is_earlier = |slot: &Checked<Slot>| is_skipped(&slot.get_unverified().header);
+        // Most calls are for an entry that no summary has named yet.
+        let start = if slots.back().is_none_or(is_earlier) {
+            slots.len()
+        } else {
+            slots.partition_point(is_earlier)
+        };
+        slots.range(start..).map(Checked::read_value)
     }
 
     /// Returns whether the slot of an entry may have been discarded or passed over.

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{PAYLOAD_BYTES_MAX, TRANSACTION_ID_BYTES_MAX};
 use crate::{
-    Batch, CommitTime, EntryId, Epoch, IdStatus, IdTime, Message, Position, ProcessStatus,
-    ResultCode, RoleStatus, Round, SnapshotManifest, Timestamp,
+    AnswerChecksum, Batch, CommitTime, EntryId, Epoch, IdStatus, IdTime, Message, Position,
+    ProcessStatus, ResultCode, RoleStatus, Round, SnapshotManifest, SubmitChecksum, Timestamp,
 };
 
 /// A client's own label for one attempt to submit one transaction, echoed in the answers.
@@ -80,6 +80,14 @@ pub enum Request {
     /// From the operator to a replica: a new `request_id` makes it read all its results, and repair the damaged
     /// ones. [`Response::ResultScrub`] has the progress.
     ScrubResults { request_id: u64 },
+    /// A `Submit` that the gateway refuses as [`ErrorKind::Malformed`] unless it matches `checksum`. From then on
+    /// the session gets [`Response::CheckedAnswers`].
+    CheckedSubmit {
+        tags: Vec<AttemptTag>,
+        checksum: SubmitChecksum,
+        #[serde(skip)]
+        batch: Batch,
+    },
 }
 
 /// A frame from a node to a client.
@@ -156,6 +164,12 @@ pub enum Response {
         /// The blocks that are still to be read or repaired. Those that no replica has do not count.
         pending_block_count: u64,
     },
+    /// Replaces `Answers` after a [`Request::CheckedSubmit`]. If `checksum` does not match, treat the connection as lost.
+    CheckedAnswers {
+        statuses: Vec<(AttemptTag, SubmitStatus)>,
+        results: Vec<(AttemptTag, ResultCode)>,
+        checksum: AnswerChecksum,
+    },
 }
 
 /// How much a session may submit. Sizes are those of the records.
@@ -199,7 +213,7 @@ pub enum ErrorKind {
 }
 
 /// The answer to a submission.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SubmitStatus {
     /// Acknowledged at this position.
     Ordered(Position),
@@ -215,7 +229,7 @@ pub enum SubmitStatus {
 }
 
 /// The reason why an attempt was not recorded.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the transaction ID must have 1 to {TRANSACTION_ID_BYTES_MAX} bytes")]
     InvalidId,
@@ -314,9 +328,38 @@ impl SubmitStatus {
     }
 }
 
+impl Request {
+    /// Returns the tags and the batch of a `Submit` or a `CheckedSubmit`.
+    pub fn as_submit(&self) -> Option<(&[AttemptTag], &Batch)> {
+        match self {
+            Request::Submit { tags, batch } | Request::CheckedSubmit { tags, batch, .. } => {
+                Some((tags, batch))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The statuses and the results of one frame.
+pub type FrameAnswers<'a> = (&'a [(AttemptTag, SubmitStatus)], &'a [(AttemptTag, ResultCode)]);
+
+impl Response {
+    /// Returns the content of `Answers` or `CheckedAnswers`, without verifying it.
+    pub fn as_answers(&self) -> Option<FrameAnswers<'_>> {
+        match self {
+            Response::Answers { statuses, results }
+            | Response::CheckedAnswers { statuses, results, .. } => Some((statuses, results)),
+            _ => None,
+        }
+    }
+}
+
 impl Message for Request {
     fn visit_batches(&mut self, visit: &mut dyn FnMut(&mut Batch)) {
-        if let Request::Submit { batch, .. } | Request::LookUp { batch } = self {
+        if let Request::Submit { batch, .. }
+        | Request::CheckedSubmit { batch, .. }
+        | Request::LookUp { batch } = self
+        {
             visit(batch);
         }
     }

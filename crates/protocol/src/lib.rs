@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod access;
+mod attempt_checksums;
 mod batch;
 mod client_limits;
 mod client_message;
@@ -13,7 +14,6 @@ mod codec;
 mod commit_time;
 mod entry;
 mod feed;
-mod forward_checksum;
 mod generation;
 mod header_queue;
 mod health;
@@ -47,8 +47,10 @@ mod state_machine;
 mod status;
 mod stored_batch;
 mod time;
+mod word_checksum;
 
 pub use access::{AccessConfig, AccessSource, CertificateSerial};
+pub use attempt_checksums::*;
 pub use batch::{Batch, BatchBuilder, Transaction};
 pub use client_limits::{ClientLimits, LimitOverride, LimitsConfig, TokenBucket};
 pub use client_message::*;
@@ -61,7 +63,6 @@ pub use feed::{
     FEED_CONNECTION_COUNT_MAX, FeedCounters, FeedCursor, FeedEntries, FeedPriority,
     ForwarderStatus, SourceChange,
 };
-pub use forward_checksum::{ForwardChecksum, RecordChecksum};
 pub use generation::{Generation, GenerationState};
 pub use header_queue::HeaderQueue;
 pub use health::{
@@ -97,3 +98,4 @@ pub use state_machine::{DeferredAnswer, QueryError, StateDigest, StateMachine};
 pub use status::*;
 pub use stored_batch::StoredBatch;
 pub use time::Timestamp;
+pub use word_checksum::{Checked, WordChecksum};

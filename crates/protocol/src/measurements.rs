@@ -67,7 +67,7 @@ pub struct AnswerCounters {
 impl AnswerCounters {
     pub fn count_responses<'a>(&mut self, responses: impl Iterator<Item = &'a Response>) {
         for response in responses {
-            let Response::Answers { statuses, .. } = response else { continue };
+            let Some((statuses, _)) = response.as_answers() else { continue };
             for (_, status) in statuses {
                 match *status {
                     SubmitStatus::Ordered(_) => self.ordered_count += 1,

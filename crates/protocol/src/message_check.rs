@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    AggregatorMessage, ConsensusMessage, Endpoint, Entry, GatewayMessage, Input, LaneId,
-    LaneMessage, MarkReport, NodeMessage, RelayMessage, ReplicaMessage, Role,
+    AdmissionChecksum, AggregatorMessage, ConsensusMessage, Endpoint, Entry, GatewayMessage, Input,
+    LaneId, LaneMessage, MarkReport, NodeMessage, RelayMessage, ReplicaMessage, ResultChecksum,
+    Role,
 };
 
 /// Removes the messages that fail [`NodeMessage::check_structure`], which the role then treats as
@@ -25,6 +26,28 @@ pub fn discard_malformed_messages(
         }
         false
     });
+}
+
+impl GatewayMessage {
+    /// Returns whether this message matches its checksum, if it has results. A summary has [its own check](crate::Summary::is_intact).
+    pub fn is_intact(&self) -> bool {
+        match self {
+            GatewayMessage::AdmissionResults {
+                request_id, admission_results, checksum, ..
+            } => *checksum == AdmissionChecksum::from_results(*request_id, admission_results),
+            GatewayMessage::Results { start, end, rejections, checksum } => {
+                start <= end
+                    && rejections.is_sorted_by(|first, second| first.0 < second.0)
+                    && rejections.iter().all(|(position, _)| (start..end).contains(&position))
+                    && *checksum == ResultChecksum::from_rejections(*start..*end, rejections)
+            }
+            GatewayMessage::ResultLookupReply { results, checksum } => {
+                let results = results.iter().copied();
+                *checksum == results.fold(Default::default(), ResultChecksum::add_lookup_result)
+            }
+            _ => true,
+        }
+    }
 }
 
 impl NodeMessage {
@@ -63,31 +86,11 @@ impl NodeMessage {
             )
         } else if let NodeMessage::Gateway(GatewayMessage::Leaderships { leaderships, .. }) = self {
             (leaderships.iter().all(|&(lane, _)| is_lane(lane)), "each lane must be known")
-        } else if let NodeMessage::Gateway(GatewayMessage::Results {
-            start,
-            end,
-            rejections,
-            checksum,
-        }) = self
-        {
+        } else if let NodeMessage::Gateway(message) = self {
             (
-                start <= end
-                    && rejections.is_sorted_by(|first, second| first.0 < second.0)
-                    && rejections.iter().all(|(position, _)| (start..end).contains(&position))
-                    && *checksum
-                        == crate::ResultChecksum::from_rejections(*start..*end, rejections),
-                "rejections must ascend within the message's range, and match its checksum",
+                message.is_intact(),
+                "results must match their checksum, and rejections must ascend within their range",
             )
-        } else if let NodeMessage::Gateway(GatewayMessage::ResultLookupReply {
-            results,
-            checksum,
-        }) = self
-        {
-            let expected = results
-                .iter()
-                .copied()
-                .fold(Default::default(), crate::ResultChecksum::add_lookup_result);
-            (*checksum == expected, "results must match the message's checksum")
         } else if let NodeMessage::Lane(LaneMessage::Forward { lanes, batch, .. }) = self {
             (lanes.len() == batch.get_count() as usize, "each transaction needs one lane")
         } else {

@@ -148,7 +148,7 @@ pub struct MarkReport {
 }
 
 /// A batch and its location in the global order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Slot {
     pub lane: LaneId,
     pub header: BatchHeader,
@@ -176,7 +176,7 @@ pub struct Summary {
 
 /// Whether a transaction is the first with its ID and, if it is not, whether its payload equals
 /// that of the first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DuplicateStatus {
     Original,
     Duplicate,

@@ -126,7 +126,9 @@ impl Outbox {
         };
         let response = match request {
             Request::Status => Response::Status(get_status()),
-            Request::Submit { .. } => refuse("only a gateway accepts a Submit request"),
+            Request::Submit { .. } | Request::CheckedSubmit { .. } => {
+                refuse("only a gateway accepts a Submit request")
+            }
             Request::CutoffProbe { .. } => refuse("only a gateway accepts a CutoffProbe request"),
             Request::ExpireIds { .. } | Request::UpdateIdExpiry { .. } => {
                 refuse("only a lane node accepts an ExpireIds or UpdateIdExpiry request")

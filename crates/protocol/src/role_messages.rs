@@ -103,6 +103,7 @@ pub enum GatewayMessage {
         admission_results: Vec<AdmissionResult>,
         slack_us: Option<u32>,
         held_us: u32,
+        checksum: crate::AdmissionChecksum,
     },
     /// The reply to [`LaneMessage::IdQuery`].
     IdQueryReply(IdQueryReply),

@@ -16,8 +16,8 @@ mod tests;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Batch, ClientId, ClientIdentity, ClusterConfig, Endpoint, Refusal, Request, Response,
-    ResultCode, SubmitStatus, Timestamp, Transaction,
+    Batch, ClientId, ClientIdentity, ClusterConfig, ConnectionBinding, Endpoint, Refusal, Request,
+    Response, ResultCode, SubmitStatus, Timestamp, Transaction,
 };
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
@@ -104,6 +104,8 @@ pub struct PipelineCore {
     flush_timer: FlushTimer,
     /// The credit of the connection to each gateway.
     credits: Vec<CreditBalance>,
+    /// One element per gateway, for its current connection.
+    bindings: Vec<ConnectionBinding>,
     /// The credit window of the gateway that was last active.
     window_bytes: u64,
     /// Decides whether new calls are spread over two gateways.
@@ -142,6 +144,7 @@ impl PipelineCore {
             options,
             calls: CallTable::new(pool.get_count()),
             credits: vec![CreditBalance::default(); pool.get_count()],
+            bindings: vec![ConnectionBinding::default(); pool.get_count()],
             pool,
             window_bytes: CreditBalance::default().get_window_bytes(),
             rate_meter: RateMeter::default(),
@@ -240,6 +243,7 @@ impl PipelineCore {
     pub fn handle_connected(&mut self, now: Timestamp, gateway: GatewayIndex) {
         self.pool.handle_connected(now, gateway);
         self.credits[gateway.to_index()] = CreditBalance::default();
+        self.bindings[gateway.to_index()] = ConnectionBinding::default();
     }
 
     /// Reports a failed dial or a lost connection. `is_permanent` means that a redial will fail too.
@@ -261,6 +265,13 @@ impl PipelineCore {
     pub fn handle_response(&mut self, now: Timestamp, gateway: GatewayIndex, response: Response) {
         let (statuses, results) = match response {
             Response::Answers { statuses, results } => (statuses, results),
+            Response::CheckedAnswers { statuses, results, checksum } => {
+                if !self.bindings[gateway.to_index()].verify_answers(&statuses, &results, checksum)
+                {
+                    return self.close_connection(now, gateway);
+                }
+                (statuses, results)
+            }
             Response::Cutoff(cutoff) => {
                 self.pool.record_probe_reply(gateway, cutoff);
                 return self.flush_timer.record_cutoff(cutoff);
@@ -422,7 +433,12 @@ impl PipelineCore {
         probe_time: Option<Timestamp>,
         actions: &mut Vec<Action>,
     ) {
-        let send = &mut |gateway, request| actions.push(Action::Send { gateway, request });
+        let send = &mut |gateway: GatewayIndex, mut request| {
+            if let Request::CheckedSubmit { checksum, .. } = &mut request {
+                *checksum = self.bindings[gateway.to_index()].bind_submit(*checksum);
+            }
+            actions.push(Action::Send { gateway, request });
+        };
         let standby = self.pool.select_standby(active);
         let idle_gateways = [Some(active), standby].map(|gateway| {
             let index = gateway?.to_index();

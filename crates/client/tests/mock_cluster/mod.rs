@@ -132,6 +132,13 @@ impl MockCluster {
                     if let Input::SessionOpened { session, identity } = input {
                         client_ids.insert(session, identity.client_id);
                     } else if let Input::Request { session, request } = input {
+                        // The handlers match `Submit` only.
+                        let request = match request {
+                            Request::CheckedSubmit { tags, batch, .. } => {
+                                Request::Submit { tags, batch }
+                            }
+                            request => request,
+                        };
                         let responses = match &request {
                             Request::Submit { tags, .. } if tags.is_empty() => {
                                 vec![Response::Credit(UNLIMITED_CREDIT)]

@@ -82,8 +82,7 @@ fn convert_query_result(
     match query_result {
         IdQueryResult::Final(position) => IdStatus::Final { position, result: None, time: None },
         IdQueryResult::Pending { term, index, offset } => {
-            let slots = order.get_slots(lane);
-            let slot = slots.get(slots.partition_point(|slot| slot.header.index < index));
+            let slot = order.iter_slots(lane, |header| header.index < index).next();
             match slot.filter(|slot| (slot.header.index, slot.header.term) == (index, term)) {
                 Some(slot) => {
                     let position = Position(slot.position.0 + u64::from(offset));

@@ -40,7 +40,7 @@ impl Lookups {
     pub fn handle_results(&mut self, results: &[(Position, ResultCode, Option<CommitTime>)]) {
         for (position, result, time) in results {
             for key in self.results.requested.remove(position).into_iter().flatten() {
-                self.set_result(key, *result, *time);
+                self.set_result(key, (*position, *result, *time));
             }
         }
     }
@@ -88,13 +88,16 @@ impl Lookups {
     fn set_result(
         &mut self,
         (key, index): StatusKey,
-        code: ResultCode,
-        commit_time: Option<CommitTime>,
+        (result_position, code, commit_time): (Position, ResultCode, Option<CommitTime>),
     ) {
         if let Some(lookup) = self.unfinished.get_mut(&key)
             && let Answer::Statuses(statuses) = &mut lookup.answer
-            && let IdStatus::Final { result, time, .. } = &mut statuses[index]
+            && let IdStatus::Final { position, result, time } = &mut statuses[index]
         {
+            assert_eq!(
+                *position, result_position,
+                "a position is corrupt in this process's memory"
+            );
             (*result, *time) = (Some(code), commit_time);
             lookup.missing_result_count -= 1;
         }

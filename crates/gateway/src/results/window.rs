@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, Position, ResultCode, Timestamp};
+use lanecast_protocol::{Checked, Endpoint, Position, ResultCode, Timestamp};
 
 /// The most rejections in the window.
 const REJECTION_COUNT_MAX: usize = 1 << 18;
@@ -45,20 +45,22 @@ impl Rejection {
 
 #[derive(Default)]
 pub(super) struct ResultWindow {
-    /// The results of these positions are known: success, except for `rejections`.
-    positions: Range<Position>,
+    /// The results from the first position and below the second are known: success, except for `rejections`.
+    bounds: Checked<(Position, Position)>,
     rejections: VecDeque<Rejection>,
     contributors: BTreeMap<Endpoint, Contributor>,
 }
 
 impl ResultWindow {
+    #[inline]
     pub fn get_positions(&self) -> Range<Position> {
-        self.positions.clone()
+        let (start, end) = self.bounds.read_value();
+        start..end
     }
 
     #[inline]
     pub fn find_result(&self, position: Position) -> Option<ResultCode> {
-        self.positions.contains(&position).then(|| {
+        self.get_positions().contains(&position).then(|| {
             let index = self.rejections.partition_point(|known| known.position < position);
             // If a damaged position misleads the search, it is next to `index`.
             let neighbors = self.rejections.range(index.saturating_sub(1)..).take(2);
@@ -91,10 +93,14 @@ impl ResultWindow {
         }
         let has_moved_backwards =
             self.contributors.get(&source).is_some_and(|known| range.end < known.end);
-        if has_moved_backwards || range.start > self.positions.end {
-            *self = ResultWindow { positions: range.start..range.start, ..Default::default() };
+        if has_moved_backwards || range.start > self.get_positions().end {
+            *self = ResultWindow {
+                bounds: Checked::new((range.start, range.start)),
+                ..Default::default()
+            };
         }
-        let is_new = range.end > self.positions.end || self.contributors.is_empty();
+        let Range { mut start, end: new_start } = self.get_positions();
+        let is_new = range.end > new_start || self.contributors.is_empty();
         if is_new || self.contributors.contains_key(&source) {
             let contributor = Contributor { end: range.end, expiry: now + SILENCE_TIMEOUT };
             self.contributors.insert(source, contributor);
@@ -102,19 +108,20 @@ impl ResultWindow {
         if !is_new {
             return None;
         }
-        let new_start = std::mem::replace(&mut self.positions.end, range.end);
         let new_rejections = rejections.iter().filter(|rejection| rejection.0 >= new_start);
         self.rejections.extend(new_rejections.copied().map(Rejection::new));
         if let Some(excess_count) = self.rejections.len().checked_sub(REJECTION_COUNT_MAX) {
             self.rejections.drain(..excess_count);
-            self.positions.start = self.rejections[0].read_fields().0;
+            start = self.rejections[0].read_fields().0;
         }
+        self.bounds = Checked::new((start, range.end));
         Some(new_start)
     }
 
     /// Returns whether the window has the same results for the positions that it shares with `range`.
     fn is_matching(&self, range: &Range<Position>, rejections: &[(Position, ResultCode)]) -> bool {
-        let shared = range.start.max(self.positions.start)..range.end.min(self.positions.end);
+        let positions = self.get_positions();
+        let shared = range.start.max(positions.start)..range.end.min(positions.end);
         let is_shared = |rejection: &(Position, ResultCode)| shared.contains(&rejection.0);
         let first_index = self.rejections.partition_point(|known| known.position < shared.start);
         let known =

@@ -6,8 +6,9 @@
 //! `journal/suspended-leader.md`.
 
 use lanecast_protocol::{
-    AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey, IdRecord, LaneId,
-    LaneMessage, NodeId, PayloadHash, RecordChecksum, Refusal, Role, Round, Timestamp, Transaction,
+    AdmissionChecksum, AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey,
+    IdRecord, LaneId, LaneMessage, NodeId, PayloadHash, RecordChecksum, Refusal, Role, Round,
+    Timestamp, Transaction,
 };
 
 use super::LaneHost;
@@ -143,6 +144,7 @@ impl LaneHost {
         let mut checksums = Vec::with_capacity(records.len());
         checksums.extend(request.batch.iter().map(RecordChecksum::from_transaction));
         if ForwardChecksum::from_records(&request.lanes, checksums.iter().copied())
+            .bind_request(request.request_id)
             != request.checksum
         {
             tracing::error!(
@@ -180,6 +182,7 @@ impl LaneHost {
             Some(self.context.ticks.get_next_tick().duration_since(now).as_micros() as u32);
         let message = GatewayMessage::AdmissionResults {
             request_id: request.request_id,
+            checksum: AdmissionChecksum::from_results(request.request_id, &admission_results),
             admission_results,
             slack_us,
             held_us: request.held_us,
@@ -190,7 +193,14 @@ impl LaneHost {
 
 fn build_refusal(request_id: u64, transaction_count: usize, refusal: Refusal) -> GatewayMessage {
     let admission_results = vec![AdmissionResult::Refused(refusal); transaction_count];
-    GatewayMessage::AdmissionResults { request_id, admission_results, slack_us: None, held_us: 0 }
+    let checksum = AdmissionChecksum::from_results(request_id, &admission_results);
+    GatewayMessage::AdmissionResults {
+        request_id,
+        admission_results,
+        slack_us: None,
+        held_us: 0,
+        checksum,
+    }
 }
 
 /// Admits `transaction` to `lane` if its ID is new and this node leads. `record` is what the lookup

@@ -218,9 +218,7 @@ fn build_progress(member: &Member, leadership: &Leadership, order: &OrderView) -
     if low_watermark.round > order_point.round || end.round <= order_point.round {
         return None;
     }
-    let slots = order.get_slots(member.get_lane());
-    let new_slots =
-        slots.range(slots.partition_point(|slot| slot.header.round <= order_point.round)..);
+    let new_slots = order.iter_slots(member.get_lane(), |header| header.round <= order_point.round);
     let positions: Vec<_> = new_slots.map(|slot| (slot.header.index, slot.position)).collect();
     let is_due = end.round.0 - order_point.round.0 >= ORDER_POINT_INTERVAL_ROUNDS;
     let commit_index = member.get_log().get_commit_index();

@@ -82,7 +82,9 @@ impl<S: StateMachine> Replica<S> {
         }
         let client_id = client.client_id;
         match request {
-            Request::Submit { .. } | Request::CutoffProbe { .. } => {
+            Request::Submit { .. }
+            | Request::CheckedSubmit { .. }
+            | Request::CutoffProbe { .. } => {
                 let message = "the role replica does not accept Submit; use a gateway".to_owned();
                 outbox
                     .send_response(session, Response::Error { kind: ErrorKind::Invalid, message });

@@ -67,9 +67,10 @@ fn classify_input(input: &mut Input) -> (Source, usize) {
         Input::Message { source, message } => {
             (Source::Node(*source, message.get_channel()), count_message_bytes(message))
         }
-        Input::Request { session, request: Request::Submit { batch, .. } } => {
-            (Source::Session(*session), OVERHEAD_BYTES + batch.as_bytes().len())
-        }
+        Input::Request {
+            session,
+            request: Request::Submit { batch, .. } | Request::CheckedSubmit { batch, .. },
+        } => (Source::Session(*session), OVERHEAD_BYTES + batch.as_bytes().len()),
         Input::Request { session, .. }
         | Input::SessionOpened { session, .. }
         | Input::SessionClosed { session } => (Source::Session(*session), OVERHEAD_BYTES),

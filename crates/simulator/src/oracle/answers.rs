@@ -127,7 +127,7 @@ impl Oracle {
     }
 
     pub fn observe_request(&mut self, session: SessionId, request: &Request) {
-        let Request::Submit { tags, batch } = request else { return };
+        let Some((tags, batch)) = request.as_submit() else { return };
         for (&tag, transaction) in tags.iter().zip(batch.iter()) {
             let key = self.submissions.intern_posting(transaction);
             self.submissions.update_posting(key, |posting| posting.unrefused_attempt_count += 1);
@@ -137,7 +137,7 @@ impl Oracle {
 
     /// Checks the answers that a gateway sends.
     pub fn check_response(&mut self, session: SessionId, response: &Response) {
-        let Response::Answers { statuses, results } = response else { return };
+        let Some((statuses, results)) = response.as_answers() else { return };
         for &(tag, status) in statuses {
             let key = self.submissions.attempts[&(session, tag)];
             self.check_position(key, status);

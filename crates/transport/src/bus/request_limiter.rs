@@ -39,7 +39,11 @@ impl RequestLimiter {
             Role::Replica => matches!(request, Some(Request::Status | Request::ProcessStatus)),
             // The gateway itself limits transactions and lookups.
             Role::Gateway => match request {
-                Some(Request::Submit { batch, .. } | Request::LookUp { batch }) => batch.is_empty(),
+                Some(
+                    Request::Submit { batch, .. }
+                    | Request::CheckedSubmit { batch, .. }
+                    | Request::LookUp { batch },
+                ) => batch.is_empty(),
                 request => request.is_some(),
             },
             Role::Http => false,

@@ -17,7 +17,8 @@ use std::time::Duration;
 
 use lanecast_protocol::limits::RECORD_HEADER_BYTES;
 use lanecast_protocol::{
-    AttemptTag, Batch, BatchBuilder, Refusal, ResultCode, SubmitStatus, Timestamp, Transaction,
+    AttemptTag, Batch, BatchBuilder, RecordChecksum, Refusal, ResultCode, SubmitStatus, Timestamp,
+    Transaction,
 };
 
 use super::{Event, GatewayIndex};
@@ -50,6 +51,8 @@ struct Call {
     id_offset: u32,
     id_bytes: u8,
     payload_bytes: u16,
+    /// Computed from the caller's bytes, so that it also covers the segment's batch.
+    checksum: RecordChecksum,
     phase: Phase,
     /// Distinguishes the latest attempt from earlier ones.
     attempt_number: u16,
@@ -217,6 +220,7 @@ impl CallTable {
             id_offset: (self.open_records.get_byte_count() - id.len() - payload.len()) as u32,
             id_bytes: id.len() as u8,
             payload_bytes: payload.len() as u16,
+            checksum: RecordChecksum::from_transaction(transaction),
             phase: Phase::Waiting,
             attempt_number: 0,
             refusal_count: 0,

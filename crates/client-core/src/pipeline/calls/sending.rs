@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use lanecast_protocol::{BatchBuilder, Refusal, Request, Timestamp, Transaction};
+use lanecast_protocol::{BatchBuilder, Refusal, Request, SubmitChecksum, Timestamp, Transaction};
 
 use super::{CallTable, GatewayIndex, Phase, SEQUENCE_BITS, Segment, is_frame_full};
 use crate::pipeline::credit::CreditBalance;
@@ -91,13 +91,13 @@ impl CallTable {
                 self.send_copies(sequences, gateway, send);
                 continue;
             }
-            for call in &mut segment.calls {
+            let mut checksum = SubmitChecksum::default();
+            for (tag, call) in sequences.clone().zip(&mut segment.calls) {
                 call.start_attempt(gateway, &mut self.in_flight_counts);
+                checksum.add_attempt(tag, call.checksum);
             }
-            send(
-                gateway,
-                Request::Submit { tags: sequences.collect(), batch: segment.batch.clone() },
-            );
+            let (tags, batch) = (sequences.collect(), segment.batch.clone());
+            send(gateway, Request::CheckedSubmit { tags, checksum, batch });
         }
         credit.get_sent_bytes() - initial_bytes
     }
@@ -141,6 +141,7 @@ impl CallTable {
         send: Sender<'_>,
     ) {
         let (mut tags, mut records) = (Vec::new(), BatchBuilder::default());
+        let mut checksum = SubmitChecksum::default();
         for sequence in sequences {
             let Some((segment_index, call_index)) = self.find_call(sequence) else { continue };
             let Segment { batch, calls, .. } = &mut self.segments[segment_index];
@@ -154,16 +155,19 @@ impl CallTable {
             let payload = &rest[..usize::from(call.payload_bytes)];
             let transaction = Transaction { client_id, id, payload };
             if is_frame_full(&records, transaction) {
+                let (tags, checksum) = (mem::take(&mut tags), mem::take(&mut checksum));
                 send(
                     gateway,
-                    Request::Submit { tags: mem::take(&mut tags), batch: records.take_batch() },
+                    Request::CheckedSubmit { tags, checksum, batch: records.take_batch() },
                 );
             }
             records.push(transaction);
-            tags.push(u64::from(call.attempt_number) << SEQUENCE_BITS | sequence);
+            let tag = u64::from(call.attempt_number) << SEQUENCE_BITS | sequence;
+            tags.push(tag);
+            checksum.add_attempt(tag, call.checksum);
         }
         if !tags.is_empty() {
-            send(gateway, Request::Submit { tags, batch: records.take_batch() });
+            send(gateway, Request::CheckedSubmit { tags, checksum, batch: records.take_batch() });
         }
     }
 }

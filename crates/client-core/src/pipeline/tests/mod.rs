@@ -7,7 +7,8 @@ mod statuses;
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanecast_protocol::{
-    AttemptTag, ClusterId, Credit, NodeConfig, NodeId, Position, Role, Settings,
+    AttemptTag, ClusterId, Credit, NodeConfig, NodeId, Position, RecordChecksum, Role, Settings,
+    SubmitChecksum,
 };
 
 use super::*;
@@ -47,6 +48,8 @@ struct Harness {
     dial_behaviors: BTreeMap<GatewayIndex, DialBehavior>,
     dials: Vec<GatewayIndex>,
     connections: BTreeSet<GatewayIndex>,
+    /// The gateway's side of each connection.
+    bindings: BTreeMap<GatewayIndex, ConnectionBinding>,
     attempts: Vec<Attempt>,
     frame_sizes: Vec<usize>,
     probes: Vec<GatewayIndex>,
@@ -97,6 +100,7 @@ impl Harness {
             dials: Vec::new(),
             connections: BTreeSet::new(),
             attempts: Vec::new(),
+            bindings: BTreeMap::new(),
             frame_sizes: Vec::new(),
             probes: Vec::new(),
             initial_credit: Credit {
@@ -140,6 +144,7 @@ impl Harness {
         match self.dial_behaviors.get(&gateway).unwrap_or(&DialBehavior::Accept) {
             DialBehavior::Accept => {
                 assert!(self.connections.insert(gateway));
+                self.bindings.remove(&gateway);
                 self.core.handle_connected(self.now, gateway);
             }
             DialBehavior::Refuse => self.core.handle_disconnected(self.now, gateway, false),
@@ -150,7 +155,7 @@ impl Harness {
 
     fn record_request(&mut self, gateway: GatewayIndex, request: Request) {
         assert!(self.connections.contains(&gateway), "{gateway:?} is not connected");
-        let Request::Submit { tags, batch } = &request else {
+        let Some((tags, batch)) = request.as_submit() else {
             return self.probes.push(gateway);
         };
         assert_eq!(tags.len(), batch.get_count() as usize);
@@ -158,6 +163,12 @@ impl Harness {
             let credit = Response::Credit(self.initial_credit);
             return self.core.handle_response(self.now, gateway, credit);
         }
+        let Request::CheckedSubmit { checksum, .. } = request else {
+            panic!("{request:?} has no checksum")
+        };
+        let attempts = tags.iter().copied().zip(batch.iter().map(RecordChecksum::from_transaction));
+        let binding = self.bindings.entry(gateway).or_default();
+        assert_eq!(checksum, binding.bind_submit(SubmitChecksum::from_attempts(attempts)));
         let time_ms = self.now.0 / 1000;
         for (&tag, Transaction { id, payload, .. }) in tags.iter().zip(batch.iter()) {
             let (id, payload) = (id.to_vec(), payload.to_vec());

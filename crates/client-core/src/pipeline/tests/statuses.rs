@@ -423,3 +423,34 @@ fn a_refused_call_is_resent_to_both_gateways_that_report_unavailable() {
         assert_eq!(harness.get_latest_gateway(), expected);
     }
 }
+
+#[test]
+fn damaged_answers_are_discarded_and_their_calls_resent() {
+    let (damaged_status, damaged_result) =
+        (SubmitStatus::Ordered(Position(u64::MAX)), ResultCode(1));
+    let cases = [
+        (ORDERED, ResultCode::SUCCESS),
+        (damaged_status, ResultCode::SUCCESS),
+        (ORDERED, damaged_result),
+    ];
+    for (index, (status, result)) in cases.into_iter().enumerate() {
+        let mut harness = Harness::connect_default();
+        harness.submit_call(5);
+        let Attempt { gateway, tag, .. } = harness.attempts[0];
+        let mut checksum = harness.bindings[&gateway].start_answers().unwrap();
+        checksum.add_status((tag, ORDERED));
+        checksum.add_result((tag, ResultCode::SUCCESS));
+        let (statuses, results) = (vec![(tag, status)], vec![(tag, result)]);
+        harness.core.handle_response(
+            harness.now,
+            gateway,
+            Response::CheckedAnswers { statuses, results, checksum },
+        );
+        harness.execute_actions();
+        let expected = match index {
+            0 => (vec![build_status(5, ORDERED), build_result(5, POSTED)], 1),
+            _ => (Vec::new(), 2),
+        };
+        assert_eq!((harness.take_events(), harness.attempts.len()), expected, "index={index}");
+    }
+}
