@@ -16,6 +16,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [A commit time for each position](commit-time.md)
 - [Commit times from clocks that agree now](clock-agreement.md)
 - [A leader whose two clocks both stop](suspended-leader.md)
+- [The client's clock confirms a leader's time](client-clock.md)
 
 ## Disks and restores
 

@@ -1,5 +1,7 @@
 # A leader whose two clocks both stop
 
+[A later design](client-clock.md) replaces this mechanism, and closes both remaining cases.
+
 ## Problem
 
 A suspended virtual machine stops its monotonic and its wall clock. Afterwards the leader's samples of its peers' clocks look new. [The first design](clock-agreement.md)

@@ -6,6 +6,7 @@
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::UNIX_EPOCH;
 
 use lanecast_protocol::{ClusterConfig, Endpoint, Epoch, Response, Timestamp};
 use lanecast_transport::{ConnectError, Connector, read_clock};
@@ -129,6 +130,8 @@ pub(crate) struct Driver {
     shared: Arc<SharedPipeline>,
     config: Arc<ClusterConfig>,
     connector: Connector,
+    /// False for a node that acts for a client: its clock may have stopped together with a leader's.
+    sends_wall_clock: bool,
     links: Vec<Link>,
     timer: Pin<Box<Sleep>>,
     /// The time for which `timer` is set, if it is.
@@ -147,6 +150,7 @@ impl Driver {
         shared: Arc<SharedPipeline>,
         config: Arc<ClusterConfig>,
         connector: Connector,
+        sends_wall_clock: bool,
     ) -> Driver {
         let gateway_count = shared.lock_state().core.get_gateway_count();
         Driver {
@@ -154,6 +158,7 @@ impl Driver {
             shared,
             config,
             connector,
+            sends_wall_clock,
             links: Vec::new(),
             timer: Box::pin(tokio::time::sleep_until(Instant::now())),
             timer_expiry: None,
@@ -229,7 +234,10 @@ impl Driver {
                     self.links.push(Link { gateway, endpoint, state, is_redial });
                     has_new_dial = true;
                 }
-                Action::Send { gateway, request } => {
+                Action::Send { gateway, mut request } => {
+                    if self.sends_wall_clock {
+                        request.set_wall_clock(UNIX_EPOCH.elapsed().unwrap_or_default());
+                    }
                     let link = self.links.iter_mut().find(|link| link.gateway == gateway);
                     let Some(LinkState::Connected { connection, .. }) =
                         link.map(|link| &mut link.state)

@@ -160,7 +160,7 @@ pub fn open_pipeline(
         events_ready: Notify::new(),
         change: Notify::new(),
     });
-    tokio::spawn(Driver::new(shared.clone(), config, connector));
+    tokio::spawn(Driver::new(shared.clone(), config, connector, !credentials.is_delegated()));
     let submitter = Submitter { guard: Arc::new(SubmitterGuard(shared.clone())), deadline };
     Ok((submitter, EventReceiver { shared, restore_count: 0 }))
 }

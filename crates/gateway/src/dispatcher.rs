@@ -1,7 +1,8 @@
 //! Sends transactions to their lanes' leaders, and remembers each request until it is answered.
 //!
 //! A transaction waits for the end of its round anyway, so a busy gateway sends each leader one
-//! request per round, at the cutoff.
+//! request per round, at the cutoff. Transactions without a reading of their client's clock get a request of their
+//! own, because the leader holds it until a peer has confirmed the time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,6 +28,9 @@ const LEADER_BYTES_MAX: usize = 64 << 20;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A leader that has not announced itself for this long is unreachable.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A client's clock that differs more from the gateway's is ignored. This is half of the lead that a leader accepts, so
+/// no client can make it hold the others' transactions.
+const CLIENT_CLOCK_ERROR_MS_MAX: u64 = 500;
 
 #[derive(Clone, Copy, Default)]
 struct Leadership {
@@ -44,11 +48,18 @@ type SentAttempt = Option<Checked<(LaneId, Attempt)>>;
 /// What is being gathered for, or is in flight to, one leader.
 #[derive(Default)]
 struct LeaderQueue {
+    /// The transactions without a reading of their client's clock, and those with one.
+    open_requests: [OpenRequest; 2],
+    unanswered_bytes: usize,
+}
+
+#[derive(Default)]
+struct OpenRequest {
+    client_unix_ms: Option<u64>,
     batch: BatchBuilder,
     checksum: ForwardChecksum,
     lanes: Vec<LaneId>,
     attempts: Vec<SentAttempt>,
-    unanswered_bytes: usize,
 }
 
 struct SentRequest {
@@ -61,7 +72,7 @@ struct SentRequest {
 }
 
 pub struct Dispatcher {
-    /// This machine's wall clock, which each request carries.
+    /// This machine's wall clock.
     pub unix_ms: u64,
     leaderships: Vec<Leadership>,
     queues: BTreeMap<NodeId, LeaderQueue>,
@@ -90,6 +101,10 @@ impl Dispatcher {
             transaction_count: 0,
             mean_transaction_count: 0.0,
         }
+    }
+
+    pub fn is_clock_near(&self, client_unix_ms: u64) -> bool {
+        client_unix_ms.abs_diff(self.unix_ms) <= CLIENT_CLOCK_ERROR_MS_MAX
     }
 
     pub fn has_leader(&self, now: Timestamp, lane: LaneId) -> bool {
@@ -133,13 +148,13 @@ impl Dispatcher {
         self.leaderships[lane.to_index()].full_disk_until = now + LEADER_TIMEOUT;
     }
 
-    /// Queues `transaction` for the leader of `lane`.
+    /// Queues `transaction` for the leader of `lane`. `client_unix_ms` was read after its submission.
     #[inline]
     pub fn forward_transaction(
         &mut self,
         now: Timestamp,
         lane: LaneId,
-        attempt: Attempt,
+        (attempt, client_unix_ms): (Attempt, Option<u64>),
         transaction: Transaction<'_>,
         checksum: RecordChecksum,
         outbox: &mut Outbox,
@@ -155,12 +170,15 @@ impl Dispatcher {
             return Err(Refusal::Busy);
         }
         self.transaction_count = self.transaction_count.saturating_add(1);
-        queue.batch.push(transaction);
-        queue.checksum.add_record(lane, checksum);
-        queue.lanes.push(lane);
-        queue.attempts.push(Some(Checked::new((lane, attempt))));
-        if queue.batch.get_byte_count() >= REQUEST_BYTES_MAX {
-            self.send_request(now, leader, outbox);
+        let request_index = usize::from(client_unix_ms.is_some());
+        let request = &mut queue.open_requests[request_index];
+        request.client_unix_ms = request.client_unix_ms.max(client_unix_ms);
+        request.batch.push(transaction);
+        request.checksum.add_record(lane, checksum);
+        request.lanes.push(lane);
+        request.attempts.push(Some(Checked::new((lane, attempt))));
+        if request.batch.get_byte_count() >= REQUEST_BYTES_MAX {
+            self.send_request(now, (leader, request_index), outbox);
         }
         Ok(())
     }
@@ -177,7 +195,7 @@ impl Dispatcher {
 
     /// Sends the queued transactions at `cutoff` if the gateway is busy, and otherwise at once.
     pub fn flush_at_cutoff(&mut self, now: Timestamp, cutoff: &RoundCutoff, outbox: &mut Outbox) {
-        if self.flush_time.is_none() && self.queues.values().any(|queue| !queue.batch.is_empty()) {
+        if self.flush_time.is_none() && self.find_open_request().is_some() {
             let is_busy = self.mean_transaction_count >= BUSY_TRANSACTION_COUNT;
             self.waited_round_count = 0;
             self.flush_time =
@@ -186,12 +204,11 @@ impl Dispatcher {
         // Rounds also pass while this node's clock is stopped.
         let is_due = |time: &mut Timestamp| *time <= now || self.waited_round_count > 2;
         let Some(flush_time) = self.flush_time.take_if(is_due) else { return };
-        while let Some((&leader, _)) = self.queues.iter().find(|(_, queue)| !queue.batch.is_empty())
-        {
+        while let Some(open_request) = self.find_open_request() {
             // The planned time, so that the cutoff also allows for a timer that fires late.
             self.send_request(
                 flush_time.clamp(Timestamp(now.0.saturating_sub(TIMER_DELAY_US_MAX)), now),
-                leader,
+                open_request,
                 outbox,
             );
         }
@@ -212,7 +229,8 @@ impl Dispatcher {
     /// Abandons the attempts that were queued or sent in `lanes`, passing each to `abandon`.
     pub fn abandon_lanes(&mut self, lanes: &[LaneId], mut abandon: impl FnMut(Attempt)) {
         let sent = self.requests.values_mut().flat_map(|request| &mut request.attempts);
-        let queued = self.queues.values_mut().flat_map(|queue| &mut queue.attempts);
+        let open_requests = self.queues.values_mut().flat_map(|queue| &mut queue.open_requests);
+        let queued = open_requests.flat_map(|request| &mut request.attempts);
         for attempt in sent.chain(queued) {
             if let Some(attempt) =
                 attempt.take_if(|attempt| lanes.contains(&attempt.read_value().0))
@@ -232,18 +250,32 @@ impl Dispatcher {
         }
     }
 
-    fn send_request(&mut self, now: Timestamp, leader: NodeId, outbox: &mut Outbox) {
+    /// Returns the leader and the index of an open request that has transactions.
+    fn find_open_request(&self) -> Option<(NodeId, usize)> {
+        self.queues.iter().find_map(|(&leader, queue)| {
+            let index = queue.open_requests.iter().position(|request| !request.batch.is_empty())?;
+            Some((leader, index))
+        })
+    }
+
+    fn send_request(
+        &mut self,
+        now: Timestamp,
+        (leader, request_index): (NodeId, usize),
+        outbox: &mut Outbox,
+    ) {
         let queue = self.queues.entry(leader).or_default();
+        let request = &mut queue.open_requests[request_index];
         let (byte_count, request_id) =
-            (queue.batch.get_byte_count(), self.next_request_id.read_value());
+            (request.batch.get_byte_count(), self.next_request_id.read_value());
         self.next_request_id = Checked::new(request_id + 1);
         queue.unanswered_bytes += byte_count;
-        let attempts: Vec<_> = queue.attempts.drain(..).collect();
-        let lanes = queue.lanes.drain(..).collect();
-        let checksum = std::mem::take(&mut queue.checksum).bind_request(request_id);
-        let batch = queue.batch.take_batch();
-        let message =
-            LaneMessage::Forward { request_id, unix_ms: self.unix_ms, lanes, checksum, batch };
+        let attempts: Vec<_> = request.attempts.drain(..).collect();
+        let lanes = request.lanes.drain(..).collect();
+        let checksum = std::mem::take(&mut request.checksum).bind_request(request_id);
+        let batch = request.batch.take_batch();
+        let client_unix_ms = request.client_unix_ms.take();
+        let message = LaneMessage::Forward { request_id, client_unix_ms, lanes, checksum, batch };
         outbox.send_message(Endpoint { node: leader, role: Role::Lane }, message);
         let leader = Checked::with_key(request_id, leader);
         self.requests
@@ -273,7 +305,9 @@ mod tests {
         let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: b"payload" };
         let outbox = &mut Outbox::default();
         let checksum = RecordChecksum::from_transaction(transaction);
-        dispatcher.forward_transaction(now, lane, attempt, transaction, checksum, outbox).unwrap();
+        dispatcher
+            .forward_transaction(now, lane, (attempt, None), transaction, checksum, outbox)
+            .unwrap();
 
         let mut abandoned_tags = Vec::new();
         dispatcher.abandon_lanes(&[lane], |attempt| abandoned_tags.push(attempt.tag));

@@ -131,8 +131,8 @@ impl Gateway {
         }
     }
 
-    /// Sets the reading of this machine's wall clock, from which a leader learns that its own clocks have
-    /// stopped. Call it before each step.
+    /// Sets the reading of this machine's wall clock, with which the clients' clocks are compared.
+    /// Call it before each step.
     pub fn set_wall_clock(&mut self, time_since_epoch: Duration) {
         self.dispatcher.unix_ms = time_since_epoch.as_millis() as u64;
     }
@@ -215,9 +215,11 @@ impl Gateway {
         let Some(client) = self.sessions.find_session(session) else { return };
         match request {
             Request::Submit { tags, batch } => {
+                client.unix_ms = None;
                 self.handle_submit(now, session, &tags, None, batch, outbox)
             }
-            Request::CheckedSubmit { tags, checksum, batch } => {
+            Request::CheckedSubmit { tags, checksum, unix_ms, batch } => {
+                client.unix_ms = unix_ms.filter(|&unix_ms| self.dispatcher.is_clock_near(unix_ms));
                 self.handle_submit(now, session, &tags, Some(checksum), batch, outbox)
             }
             Request::CutoffProbe { sent_at } => {

@@ -62,6 +62,8 @@ pub struct Session {
     pub answers: AnswerQueue,
     /// The reply to the last probe, which waits for the next frame.
     pub cutoff: Option<Timestamp>,
+    /// The client's wall clock at its last submission, if that agreed with the gateway's.
+    pub unix_ms: Option<u64>,
     sent_at: Timestamp,
 }
 
@@ -133,6 +135,7 @@ impl Sessions {
             acknowledged_count: 0,
             answers: AnswerQueue::default(),
             cutoff: None,
+            unix_ms: None,
             sent_at: Timestamp::default(),
         };
         self.sessions.insert(id, session);

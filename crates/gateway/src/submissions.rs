@@ -159,7 +159,7 @@ impl Gateway {
                     let result = self.dispatcher.forward_transaction(
                         now,
                         lane,
-                        attempt,
+                        (attempt, session.unix_ms),
                         transaction,
                         checksum,
                         outbox,

@@ -214,7 +214,7 @@ impl Harness {
                 batch.iter().map(|record| (tags[0], RecordChecksum::from_transaction(record)));
             let checksum =
                 harness.bindings[index % 2].bind_submit(SubmitChecksum::from_attempts(attempts));
-            let request = Request::CheckedSubmit { tags, checksum, batch };
+            let request = Request::CheckedSubmit { tags, checksum, unix_ms: None, batch };
             Some(Input::Request { session: SessionId(SESSION + index as u64 % 2), request })
         });
     }

@@ -6,18 +6,24 @@
 //!
 //! Ages are measured on both local clocks, and the greater one counts. A pause, a suspension or a step
 //! therefore expires the samples, and nothing has to tell these causes apart. See
-//! `journal/clock-agreement.md`. A stop of both clocks expires nothing: see `journal/suspended-leader.md`.
+//! `journal/clock-agreement.md`.
+//!
+//! A stop of both clocks expires nothing. Each transaction therefore needs a reading of another machine's clock
+//! from after its submission: its client's, or a peer's. See `journal/client-clock.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::DegradationCause::{UnconfirmedClock, WrongClock};
 use lanecast_protocol::{
-    ClockStamp, CommitTime, Degradation, Endpoint, LaneMessage, NodeId, Outbox, Role, Timestamp,
+    ClockStamp, ClusterConfig, CommitTime, Degradation, Endpoint, LaneMessage, NodeConfig, NodeId,
+    Outbox, Role, Timestamp,
 };
 
 /// Clocks agree within this difference, and a sample expires at this age.
-const TOLERANCE_MS: u64 = 2000;
+pub const TOLERANCE_MS: u64 = 2000;
+/// A client's clock confirms a time that is at most this far behind it.
+const CLIENT_LEAD_MS_MAX: u64 = TOLERANCE_MS / 2;
 /// A peer is probed once its newest sample is this old. Timely health reports renew it earlier.
 const RENEWAL_AGE_MS: u64 = TOLERANCE_MS / 2;
 const PROBE_INTERVAL_MS: u64 = 250;
@@ -37,9 +43,6 @@ fn is_recent(stamp: ClockStamp, now: ClockStamp, age_ms_max: u64) -> bool {
         && stamp.unix_ms <= now.unix_ms
         && measure_elapsed_ms(stamp, now) <= age_ms_max
 }
-
-/// Another clock's time in milliseconds, and the local clocks at its arrival.
-type Reading = (ClockStamp, u64);
 
 struct Sample {
     requested_at: ClockStamp,
@@ -61,6 +64,8 @@ struct Peer {
     /// Oldest first. Each shows a later time than the next, because its reply was delayed less.
     samples: Vec<Sample>,
     probed_at: Option<ClockStamp>,
+    /// Whether it shares this node's machine while another lane node does not. It then confirms no time.
+    is_colocated: bool,
 }
 
 #[derive(Default)]
@@ -69,10 +74,6 @@ pub struct WallClock {
     pub local_unix_ms: u64,
     /// The other lane nodes.
     peers: BTreeMap<NodeId, Peer>,
-    /// For each node whose clock is ahead of the agreed time, the reading that discarded the samples.
-    leading_readings: BTreeMap<NodeId, Reading>,
-    /// No sample that was requested before this time is valid.
-    discarded_at: Timestamp,
     /// The last agreed time, and when it was decided.
     last_time: Option<(ClockStamp, CommitTime)>,
     /// Since when the clocks have not agreed.
@@ -83,9 +84,15 @@ pub struct WallClock {
 }
 
 impl WallClock {
-    /// Takes the other lane nodes of a revision of the cluster file.
-    pub fn set_peers(&mut self, nodes: impl Iterator<Item = NodeId>) {
-        let peers = nodes.map(|node| (node, self.peers.remove(&node).unwrap_or_default()));
+    /// Takes the other lane nodes from a revision of the cluster file.
+    pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
+        let peers = (config.nodes.iter())
+            .filter(|peer| peer.roles.contains(&Role::Lane) && peer.id != node.id);
+        let has_remote_peer = peers.clone().any(|peer| peer.get_host() != node.get_host());
+        let peers = peers.map(|peer| {
+            let is_colocated = has_remote_peer && peer.get_host() == node.get_host();
+            (peer.id, Peer { is_colocated, ..self.peers.remove(&peer.id).unwrap_or_default() })
+        });
         self.peers = peers.collect();
     }
 
@@ -125,7 +132,7 @@ impl WallClock {
         one_way_delay: Duration,
     ) {
         let now = self.build_stamp(now);
-        let peer = self.peers.get_mut(&source).filter(|_| requested_at.time >= self.discarded_at);
+        let peer = self.peers.get_mut(&source);
         let Some(peer) = peer.filter(|_| is_recent(requested_at, now, TOLERANCE_MS)) else {
             return;
         };
@@ -139,40 +146,23 @@ impl WallClock {
         peer.samples.push(Sample { requested_at, received_at: now, unix_ms });
     }
 
-    /// Records that the clock of `source`, a peer or a gateway, has already shown `unix_ms`.
-    ///
-    /// If both local clocks have stopped for a while, all samples are older than they appear. A reading that is
-    /// too late for the agreed time therefore discards them. A clock that stays ahead causes that once.
-    pub fn record_reading(&mut self, now: Timestamp, source: NodeId, unix_ms: u64) {
-        let now = self.build_stamp(now);
-        let extrapolate_ms =
-            |(stamp, unix_ms): Reading| unix_ms.saturating_add(measure_elapsed_ms(stamp, now));
-        let last_reading = self.last_time.map(|(stamp, time)| (stamp, time.to_unix_ms()));
-        let expected_ms = last_reading.map_or(now.unix_ms, extrapolate_ms);
-        // The margin keeps a clock near `TOLERANCE_MS` from discarding them repeatedly.
-        let is_ahead = |unix_ms: u64| unix_ms.saturating_sub(expected_ms) > TOLERANCE_MS / 2;
-        let last_lead = self.leading_readings.get(&source).copied().map(extrapolate_ms);
-        if !is_ahead(unix_ms) {
-            self.leading_readings.remove(&source);
-        } else if unix_ms - expected_ms > TOLERANCE_MS && !last_lead.is_some_and(is_ahead) {
-            self.leading_readings.insert(source, (now, unix_ms));
-            self.peers.values_mut().for_each(|peer| *peer = Peer::default());
-            self.discarded_at = now.time;
-        }
+    /// Returns whether transactions may get the last agreed time without a peer's confirmation. `client_unix_ms` is
+    /// the latest reading of their clients' clocks, if each has one from after its submission.
+    pub fn is_confirmed_by_clients(&self, client_unix_ms: Option<u64>) -> bool {
+        let is_confirmed = (client_unix_ms.zip(self.get_last_time()))
+            .is_some_and(|(unix_ms, time)| unix_ms <= time.to_unix_ms() + CLIENT_LEAD_MS_MAX);
+        is_confirmed || self.peers.is_empty()
     }
 
     /// Returns whether the clocks agreed at the last `update_time`, and a sample that was requested at or
     /// after `start` agrees too. No stop of the local clocks before `start` has then made the time early.
     pub fn is_confirmed_since(&self, start: Timestamp) -> bool {
         let Some((now, time)) = self.last_time.filter(|_| self.has_time()) else { return false };
-        let samples = self.peers.values().filter_map(|peer| peer.samples.last());
+        let peers = self.peers.values().filter(|peer| !peer.is_colocated);
+        let samples = peers.filter_map(|peer| peer.samples.last());
         (samples.filter(|sample| sample.requested_at.time >= start))
             .filter_map(|sample| sample.extrapolate_unix_ms(now))
             .any(|unix_ms| unix_ms.abs_diff(time.to_unix_ms()) <= TOLERANCE_MS)
-    }
-
-    pub fn has_peers(&self) -> bool {
-        !self.peers.is_empty()
     }
 
     /// Probes the peers that have a valid sample, however recent it is.

@@ -85,6 +85,9 @@ pub enum Request {
     CheckedSubmit {
         tags: Vec<AttemptTag>,
         checksum: SubmitChecksum,
+        /// The wall clock of the machine on which the transactions originate, read after their submission. It is never
+        /// used as a commit time. Unless it agrees with the cluster's, their leader first has a peer confirm its time.
+        unix_ms: Option<u64>,
         #[serde(skip)]
         batch: Batch,
     },
@@ -329,6 +332,13 @@ impl SubmitStatus {
 }
 
 impl Request {
+    /// Sets `unix_ms` of a `CheckedSubmit`.
+    pub fn set_wall_clock(&mut self, time_since_epoch: Duration) {
+        if let Request::CheckedSubmit { unix_ms, .. } = self {
+            *unix_ms = Some(time_since_epoch.as_millis() as u64);
+        }
+    }
+
     /// Returns the tags and the batch of a `Submit` or a `CheckedSubmit`.
     pub fn as_submit(&self) -> Option<(&[AttemptTag], &Batch)> {
         match self {

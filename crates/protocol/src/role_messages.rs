@@ -48,10 +48,10 @@ pub enum LaneMessage {
 
     /// From a gateway: `lanes` has one element per transaction of `batch`. `request_id` rises within
     /// a gateway process, and a lane process ignores a request that does not follow the last one.
-    /// `unix_ms` is the gateway's wall clock.
+    /// `client_unix_ms` is the latest reading of the clients' wall clocks, if each transaction has one.
     Forward {
         request_id: u64,
-        unix_ms: u64,
+        client_unix_ms: Option<u64>,
         lanes: Vec<LaneId>,
         checksum: crate::ForwardChecksum,
         #[serde(skip)]

@@ -58,7 +58,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
         let batch_bytes = batch.as_bytes().len();
         let message = NodeMessage::Lane(LaneMessage::Forward {
             request_id: 1,
-            unix_ms: 0,
+            client_unix_ms: None,
             lanes: Vec::new(),
             checksum: Default::default(),
             batch,

@@ -2,8 +2,10 @@
 //! which runs on another thread. `admit_transactions` takes the completion, admits the new IDs, and
 //! queues the admission results for the end of the round.
 //!
-//! A request of this node's own gateway may first be held until a peer has confirmed the time: see
-//! `journal/suspended-leader.md`.
+//! A request whose clients' clocks do not confirm the commit time is first held until a peer has confirmed it:
+//! see `journal/client-clock.md`.
+
+use std::time::Duration;
 
 use lanecast_protocol::{
     AdmissionChecksum, AdmissionResult, Batch, Endpoint, ForwardChecksum, GatewayMessage, IdKey,
@@ -19,6 +21,10 @@ use crate::id_command::{AdmissionLookup, AdmissionLookupReply, IdCommand};
 use crate::lane::Lane;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 use crate::peer_monitor::convert_to_us;
+use crate::wall_clock::TOLERANCE_MS;
+
+/// A confirmation that takes longer than this has expired.
+const HOLD_TIMEOUT: Duration = Duration::from_millis(TOLERANCE_MS);
 
 pub(super) struct ForwardRequest {
     pub gateway: NodeId,
@@ -33,6 +39,7 @@ impl LaneHost {
         &mut self,
         now: Timestamp,
         request: ForwardRequest,
+        client_unix_ms: Option<u64>,
         effects: &mut Effects,
     ) {
         let ForwardRequest { gateway, request_id, ref lanes, ref batch, .. } = request;
@@ -47,8 +54,7 @@ impl LaneHost {
             return effects.outbox.send_message(gateway, refusal);
         }
         self.id_queue_bytes += batch.as_bytes().len();
-        // Another node's gateway has stated its clock, which reveals a stop of this node's clocks.
-        if gateway != self.node || (self.held_forwards.is_empty() && !self.needs_confirmation()) {
+        if self.context.wall_clock.is_confirmed_by_clients(client_unix_ms) {
             return self.start_admission_lookup(request, true, 0, effects);
         }
         if self.held_forwards.is_empty() {
@@ -57,34 +63,17 @@ impl LaneHost {
         self.held_forwards.push_back((now, request));
     }
 
-    /// Returns whether this node leads a lane whose other voters cannot elect a leader. No later term
-    /// would then void the batches that it closes after a stop of both of its clocks.
-    fn needs_confirmation(&self) -> bool {
-        let HostContext { peers, wall_clock, .. } = &self.context;
-        let members = self.lanes.iter().map(Lane::get_member);
-        wall_clock.has_peers()
-            && members.filter(|member| member.is_leader()).any(|member| {
-                let voters = member.get_log().get_voters();
-                let live_voters = (voters.iter())
-                    .filter(|voter| voter.node != self.node)
-                    .filter(|voter| peers.find_live_report(voter.node).is_some());
-                live_voters.count() <= voters.len() / 2
-            })
-    }
-
-    /// Starts the lookups of the held requests whose time a peer has confirmed, or that need that no more.
-    /// Without a commit time, it starts all of them, so that retries are answered. A request therefore waits
-    /// at most until the samples from before its arrival have expired.
+    /// Starts the lookups of the held requests whose time a peer has confirmed. The others are started after
+    /// `HOLD_TIMEOUT` or without a commit time, so that retries are answered and new IDs refused.
     pub(super) fn release_forwards(&mut self, now: Timestamp, effects: &mut Effects) {
         if self.held_forwards.is_empty() {
             return;
         }
         self.context.update_commit_time(now);
-        let needs_confirmation = self.needs_confirmation();
         while let Some(&(arrived_at, _)) = self.held_forwards.front() {
             let wall_clock = &self.context.wall_clock;
-            let may_admit = !needs_confirmation || wall_clock.is_confirmed_since(arrived_at);
-            if !may_admit && wall_clock.has_time() {
+            let may_admit = wall_clock.is_confirmed_since(arrived_at);
+            if !may_admit && wall_clock.has_time() && now < arrived_at + HOLD_TIMEOUT {
                 return;
             }
             let (_, request) = self.held_forwards.pop_front().expect("the queue has a front");

@@ -97,11 +97,10 @@ impl LaneHost {
                     disk_check.handle_probe_reply(source, nonce, probe_reply);
                 }
             }
-            LaneMessage::Forward { request_id, unix_ms, lanes, checksum, batch } => {
-                self.context.wall_clock.record_reading(now, source.node, unix_ms);
+            LaneMessage::Forward { request_id, client_unix_ms, lanes, checksum, batch } => {
                 let request =
                     ForwardRequest { gateway: source.node, request_id, lanes, checksum, batch };
-                self.handle_forward(now, request, effects);
+                self.handle_forward(now, request, client_unix_ms, effects);
             }
             LaneMessage::IdQuery(query) => {
                 let lane = self.find_lane_index(query.lane).map(|index| &mut self.lanes[index]);
@@ -183,7 +182,6 @@ impl LaneHost {
                 effects.outbox.send_message(source, reply);
             }
             LaneMessage::WallClockReply { echoed_stamp, unix_ms } => {
-                self.context.wall_clock.record_reading(now, source.node, unix_ms);
                 self.context.record_clock_sample(now, source.node, echoed_stamp, unix_ms);
             }
             LaneMessage::RateProbe { sent_at } => {

@@ -32,8 +32,7 @@ impl LaneHost {
         self.context.peers.update_config(config, node);
         self.gateways = config.rank_endpoints_for_node(Role::Gateway, node);
         self.local_peers = config.rank_endpoints_for_node(Role::Lane, node);
-        let lane_nodes = self.local_peers.iter().map(|peer| peer.node);
-        self.context.wall_clock.set_peers(lane_nodes.filter(|&peer| peer != node.id));
+        self.context.wall_clock.update_config(config, node);
         let region = config.get_region_index(node.id);
         self.local_peers
             .retain(|peer| peer.node != node.id && config.get_region_index(peer.node) == region);

@@ -32,7 +32,6 @@ impl LaneHost {
         let age_us = context.clock_sync.read_clock_us(now).saturating_sub(report.clock_us);
         let one_way_delay = context.get_round_trip_to(source) / 2;
         let delay = Duration::from_micros(age_us).saturating_sub(one_way_delay);
-        context.wall_clock.record_reading(now, source, report.stamp.unix_ms);
         if let Some(echoed_stamp) = report.echoed_stamp {
             context.record_clock_sample(now, source, echoed_stamp, report.stamp.unix_ms);
         }

@@ -10,6 +10,7 @@ use lanecast_protocol::{
 use rand::RngExt;
 
 use super::Cluster;
+use crate::WALL_CLOCK_ORIGIN;
 use crate::oracle::PostingKey;
 use crate::scheduler::Event;
 
@@ -53,6 +54,7 @@ pub(super) struct Client {
     /// The latest connection to each gateway.
     connections: Vec<usize>,
     timer: Option<Timestamp>,
+    wall_clock_origin: Option<Duration>,
 }
 
 impl Cluster {
@@ -71,10 +73,16 @@ impl Cluster {
         let identity = ClientIdentity { client_id, home_region };
         let core = PipelineCore::new(&config, &identity, options, self.random.random());
         let connections = vec![usize::MAX; core.get_gateway_count()];
-        self.clients.push(Client { identity, core, connections, timer: None });
+        let wall_clock_origin = Some(WALL_CLOCK_ORIGIN);
+        self.clients.push(Client { identity, core, connections, timer: None, wall_clock_origin });
         let client = ClientHandle(self.clients.len() - 1);
         self.poll_client(client);
         client
+    }
+
+    /// Sets what the wall clock of `client` showed at time 0. With `None` it sends no clock, as an `http` node does.
+    pub fn set_client_clock_origin(&mut self, client: ClientHandle, origin: Option<Duration>) {
+        self.clients[client.0].wall_clock_origin = origin;
     }
 
     pub fn list_clients(&self) -> Vec<ClientHandle> {
@@ -198,7 +206,10 @@ impl Cluster {
                     let connection = self.dial_gateway(client, gateway, endpoint);
                     self.clients[client.0].connections[gateway.to_index()] = connection;
                 }
-                Action::Send { gateway, request } => {
+                Action::Send { gateway, mut request } => {
+                    if let Some(origin) = self.clients[client.0].wall_clock_origin {
+                        request.set_wall_clock(origin + self.get_time());
+                    }
                     self.send_request(connections[gateway.to_index()], request);
                 }
                 Action::Close { gateway } => self.close_connection(connections[gateway.to_index()]),

@@ -201,10 +201,15 @@ fn inject_clock_fault(injector: &mut FaultInjector<'_>, node: NodeId) {
 }
 
 /// Steps the wall clock of `node`, or that of the run's one lane node whose clock may be wrong. The step may
-/// fall into a pause or a suspension, and equal its length.
+/// fall into a pause or a suspension, and equal its length. Half of the clients may stop sending their clocks.
 fn step_wall_clock(injector: &mut FaultInjector<'_>, mut node: NodeId) {
     if injector.cluster.list_nodes_with_role(Role::Lane).contains(&node) {
         node = *injector.wrong_clock_node.get_or_insert(node);
+    }
+    if injector.random.random_bool(0.3) {
+        for client in injector.cluster.list_clients().into_iter().step_by(2) {
+            injector.cluster.set_client_clock_origin(client, None);
+        }
     }
     let error_ms_max = choose_item(injector.random, &[6400, 6400, 86_400_000]);
     let error = draw_duration(injector.random, 400, error_ms_max);
@@ -213,9 +218,7 @@ fn step_wall_clock(injector: &mut FaultInjector<'_>, mut node: NodeId) {
     injector.cluster.set_wall_clock_origin(node, origin);
     if error_ms_max == 6400 && injector.random.random() {
         injector.cluster.pause_node(node);
-        // An open bug needs a stop of both clocks and a further fault: see `journal/suspended-leader.md`.
-        let is_stopped = origin > WALL_CLOCK_ORIGIN || !injector.has_pending_repair();
-        injector.cluster.set_clock_rate(node, if is_stopped { 0.0 } else { 1.0 });
+        injector.cluster.set_clock_rate(node, 0.0);
         injector.run_until(error, |_| false);
         injector.cluster.set_clock_rate(node, 1.0);
         injector.cluster.resume_node(node);

@@ -87,10 +87,6 @@ impl<'a> FaultInjector<'a> {
         self.repairs.insert((time, self.repair_count), Box::new(repair));
     }
 
-    pub fn has_pending_repair(&self) -> bool {
-        !self.repairs.is_empty()
-    }
-
     pub fn end_faults(&mut self) {
         self.check_errors();
         while let Some((_, repair)) = self.repairs.pop_first() {

@@ -1033,9 +1033,7 @@ fn one_later_clock_reveals_the_suspension_of_a_leaders_machine() {
     }
 }
 
-/// An open bug: see `journal/suspended-leader.md`.
 #[test]
-#[should_panic(expected = "commit times")]
 fn crash_of_a_follower_during_the_suspension_of_a_leader_gives_no_early_commit_time() {
     check_crash_during_suspension(Duration::from_millis(50), Duration::ZERO);
 }
@@ -1054,9 +1052,7 @@ fn gateway_that_sends_throughout_a_stop_of_both_clocks_reveals_it() {
     assert_eq!(cluster.get_order().len(), count, "the order has advanced");
 }
 
-/// An open bug: see `journal/suspended-leader.md`.
 #[test]
-#[should_panic(expected = "commit times")]
 fn suspended_machine_with_a_separate_gateway_gives_no_early_commit_time() {
     let (mut cluster, leader, others) = start_sole_member();
     let gateway = cluster.list_nodes_with_role(Role::Gateway)[0];
@@ -1075,10 +1071,98 @@ fn suspended_machine_with_a_separate_gateway_gives_no_early_commit_time() {
     assert_times_follow_submissions(&mut cluster, call_count);
 }
 
+/// A client that sends no clock, or a wrong one, shows no stop. The last is wrong by less than the stop.
+#[test]
+fn suspension_gives_no_early_commit_time_to_a_client_without_a_correct_clock() {
+    let origins = [None, Some(WALL_CLOCK_ORIGIN - Duration::from_secs(3))];
+    for origin in WRONG_ORIGINS.map(Some).into_iter().chain(origins) {
+        for member_count in [1, 3] {
+            println!("origin={origin:?} member_count={member_count}");
+            let (mut cluster, leader, client) = start_with_colocated_gateway(member_count);
+            cluster.set_client_clock_origin(client, origin);
+            let lane_nodes = cluster.list_nodes_with_role(Role::Lane);
+            let peer = lane_nodes.into_iter().rfind(|&node| node != leader).unwrap();
+            let crash_peer = |cluster: &mut Cluster| cluster.crash_node(peer);
+            let (setup, loss_duration) = ((cluster, leader, client), Duration::from_millis(50));
+            check_calls_after_suspension(setup, crash_peer, loss_duration, Duration::ZERO);
+        }
+    }
+}
+
+#[test]
+fn lane_node_on_the_suspended_machine_confirms_no_time() {
+    let (mut cluster, leader, client) = start_with_colocated_gateway(1);
+    let mut peers = cluster.list_nodes_with_role(Role::Lane);
+    peers.retain(|&node| node != leader);
+    cluster.revise_config(|config| {
+        let address = format!("{}:2", config.find_node(leader).unwrap().get_host());
+        config.nodes.iter_mut().find(|node| node.id == peers[0]).unwrap().address = address;
+    });
+    cluster.distribute_config();
+    cluster.run_for(Duration::from_secs(2));
+    cluster.pause_node(peers[1]);
+    suspend_machine(&mut cluster, &[leader, peers[0]], Duration::from_secs(4));
+    let call = cluster.submit_transfer(client, LANE);
+    cluster.run_for(Duration::from_secs(4));
+    assert_eq!(cluster.find_position(call), None);
+    for node in [leader, peers[0]] {
+        cluster.set_wall_clock_origin(node, WALL_CLOCK_ORIGIN);
+    }
+    cluster.resume_node(peers[1]);
+    cluster.wait_until_delivered(call, DELIVERY_TIME_MAX);
+}
+
+/// Both clients' transactions reach the leader in the same round. The nearest peer is 30 ms away.
+#[test]
+fn client_without_a_correct_clock_delays_only_its_own_transactions() {
+    let slightly_fast_origin = WALL_CLOCK_ORIGIN + Duration::from_millis(1200);
+    for origin in WRONG_ORIGINS.map(Some).into_iter().chain([None, Some(slightly_fast_origin)]) {
+        let (mut cluster, leader, client) = start_with_colocated_gateway(1);
+        let other_client = add_client_at(&mut cluster, leader, ClientOptions::default());
+        cluster.set_client_clock_origin(other_client, origin);
+        let call = cluster.submit_transfer(other_client, LANE);
+        cluster.wait_until_delivered(call, TIMEOUT);
+        cluster.run_for(Duration::from_millis(100));
+        let [held_call, call] =
+            [other_client, client].map(|client| cluster.submit_transfer(client, LANE));
+        cluster.run_for(Duration::from_millis(29));
+        assert!(cluster.find_position(call).is_some(), "origin={origin:?}");
+        assert_eq!(cluster.find_position(held_call), None, "origin={origin:?}");
+        cluster.wait_until_delivered(held_call, DELIVERY_TIME_MAX);
+    }
+}
+
+fn measure_median_latency(crashed_node: Option<NodeId>, has_clocks: bool) -> Duration {
+    let mut run = MeasuredRun::start(Topology::default(), 0, 1);
+    crashed_node.into_iter().for_each(|node| run.cluster.crash_node(node));
+    for client in run.cluster.list_clients().into_iter().filter(|_| !has_clocks) {
+        run.cluster.set_client_clock_origin(client, None);
+    }
+    let load = Load { rate: 2000.0, retry_ratio: 0.0, conflict_ratio: 0.0, ..Load::default() };
+    run.cluster.start_load(load);
+    run.run_for(Duration::from_secs(3));
+    let window = run.run_for(Duration::from_secs(1));
+    run.run_for(Duration::from_secs(1));
+    run.measure_latency(window, 0.5)
+}
+
+/// The nearest lane node is 30 to 80 ms from each leader.
+#[test]
+fn clients_clock_saves_the_round_trip_of_the_confirmation() {
+    for crashed_node in [None, Some(NodeId(1)), Some(NodeId(2)), Some(NodeId(3))] {
+        let [latency, held_latency] =
+            [true, false].map(|has_clocks| measure_median_latency(crashed_node, has_clocks));
+        println!("crashed_node={crashed_node:?} latency={latency:?} held_latency={held_latency:?}");
+        let round_trips = Duration::from_millis(20)..Duration::from_millis(80 + 2 * 8);
+        assert!(round_trips.contains(&held_latency.saturating_sub(latency)));
+    }
+}
+
 /// The other lane nodes are 30 and 80 ms away, and a round lasts up to 24 ms.
 #[test]
 fn confirmation_of_the_time_takes_one_round_trip_to_the_nearest_lane_node() {
     let (mut cluster, _, client) = start_with_colocated_gateway(1);
+    cluster.set_client_clock_origin(client, None);
     for _ in 0..20 {
         let call = cluster.submit_transfer(client, LANE);
         let is_ordered = |cluster: &Cluster| cluster.find_position(call).is_some();
@@ -1092,6 +1176,9 @@ fn confirmation_of_the_time_takes_one_round_trip_to_the_nearest_lane_node() {
 fn confirmation_of_the_time_costs_no_throughput() {
     let mut run = MeasuredRun::start(Topology::default(), 0, 1);
     run.cluster.crash_node(NodeId(2));
+    for client in run.cluster.list_clients() {
+        run.cluster.set_client_clock_origin(client, None);
+    }
     let (rate, memo_bytes_max) = (8000.0, 16_000);
     run.cluster.start_load(Load { rate, memo_bytes_max, retry_ratio: 0.0, conflict_ratio: 0.0 });
     run.run_for(Duration::from_secs(5));

@@ -165,6 +165,11 @@ impl ClientCredentials {
         ClientCredentials { session_permits: Some(permits), ..self }
     }
 
+    /// Returns whether a node acts for the client.
+    pub fn is_delegated(&self) -> bool {
+        matches!(self.key, ClientKey::Delegated { .. })
+    }
+
     pub fn get_identity(&self) -> &ClientIdentity {
         &self.identity
     }

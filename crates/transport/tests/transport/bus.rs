@@ -18,7 +18,7 @@ pub fn build_control(number: u64) -> NodeMessage {
 pub fn build_bulk(request_id: u64, batch: Batch) -> NodeMessage {
     NodeMessage::Lane(LaneMessage::Forward {
         request_id,
-        unix_ms: 0,
+        client_unix_ms: None,
         lanes: Vec::new(),
         checksum: Default::default(),
         batch,

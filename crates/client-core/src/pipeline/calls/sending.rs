@@ -97,7 +97,7 @@ impl CallTable {
                 checksum.add_attempt(tag, call.checksum);
             }
             let (tags, batch) = (sequences.collect(), segment.batch.clone());
-            send(gateway, Request::CheckedSubmit { tags, checksum, batch });
+            send(gateway, Request::CheckedSubmit { tags, checksum, unix_ms: None, batch });
         }
         credit.get_sent_bytes() - initial_bytes
     }
@@ -158,7 +158,12 @@ impl CallTable {
                 let (tags, checksum) = (mem::take(&mut tags), mem::take(&mut checksum));
                 send(
                     gateway,
-                    Request::CheckedSubmit { tags, checksum, batch: records.take_batch() },
+                    Request::CheckedSubmit {
+                        tags,
+                        checksum,
+                        unix_ms: None,
+                        batch: records.take_batch(),
+                    },
                 );
             }
             records.push(transaction);
@@ -167,7 +172,15 @@ impl CallTable {
             checksum.add_attempt(tag, call.checksum);
         }
         if !tags.is_empty() {
-            send(gateway, Request::CheckedSubmit { tags, checksum, batch: records.take_batch() });
+            send(
+                gateway,
+                Request::CheckedSubmit {
+                    tags,
+                    checksum,
+                    unix_ms: None,
+                    batch: records.take_batch(),
+                },
+            );
         }
     }
 }

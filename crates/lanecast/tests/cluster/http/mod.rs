@@ -8,7 +8,10 @@ mod endpoints;
 mod https_client;
 mod limits;
 
+use std::time::{Duration, Instant};
+
 use lanecast_protocol::Role;
+use lanecast_testbed::workload::Topology;
 use serde_json::json;
 
 use crate::support::*;
@@ -102,4 +105,33 @@ async fn unknown_differs_from_not_recorded() {
     assert_eq!(bank.get_json("balances?accounts=11", 200).await["balances"][0]["balance"], "111");
     assert_eq!(other_bank.get_json("transactions/unsent", 200).await["status"], "not_seen");
     cluster.verify_order(&[]).await;
+}
+
+/// The node may share a suspended machine with a leader, so its clock must confirm no commit time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_a_native_client_saves_the_confirmation_of_the_commit_time() {
+    const ROUND_TRIP: Duration = Duration::from_millis(300);
+    let links = ["east-central", "east-west", "central-west"];
+    let rtt_ms = links.map(|link| (link.to_owned(), ROUND_TRIP.as_millis() as f64));
+    let cluster = TestCluster::start_with_options(|options| {
+        options.topology =
+            Some(Topology { rtt_ms: Some(rtt_ms.into()), ..Topology::build_small() });
+        options.http_node_count = 1;
+    })
+    .await;
+    let bank = Api::open(&cluster, "bank-1");
+    let (mut native_latency, mut http_latency) = (Duration::MAX, Duration::MAX);
+    for index in 0..4 {
+        let start = Instant::now();
+        let calls =
+            cluster.submit_postings(build_transfers(1, &format!("native-{index}"), 1)).await;
+        assert_all_acknowledged(&calls);
+        native_latency = native_latency.min(start.elapsed());
+        let (transfer, start) =
+            (build_transfer(&format!("http-{index}"), 10, 11, 1), Instant::now());
+        bank.post_json("transactions", &transfer, 200).await;
+        http_latency = http_latency.min(start.elapsed());
+    }
+    println!("native_latency={native_latency:?} http_latency={http_latency:?}");
+    assert!(http_latency > native_latency + ROUND_TRIP / 2);
 }
