@@ -17,6 +17,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Commit times from clocks that agree now](clock-agreement.md)
 - [A leader whose two clocks both stop](suspended-leader.md)
 - [The client's clock confirms a leader's time](client-clock.md)
+- [Naming a node whose stops are short](stutter-status.md)
 
 ## Disks and restores
 

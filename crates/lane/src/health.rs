@@ -12,6 +12,7 @@ use lanecast_protocol::{Degradation, DegradationCause, NodeHealth, Timestamp};
 
 use crate::estimators::WindowedMax;
 use crate::peer_monitor::PeerMonitor;
+use crate::stutter_monitor::StutterMonitor;
 
 /// A node is degraded once the integral of its lateness less the threshold (a CUSUM) reaches the
 /// square of this. No sample counts for more, so the reports of peers that are equally late arrive first.
@@ -42,6 +43,7 @@ pub struct Health {
     healthy_since: Timestamp,
     recent_degradation_count: usize,
     degradation_count: u64,
+    pub stutter: StutterMonitor,
 }
 
 impl Health {
@@ -55,6 +57,7 @@ impl Health {
             healthy_since: now + Duration::from_secs(HOLD_OFFS_S[0]),
             recent_degradation_count: 0,
             degradation_count: 0,
+            stutter: StutterMonitor::default(),
         }
     }
 
@@ -157,7 +160,7 @@ impl Health {
                 as u64,
         });
         NodeHealth {
-            degradation,
+            degradation: degradation.or(self.stutter.get_fault()),
             degradation_count: self.degradation_count,
             lateness_us: self.get_lateness().as_micros() as u64,
             failure_timeout_us: peers.get_timeout().as_micros() as u64,

@@ -38,6 +38,7 @@ mod recovery;
 mod region_delays;
 mod replication_monitor;
 mod retention;
+mod stutter_monitor;
 mod tick_schedule;
 mod transfer_command;
 mod wall_clock;

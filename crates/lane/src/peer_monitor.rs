@@ -343,6 +343,11 @@ impl PeerMonitor {
         self.timeout
     }
 
+    /// Returns `failure_timeout_ms`.
+    pub fn get_timeout_min(&self) -> Duration {
+        self.timeout_min
+    }
+
     /// Returns the lateness above which a node stands out from the fleet. A degraded one has shed
     /// its load, so it must do better.
     pub fn get_lateness_threshold(&self, is_degraded: bool) -> Duration {

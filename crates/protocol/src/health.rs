@@ -24,6 +24,8 @@ pub struct HealthReport {
     pub interval_us: u32,
     /// The sender's highest lateness in about the last second.
     pub lateness_us: u32,
+    /// The recent share of the time for which the sender's tick was overdue.
+    pub overdue_percent: u8,
     /// How long the oldest record of the sender's last completed sync waited.
     pub sync_wait_us: u32,
     /// How late the receiver's reports are at the sender.

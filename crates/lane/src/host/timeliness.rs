@@ -76,8 +76,9 @@ impl LaneHost {
             timers.issued_lookup_count,
             timers.completed_lookup_count,
         );
+        let tick_lateness = now.duration_since(context.ticks.get_next_tick());
         let samples = [
-            (now.duration_since(context.ticks.get_next_tick()), Cpu),
+            (tick_lateness, Cpu),
             (timers.writes.get_wait(), Disk),
             (timers.lookups.get_wait(), IdIndex),
             (context.peers.get_receiving_lateness(), Receiving),
@@ -86,6 +87,7 @@ impl LaneHost {
         let deposed_lanes = self.lanes.iter_mut().map(|lane| lane.take_deposition());
         let was_deposed = deposed_lanes.fold(false, |was_any, was_deposed| was_any | was_deposed);
         let HostContext { health, links, peers, .. } = &mut self.context;
+        health.stutter.record_tick(now, tick_lateness, peers);
         health.record_tick(now, &samples, was_deposed, links.is_disconnected(), peers)
     }
 
@@ -121,6 +123,7 @@ impl LaneHost {
             clock_us: clock_sync.read_clock_us(now),
             interval_us: convert_to_us(ticks.get_interval()),
             lateness_us: convert_to_us(health.get_lateness()),
+            overdue_percent: health.stutter.get_overdue_percent(),
             sync_wait_us,
             is_degraded: health.is_degraded(),
             complete_round: order.get_end().round,

@@ -76,6 +76,41 @@ fn stuttering_node_gives_up_its_lanes() {
     assert_isolation(LaneId(0), build_stutter([20, 120], [40, 40]), &[DegradationCause::Cpu]);
 }
 
+/// Returns the nodes that the status names in each of 10 samples, while `nodes` stop for about 20 of every 30 ms.
+fn sample_short_stutter(cluster: &mut Cluster, nodes: &[NodeId]) -> [Vec<NodeId>; 10] {
+    nodes.iter().for_each(|&node| cluster.set_node_limits(node, build_stutter([19, 21], [9, 11])));
+    cluster.run_for(2 * SECOND);
+    std::array::from_fn(|_| {
+        cluster.run_for(Duration::from_millis(437));
+        list_degraded_nodes(cluster)
+    })
+}
+
+#[test]
+fn status_names_a_node_whose_stops_are_shorter_than_the_failure_timeout() {
+    for (lane_node_count, rate) in [(3, 20.0), (3, 2000.0), (9, 2000.0)] {
+        let mut cluster = Cluster::start(Topology { lane_node_count, ..build_fleet_topology() }, 1);
+        cluster.start_load(Load { rate, ..Load::default() });
+        cluster.run_for(4 * SECOND);
+        let node = cluster.get_leader(LANE);
+        let samples = sample_short_stutter(&mut cluster, &[node]);
+        assert!(samples.iter().all(|nodes| *nodes == [node]), "rate={rate} samples={samples:?}");
+
+        cluster.set_node_limits(node, NodeLimits::default());
+        assert_eq!(cluster.get_leader(LANE), node);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(list_degraded_nodes(&cluster), []);
+    }
+}
+
+#[test]
+fn status_names_no_node_while_all_have_the_same_short_stops() {
+    let mut cluster = MeasuredRun::start(Topology::default(), 0, 1).cluster;
+    let nodes = cluster.list_nodes_with_role(Role::Lane);
+    let samples = sample_short_stutter(&mut cluster, &nodes);
+    assert!(samples.iter().all(Vec::is_empty), "samples={samples:?}");
+}
+
 /// A node receives about 1 MB/s. Its timers stay on time.
 #[test]
 fn node_with_too_little_cpu_gives_up_its_lanes() {

@@ -166,6 +166,9 @@ pub fn describe_role(report: &RoleReport) -> String {
                 let detail = match cause {
                     DegradationCause::UnconfirmedClock => "refuses new transactions".to_owned(),
                     DegradationCause::WrongClock => "uses the time of its peers".to_owned(),
+                    DegradationCause::Cpu if remaining_hold_off_ms == 0 => {
+                        "stutters, and keeps its lanes".to_owned()
+                    }
                     _ => format!("hold-off {hold_off_s} s"),
                 };
                 format!("; DEGRADED for {duration_s} s, cause={cause}, {detail}")
