@@ -21,4 +21,22 @@ connection for them. The resignations are a consequence.
 
 None keeps the bound of 2 s, so none was kept. Not tried: a priority of appends over feeds and forwards, or one window per link.
 
+**The main cause is the restarted gateway.** Its window starts at 16 MB, which is 8 s of this link, and the waiting banks fill it at once. Leaders admit all of it, some in single entries of
+about 700 kB, which appends and feeds then each repeat. A priority among those could not help: the round itself is larger than 2 s of the link.
+Longest gap over four restarts at 2 MB/s, simulated, as the range over 4 or 6 seeds:
+
+| Gateway's first window | Leader answers `busy` | Longest gap, s |
+|---|---|--:|
+| 16 MB | Never | 11 |
+| 16 MB | While a lane has over 64 uncommitted entries | 11 |
+| 16 MB | The same at 32, or above 500 kB uncommitted per node | 7.0 to 11 |
+| 250 kB | Never | 2.0 to 11 |
+| 64 kB | Never | 1.2 to 1.9 |
+| 250 kB | While a lane has over 64 uncommitted entries | 0.9 to 1.7 |
+| 250 kB | While commits are stalled and appends reach each follower over 100 ms late | 1.0 to 2.2 |
+
+Two rows keep the bound, and neither was kept. A small first window makes every unused gateway start slowly, also in a failover at peak load, which was not measured. At 64 kB it failed
+`client_with_large_frames_leaves_a_slow_connection`, and at each size up to 500 kB `lane_elects_a_leader_when_only_the_removed_voter_holds_its_removal`. A limit on uncommitted entries would
+refuse everything with a round trip or a sync of over 0.5 s. What is missing is a first window that comes from a rate that the cluster has proven, which leaders could state in their announcements.
+
 **Test.** `restart_of_the_only_follower_behind_a_saturated_link_causes_no_long_gap`, an expected failure.

@@ -22,4 +22,7 @@ Above 15% and three times the median peer's share, its status shows the cause `c
 
 Simulated, the node alone is named in 10 of 10 samples, with 3 and 9 lane nodes and in an idle cluster. It keeps its lanes, and is no longer named 2 s after the stops end.
 
+On processes on a busy machine, a leader that stopped for 12 of every 20 ms was named in 14 of 14 samples, two of them for its disk. No other node was named, and none in the 14 samples before and after.
+At 20 of every 30 ms it was named in 14 of 14 too, but there the busy CPUs had made it late enough for an ordinary degradation.
+
 Only lane nodes measure this. A gateway or replica that stutters alone is not named.
