@@ -32,6 +32,7 @@ which leaves the archive or the backup, and loses acknowledged transactions. The
 
 The likely fix is a leader that closes no round until it has enough voters. It is untried, and promotion measures a learner's distance in rounds.
 `restored_cluster_acknowledges_nothing_while_a_lane_has_one_voter` is the expected failure.
+It was [fixed in another way](marks-need-enough-voters.md).
 
 ## Cases that held
 

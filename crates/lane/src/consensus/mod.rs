@@ -283,9 +283,12 @@ impl Member {
 
     /// Returns this member's mark with its headers after `after_round`, or after its low watermark if that
     /// is later. There is no mark unless the last synced entry is of the current term.
+    ///
+    /// Nor is there one without [`Member::has_enough_voters`]. The positions of all lanes would otherwise
+    /// depend on rounds that too few disks hold.
     pub fn build_mark_report(&self, after_round: Round) -> Option<MarkReport> {
         let mark = self.log.get_point(self.log.get_synced_index())?;
-        if mark.term != self.term || mark.term == Term::default() {
+        if mark.term != self.term || mark.term == Term::default() || !self.has_enough_voters() {
             return None;
         }
         let totals = self.log.get_totals();

@@ -121,10 +121,9 @@ async fn lagging_members_continue_after_the_loss_of_the_member_whose_log_was_con
     assert_order_continues(&cluster, &calls).await;
 }
 
-/// Known issue: the position depends on rounds that only one disk has closed. After the loss of that disk, `lane
-/// recover` refuses, and restoring the backup again loses the posting.
+/// The position would depend on rounds that only one disk has closed. After the loss of that disk, `lane recover`
+/// would refuse, and restoring the backup again would lose the posting.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "a posting is acknowledged while another lane has one voter")]
 async fn restored_cluster_acknowledges_nothing_while_a_lane_has_one_voter() {
     let mut cluster = start_disjoint_lanes().await;
     restore_without_nodes(&mut cluster, &SECOND_MEMBERS[1..], "--allow-minority").await;
@@ -133,6 +132,10 @@ async fn restored_cluster_acknowledges_nothing_while_a_lane_has_one_voter() {
         !calls[0].status.is_acknowledged(),
         "a posting is acknowledged while another lane has one voter"
     );
+    cluster.restart_node(SECOND_MEMBERS[1]).unwrap();
+    let calls = cluster.submit_postings(build_transfers(1, "early", 1)).await;
+    assert_all_acknowledged(&calls);
+    assert_order_continues(&cluster, &calls).await;
 }
 
 /// The lanes have only two voters, so the late member cannot replace the lost one by itself.

@@ -107,8 +107,8 @@ pub fn recover_lanes(arguments: Arguments) -> Result<ExitCode> {
             .context("no lane was recovered")
     })?;
     println!(
-        "{name} is now the only voter of {} lanes. Start it and run `lanecast lane wait`. They refuse \
-         new transactions until enough other members vote again.",
+        "{name} is now the only voter of {} lanes. Start it and run `lanecast lane wait`. The order \
+         continues once enough other members vote again.",
         plan.lanes.len()
     );
     Ok(if plan.conflicts.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
