@@ -1,4 +1,4 @@
-"""An edit of `settings.state_machine` in the upgrade itself is accepted, and changes results.
+"""An edit of `settings.state_machine` in the upgrade itself was accepted, and changed results.
 
 The data of an earlier release has no file `state-machine`, and at revision 0 no adopted cluster
 file. The control keeps that file, as after one start of this release.

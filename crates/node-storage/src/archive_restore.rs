@@ -112,6 +112,7 @@ impl<'a> RestoreTarget<'a> {
     fn finish_directory(&self, segment: &Segment) -> Result<(), StorageError> {
         let generation = Some(Generation::Restored { id: get_generation_id(segment) });
         self.open_generation_file().store_generation(&GenerationRecord { nonce: 0, generation })?;
+        self.open_generation_file().store_state_machine(&segment.contents.state_machine)?;
         (fs::remove_file(self.get_marker_path()))
             .and_then(|()| SystemDisk.sync_directory(&self.path))
             .map_err(|error| self.add_path(error))?;

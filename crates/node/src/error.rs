@@ -14,6 +14,12 @@ pub enum NodeError {
          empty the data directory if the node has never joined the cluster"
     )]
     OtherStateMachine { configured: String, stored: String },
+    #[error(
+        "this node's data is of an earlier release, which did not record settings.state_machine, and {cause}. \
+         Start the node once with LANECAST_PREVIOUS_STATE_MACHINE set to the value with which that release \
+         ran, which is \"ledger\" by default"
+    )]
+    UnknownStateMachine { cause: String },
     #[error("thread {0:?} panicked")]
     ThreadPanicked(&'static str),
     #[error("cannot create a thread, runtime or timer")]

@@ -5,6 +5,7 @@ mod epoch_recorder;
 mod ignored_signals;
 mod lane_start;
 mod shutdown;
+mod state_machine_binding;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
@@ -134,7 +135,8 @@ pub fn run_roles(
         .then(|| open_replica_directory(&config, &node, &options.data_directory))
         .transpose()?;
     if lane_state.is_some() || is_replica_only {
-        options.bind_state_machine(&config)?;
+        options
+            .bind_state_machine(&config, lane_state.as_ref().map(|((_, recovery), _)| recovery))?;
     }
     let listen_address = options.listen_address.as_deref();
     let data = (lane_state.is_some() || is_replica_only).then(|| NodeData {

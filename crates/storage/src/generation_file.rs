@@ -59,6 +59,13 @@ impl GenerationFile {
         Ok(self.load_record(&self.path.with_file_name(STATE_MACHINE_FILE_NAME))?.ok())
     }
 
+    /// Returns whether the file of [`GenerationFile::load_state_machine`] exists, even if it is damaged.
+    pub fn has_state_machine_file(&self) -> bool {
+        let path = self.path.with_file_name(STATE_MACHINE_FILE_NAME);
+        let record = self.load_record::<String>(&path);
+        !matches!(record, Ok(Err(StoredGeneration::Missing)))
+    }
+
     pub fn store_state_machine(&self, name: &str) -> Result<(), DataDirectoryError> {
         self.store_record(&self.path.with_file_name(STATE_MACHINE_FILE_NAME), name)
     }

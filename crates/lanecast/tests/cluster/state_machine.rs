@@ -99,6 +99,7 @@ async fn change_of_the_primary_state_machine_is_refused_and_changes_no_result() 
             run_command(&mut cluster.build_command(&format!("node --name {name}")), 2).await;
         assert!(error.contains(r#"this node's data belongs to "ledger""#), "{error}");
         fs::write(&path, &original_text).unwrap();
+        cluster.set_node_variable(name, "LANECAST_PREVIOUS_STATE_MACHINE", "ledger").unwrap();
         cluster.restart_node(name).unwrap();
         cluster.wait_until_ready().await.unwrap();
     }

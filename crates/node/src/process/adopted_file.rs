@@ -1,18 +1,16 @@
 //! The copy of its last cluster file in a node's data directory, so that a start with an older file
-//! undoes no revocation, suspension or move, and a start with an edited one changes no result.
+//! undoes no revocation, suspension or move.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use lanecast_protocol::{AccessConfig, ClusterConfig};
-use lanecast_storage::GenerationFile;
 use lanecast_storage::disk::{Disk, SystemDisk, write_file_atomically};
 use lanecast_transport::cluster_files::{ADOPTED_CLUSTER_FILE, resolve_cluster_paths};
 use lanecast_transport::{SetupError, read_text_file};
 
 use super::NodeOptions;
-use crate::NodeError;
 
 impl NodeOptions {
     /// Returns `config`, or the file that the node has adopted last if `config` is older.
@@ -30,23 +28,8 @@ impl NodeOptions {
         Ok(Arc::new(selected))
     }
 
-    /// Binds the data directory, which the caller has locked, to the primary state machine of `config`. Fails
-    /// if it is bound to another one. The data of an earlier release is bound to that of its adopted file.
-    pub fn bind_state_machine(&self, config: &ClusterConfig) -> Result<(), NodeError> {
-        let file = GenerationFile::new(Arc::new(SystemDisk), &self.data_directory);
-        let (configured, stored) = (&config.settings.state_machine, file.load_state_machine()?);
-        let is_bound = stored.is_some();
-        match stored.or_else(|| Some(self.load_adopted_file()?.settings.state_machine)) {
-            Some(stored) if stored != *configured => {
-                Err(NodeError::OtherStateMachine { configured: configured.clone(), stored })
-            }
-            _ if is_bound => Ok(()),
-            _ => Ok(file.store_state_machine(configured)?),
-        }
-    }
-
     /// Returns `None` if the file is missing or damaged, or lacks this node.
-    fn load_adopted_file(&self) -> Option<ClusterConfig> {
+    pub(super) fn load_adopted_file(&self) -> Option<ClusterConfig> {
         let path = self.data_directory.join(ADOPTED_CLUSTER_FILE);
         let adopted = match read_text_file(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return None,

@@ -103,6 +103,7 @@ fn record_moves(arguments: &MoveArguments) -> Result<Vec<LaneId>> {
         ensure_no_blockers(&list_blockers(
             &Prober::open(flags)?,
             &editor.config,
+            from_id,
             &new_node,
             &lanes,
         ))?;
@@ -111,10 +112,12 @@ fn record_moves(arguments: &MoveArguments) -> Result<Vec<LaneId>> {
     Ok(lanes)
 }
 
-/// Lists the reasons not to go from the file of `prober` to `next`, in which `new_node` joins `lanes`.
+/// Lists the reasons not to go from the file of `prober` to `next`, in which `new_node` replaces `old_node`
+/// in `lanes`.
 fn list_blockers(
     prober: &Prober,
     next: &ClusterConfig,
+    old_node: NodeId,
     new_node: &NodeConfig,
     lanes: &[LaneId],
 ) -> Vec<String> {
@@ -133,6 +136,13 @@ fn list_blockers(
         let leader = statuses.find_leader(lane);
         if leader.is_none() {
             blockers.push(format!("lane {lane}: has no leader"));
+        }
+        for node in statuses.iter_voters_without_ids(lane).filter(|&node| node != old_node) {
+            let name = config.find_node(node).map_or("", |node| &node.name);
+            blockers.push(format!(
+                "lane {lane}: {name} still copies or compares IDs, and the move would discard any \
+                 that only --from has"
+            ));
         }
         let voters = leader.iter().flat_map(|leader| &leader.membership.voter_nodes).copied();
         if can_form_majority(&next.lanes[lane.to_index()], voters, is_in_region)
@@ -210,6 +220,17 @@ impl MemberStatuses {
             .iter()
             .filter(|(node, member)| member.lane == lane && member.leader == Some(*node));
         leaders.map(|(_, leader)| leader).max_by_key(|leader| leader.term)
+    }
+
+    /// Iterates over the voters of `lane` that have yet to copy IDs, or to compare them after an upgrade.
+    fn iter_voters_without_ids(&self, lane: LaneId) -> impl Iterator<Item = NodeId> {
+        let voters = self.find_leader(lane).map(|leader| &leader.membership.voter_nodes);
+        let members = self.0.iter().filter(move |(node, member)| {
+            member.lane == lane
+                && member.id_copy_percent.is_some()
+                && voters.is_some_and(|voters| voters.contains(node))
+        });
+        members.map(|(node, _)| *node)
     }
 
     /// Describes what `lane` waits for, unless exactly its members vote and they hold all IDs.

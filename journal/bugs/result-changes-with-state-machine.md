@@ -1,5 +1,7 @@
 # A final result changed with the primary state machine
 
+**Closed.** The limit below is removed by [the upgrade's guards](../upgrade-guards.md).
+
 - **Found by** a model that operated a cluster by its manual.
 - **Symptom.** A transfer got `overdraft_limit_exceeded`. After `settings.state_machine` was set to the `key_value` example and the nodes were restarted, its retry got `duplicate` with `operator_required`:
   the other state machine's code, under the ledger's name for it.
