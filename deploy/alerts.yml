@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "{{ $labels.node }} withholds results, because no other replica confirms them; start or reconnect one."
 
+      - alert: LanecastReplicaOutdated
+        expr: lanecast_replica_outdated > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.node }} has halted at a rule version that it lacks; replace its binary."
+
       - alert: LanecastReplicaLagging
         expr: lanecast_replica_lag_seconds > 5
         for: 2m

@@ -105,6 +105,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - { series: 'lanecast_replica_outdated{node="a"}', values: 0+0x15 1+0x15 }
+    alert_rule_test:
+      - { alertname: LanecastReplicaOutdated, eval_time: 15m, exp_alerts: [] }
+      - alertname: LanecastReplicaOutdated
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: critical, node: a }
+            exp_annotations: { summary: "a has halted at a rule version that it lacks; replace its binary." }
+
+  - interval: 1m
+    input_series:
       - { series: 'lanecast_base_snapshot_lag_seconds{node="a"}', values: 900+0x31 }
       - { series: 'lanecast_base_snapshot_lag_seconds{node="b"}', values: 60+0x15 900+0x15 }
       - { series: 'lanecast_replica_lost_result_blocks{node="a"}', values: 0+0x15 1+0x15 }

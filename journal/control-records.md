@@ -1,8 +1,5 @@
 # Control records and rule versions
 
-**The product does not have this design yet.** `git show e76b28d7:journal/patches/control-records.patch | git am -3` applies its one commit, whose parent is `dd71078d`. That commit passed the checks below. It was held back because fixes for lost data
-were changing the same files, and the combination had not been tested. The text describes that commit.
-
 ## Problem
 
 The rules of a state machine could never change. The ledger rejects an unknown operation and continues, so a replica with a new operation

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_util::TryStreamExt;
 use lanecast_protocol::{
     ClusterId, CommitTime, OrderChain, Position, ResultCode, Round, StateDigest, StateMachine,
-    StateSample,
+    StateSample, apply_ordered_batch, find_activation,
 };
 
 use crate::{Archive, ArchiveError, ArchivedBatch, ObjectHash, ScanItem, Segment};
@@ -139,6 +139,12 @@ impl<'a, S: StateMachine> Replay<'a, S> {
         let segment = self.segment.clone().expect("a segment precedes its blocks");
         for archived in batches {
             if Some(self.position) != self.end_position {
+                find_activation(self.state_machine, &archived.batch).map_err(|error| {
+                    let position = archived.first_position;
+                    ArchiveError::Setup(format!(
+                        "this program cannot apply position={position}: {error}"
+                    ))
+                })?;
                 (self.apply_batch(&segment, archived))
                     .and_then(|()| self.check_sample(&segment))
                     .map_err(|cause| ArchiveError::new_invalid_segment(segment.sequence, cause))?;
@@ -166,11 +172,15 @@ impl<'a, S: StateMachine> Replay<'a, S> {
             self.chain = None;
         }
         self.results.clear();
-        self.state_machine.apply_batch(first_position, &batch, &mut self.results);
+        apply_ordered_batch(self.state_machine, first_position, &batch, &mut self.results)
+            .expect("`apply_block` has checked the batch");
         if self.is_own_segment(segment) {
             archived.check_results(&self.results)?;
         }
-        let refusals = self.results.iter().filter(|&&result| result != ResultCode::SUCCESS);
+        let refusals = self
+            .results
+            .iter()
+            .filter(|result| ![ResultCode::SUCCESS, ResultCode::CONTROL_RECORD].contains(result));
         self.refusal_count += refusals.count() as u64;
         self.position.0 += u64::from(batch.get_count());
         if let Some(chain) = &mut self.chain {

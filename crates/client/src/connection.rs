@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, Epoch, IdExpiry, IdPolicies, IdTime, LaneId, ProcessStatus,
-    Request, Response, RoleStatus, Round, SnapshotManifest,
+    ClusterConfig, ControlRecord, ControlState, Endpoint, EntryId, Epoch, IdExpiry, IdPolicies,
+    IdTime, LaneId, ProcessStatus, Request, Response, RoleStatus, Round, RuleStatus,
+    SnapshotManifest,
 };
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
@@ -230,6 +231,34 @@ pub async fn update_id_expiry(
         exchange_frames(connector, endpoint, [Request::UpdateIdExpiry { horizon, policies }]);
     match timeout(STATUS_TIMEOUT, exchange).await {
         Ok(Ok(Response::IdExpiries(expiries))) => Ok(expiries),
+        Ok(Err(error)) => Err(error),
+        _ => Err(ClientError::Unreachable(format!("no answer within {STATUS_TIMEOUT:?}"))),
+    }
+}
+
+/// Asks a member of lane 0 for its committed control state, which requires the operator's credentials.
+/// A leader also admits `proposal` if that has the next revision; a later state shows the outcome.
+pub async fn exchange_control_state(
+    connector: &Connector,
+    endpoint: Endpoint,
+    proposal: Option<ControlRecord>,
+) -> Result<ControlState, ClientError> {
+    let exchange = exchange_frames(connector, endpoint, [Request::Control { proposal }]);
+    match timeout(STATUS_TIMEOUT, exchange).await {
+        Ok(Ok(Response::Control(state))) => Ok(state),
+        Ok(Err(error)) => Err(error),
+        _ => Err(ClientError::Unreachable(format!("no answer within {STATUS_TIMEOUT:?}"))),
+    }
+}
+
+/// Asks a replica for the rule versions of its state machine.
+pub async fn fetch_rule_status(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Result<RuleStatus, ClientError> {
+    match timeout(STATUS_TIMEOUT, exchange_frames(connector, endpoint, [Request::RuleStatus])).await
+    {
+        Ok(Ok(Response::RuleStatus(status))) => Ok(status),
         Ok(Err(error)) => Err(error),
         _ => Err(ClientError::Unreachable(format!("no answer within {STATUS_TIMEOUT:?}"))),
     }

@@ -38,8 +38,9 @@ mod statement_discovery;
 
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
-    FullStatus, confirm_disk, fetch_frontiers, fetch_full_status, fetch_lane_batches, fetch_status,
-    request_id_expiry, request_result_scrub, request_snapshot, update_id_expiry,
+    FullStatus, confirm_disk, exchange_control_state, fetch_frontiers, fetch_full_status,
+    fetch_lane_batches, fetch_rule_status, fetch_status, request_id_expiry, request_result_scrub,
+    request_snapshot, update_id_expiry,
 };
 pub use error::{ClientError, TrySubmitError};
 pub use lanecast_client_core::{

@@ -56,6 +56,7 @@ pub fn build_seeds() -> Vec<Vec<u8>> {
         state_bytes: STATE.len() as u64,
         chunk_bytes: CHUNK_BYTES as u32,
         content_checksum: 7,
+        rule_version: Default::default(),
     };
     let bytes = encode_manifest_file(
         CONFIG.cluster_id,

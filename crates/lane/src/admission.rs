@@ -11,8 +11,8 @@ use std::collections::VecDeque;
 
 use lanecast_protocol::limits::BATCH_BYTES_MAX;
 use lanecast_protocol::{
-    AdmissionResult, Batch, BatchBuilder, DuplicateStatus, Entry, IdHasher, IdKey, IdQueryResult,
-    LogIndex, PayloadHash, RecordChecksum, Refusal, Term, Transaction,
+    AdmissionResult, Batch, BatchBuilder, ControlRecord, DuplicateStatus, Entry, IdHasher, IdKey,
+    IdQueryResult, LogIndex, PayloadHash, RecordChecksum, Refusal, Term, Transaction,
 };
 
 use crate::limits::PENDING_BATCH_COUNT_MAX;
@@ -41,6 +41,10 @@ pub struct Admission {
     /// The gateways' checksum of each record of `open_batch`.
     open_checksums: Vec<RecordChecksum>,
     open_index: LogIndex,
+    /// The revision of the last control record that was admitted in this term, or 0.
+    control_revision: u64,
+    /// That record and its hashes, while it waits for an empty `open_batch`.
+    waiting_record: Option<(Batch, (IdKey, PayloadHash))>,
 }
 
 /// Classifies a transaction whose ID is already known.
@@ -66,6 +70,8 @@ impl Admission {
             open_batch: BatchBuilder::default(),
             open_checksums: Vec::new(),
             open_index,
+            control_revision: 0,
+            waiting_record: None,
         }
     }
 
@@ -136,6 +142,30 @@ impl Admission {
         }
     }
 
+    /// Makes `record` the first transaction of this batch or the next, unless its revision is taken. No
+    /// limit applies, so that a stalled order cannot block its own repair. Requires that the revision
+    /// follows the last one in the log; its ID is then new.
+    pub fn admit_control_record(&mut self, record: &ControlRecord, hasher: &IdHasher) {
+        if record.revision > self.control_revision {
+            tracing::info!(?record, "admitted a control record");
+            let batch = record.to_batch();
+            let hashes = hasher.hash_transaction(batch.get_transaction_at(0));
+            (self.control_revision, self.waiting_record) = (record.revision, Some((batch, hashes)));
+            self.push_waiting_record();
+        }
+    }
+
+    fn push_waiting_record(&mut self) {
+        if self.open_batch.is_empty()
+            && let Some((batch, (key, payload_hash))) = self.waiting_record.take()
+        {
+            let transaction = batch.get_transaction_at(0);
+            self.open_batch.push(transaction);
+            self.open_checksums.push(RecordChecksum::from_transaction(transaction));
+            self.pending.push_id(key, payload_hash);
+        }
+    }
+
     /// Reports on an ID that the lookup `lookup_sequence` did not find in the index.
     pub fn find_id(&self, lookup_sequence: u64, key: IdKey) -> IdQueryResult {
         match self.pending.find_id(key) {
@@ -164,6 +194,7 @@ impl Admission {
             "the batch of index={index} does not match its records' checksums; check this machine's memory"
         );
         self.record_batch(self.term, index, &batch);
+        self.push_waiting_record();
         batch
     }
 

@@ -41,7 +41,8 @@ pub struct BatchCompressor {
 impl BatchCompressor {
     pub fn encode_batch(&mut self, batch: Batch, budget: &CompressionBudget) -> StoredBatch {
         let byte_count = batch.as_bytes().len();
-        if byte_count < BATCH_BYTES_MIN {
+        // The members find a control record without decompressing.
+        if byte_count < BATCH_BYTES_MIN || batch.find_control_record().is_some() {
             return batch.into();
         }
         if self.remaining_batch_count > 0 || !budget.try_spend(byte_count) {

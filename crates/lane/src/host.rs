@@ -1,6 +1,7 @@
 //! All lanes of one node: routes inputs to them and gathers their work into one group commit.
 
 mod completions;
+mod control;
 mod feeds;
 mod forwards;
 mod inputs;

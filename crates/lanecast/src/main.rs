@@ -50,6 +50,9 @@ enum Command {
     Lane(commands::operator::lane::Command),
     /// Continue the whole cluster from a backup, in a new epoch.
     Restore(commands::operator::restore::Arguments),
+    /// Show the rule versions of the state machines, or activate new ones.
+    #[command(subcommand)]
+    Upgrade(commands::upgrade::Command),
     /// Run a cluster on this machine.
     Local(commands::local::Arguments),
     /// Submit postings from a file or standard input.
@@ -101,6 +104,7 @@ fn main() -> ExitCode {
         Command::Lane(command) => commands::operator::lane::run_command(command),
         Command::Authority(command) => commands::operator::authority::run_command(command),
         Command::Restore(arguments) => commands::operator::restore::run_command(arguments),
+        Command::Upgrade(command) => commands::upgrade::run_command(command),
         Command::Local(arguments) => commands::local::run_command(arguments),
         Command::Submit(arguments) => commands::submit::run_command(arguments),
         Command::Tail(arguments) => commands::tail::run_command(arguments),

@@ -96,6 +96,8 @@ impl SerialOrder {
             | Request::ScrubResults { .. }
             | Request::ConfirmDisk
             | Request::CheckedSubmit { .. }
+            | Request::Control { .. }
+            | Request::RuleStatus
             | Request::ReplicaList
             | Request::Query { .. }
             | Request::LookUp { .. } => {

@@ -18,6 +18,7 @@ macro_rules! define_rejections {
         pub fn get_result_name(result: ResultCode) -> &'static str {
             match result {
                 ResultCode::SUCCESS => "posted",
+                ResultCode::CONTROL_RECORD => "control_record",
                 $(ResultCode($code) => $name,)*
                 _ => "unknown_result",
             }

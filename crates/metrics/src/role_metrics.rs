@@ -5,8 +5,8 @@ use std::time::Duration;
 use heck::ToSnakeCase;
 use lanecast_protocol::{
     AggregatorStatus, DegradationCause, ElectionCause, FeedCounters, GatewayStatus, HttpStatus,
-    MemberStatus, NodeConfig, OrderPoint, ProcessStatus, Refusal, ReplicaStatus, RoleLoad,
-    RoleStatus, TailStatus, check_readiness, compute_round_lag, count_elections,
+    MemberStatus, NodeConfig, OrderPoint, OutdatedBinary, ProcessStatus, Refusal, ReplicaStatus,
+    RoleLoad, RoleStatus, TailStatus, check_readiness, compute_round_lag, count_elections,
 };
 use lanecast_storage::IdIndexStatistics;
 
@@ -262,7 +262,10 @@ fn add_replica_metrics(set: &mut MetricSet, status: &ReplicaStatus, round_durati
     set.add_duration("replica_lag_seconds", help, compute_lag(round));
     let count = status.head_position.0 - position.0;
     set.add_gauge("replica_lag_transactions", "Ordered transactions not applied.", count);
-    set.add_gauge("replica_halted", "Whether it has diverged.", status.halt_reason.is_some());
+    let is_outdated = status.halt_reason.as_deref().map(OutdatedBinary::is_cause_of);
+    set.add_gauge("replica_halted", "Whether it has diverged.", is_outdated == Some(false));
+    let help = "Whether it has halted at a rule version that its binary lacks.";
+    set.add_gauge("replica_outdated", help, is_outdated == Some(true));
     let count = status.differing_peers.len() as u64;
     set.add_gauge("replica_differing_peers", "Peers with other hashes.", count);
     let help = "Whether no peer has confirmed its results for 2 s.";

@@ -14,8 +14,9 @@ use std::sync::Arc;
 use lanecast_archive::{ArchivedBatch, Segment};
 use lanecast_lane::{IdStore, LaneRecovery};
 use lanecast_protocol::{
-    ClusterConfig, CommittedTotals, Generation, IdHasher, Incarnation, LaneCheckpoint, LaneId,
-    LogIndex, LogPoint, MemberId, NodeConfig, Position, Role, Term, WalRecord,
+    ClusterConfig, CommittedTotals, ControlRecord, ControlState, Generation, IdHasher, Incarnation,
+    LaneCheckpoint, LaneId, LogIndex, LogPoint, MemberId, NodeConfig, Position, Role, Term,
+    WalRecord,
 };
 use lanecast_storage::disk::{Disk, SystemDisk};
 use lanecast_storage::{
@@ -41,6 +42,8 @@ pub struct LaneRestore<'a> {
     storage: LaneStorage,
     recovery: LaneRecovery,
     hasher: IdHasher,
+    /// The control records of the batches so far.
+    control: ControlState,
     /// Its lock excludes another restore.
     _marker: File,
 }
@@ -96,7 +99,16 @@ impl<'a> RestoreTarget<'a> {
         }
         let hasher = StorageOptions::for_system_disk(&self.path, self.id_hash_key)?.hasher;
         let (storage, recovery) = self.replay_directory()?;
-        Ok(Some(LaneRestore { target: self, segment, storage, recovery, hasher, _marker: marker }))
+        let control = ControlState::default();
+        Ok(Some(LaneRestore {
+            target: self,
+            segment,
+            storage,
+            recovery,
+            hasher,
+            control,
+            _marker: marker,
+        }))
     }
 
     /// The marker is durable first.
@@ -162,13 +174,17 @@ impl<'a> LaneRestore<'a> {
         self.target.node
     }
 
-    /// Adds the unexpired IDs of the next batch to those of `lanes` of which the node is a member.
+    /// Adds the unexpired IDs of the next batch to those of `lanes` of which the node is a member, and
+    /// keeps its control record for the checkpoint.
     pub fn insert_ids(
         &mut self,
         lanes: &[LaneId],
         archived: &ArchivedBatch,
     ) -> Result<(), StorageError> {
         let RestoreTarget { config, node, .. } = self.target;
+        let record = ControlRecord::from_batch(&archived.batch)
+            .map_err(|error| self.target.add_path(io::Error::other(error)))?;
+        record.into_iter().for_each(|record| self.control.apply_record(record));
         let is_member = |lane: &&LaneId| config.lanes[lane.to_index()].members.contains(&node.id);
         let expiry = &self.segment.contents.id_expiry;
         for &lane in lanes.iter().filter(is_member) {
@@ -195,7 +211,10 @@ impl<'a> LaneRestore<'a> {
         let nonce = get_generation_id(self.segment);
         wal.append(self.recovery.build_identity_record());
         for (lane, lane_config) in config.iter_lanes() {
-            let checkpoint = build_checkpoint(config, lane, self.segment);
+            let mut checkpoint = build_checkpoint(config, lane, self.segment);
+            if lane == LaneId::CONTROL {
+                checkpoint.totals.control = self.control.clone();
+            }
             if lane_config.members.contains(&node.id) {
                 id_store.insert_batch(lane, checkpoint.totals.last_batch_index, &[])?;
                 wal.append(WalRecord::LaneNonce { lane, nonce });

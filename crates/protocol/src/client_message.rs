@@ -91,6 +91,11 @@ pub enum Request {
         #[serde(skip)]
         batch: Batch,
     },
+    /// From the operator to a member of lane 0: asks for its committed state. A leader also admits
+    /// `proposal` if that has the next revision. Repeat the request until a state has that revision.
+    Control { proposal: Option<crate::ControlRecord> },
+    /// To a replica: asks for the rule versions of its state machine.
+    RuleStatus,
 }
 
 /// A frame from a node to a client.
@@ -173,6 +178,9 @@ pub enum Response {
         results: Vec<(AttemptTag, ResultCode)>,
         checksum: AnswerChecksum,
     },
+    /// The committed state of a member of lane 0.
+    Control(crate::ControlState),
+    RuleStatus(crate::RuleStatus),
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -7,7 +7,9 @@ use std::sync::mpsc::{Sender, SyncSender};
 
 use bytes::Bytes;
 
-use crate::{Batch, ClusterConfig, CommitTime, DeferredAnswer, NodeId, Position, ResultCode};
+use crate::{
+    Batch, ClusterConfig, CommitTime, DeferredAnswer, NodeId, Position, ResultCode, RuleVersion,
+};
 
 /// An applied batch.
 pub struct HistoryBatch {
@@ -18,14 +20,17 @@ pub struct HistoryBatch {
     pub results: Vec<ResultCode>,
 }
 
+/// The position, the rule version and the state machine's bytes of a snapshot.
+pub type OpenSnapshot = (Position, RuleVersion, Box<dyn Read + Send>);
+
 /// What an index needs to fill its gaps. A request cancels the previous one of its kind.
 pub enum BackfillRequest {
     /// Asks for the other replicas whose `statements` key in the cluster file is `has_statements`, nearest first.
     ListPeers { has_statements: bool, reply: Sender<Vec<NodeId>> },
     /// Asks for the result of [`HistoryIndex::answer_peer`] on `peer`. There may be no reply.
     AskPeer { peer: NodeId, request: Vec<u8>, reply: Sender<Bytes> },
-    /// Asks for the position and the state machine's bytes of each snapshot that the replica keeps.
-    OpenSnapshots { reply: Sender<Vec<(Position, Box<dyn Read + Send>)>> },
+    /// Asks for each snapshot that the replica keeps.
+    OpenSnapshots { reply: Sender<Vec<OpenSnapshot>> },
     /// Asks for the batches that hold the applied `positions`, in groups. The replica drops `groups`
     /// after the last one, or once it lacks the next batch or its results. It first sends an empty group
     /// if a silent peer may have those results.

@@ -82,6 +82,9 @@ impl LogIndex {
 impl ResultCode {
     /// The transaction took effect. Every other code is a refusal.
     pub const SUCCESS: ResultCode = ResultCode(0);
+    /// The position holds a [`crate::ControlRecord`]. To a reader that does not know them, it is a
+    /// refused transaction, and so changes nothing.
+    pub const CONTROL_RECORD: ResultCode = ResultCode(u16::MAX);
 }
 
 /// The identity of a cluster, carried by its certificates, connections and files. It derives from the

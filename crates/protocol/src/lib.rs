@@ -12,6 +12,7 @@ mod cluster_transition;
 mod cluster_validation;
 mod codec;
 mod commit_time;
+mod control;
 mod entry;
 mod feed;
 mod generation;
@@ -42,6 +43,7 @@ mod retention;
 mod role_core;
 mod role_io;
 mod role_messages;
+mod rule_version;
 mod snapshot;
 mod state_machine;
 mod status;
@@ -58,6 +60,7 @@ pub use cluster::*;
 pub use cluster_validation::validate_name;
 pub use codec::{DecodeError, Message, decode_message, encode_message, encode_to_vec};
 pub use commit_time::{CommitTime, InvalidTime, find_time, push_time};
+pub use control::{ControlChange, ControlRecord, ControlState, UnknownRecord};
 pub use entry::*;
 pub use feed::{
     FEED_CONNECTION_COUNT_MAX, FeedCounters, FeedCursor, FeedEntries, FeedPriority,
@@ -69,7 +72,7 @@ pub use health::{
     ClockStamp, Degradation, DegradationCause, ElectionCause, HealthReport, NodeHealth,
     count_elections,
 };
-pub use history_index::{BackfillRequest, HistoryBatch, HistoryIndex};
+pub use history_index::{BackfillRequest, HistoryBatch, HistoryIndex, OpenSnapshot};
 pub use id_expiry::{IdExpiry, IdPolicies, IdPolicy};
 pub use id_key::{IdHasher, IdKey, IdLookup, IdRecord, PayloadHash};
 pub use id_query::*;
@@ -93,6 +96,7 @@ pub use retention::{HistoryPolicy, RelativeArchiveUrl, RetentionConfig, TrimLimi
 pub use role_core::{Deferral, RoleCore, Schedule};
 pub use role_io::{Input, Outbox, SessionId, TrafficClass};
 pub use role_messages::*;
+pub use rule_version::*;
 pub use snapshot::*;
 pub use state_machine::{DeferredAnswer, QueryError, StateDigest, StateMachine};
 pub use status::*;

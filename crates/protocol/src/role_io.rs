@@ -143,6 +143,10 @@ impl Outbox {
             Request::ConfirmDisk => {
                 refuse("only a lane node accepts a ConfirmDisk request, and only from the operator")
             }
+            Request::Control { .. } => {
+                refuse("only a lane node accepts a Control request, and only from the operator")
+            }
+            Request::RuleStatus => refuse("only a replica accepts a RuleStatus request"),
             Request::Head => refuse("only a gateway accepts a Head request"),
             Request::Query { .. } | Request::EpochQuery { .. } => {
                 refuse("only a replica accepts a Query request")

@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitTime, EntryId, NodeId, OrderPoint, Position, Round, StateDigest, StateSample};
+use crate::{
+    CommitTime, EntryId, NodeId, OrderPoint, Position, Round, RuleVersion, StateDigest, StateSample,
+};
 
 /// The metadata of a snapshot: everything but the state machine's bytes. Correct replicas of one
 /// state machine build equal manifests for one round.
@@ -25,6 +27,10 @@ pub struct SnapshotManifest {
     pub chunk_bytes: u32,
     /// The wrapping sum of the chunks' checksums.
     pub content_checksum: u64,
+    /// The version under which the next position is applied. The manifests of clients and of earlier
+    /// releases lack it, so an offer and a manifest file encode it separately.
+    #[serde(skip)]
+    pub rule_version: RuleVersion,
 }
 
 impl SnapshotManifest {
@@ -119,6 +125,7 @@ pub struct VerificationReport {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotOffer {
     /// The sender's durable snapshots.
+    #[serde(with = "versioned_manifests")]
     pub manifests: Vec<SnapshotManifest>,
     /// Whether the sender is at the head of the order, so that it can take a fresh snapshot.
     pub is_current: bool,
@@ -134,6 +141,28 @@ pub struct SnapshotOffer {
     pub origin: Option<StateOrigin>,
     /// The last samples at or before `applied_position` of the states that the sender's descends from.
     pub ancestor_samples: Vec<StateSample>,
+}
+
+/// Encodes each manifest with its `rule_version`.
+mod versioned_manifests {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::{RuleVersion, SnapshotManifest};
+
+    pub fn serialize<S: Serializer>(
+        manifests: &[SnapshotManifest],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(manifests.iter().map(|manifest| (manifest, manifest.rule_version)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<Vec<SnapshotManifest>, D::Error> {
+        let pairs = Vec::<(SnapshotManifest, RuleVersion)>::deserialize(deserializer)?;
+        let join_pair = |(manifest, rule_version)| SnapshotManifest { rule_version, ..manifest };
+        Ok(pairs.into_iter().map(join_pair).collect())
+    }
 }
 
 /// The replica from whose snapshot at `position` a state descends. The two count as one opinion.

@@ -3,7 +3,9 @@
 use std::io;
 use std::sync::mpsc::Receiver;
 
-use crate::{Batch, ClientId, CommitTime, HistoryIndex, Position, ResultCode, Transaction};
+use crate::{
+    Batch, ClientId, CommitTime, HistoryIndex, Position, ResultCode, RuleVersion, Transaction,
+};
 
 /// A hash of a state machine's whole state.
 pub type StateDigest = [u8; 32];
@@ -36,6 +38,19 @@ pub trait StateMachine: Send + 'static {
     /// those of the same name, and give results to gateways only if it equals the cluster's
     /// `settings.state_machine`, which is `ledger` by default.
     fn get_name(&self) -> &str;
+
+    /// Returns the last version of the rules that this program has. It must have all earlier ones too,
+    /// because a replay applies each position under the version that was active there.
+    fn get_highest_rule_version(&self) -> RuleVersion {
+        RuleVersion::FIRST
+    }
+
+    /// Gives the version for the positions that follow. It is called where a control record raises it,
+    /// and after each `restore_snapshot`, so a snapshot need not hold it. A new state has version 1.
+    fn set_rule_version(&mut self, _version: RuleVersion) {}
+
+    /// Reports that `position` holds a control record, and so is in no call of `apply_batch`.
+    fn skip_position(&mut self, _position: Position) {}
 
     /// Gives the commit time of the next batch, which is equal on every replica and never decreases.
     /// It is called before each batch, so a snapshot need not hold it. Positions from before the

@@ -6,8 +6,8 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, CommitTime, OrderChain, Position, ResultCode, Round, SnapshotManifest,
-    StateMachine, StateSample,
+    Batch, ClusterConfig, CommitTime, OrderChain, Position, ResultCode, Round, RuleVersion,
+    SnapshotManifest, StateMachine, StateSample, apply_ordered_batch, check_rule_version,
 };
 use lanecast_storage::disk::DiskFile;
 
@@ -33,6 +33,7 @@ pub(crate) struct AppliedState<S> {
     pub result_log: ResultLog,
     position: Position,
     chain: OrderChain,
+    rule_version: RuleVersion,
     pub recent: RecentBatches,
     /// The states that this one descends from: each snapshot's, and that after each round of a periodic
     /// snapshot, even if none was taken. They are stored with each snapshot.
@@ -56,6 +57,7 @@ impl<S: StateMachine> AppliedState<S> {
             result_log: ResultLog::new(result_file),
             position: Position(0),
             chain: OrderChain::default(),
+            rule_version: RuleVersion::FIRST,
             recent: RecentBatches::new(config.get_round_duration()),
             snapshot_samples,
             results: Vec::new(),
@@ -65,6 +67,10 @@ impl<S: StateMachine> AppliedState<S> {
     /// Returns the number of applied transactions.
     pub fn get_position(&self) -> Position {
         self.position
+    }
+
+    pub fn get_rule_version(&self) -> RuleVersion {
+        self.rule_version
     }
 
     pub fn get_chain_hash(&self) -> [u8; 32] {
@@ -102,6 +108,7 @@ impl<S: StateMachine> AppliedState<S> {
             state_bytes: 0,
             chunk_bytes,
             content_checksum: 0,
+            rule_version: self.rule_version,
         }
     }
 
@@ -120,10 +127,10 @@ impl<S: StateMachine> AppliedState<S> {
         file: &dyn DiskFile,
     ) -> io::Result<()> {
         let StoredSnapshot { manifest, complete_block_count } = snapshot;
-        self.state_machine.restore_snapshot(&mut StateReader::new(file, manifest))?;
-        if self.state_machine.compute_digest() != manifest.state_digest {
-            return Err(io::Error::other("the restored state does not have the snapshot's digest"));
-        }
+        let input = &mut StateReader::new(file, manifest);
+        restore_state(&mut self.state_machine, manifest, input)
+            .inspect_err(|_| self.state_machine.set_rule_version(self.rule_version))?;
+        self.rule_version = manifest.rule_version;
         (self.position, self.chain.hash) = (manifest.order_point.position, manifest.chain_hash);
         self.recent.clear_batches();
         let missing_blocks = *complete_block_count..manifest.result_block_count;
@@ -134,7 +141,8 @@ impl<S: StateMachine> AppliedState<S> {
     /// Returns to position 0. `initial_state` is a snapshot of the state machine there.
     pub fn restore_initial_state(&mut self, mut initial_state: &[u8]) -> io::Result<()> {
         self.state_machine.restore_snapshot(&mut initial_state)?;
-        (self.position, self.chain) = Default::default();
+        (self.position, self.chain, self.rule_version) = Default::default();
+        self.state_machine.set_rule_version(self.rule_version);
         self.recent.clear_batches();
         self.result_log.restore_end(self.position, 0..0, &[]);
         Ok(())
@@ -155,8 +163,12 @@ impl<S: StateMachine> AppliedState<S> {
         }
         let (state_machine, results) = (&mut self.state_machine, &mut self.results);
         let input = (first_position, ordered.time, &ordered.batch);
-        let time =
+        let (time, activation) =
             apply_and_log_batch(state_machine, &mut self.result_log, input, results, rejections)?;
+        if let Some(rule_version) = activation {
+            tracing::info!(position = %first_position, %rule_version, "activated a rule version");
+            self.rule_version = rule_version;
+        }
         self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
         let batch = &self.recent.push_batch(ordered).batch;
@@ -164,19 +176,35 @@ impl<S: StateMachine> AppliedState<S> {
     }
 }
 
+/// Gives `state_machine` the state and the rule version of `manifest`, whose state is in `input`.
+pub(crate) fn restore_state(
+    state_machine: &mut (impl StateMachine + ?Sized),
+    manifest: &SnapshotManifest,
+    input: &mut dyn io::Read,
+) -> io::Result<()> {
+    check_rule_version(state_machine, manifest.rule_version).map_err(io::Error::other)?;
+    state_machine.restore_snapshot(input)?;
+    state_machine.set_rule_version(manifest.rule_version);
+    if state_machine.compute_digest() != manifest.state_digest {
+        return Err(io::Error::other("the restored state does not have the snapshot's digest"));
+    }
+    Ok(())
+}
+
 /// Applies `batch`, whose round has `time`, and appends its results to `result_log`. Replaces `results`,
-/// appends to `rejections`, and returns the commit time.
+/// appends to `rejections`, and returns the commit time and the rule version that `batch` activates.
 pub(crate) fn apply_and_log_batch(
     state_machine: &mut (impl StateMachine + ?Sized),
     result_log: &mut ResultLog,
     (first_position, time, batch): (Position, Option<CommitTime>, &Batch),
     results: &mut Vec<ResultCode>,
     rejections: &mut Vec<(Position, ResultCode)>,
-) -> io::Result<Option<CommitTime>> {
+) -> io::Result<(Option<CommitTime>, Option<RuleVersion>)> {
     let time = result_log.advance_time(first_position, time)?;
     time.into_iter().for_each(|time| state_machine.set_commit_time(time));
     results.clear();
-    state_machine.apply_batch(first_position, batch, results);
+    let activation = apply_ordered_batch(state_machine, first_position, batch, results)
+        .map_err(io::Error::other)?;
     assert_eq!(
         results.len(),
         batch.get_count() as usize,
@@ -188,5 +216,5 @@ pub(crate) fn apply_and_log_batch(
             rejections.push((position, result));
         }
     }
-    Ok(time)
+    Ok((time, activation))
 }

@@ -4,7 +4,7 @@
 //! [`Replica::run_pass`]. A pass does a bounded amount of work, so a replay never blocks the
 //! caller's network I/O. In a node, `RoleCore::poll` runs one pass. Equal calls give equal outputs.
 //!
-//! A replica that finds that it has diverged *halts* until its next start: its state stays as it is,
+//! A replica that finds that it has diverged, or lacks a rule version, *halts* until its next start: its state stays as it is,
 //! and it answers only status and recovery probes. It still forwards the lanes to other replicas.
 
 mod apply;
@@ -104,6 +104,9 @@ pub struct Replica<S> {
     pub(crate) round_duration: Duration,
     next_verification: Timestamp,
     halt_reason: Option<String>,
+    /// The control record at which the replica has halted, and the last round that it has applied whole.
+    /// The stream may be past it.
+    unsupported_point: Option<OrderPoint>,
     sessions: BTreeMap<SessionId, Session>,
     /// The sessions that have waiting queries.
     query_queues: BTreeMap<SessionId, QueryQueue>,
@@ -190,6 +193,7 @@ impl<S: StateMachine> Replica<S> {
             round_duration: config.get_round_duration(),
             next_verification: now,
             halt_reason: None,
+            unsupported_point: None,
             sessions: BTreeMap::new(),
             query_queues: BTreeMap::new(),
             query_limiter: QueryLimiter::default(),

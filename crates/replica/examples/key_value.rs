@@ -4,22 +4,27 @@
 //!
 //! A transaction is `KEY=VALUE`, which sets a key, or `KEY`, which deletes it. A query is a key, and
 //! its response is the value. Each client has its own keys.
+//!
+//! Rule version 2 adds `KEY+=VALUE`, which appends to a value. Under version 1 it sets the key `KEY+`.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use lanecast_replica::{
-    Batch, ClientId, LogWriter, Position, QueryError, ResultCode, StateDigest, StateMachine,
-    Transaction, run_state_machine,
+    Batch, ClientId, LogWriter, Position, QueryError, ResultCode, RuleVersion, StateDigest,
+    StateMachine, Transaction, run_state_machine,
 };
 
 const EMPTY_KEY: ResultCode = ResultCode(1);
 const UNKNOWN_KEY: ResultCode = ResultCode(2);
+const APPEND_VERSION: RuleVersion = RuleVersion(2);
 
 /// An ordered map, because a snapshot must not depend on hash iteration order.
 #[derive(Debug, Default, PartialEq)]
 pub struct KeyValueStore {
     values: BTreeMap<(ClientId, Vec<u8>), Vec<u8>>,
+    /// The replica sets it after each restore, so a snapshot omits it.
+    rule_version: RuleVersion,
 }
 
 impl KeyValueStore {
@@ -27,8 +32,14 @@ impl KeyValueStore {
     fn apply_transaction(&mut self, transaction: Transaction<'_>) -> ResultCode {
         let mut fields = transaction.payload.splitn(2, |&byte| byte == b'=');
         let Some(key) = fields.next().filter(|key| !key.is_empty()) else { return EMPTY_KEY };
-        let key = (transaction.client_id, key.to_vec());
+        let mut key = (transaction.client_id, key.to_vec());
         match fields.next() {
+            Some(suffix) if self.rule_version >= APPEND_VERSION && key.1.ends_with(b"+") => {
+                key.1.pop();
+                let Some(value) = self.values.get_mut(&key) else { return UNKNOWN_KEY };
+                value.extend(suffix);
+                ResultCode::SUCCESS
+            }
             Some(value) => {
                 self.values.insert(key, value.to_vec());
                 ResultCode::SUCCESS
@@ -41,6 +52,14 @@ impl KeyValueStore {
 impl StateMachine for KeyValueStore {
     fn get_name(&self) -> &str {
         "key-value"
+    }
+
+    fn get_highest_rule_version(&self) -> RuleVersion {
+        APPEND_VERSION
+    }
+
+    fn set_rule_version(&mut self, version: RuleVersion) {
+        self.rule_version = version;
     }
 
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {

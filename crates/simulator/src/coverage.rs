@@ -27,6 +27,12 @@ define_rare_states! {
     CompressedBatch,
     /// It did so only after a later term had begun.
     InheritedCompressedBatch,
+    /// A control record committed only after a later term had begun.
+    InheritedControlRecord,
+    /// A member installed a checkpoint that covers a control record.
+    CheckpointWithControlState,
+    /// A replica restored a peer's snapshot with a raised rule version.
+    RuleVersionTransfer,
     /// A member replaced entries of its log.
     Truncation,
     /// A candidate wrote entries from the suffix of a vote.

@@ -49,6 +49,8 @@ pub(crate) struct NodeDisk {
     pub files: MemoryDisk,
     /// What a replica has stored of the lanes' committed ends.
     pub frontiers: Option<Vec<LogEnd>>,
+    /// The last version that the replica's binary supports. `None` is every version.
+    pub highest_rule_version: Option<lanecast_protocol::RuleVersion>,
     pub latency: Duration,
     pub id_latency: Duration,
     /// What each record that a lookup finds adds to the next group of ID commands.

@@ -31,6 +31,7 @@ mod random_run;
 mod scheduler;
 mod topology;
 mod trace;
+mod versioned_ledger;
 
 pub use cluster::{ArchiveLink, NodeLimits, RawSessionId, Stutter, TailId, TailState};
 pub use cluster::{Call, CallId, ClientHandle, ClientSetup, ExpiryLoad, Load, NodeState};
@@ -46,3 +47,4 @@ pub use trace::enable_trace;
 
 /// The one source of randomness in a run.
 type Random = rand::rngs::Xoshiro256PlusPlus;
+pub use versioned_ledger::VersionedLedger;

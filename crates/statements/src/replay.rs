@@ -6,7 +6,9 @@ use std::sync::mpsc::{Receiver, channel, sync_channel};
 use std::time::Duration;
 
 use lanecast_ledger::Ledger;
-use lanecast_protocol::{BackfillRequest, Batch, HistoryBatch, Position, StateMachine};
+use lanecast_protocol::{
+    BackfillRequest, Batch, HistoryBatch, Position, RuleVersion, StateMachine, apply_ordered_batch,
+};
 
 use crate::backfill::Backfill;
 use crate::balances::Balances;
@@ -22,8 +24,10 @@ impl Backfill {
         let (reply, receiver) = channel();
         self.requests.send(BackfillRequest::OpenSnapshots { reply }).ok();
         let snapshots = self.receive_reply(&receiver, Duration::MAX)?.into_iter();
-        let snapshots = snapshots.filter(|&(start, _)| Position(0) < start && start < gap.end);
-        let mut starts = Vec::from_iter(snapshots.map(|(start, state)| (start, Some(state))));
+        let snapshots = snapshots.filter(|&(start, ..)| Position(0) < start && start < gap.end);
+        let mut starts = Vec::from_iter(
+            snapshots.map(|(start, version, state)| (start, Some((version, state)))),
+        );
         starts.push((Position(0), None));
         starts.sort_by_key(|&(start, _)| (start > gap.start, start.0.abs_diff(gap.start.0)));
         let mut outcome = Ok(());
@@ -42,18 +46,19 @@ impl Backfill {
     fn replay_order(
         &self,
         start: Position,
-        state: Option<Box<dyn Read + Send>>,
+        state: Option<(RuleVersion, Box<dyn Read + Send>)>,
         gap: &Range<Position>,
     ) -> io::Result<()> {
         let (groups, receiver) = sync_channel(QUEUED_GROUP_COUNT);
         self.requests.send(BackfillRequest::ReadHistory { positions: start..gap.end, groups }).ok();
         let mut group = self.receive_group(&receiver)?;
         let mut ledger = Ledger::default();
-        if let Some(mut state) = state {
+        if let Some((version, mut state)) = state {
             ledger.restore_snapshot(&mut state).map_err(|error| {
                 let message = format!("cannot read the snapshot at position={start}: {error}");
                 io::Error::new(ErrorKind::NotFound, message)
             })?;
+            ledger.set_rule_version(version);
         }
         // The ledger applies the positions before the gap, and the indexer continues with its balances.
         let (mut indexer, mut position) = (None, start);
@@ -70,7 +75,8 @@ impl Backfill {
                     let earlier = list_transactions(position..indexed_start);
                     let earlier = Batch::from_iter(earlier.map(|(transaction, _)| transaction));
                     time.into_iter().for_each(|time| ledger.set_commit_time(time));
-                    ledger.apply_batch(position, &earlier, &mut Vec::new());
+                    apply_ordered_batch(&mut ledger, position, &earlier, &mut Vec::new())
+                        .expect("the replica has applied the batch");
                 }
                 if indexed_start < end {
                     let indexer = indexer.get_or_insert_with(|| {

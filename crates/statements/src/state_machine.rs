@@ -14,8 +14,8 @@ use std::sync::{Arc, Weak};
 use lanecast_ledger::{Ledger, StatementQuery};
 use lanecast_protocol::{
     BackfillRequest, Batch, ClientId, ClusterConfig, ClusterId, CommitTime, DeferredAnswer,
-    HistoryBatch, HistoryIndex, Position, QueryError, ResultCode, StateDigest, StateMachine,
-    Transaction,
+    HistoryBatch, HistoryIndex, Position, QueryError, ResultCode, RuleVersion, StateDigest,
+    StateMachine, Transaction,
 };
 use lanecast_storage::disk::Disk;
 
@@ -157,6 +157,25 @@ impl HistoryIndex for StatementLedger {
 impl StateMachine for StatementLedger {
     fn get_name(&self) -> &str {
         self.ledger.get_name()
+    }
+
+    fn get_highest_rule_version(&self) -> RuleVersion {
+        self.ledger.get_highest_rule_version()
+    }
+
+    fn set_rule_version(&mut self, version: RuleVersion) {
+        self.ledger.set_rule_version(version);
+    }
+
+    /// The index needs every position, and reads nothing of a transaction that was not posted.
+    fn skip_position(&mut self, position: Position) {
+        let placeholder = Transaction { client_id: ClientId::OPERATOR, id: b"", payload: b"" };
+        self.workers.get_mut().submit_task(Task::IndexBatch(HistoryBatch {
+            first_position: position,
+            time: self.time,
+            batch: Batch::from_iter([placeholder]),
+            results: vec![ResultCode::CONTROL_RECORD],
+        }));
     }
 
     fn set_commit_time(&mut self, time: CommitTime) {

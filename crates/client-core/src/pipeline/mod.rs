@@ -298,6 +298,8 @@ impl PipelineCore {
             | Response::LaneBatches(_)
             | Response::ResultScrub { .. }
             | Response::IdExpiries(_)
+            | Response::Control(_)
+            | Response::RuleStatus(_)
             | Response::ReplicaList { .. }
             | Response::Revision(_)
             | Response::Query { .. }

@@ -303,6 +303,9 @@ impl Log {
             if !entry.batch.is_empty() {
                 totals.last_batch_index = entry.index;
             }
+            if let Some(record) = entry.decode_control_record() {
+                totals.control.apply_record(record);
+            }
             if let Some(progress) = &entry.progress {
                 totals.order_point = progress.order_point;
                 totals.low_watermark = totals.low_watermark.max(progress.low_watermark);

@@ -204,6 +204,9 @@ fn decide_admission_result(
     record: Option<IdRecord>,
     header_count_max: usize,
 ) -> AdmissionResult {
+    if transaction.is_control_record() {
+        return AdmissionResult::Refused(Refusal::InvalidId);
+    }
     if let Some(refusal) = lane.as_ref().and_then(|lane| lane.find_expiry_refusal(transaction)) {
         return AdmissionResult::Refused(refusal);
     }

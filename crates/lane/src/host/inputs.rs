@@ -43,6 +43,11 @@ impl LaneHost {
                     .outbox
                     .send_response(session, lanecast_protocol::Response::LaneBatches(logs));
             }
+            Input::Request { session, request: Request::Control { proposal } }
+                if self.operator_sessions.contains_session(session) =>
+            {
+                effects.outbox.send_response(session, self.handle_control_request(now, proposal));
+            }
             Input::Request { session, request: Request::ConfirmDisk }
                 if self.operator_sessions.contains_session(session) =>
             {

@@ -17,7 +17,7 @@ use super::client_flags::{IdentityFlags, build_runtime, parse_timeout};
 
 /// Guards against a mistyped time, because a horizon cannot be lowered.
 const HORIZON_AGE_MIN: Duration = Duration::from_secs(3600);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = "This cannot be undone. Exits with 1 if a lane has not confirmed the \

@@ -24,4 +24,5 @@ pub mod statement;
 pub mod status;
 pub mod submit;
 pub mod tail;
+pub mod upgrade;
 pub mod verify;

@@ -199,6 +199,7 @@ mod tests {
             state_bytes: 0,
             chunk_bytes: 1,
             content_checksum: 0,
+            rule_version: Default::default(),
         })
     }
 

@@ -47,3 +47,4 @@ mod state_machine;
 mod statements;
 mod support;
 mod uneven_backups;
+mod upgrades;

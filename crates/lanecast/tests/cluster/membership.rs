@@ -67,7 +67,7 @@ async fn start_node(cluster: &mut TestCluster, name: &str) {
 }
 
 /// Empties the directories of two members in turn, with transfers before each.
-async fn lose_majority(cluster: &mut TestCluster, prefix: &str) -> Vec<Call> {
+pub async fn lose_majority(cluster: &mut TestCluster, prefix: &str) -> Vec<Call> {
     let mut calls = Vec::new();
     for name in LOST_NODES {
         let postings =
@@ -79,7 +79,7 @@ async fn lose_majority(cluster: &mut TestCluster, prefix: &str) -> Vec<Call> {
 }
 
 /// Follows the runbook, and returns the printed plan.
-async fn recover_lanes(cluster: &mut TestCluster) -> String {
+pub async fn recover_lanes(cluster: &mut TestCluster) -> String {
     for name in LOST_NODES {
         start_node(cluster, name).await;
     }

@@ -2,7 +2,7 @@
 
 #[path = "../../../replica/examples/key_value.rs"]
 #[allow(dead_code)]
-mod key_value;
+pub mod key_value;
 
 use std::process::Stdio;
 use std::{env, fs};

@@ -19,7 +19,7 @@ const REPLICAS: [&str; 3] = ["replica-east-1", "replica-central-1", "replica-wes
 type Row = [i64; 3];
 
 /// Posts transfers, of which some are refused, and then interest for `day`.
-async fn run_business_day(cluster: &TestCluster, day: u16) -> Vec<Call> {
+pub async fn run_business_day(cluster: &TestCluster, day: u16) -> Vec<Call> {
     let transfers = BANKS.flat_map(|bank| build_transfers(bank, &format!("day-{day}"), 60));
     let mut calls = cluster.submit_postings(transfers).await;
     assert!(calls.iter().any(|call| call.result == Some(Rejection::OverdraftLimitExceeded.into())));
@@ -79,7 +79,7 @@ async fn read_objects(cluster: &TestCluster, arguments: &str) -> Vec<Value> {
 
 /// Checks that each account of `bank` has the same statement on every interface, which adds up to
 /// its balance.
-async fn check_bank(cluster: &TestCluster, bank: u32) {
+pub async fn check_bank(cluster: &TestCluster, bank: u32) {
     let (mut reader, api) =
         (cluster.open_reader(bank), Api::open(cluster, &format!("bank-{bank}")));
     let accounts = read_objects(cluster, &format!("accounts --client bank-{bank}")).await;

@@ -1,13 +1,18 @@
-//! Applies complete rounds, holds their results, and halts the replica if it has diverged.
+//! Applies complete rounds, holds their results, and halts the replica if it has diverged or lacks
+//! a rule version.
 
 use std::io;
 
-use lanecast_protocol::{Outbox, ResultChecksum, Round, StateMachine, Timestamp};
+use lanecast_protocol::{
+    OrderPoint, Outbox, OutdatedBinary, ResultChecksum, Round, StateMachine, Timestamp,
+    find_activation,
+};
 
 use super::confirmation::HeldResults;
 use super::{Replica, ReplicaHost};
 use crate::snapshot::DiskTask;
 use crate::standing::Standing;
+use crate::stream::OrderedBatch;
 
 /// A pass applies whole rounds until their batches reach this size.
 pub(super) const APPLY_BYTES_MAX: usize = 1 << 20;
@@ -37,6 +42,10 @@ impl<S: StateMachine> Replica<S> {
         let (mut rejections, mut checksum) = (Vec::new(), ResultChecksum::default());
         let mut previous_round = None;
         while let Some(ordered) = self.batches.pop_front() {
+            if self.halt_before_unsupported_batch(now, &ordered, outbox) {
+                self.batches.clear();
+                return Ok(());
+            }
             self.batches.front().into_iter().for_each(|next| next.batch.prefetch_start());
             self.advance_samples(ordered.round);
             if previous_round.replace(ordered.round) != Some(ordered.round) {
@@ -59,6 +68,22 @@ impl<S: StateMachine> Replica<S> {
             self.begin_snapshot(now, self.stream.build_cursor(), outbox);
         }
         Ok(())
+    }
+
+    /// Halts the replica and returns true, if `next` starts with a control record that it cannot apply.
+    pub(super) fn halt_before_unsupported_batch(
+        &mut self,
+        now: Timestamp,
+        next: &OrderedBatch,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let Err(error) = find_activation(&self.state.state_machine, &next.batch) else {
+            return false;
+        };
+        let (round, position) = (Round(next.round.0 - 1), next.first_position);
+        self.unsupported_point = Some(OrderPoint { round, position });
+        self.halt_service(now, error.to_string(), outbox);
+        true
     }
 
     /// Returns whether entries may wait in their sockets for the next summary: nothing can be
@@ -107,7 +132,9 @@ impl<S: StateMachine> Replica<S> {
     }
 
     pub(super) fn halt_service(&mut self, now: Timestamp, reason: String, outbox: &mut Outbox) {
-        tracing::error!(reason, "this replica has diverged, and serves nothing until it restarts");
+        let cause =
+            if OutdatedBinary::is_cause_of(&reason) { "is outdated" } else { "has diverged" };
+        tracing::error!(reason, "this replica {cause}, and serves nothing until it restarts");
         self.tails.end_all_tails(&format!("the replica has halted: {reason}"), outbox);
         self.archiver.iter_mut().for_each(|archiver| archiver.stop_writer(outbox));
         self.withdraw_snapshots(&format!("the replica has halted: {reason}"), outbox);

@@ -20,7 +20,8 @@ impl<S: StateMachine> Replica<S> {
     }
 
     pub(super) fn get_applied_order_point(&self) -> OrderPoint {
-        self.get_replay().map_or(self.stream.get_order_point(), |replay| replay.applied)
+        let replayed = self.get_replay().map(|replay| replay.applied);
+        self.unsupported_point.or(replayed).unwrap_or(self.stream.get_order_point())
     }
 
     /// Starts a replay if one is needed and possible. Returns whether there is one.
@@ -56,7 +57,13 @@ impl<S: StateMachine> Replica<S> {
         {
             applied_bytes += archived.get_encoded_bytes();
             self.snapshots.fetcher.handle_applied_round(segment.contents.end.order_point.round);
-            if let Err(cause) = self.apply_archived_batch(&segment, &archived, host)? {
+            let ArchivedBatch { round, first_position, entry_hash, time, lane, .. } = archived;
+            let batch = archived.batch.clone();
+            let ordered = OrderedBatch { round, first_position, entry_hash, time, lane, batch };
+            if self.halt_before_unsupported_batch(now, &ordered, outbox) {
+                return Ok(false);
+            }
+            if let Err(cause) = self.apply_archived_batch(&segment, &archived, ordered, host)? {
                 let reason = format!("it differs from the archive's segment={}", segment.sequence);
                 self.halt_service(now, format!("{reason}: {cause}"), outbox);
                 return Ok(false);
@@ -93,12 +100,10 @@ impl<S: StateMachine> Replica<S> {
         &mut self,
         segment: &Segment,
         archived: &ArchivedBatch,
+        ordered: OrderedBatch,
         host: &mut impl ReplicaHost,
     ) -> io::Result<Result<(), String>> {
         let is_comparable = segment.contents.state_machine == self.state.state_machine.get_name();
-        let ArchivedBatch { round, first_position, entry_hash, time, lane, .. } = *archived;
-        let batch = archived.batch.clone();
-        let ordered = OrderedBatch { round, first_position, entry_hash, time, lane, batch };
         let applied = self.state.apply_batch(ordered, &mut Vec::new())?;
         host.record_batch(applied);
         if !is_comparable {

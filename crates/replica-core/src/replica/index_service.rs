@@ -214,7 +214,7 @@ impl<S: StateMachine> Replica<S> {
                     let reader = self.snapshots.state_files.open_reader(manifest).inspect_err(
                         |error| tracing::error!(round = %manifest.get_round(), %error, "cannot open a snapshot"),
                     );
-                    Some((manifest.order_point.position, reader.ok()?))
+                    Some((manifest.order_point.position, manifest.rule_version, reader.ok()?))
                 });
                 reply.send(snapshots.collect()).ok();
             }

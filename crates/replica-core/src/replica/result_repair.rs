@@ -10,7 +10,7 @@ use lanecast_protocol::{
 };
 
 use super::Replica;
-use crate::applied_state::apply_and_log_batch;
+use crate::applied_state::{apply_and_log_batch, restore_state};
 use crate::result_log::ResultLog;
 use crate::tails::RepairScan;
 
@@ -152,13 +152,8 @@ impl<S: StateMachine> Replica<S> {
             .ok_or_else(|| io::Error::other("the state machine has no create_initial_state"))?;
         let (mut log, mut position) = (self.state.result_log.create_recomputed_log(), Position(0));
         if let Some(Some(manifest)) = self.result_repair.starts.last() {
-            state_machine
-                .restore_snapshot(&mut self.snapshots.state_files.open_reader(manifest)?)?;
-            if state_machine.compute_digest() != manifest.state_digest {
-                return Err(io::Error::other(
-                    "the restored state does not have the snapshot's digest",
-                ));
-            }
+            let input = &mut self.snapshots.state_files.open_reader(manifest)?;
+            restore_state(&mut *state_machine, manifest, input)?;
             let block_count = manifest.result_block_count;
             position = manifest.order_point.position;
             log.restore_end(position, block_count..block_count, &manifest.last_result_records);

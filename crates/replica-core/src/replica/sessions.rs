@@ -4,8 +4,8 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, Role, RoleStatus, SessionId,
-    StateMachine, Timestamp,
+    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, Role, RoleStatus, RuleStatus,
+    SessionId, StateMachine, Timestamp,
 };
 
 use super::{Replica, ReplicaHost};
@@ -103,6 +103,16 @@ impl<S: StateMachine> Replica<S> {
                 };
                 outbox.send_response(session, response);
             }
+            Request::RuleStatus => {
+                let status = RuleStatus {
+                    state_machine: self.state.state_machine.get_name().to_owned(),
+                    applied_version: self.state.get_rule_version(),
+                    highest_version: self.state.state_machine.get_highest_rule_version(),
+                    is_halted: self.halt_reason.is_some(),
+                    revision: self.config.revision,
+                };
+                outbox.send_response(session, Response::RuleStatus(status));
+            }
             Request::TailPong => {
                 self.tails.handle_pong(now, session, self.state.get_recent_start())
             }
@@ -120,6 +130,7 @@ impl<S: StateMachine> Replica<S> {
             | Request::Frontiers
             | Request::LaneBatches
             | Request::ConfirmDisk
+            | Request::Control { .. }
             | Request::EnableReceipts
             | Request::Head => {
                 let get_status = || RoleStatus::Replica(self.build_status());

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanecast_protocol::{
     ClientId, ClusterConfig, ErrorKind, HistoryPolicy, NodeConfig, NodeId, Outbox, Position,
     Response, Role, Round, SessionId, SnapshotManifest, SnapshotMessage, SnapshotOffer,
-    SnapshotStatus, StateMachine, Timestamp, TransferStatus,
+    SnapshotStatus, StateMachine, Timestamp, TransferStatus, check_rule_version,
 };
 
 use super::retention_reports::ReportSchedule;
@@ -422,6 +422,11 @@ impl<S: StateMachine> Replica<S> {
         host: &mut impl ReplicaHost,
         outbox: &mut Outbox,
     ) -> io::Result<Result<(), String>> {
+        if let Err(error) =
+            check_rule_version(&self.state.state_machine, downloaded.manifest.rule_version)
+        {
+            return Ok(Err(error.to_string()));
+        }
         let confirmed_history @ (_, block_count) = self.find_confirmed_history(&downloaded)?;
         let DownloadedSnapshot { manifest, file, origin, .. } = downloaded;
         let (previous, mut snapshot) =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::Duration;
 
-use lanecast_protocol::{Round, SnapshotManifest, StateMachine, Timestamp};
+use lanecast_protocol::{Round, SnapshotManifest, StateMachine, Timestamp, check_rule_version};
 
 use lanecast_storage::disk::DiskFile;
 
@@ -59,6 +59,14 @@ impl Catalog {
             let snapshot = store.read_manifest(round);
             if let Ok(StoredSnapshot { manifest, .. }) = &snapshot {
                 check_state_machine(manifest, state.state_machine.get_name())?;
+                // The snapshot is valid, so it must not be rejected.
+                check_rule_version(&state.state_machine, manifest.rule_version).map_err(
+                    |error| {
+                        io::Error::other(format!(
+                            "cannot restore the snapshot at round={round}: {error}"
+                        ))
+                    },
+                )?;
             }
             let snapshot = snapshot.and_then(|snapshot| {
                 let file = store.open_committed_state(round)?;
@@ -196,6 +204,7 @@ mod tests {
         let (mut catalog, now) = (Catalog::default(), Timestamp(0) + 3 * OFFER_DURATION);
         for round in (1..=7).map(Round) {
             let manifest = SnapshotManifest {
+                rule_version: Default::default(),
                 state_machine: String::new(),
                 order_point: lanecast_protocol::OrderPoint { round, ..Default::default() },
                 entries: Vec::new(),

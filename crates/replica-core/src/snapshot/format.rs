@@ -3,7 +3,8 @@
 //! ```text
 //! ROUND.state    = (data, checksum: u64)...
 //! ROUND.manifest = magic: "LCSNAPSH", version: u32, cluster_id: 16 bytes,
-//!                  complete_block_count: u64, manifest in the postcard format, checksum: u64
+//!                  complete_block_count: u64, manifest in the postcard format,
+//!                  rule_version: u32 (from version 3), checksum: u64
 //! ```
 //!
 //! Checksums are XXH3-64. That of a chunk is seeded with the round and the chunk's index, so a
@@ -13,7 +14,7 @@ use std::io::{self, ErrorKind, Read};
 use std::ops::{Deref, Range};
 
 use bytes::{Buf, Bytes};
-use lanecast_protocol::{ClusterId, Round, SnapshotManifest};
+use lanecast_protocol::{ClusterId, Round, RuleVersion, SnapshotManifest};
 use lanecast_storage::disk::DiskFile;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -21,7 +22,9 @@ use crate::result_log::BLOCK_RECORD_COUNT;
 use crate::result_record::{decode_position, join_fields};
 
 const MAGIC: [u8; 8] = *b"LCSNAPSH";
-const FORMAT_VERSION: u32 = 2;
+/// Only a snapshot with a raised rule version needs this version.
+const FORMAT_VERSION: u32 = 3;
+const BASE_FORMAT_VERSION: u32 = 2;
 const CHECKSUM_BYTES: usize = 8;
 const CHUNK_BYTES_MAX: u32 = 4 << 20;
 /// Keeps every sum and product of a manifest's counts within 64 bits.
@@ -37,9 +40,13 @@ pub struct StoredSnapshot {
 }
 
 pub(crate) fn encode_manifest_file(cluster_id: ClusterId, snapshot: &StoredSnapshot) -> Vec<u8> {
-    let mut bytes = build_header(FORMAT_VERSION, cluster_id);
+    let raised_version =
+        Some(snapshot.manifest.rule_version).filter(|&version| version != RuleVersion::FIRST);
+    let format_version = raised_version.map_or(BASE_FORMAT_VERSION, |_| FORMAT_VERSION);
+    let mut bytes = build_header(format_version, cluster_id);
     bytes.extend(snapshot.complete_block_count.to_le_bytes());
     postcard::to_extend(&snapshot.manifest, &mut bytes).expect("a manifest is serializable");
+    bytes.extend(raised_version.iter().flat_map(|version| version.0.to_le_bytes()));
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes
 }
@@ -52,7 +59,13 @@ pub(crate) fn decode_manifest_file(
     let (content, _) = (bytes.split_last_chunk())
         .filter(|&(content, checksum)| xxh3_64(content).to_le_bytes() == *checksum)
         .ok_or_else(|| build_error("the manifest has a wrong checksum".to_owned()))?;
-    // Version 1 differs only in that its result log has no times.
+    let (content, rule_version) = match content.split_last_chunk() {
+        Some((rest, &version)) if rest.starts_with(&build_header(FORMAT_VERSION, cluster_id)) => {
+            (rest, RuleVersion(u32::from_le_bytes(version)))
+        }
+        _ => (content, RuleVersion::FIRST),
+    };
+    // Version 1 differs from 2 only in that its result log has no times.
     let fields = (1..=FORMAT_VERSION)
         .find_map(|version| content.strip_prefix(&build_header(version, cluster_id)[..]));
     let (&count, fields) = fields.and_then(<[u8]>::split_first_chunk).ok_or_else(|| {
@@ -61,6 +74,7 @@ pub(crate) fn decode_manifest_file(
     let complete_block_count = u64::from_le_bytes(count);
     let manifest = postcard::from_bytes::<SnapshotManifest>(fields)
         .ok()
+        .map(|manifest| SnapshotManifest { rule_version, ..manifest })
         .filter(|manifest| is_valid_manifest(manifest, lane_count))
         .filter(|manifest| complete_block_count <= manifest.result_block_count)
         .ok_or_else(|| build_error(format!("the manifest is invalid for {lane_count} lanes")))?;
@@ -72,6 +86,7 @@ pub(crate) fn is_valid_manifest(manifest: &SnapshotManifest, lane_count: usize) 
     let positions = last_result_records.iter().map(|&fields| decode_position(&join_fields(fields)));
     let counts = [order_point.round.0, manifest.state_bytes, manifest.result_block_count];
     manifest.entries.len() == lane_count
+        && manifest.rule_version >= RuleVersion::FIRST
         && (1..=CHUNK_BYTES_MAX).contains(&manifest.chunk_bytes)
         && counts.iter().all(|&count| count < COUNT_MAX)
         && last_result_records.len() < BLOCK_RECORD_COUNT
@@ -156,4 +171,27 @@ fn build_header(version: u32, cluster_id: ClusterId) -> Vec<u8> {
 
 fn build_error(message: String) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_raised_rule_version_changes_the_manifest_file() {
+        let cluster_id = ClusterId([7; 16]);
+        let fields = [&b"\x01a\x02\x03\x00"[..], &[0; 64], b"\x00\x00\x04\x05\x06"].concat();
+        let manifest: SnapshotManifest = postcard::from_bytes(&fields).unwrap();
+        for (version, header, suffix) in
+            [(1, b"LCSNAPSH\x02\0\0\0", &b""[..]), (258, b"LCSNAPSH\x03\0\0\0", b"\x02\x01\0\0")]
+        {
+            let manifest =
+                SnapshotManifest { rule_version: RuleVersion(version), ..manifest.clone() };
+            let snapshot = StoredSnapshot { manifest, complete_block_count: 0 };
+            let bytes = encode_manifest_file(cluster_id, &snapshot);
+            let expected = [&header[..], &[7; 16], &[0; 8], &fields, suffix].concat();
+            assert_eq!(bytes[..bytes.len() - CHECKSUM_BYTES], expected);
+            assert_eq!(decode_manifest_file(cluster_id, 0, &bytes).unwrap(), snapshot);
+        }
+    }
 }

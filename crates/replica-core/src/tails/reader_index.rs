@@ -47,7 +47,14 @@ impl ReaderIndex {
             for transaction in batch.iter() {
                 let row_index = locations.len() as u32;
                 readers.clear();
-                if state_machine.list_readers(transaction, results[locations.len()], &mut readers) {
+                // No bank reads a control record.
+                if transaction.is_control_record()
+                    || state_machine.list_readers(
+                        transaction,
+                        results[locations.len()],
+                        &mut readers,
+                    )
+                {
                     let build_candidate =
                         |&client_id| Candidate { client_id, row_index, next_index: END_OF_CHAIN };
                     candidates.extend(readers.iter().map(build_candidate));

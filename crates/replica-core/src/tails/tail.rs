@@ -130,8 +130,14 @@ impl Tail {
     ) -> usize {
         let Tail { client_id, outcomes, times, transactions, .. } = self;
         let push_if_visible = |position, transaction: Transaction<'_>, result| {
-            if state_machine.is_visible_to(*client_id, transaction, result) {
-                let redacted = state_machine.redact_payload(*client_id, transaction);
+            let is_record = transaction.is_control_record();
+            let is_visible = match is_record {
+                true => client_id.may_read_all(),
+                false => state_machine.is_visible_to(*client_id, transaction, result),
+            };
+            if is_visible {
+                let redact_payload = || state_machine.redact_payload(*client_id, transaction);
+                let redacted = if is_record { None } else { redact_payload() };
                 let payload = redacted.as_deref().unwrap_or(transaction.payload);
                 outcomes.push((position, result));
                 push_time(times, position, chunk.find_time(position));

@@ -155,7 +155,7 @@ fn list_open_snapshots(replicas: &mut Replicas, index: usize) -> Vec<Position> {
     replicas.clusters[index].counter.faults.lock().unwrap().backfill_request =
         Some(BackfillRequest::OpenSnapshots { reply });
     replicas.run_rounds(10);
-    let snapshots = receiver.try_recv().unwrap().into_iter().map(|(position, mut state)| {
+    let snapshots = receiver.try_recv().unwrap().into_iter().map(|(position, _, mut state)| {
         let mut bytes = Vec::new();
         state.read_to_end(&mut bytes).unwrap();
         assert_eq!(bytes, position.0.to_le_bytes());

@@ -3,7 +3,6 @@
 use std::fmt;
 
 use lanecast_lane::consensus::Member;
-use lanecast_ledger::Ledger;
 use lanecast_node_storage::StorageError;
 use lanecast_protocol::{
     ClusterConfig, Entry, LaneId, MemberStatus, NodeId, Position, Role, Round, VoterStatus,
@@ -105,7 +104,7 @@ impl Cluster {
         self.find_lane_role(node)?.host.iter_statuses().find(|status| status.lane == lane)
     }
 
-    pub fn find_replica(&self, node: NodeId) -> Option<&Replica<Ledger>> {
+    pub fn find_replica(&self, node: NodeId) -> Option<&Replica<crate::VersionedLedger>> {
         Some(&self.find_process(node)?.replica.as_ref()?.replica)
     }
 

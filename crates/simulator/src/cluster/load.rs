@@ -45,6 +45,7 @@ pub(super) struct LoadGenerator {
     load: Option<Load>,
     pub expiry: Option<ExpiryLoad>,
     has_lookups: bool,
+    pub has_control_records: bool,
     has_text_memos: bool,
     timer: Option<Timestamp>,
     id_count: u64,
@@ -145,6 +146,7 @@ impl Cluster {
         if self.load.has_lookups && self.calls.len().is_multiple_of(4) {
             self.start_random_lookup();
         }
+        self.send_due_proposals();
         let memo_bytes = self.random.random_range(0..=load.memo_bytes_max);
         let choice: f64 = self.random.random();
         if choice >= load.retry_ratio + load.conflict_ratio {

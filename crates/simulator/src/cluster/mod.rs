@@ -5,6 +5,7 @@ mod backups;
 mod capacity;
 mod clients;
 mod connections;
+mod control;
 mod disk_faults;
 mod expiry;
 mod generations;

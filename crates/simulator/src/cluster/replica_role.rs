@@ -6,11 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use lanecast_archive::ArchiveReply;
-use lanecast_ledger::Ledger;
 use lanecast_node_storage::{ReplicaError, StorageError};
 use lanecast_protocol::{
-    ClusterConfig, Input, NodeConfig, NodeId, Outbox, Position, RoleCore, Schedule, SessionId,
-    SnapshotStatus, Timestamp,
+    ClusterConfig, Input, NodeConfig, NodeId, Outbox, Position, RoleCore, RuleVersion, Schedule,
+    SessionId, SnapshotStatus, Timestamp,
 };
 use lanecast_replica_core::{
     AppliedBatch, DiskCompletion, DiskTask, Replica, ReplicaCompletion, ReplicaEffects,
@@ -22,10 +21,10 @@ use rand::RngExt;
 use super::{Cluster, to_index};
 use crate::disk::{DATA_PATH, NodeDisk};
 use crate::oracle::Oracle;
-use crate::{Random, RareState};
+use crate::{Random, RareState, VersionedLedger};
 
 pub(super) struct ReplicaRole {
-    pub replica: Replica<Ledger>,
+    pub replica: Replica<VersionedLedger>,
     /// The number of transactions that the replica's state covers.
     pub applied_position: Position,
     /// The first position that a restore has reassigned, while the process has neither served nor
@@ -85,15 +84,16 @@ impl ReplicaRole {
         let (files, stream_id) = (Arc::new(disk.files.clone()), seed >> 32 << 16);
         let store =
             SnapshotStore::open(files, &get_replica_path(), config, options).map_err(wrap_error)?;
-        let mut replica =
-            Replica::open(now, config.clone(), node, stream_id, Ledger::default(), &store)
-                .map_err(wrap_error)?;
+        let ledger = VersionedLedger::new(disk.highest_rule_version);
+        let mut replica = Replica::open(now, config.clone(), node, stream_id, ledger, &store)
+            .map_err(wrap_error)?;
         if let Some(frontiers) = disk.frontiers.clone() {
             replica.restore_frontiers(frontiers);
         }
         let status = replica.build_status();
         if status.snapshots.latest.is_some() {
-            oracle.check_state(status.applied.position, status.state_digest);
+            let version = replica.get_state_machine().get_rule_version();
+            oracle.check_state(status.applied.position, status.state_digest, version);
             oracle.coverage.record_if(RareState::RestartFromSnapshot, true);
         }
         Ok(ReplicaRole {
@@ -134,7 +134,13 @@ impl ReplicaRole {
         let mut effects = ReplicaEffects { outbox, host: &mut log };
         let schedule = self.replica.run_step(now, inputs, completions, &mut effects)?;
         if log.has_restored {
-            oracle.check_state(self.applied_position, self.replica.build_status().state_digest);
+            let version = self.replica.get_state_machine().get_rule_version();
+            oracle.check_state(
+                self.applied_position,
+                self.replica.build_status().state_digest,
+                version,
+            );
+            oracle.coverage.record_if(RareState::RuleVersionTransfer, version > RuleVersion::FIRST);
             oracle.coverage.record_if(RareState::SnapshotTransfer, true);
         }
         self.tasks.extend(self.replica.take_disk_tasks().map(|task| (time + disk.latency, task)));

@@ -126,6 +126,12 @@ impl Oracle {
         key
     }
 
+    /// Observes a transaction that goes to a lane without a client or a gateway.
+    pub(super) fn observe_direct_submission(&mut self, transaction: Transaction<'_>) {
+        let key = self.observe_call(transaction);
+        self.submissions.update_posting(key, |posting| posting.unrefused_attempt_count += 1);
+    }
+
     pub fn observe_request(&mut self, session: SessionId, request: &Request) {
         let Some((tags, batch)) = request.as_submit() else { return };
         for (&tag, transaction) in tags.iter().zip(batch.iter()) {

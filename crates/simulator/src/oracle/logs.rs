@@ -115,6 +115,7 @@ impl Oracle {
         let LaneCheckpoint { lane, point, ref totals, .. } = *checkpoint;
         self.observe_commit(lane, point.id);
         let entries = &self.lanes[lane.to_index()].committed[..point.id.index.0 as usize];
+        self.check_control_state(checkpoint, entries);
         let last_batch = entries.iter().rfind(|entry| !entry.batch.is_empty());
         let voters = entries.iter().rev().find_map(|entry| entry.voters.as_ref());
         require!(
@@ -127,6 +128,8 @@ impl Oracle {
             last_batch.is_some_and(|header| header.round > totals.order_point.round);
         self.coverage.record_if(RareState::CheckpointInstalled, true);
         self.coverage.record_if(RareState::UnpositionedCheckpoint, is_unpositioned);
+        self.coverage
+            .record_if(RareState::CheckpointWithControlState, totals.control.get_revision() > 0);
     }
 
     /// Checks a process's claim that `lane` has committed its log through `id`.
@@ -178,7 +181,9 @@ impl Oracle {
             .iter()
             .for_each(|transaction| self.submissions.record_commit(transaction));
         let Entry { lane, term, index, round, .. } = entry;
-        self.check_expiry(&entry, term < self.lanes[lane.to_index()].latest_term);
+        let is_inherited = term < self.lanes[lane.to_index()].latest_term;
+        self.check_expiry(&entry, is_inherited);
+        self.check_control_records(&entry, is_inherited);
         let history = &mut self.lanes[lane.to_index()];
         let (closed_round, is_skip) = (history.get_closed_round(), entry.batch.is_empty());
         require!(
@@ -196,7 +201,6 @@ impl Oracle {
         coverage
             .record_if(RareState::BatchSurvivedFailover, !is_skip && term < history.latest_term);
         coverage.record_if(RareState::CompressedBatch, entry.batch.is_compressed());
-        let is_inherited = term < history.latest_term;
         coverage.record_if(
             RareState::InheritedCompressedBatch,
             entry.batch.is_compressed() && is_inherited,

@@ -17,6 +17,7 @@ macro_rules! require {
 
 mod answers;
 mod commit_times;
+mod control;
 mod disks;
 mod expiry;
 mod history;
@@ -31,7 +32,7 @@ mod trimming;
 use std::collections::BTreeMap;
 
 use lanecast_protocol::{
-    ClusterConfig, Entry, LaneId, LogIndex, MemberId, Round, SnapshotManifest,
+    ClusterConfig, ControlRecord, Entry, LaneId, LogIndex, MemberId, Round, SnapshotManifest,
 };
 
 use crate::Coverage;
@@ -50,6 +51,7 @@ pub(crate) struct Oracle {
     submissions: answers::Submissions,
     elections: messages::Elections,
     horizons: expiry::Horizons,
+    control_records: Vec<ControlRecord>,
     manifests: BTreeMap<Round, SnapshotManifest>,
     snapshot_reports: trimming::SnapshotReports,
     /// The end of the archive in each lane; empty before its first segment.
@@ -76,6 +78,7 @@ impl Oracle {
             submissions: answers::Submissions::default(),
             elections: messages::Elections::default(),
             horizons: expiry::Horizons::new(lane_count),
+            control_records: Vec::new(),
             manifests: BTreeMap::new(),
             snapshot_reports: trimming::SnapshotReports::new(config),
             archived_indexes: Vec::new(),

@@ -1,13 +1,14 @@
 //! The global order and its results, derived from the committed logs.
 
-use lanecast_ledger::Ledger;
 use lanecast_protocol::{
-    Batch, ClientId, CommitTime, EntryId, LaneId, Position, ResultCode, Round, StateDigest,
-    StateMachine, Transaction, find_time,
+    Batch, ClientId, CommitTime, EntryId, LaneId, Position, ResultCode, Round, RuleVersion,
+    StateDigest, StateMachine, Transaction, find_time,
 };
 use lanecast_replica_core::AppliedBatch;
 
 use super::Oracle;
+use super::control::find_ledger_version;
+use crate::VersionedLedger;
 
 /// One element of the global order.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,7 +28,9 @@ pub(super) struct GlobalOrder {
     pub transactions: Vec<OrderedTransaction>,
     /// The last round that every lane has closed.
     complete_round: Round,
-    pub ledger: Ledger,
+    pub ledger: VersionedLedger,
+    /// The position of each control record that raises the ledger's version.
+    pub activations: Vec<(Position, RuleVersion)>,
     /// The digest of the ledger before each transaction.
     digests: Vec<StateDigest>,
 }
@@ -77,7 +80,15 @@ impl Oracle {
                 self.wrong_clocks.check_time(position, time, submitted_ms);
                 let (batch, mut results) = (Batch::from_iter([transaction]), Vec::new());
                 self.order.digests.push(self.order.ledger.compute_digest());
-                self.order.ledger.apply_batch(position, &batch, &mut results);
+                if transaction.is_control_record() {
+                    results.push(ResultCode::CONTROL_RECORD);
+                    if let Some(version) = find_ledger_version(transaction) {
+                        self.order.ledger.set_rule_version(version);
+                        self.order.activations.push((position, version));
+                    }
+                } else {
+                    self.order.ledger.apply_batch(position, &batch, &mut results);
+                }
                 self.order.transactions.push(OrderedTransaction {
                     client_id: transaction.client_id,
                     id: transaction.id.to_vec(),

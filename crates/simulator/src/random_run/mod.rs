@@ -47,6 +47,9 @@ pub fn run_seed(seed: u64) -> RunReport {
     if seed % 5 < 3 {
         cluster.enable_text_memos();
     }
+    if seed % 11 < 4 {
+        cluster.enable_control_load();
+    }
     cluster.start_load(load);
     FaultInjector::new(&mut cluster, &mut random).inject_faults();
     let resumption_time = liveness::check_liveness(&mut cluster, load, &mut random);

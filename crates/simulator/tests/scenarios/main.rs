@@ -9,6 +9,7 @@ mod archive;
 mod clocks;
 mod commit_times;
 mod compression;
+mod control;
 mod corruption;
 mod disk_proofs;
 mod disks;

@@ -204,7 +204,11 @@ impl TestReplica {
         let request = self.ledger.take_backfill_request()?;
         let BackfillRequest::OpenSnapshots { reply } = request else { return Some(request) };
         let snapshots = self.kept_snapshots.iter().map(|(batch_count, bytes)| {
-            (Order::get_position(*batch_count), Box::new(std::io::Cursor::new(bytes.clone())) as _)
+            (
+                Order::get_position(*batch_count),
+                Default::default(),
+                Box::new(std::io::Cursor::new(bytes.clone())) as _,
+            )
         });
         reply.send(snapshots.collect()).ok();
         None

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanecast_client::ClientError;
 use lanecast_protocol::{
     ArchiveStatus, ClusterConfig, Degradation, DegradationCause, ElectionCause, ForwarderStatus,
-    HttpStatus, NodeHealth, Position, RoleStatus, Round, count_elections,
+    HttpStatus, NodeHealth, OutdatedBinary, Position, RoleStatus, Round, count_elections,
 };
 use serde::Serialize;
 
@@ -65,7 +65,7 @@ impl RoleReport {
 
     pub fn has_diverged(&self) -> bool {
         matches!(self, RoleReport::Replica { halt_reason, differing_peers, .. }
-            if halt_reason.is_some() || !differing_peers.is_empty())
+            if halt_reason.as_deref().is_some_and(|reason| !OutdatedBinary::is_cause_of(reason)) || !differing_peers.is_empty())
     }
 
     pub fn is_degraded(&self) -> bool {

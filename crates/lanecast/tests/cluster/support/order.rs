@@ -33,7 +33,10 @@ impl TestCluster {
         let (mut reference, times) = (ReferenceLedger::default(), self.read_commit_times().await);
         for (position, (posting, result)) in transactions.iter().enumerate() {
             reference.unix_ms = times[position].map(CommitTime::to_unix_ms);
-            let expected = reference.apply_transaction(posting.client, &posting.payload);
+            let expected = match posting.as_transaction().is_control_record() {
+                true => "control_record",
+                false => reference.apply_transaction(posting.client, &posting.payload),
+            };
             assert_eq!(get_result_name(*result), expected, "{posting:?} at position={position}");
         }
         let accounts: Vec<AccountId> = reference.accounts.keys().copied().map(AccountId).collect();
