@@ -92,11 +92,13 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Monitoring, planned restarts and backups](monitoring.md)
 - [`node wait` and `status` reported success falsely](false-success.md)
 - [Outages from outside the protocol](outages-outside-the-protocol.md)
+- [Control records and rule versions](control-records.md)
+- [A cluster version for rolling upgrades](cluster-version.md)
 
 ## Designs that are not in the product yet
 
 - [Batches as columns](columns.md)
-- [Control records and rule versions](control-records.md)
+- [The cluster file in control records](configuration-records.md)
 
 ## Measurements
 

@@ -67,5 +67,5 @@ On a busy machine, 2,000 seeds (910000 to 911999, release build) passed. 108 of 
 with a control state, and 108 restored a peer's snapshot with a raised version. On processes, two releases of the `key_value` example were rolled forward, back
 and forward, and finalized right after lane 0's leader was killed; the state also outlasted a restore from the archive and `lane recover`.
 
-Not checked: a released client binary on a tail with a record, and statements that are rebuilt across a record. No bug was planted to show that the new
+[The review](test-review-0.4.0-control.md) adds a released client, and results and statements that are rebuilt across a record. No bug was planted to show that the new
 oracle checks fail.

@@ -36,15 +36,15 @@ pub struct Admission {
     pending_batches: VecDeque<PendingBatch>,
     pending_bytes: usize,
     pending_bytes_max: usize,
+    /// The revision of the last control record that was admitted in this term, or 0.
+    control_revision: u64,
+    /// That record and its hashes, while it waits for an empty `open_batch`.
+    waiting_record: Option<(Batch, (IdKey, PayloadHash))>,
     /// Becomes the entry at `open_index`, the next one in the log.
     open_batch: BatchBuilder,
     /// The gateways' checksum of each record of `open_batch`.
     open_checksums: Vec<RecordChecksum>,
     open_index: LogIndex,
-    /// The revision of the last control record that was admitted in this term, or 0.
-    control_revision: u64,
-    /// That record and its hashes, while it waits for an empty `open_batch`.
-    waiting_record: Option<(Batch, (IdKey, PayloadHash))>,
 }
 
 /// Classifies a transaction whose ID is already known.
@@ -67,11 +67,11 @@ impl Admission {
             pending_batches: VecDeque::new(),
             pending_bytes: 0,
             pending_bytes_max,
+            control_revision: 0,
+            waiting_record: None,
             open_batch: BatchBuilder::default(),
             open_checksums: Vec::new(),
             open_index,
-            control_revision: 0,
-            waiting_record: None,
         }
     }
 

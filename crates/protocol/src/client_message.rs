@@ -181,6 +181,8 @@ pub enum Response {
     /// The committed state of a member of lane 0.
     Control(crate::ControlState),
     RuleStatus(crate::RuleStatus),
+    /// Only on a link between nodes: the active version, once a control record has raised it.
+    ClusterVersion(crate::ClusterVersion),
 }
 
 /// How much a session may submit. Sizes are those of the records.

@@ -9,7 +9,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::TRANSACTION_ID_BYTES_MAX;
-use crate::{Batch, ClientId, Entry, LaneId, RuleVersion, Transaction};
+use crate::{Batch, ClientId, ClusterVersion, Entry, LaneId, RuleVersion, Transaction};
 
 /// The revision follows, with leading zeros up to `ID_BYTES`.
 const ID_PREFIX: &str = "control-record-";
@@ -17,7 +17,7 @@ const ID_BYTES: usize = TRANSACTION_ID_BYTES_MAX + 1;
 /// The first byte of the payload. No ledger operation starts with it.
 const PAYLOAD_TAG: u8 = 0xff;
 /// Each checkpoint of lane 0 repeats one record per subject.
-const SUBJECT_COUNT_MAX: usize = 256;
+const STATE_MACHINE_COUNT_MAX: usize = 256;
 const NAME_BYTES_MAX: usize = 255;
 
 impl LaneId {
@@ -37,15 +37,24 @@ pub struct ControlRecord {
 pub enum ControlChange {
     /// `state_machine` applies the positions after the record under `version`.
     RaiseRuleVersion { state_machine: String, version: RuleVersion },
+    /// Nodes may write the formats of this version, and refuse links with nodes that lack it.
+    RaiseClusterVersion(ClusterVersion),
 }
 
 impl ControlChange {
+    /// Returns the state machine and its version, if this raises one.
+    pub fn get_rule_version(&self) -> Option<(&str, RuleVersion)> {
+        match self {
+            ControlChange::RaiseRuleVersion { state_machine, version } => {
+                Some((state_machine, *version))
+            }
+            ControlChange::RaiseClusterVersion(_) => None,
+        }
+    }
+
     fn has_same_subject(&self, other: &ControlChange) -> bool {
-        let (
-            ControlChange::RaiseRuleVersion { state_machine, .. },
-            ControlChange::RaiseRuleVersion { state_machine: other_name, .. },
-        ) = (self, other);
-        state_machine == other_name
+        let [name, other_name] = [self, other].map(|change| Some(change.get_rule_version()?.0));
+        std::mem::discriminant(self) == std::mem::discriminant(other) && name == other_name
     }
 }
 
@@ -120,24 +129,45 @@ impl ControlState {
 
     /// Iterates over the state machines whose version a record has raised.
     pub fn iter_rule_versions(&self) -> impl Iterator<Item = (&str, RuleVersion)> {
-        self.0.iter().map(|record| {
-            let ControlChange::RaiseRuleVersion { state_machine, version } = &record.change;
-            (state_machine.as_str(), *version)
-        })
+        self.0.iter().filter_map(|record| record.change.get_rule_version())
     }
 
-    /// Returns why `change` may not follow this state, if it may not.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        let version = self.0.iter().find_map(|record| match record.change {
+            ControlChange::RaiseClusterVersion(version) => Some(version),
+            ControlChange::RaiseRuleVersion { .. } => None,
+        });
+        version.unwrap_or_default()
+    }
+
+    /// Returns why this binary may not admit `change` after this state, if it may not.
     pub fn check_change(&self, change: &ControlChange) -> Result<(), String> {
-        let is_new_subject = !self.0.iter().any(|record| record.change.has_same_subject(change));
-        if is_new_subject && self.0.len() >= SUBJECT_COUNT_MAX {
-            return Err(format!("control records have at most {SUBJECT_COUNT_MAX} subjects"));
+        match change {
+            ControlChange::RaiseRuleVersion { state_machine, version } => {
+                self.check_rule_change(state_machine, *version)
+            }
+            ControlChange::RaiseClusterVersion(version) => {
+                let active = self.get_cluster_version();
+                if *version <= active {
+                    return Err(format!("cluster_version={version} does not exceed {active}"));
+                }
+                version.check_support("this member of lane 0", ClusterVersion::HIGHEST)
+            }
         }
-        let ControlChange::RaiseRuleVersion { state_machine, version } = change;
+    }
+
+    fn check_rule_change(&self, state_machine: &str, version: RuleVersion) -> Result<(), String> {
+        let is_new_name = self.iter_rule_versions().all(|(name, _)| name != state_machine);
+        if is_new_name && self.iter_rule_versions().count() >= STATE_MACHINE_COUNT_MAX {
+            return Err(format!(
+                "control records have at most {STATE_MACHINE_COUNT_MAX} state machines"
+            ));
+        }
         if !(1..=NAME_BYTES_MAX).contains(&state_machine.len()) {
             return Err(format!("state_machine must have 1 to {NAME_BYTES_MAX} bytes"));
         }
         let active = self.get_rule_version(state_machine);
-        if *version <= active {
+        if version <= active {
             return Err(format!(
                 "rule_version={version} of state_machine={state_machine:?} does not exceed {active}"
             ));
@@ -201,9 +231,27 @@ mod tests {
     }
 
     #[test]
+    fn cluster_version_is_one_subject_and_rises_only_to_a_supported_version() {
+        let mut state = ControlState::default();
+        let next = ClusterVersion(ClusterVersion::HIGHEST.0 + 1);
+        for (version, cause) in [(ClusterVersion::FIRST, "not exceed"), (next, "not support")] {
+            let error = state.check_change(&ControlChange::RaiseClusterVersion(version));
+            assert!(error.unwrap_err().contains(cause));
+        }
+        let [first, last] = [(1, 4), (3, 5)].map(|(revision, version)| {
+            let change = ControlChange::RaiseClusterVersion(ClusterVersion(version));
+            ControlRecord { revision, change }
+        });
+        assert_eq!(first.to_batch().get_transaction_at(0).payload, b"\xff\x01\x01\x04");
+        let records = [first, build_record(2, "a", 2), last];
+        records.clone().into_iter().for_each(|record| state.apply_record(record));
+        assert_eq!((state.get_cluster_version(), &state.0[..]), (ClusterVersion(5), &records[1..]));
+    }
+
+    #[test]
     fn full_state_accepts_only_its_own_subjects() {
         let mut state = ControlState::default();
-        for revision in 1..=SUBJECT_COUNT_MAX as u64 {
+        for revision in 1..=STATE_MACHINE_COUNT_MAX as u64 {
             state.apply_record(build_record(revision, &revision.to_string(), 2));
         }
         let check_name = |name| state.check_change(&build_record(0, name, 3).change).is_ok();

@@ -99,6 +99,8 @@ pub struct Outbox {
     pub read_pauses: Vec<(SessionId, Duration)>,
     /// The sessions to close after their responses.
     pub closed_sessions: Vec<SessionId>,
+    /// A cluster version that lane 0 has committed, which the transport passes to all nodes.
+    pub cluster_version: Option<crate::ClusterVersion>,
 }
 
 impl Outbox {

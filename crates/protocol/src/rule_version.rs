@@ -83,7 +83,8 @@ pub fn find_activation(
         {
             check_rule_version(state_machine, version).map(|()| Some(version))
         }
-        Some(ControlChange::RaiseRuleVersion { .. }) | None => Ok(None),
+        Some(ControlChange::RaiseRuleVersion { .. } | ControlChange::RaiseClusterVersion(_))
+        | None => Ok(None),
     }
 }
 

@@ -7,8 +7,8 @@ use std::net::Shutdown;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{
-    ClientIdentity, ClusterConfig, Endpoint, Epoch, Message, NodeConfig, Request, Response,
-    decode_message,
+    ClientIdentity, ClusterConfig, ClusterVersionStatus, Endpoint, Epoch, Message, NodeConfig,
+    Request, Response, decode_message,
 };
 use socket2::SockRef;
 use tokio::sync::OwnedSemaphorePermit;
@@ -43,6 +43,7 @@ pub struct NodeReport {
     pub certificate: Certificate,
     /// The names of the authorities in its trust bundle.
     pub authorities: Vec<String>,
+    pub cluster_version: ClusterVersionStatus,
 }
 
 impl Connector {
@@ -118,11 +119,11 @@ impl Connector {
     /// Asks `node` which files it runs with. Requires the operator's own credentials.
     pub async fn probe_node(&self, node: &NodeConfig) -> Result<NodeReport, ConnectError> {
         let endpoint = Endpoint { node: node.id, role: node.roles[0] };
-        let DialedConnection { certificate, reply, .. } =
+        let DialedConnection { certificate, reply, cluster_version, .. } =
             self.dial_endpoint(endpoint, Source::Probe).await?;
-        match reply {
-            HelloReply::Report { cluster_file, authorities } => {
-                Ok(NodeReport { cluster_file, certificate, authorities })
+        match (cluster_version, reply) {
+            (Some(cluster_version), HelloReply::Report { cluster_file, authorities }) => {
+                Ok(NodeReport { cluster_file, certificate, authorities, cluster_version })
             }
             reply => Err(ConnectError::Rejected(format!("expected a report, found {reply:?}"))),
         }

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures_util::future::select_ok;
 use lanecast_protocol::limits::FRAME_BYTES_MAX;
-use lanecast_protocol::{ClusterConfig, Endpoint, NodeConfig, ProxyScope, decode_message};
+use lanecast_protocol::{
+    ClusterConfig, ClusterVersionStatus, Endpoint, NodeConfig, ProxyScope, decode_message,
+};
 use rustls::ClientConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -49,6 +51,9 @@ pub(crate) struct DialedConnection {
     /// The node's certificate.
     pub certificate: Certificate,
     pub reply: HelloReply,
+    pub wire_version: u16,
+    /// Only a probe gets it.
+    pub cluster_version: Option<ClusterVersionStatus>,
 }
 
 impl Dialer<'_> {
@@ -182,12 +187,19 @@ impl Dialer<'_> {
         queue.push_message(hello.clone());
         connection.flush_queue(&mut queue).await?;
         let mut reply = read_reply(&mut connection).await?;
+        let (mut wire_version, mut cluster_version) = (*hello.versions.to_range().start(), None);
         if let HelloReply::Version(version) = reply
             && hello.versions.to_range().contains(&version)
         {
-            reply = read_reply(&mut connection).await?;
+            (wire_version, reply) = (version, read_reply(&mut connection).await?);
+        }
+        if let HelloReply::ClusterVersion(status) = reply {
+            (cluster_version, reply) = (Some(status), read_reply(&mut connection).await?);
         }
         match reply {
+            HelloReply::ClusterVersion(_) => Err(ConnectError::Rejected(
+                "the node reported its cluster version twice".to_owned(),
+            )),
             HelloReply::Version(version) => Err(ConnectError::Rejected(format!(
                 "the node selected wire_version={version}, which was not offered"
             ))),
@@ -195,9 +207,13 @@ impl Dialer<'_> {
             | HelloReply::AcceptedWithChanges(_)
             | HelloReply::AcceptedInEpoch(_)
             | HelloReply::Report { .. }
-            | HelloReply::Generation(..)) => {
-                Ok(DialedConnection { connection, certificate, reply })
-            }
+            | HelloReply::Generation(..)) => Ok(DialedConnection {
+                connection,
+                certificate,
+                reply,
+                wire_version,
+                cluster_version,
+            }),
             HelloReply::Suspended(cause) => Err(ConnectError::Suspended(cause)),
             HelloReply::Rejected(cause) => Err(ConnectError::Rejected(cause)),
             HelloReply::Revoked(cause) => Err(ConnectError::Revoked(cause)),

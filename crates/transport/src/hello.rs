@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use lanecast_protocol::{
-    CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, Epoch, GenerationState,
-    Message, NodeConfig, Restore, Role, decode_message,
+    CertificateSerial, Channel, ClientId, ClusterConfig, ClusterId, ClusterVersionStatus, Epoch,
+    GenerationState, Message, NodeConfig, Restore, Role, decode_message,
 };
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +75,8 @@ pub(crate) enum HelloReply {
     AcceptedInEpoch(Epoch),
     /// The version of all further frames. It answers [`VersionOffer::Range`], and another reply follows.
     Version(u16),
+    /// Between [`HelloReply::Version`] and [`HelloReply::Report`].
+    ClusterVersion(ClusterVersionStatus),
 }
 
 impl Message for Hello {}

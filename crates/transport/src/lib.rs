@@ -22,6 +22,7 @@ mod peer_changes;
 mod process_local;
 mod reload;
 mod revocations;
+mod version_gate;
 mod view;
 mod wire;
 mod wire_version;

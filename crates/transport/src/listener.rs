@@ -187,7 +187,7 @@ struct Acceptor {
 
 /// The outcome of a hello that is not refused.
 enum Admission {
-    Connection { role: Role, claim: Box<PeerClaim>, peer: Peer, permit: Permit },
+    Connection { role: Role, claim: Box<PeerClaim>, peer: Peer, permit: Permit, wire_version: u16 },
     Probe(HelloReply),
 }
 
@@ -201,13 +201,20 @@ impl Acceptor {
             .await
             .map_err(|_| ConnectError::Timeout(HANDSHAKE_TIMEOUT))?;
         let (reply, result) = match result {
-            Ok(Admission::Connection { role, claim, peer, permit }) => {
+            Ok(Admission::Connection { role, claim, peer, permit, wire_version }) => {
                 if matches!(peer, Peer::Node { channel: Channel::Bulk | Channel::Feed(_), .. }) {
                     enlarge_receive_buffer(connection.get_stream())?;
                 }
                 let connection = connection.detach_from_runtime()?;
                 let local_serial = credentials.get_certificate().serial;
-                let accepted = AcceptedConnection { connection, claim, local_serial, peer, permit };
+                let accepted = AcceptedConnection {
+                    connection,
+                    claim,
+                    local_serial,
+                    peer,
+                    permit,
+                    wire_version,
+                };
                 // If the role has stopped, this closes the connection.
                 let _ = self.publisher.buses[&role].send(BusEvent::Accepted(Box::new(accepted)));
                 return Ok(());
@@ -236,9 +243,15 @@ impl Acceptor {
         let (hello, wire_version) =
             verify_hello(&frame, &certificate.identity, config, *layout_hash, node)
                 .map_err(ConnectError::Rejected)?;
+        if certificate.get_client().is_none() {
+            view.version_gate.check_wire_version(wire_version).map_err(ConnectError::Rejected)?;
+        }
         if let VersionOffer::Range { .. } = hello.versions {
             let mut queue = FrameQueue::default();
             queue.push_message(HelloReply::Version(wire_version));
+            if hello.source == Source::Probe {
+                queue.push_message(HelloReply::ClusterVersion(view.version_gate.get_status()));
+            }
             connection.flush_queue(&mut queue).await?;
         }
         let mut claim = Box::new(PeerClaim::new(certificate, hello.source));
@@ -305,7 +318,7 @@ impl Acceptor {
             _ => HelloReply::Accepted,
         });
         connection.flush_queue(&mut queue).await?;
-        Ok(Admission::Connection { role: hello.target_role, claim, peer, permit })
+        Ok(Admission::Connection { role: hello.target_role, claim, peer, permit, wire_version })
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanecast_protocol::{
-    ClusterConfig, Epoch, GenerationState, IdHasher, NodeConfig, NodeId, Role,
+    ClusterConfig, ClusterVersion, Epoch, GenerationState, IdHasher, NodeConfig, NodeId, Role,
 };
 use rustls::pki_types::CertificateDer;
 use tokio::sync::{mpsc, watch};
@@ -15,6 +15,7 @@ use crate::bus::BusEvent;
 use crate::dialer::Dialer;
 use crate::peer_changes::ChangeExchange;
 use crate::reload::ClusterFileState;
+use crate::version_gate::VersionGate;
 use crate::{AccessError, Certificate, ClientCertificate, Identity, NodeCredentials, SetupError};
 
 /// Follows a node's view as it reloads its files.
@@ -33,6 +34,7 @@ pub struct NodeView {
     /// The ID of an epoch that a peer or the archive has and `config` lacks, or 0.
     unlisted_fence_id: AtomicU64,
     pub(crate) change_exchange: Arc<ChangeExchange>,
+    pub(crate) version_gate: VersionGate,
 }
 
 impl NodeView {
@@ -42,7 +44,14 @@ impl NodeView {
         credentials: NodeCredentials,
         generation: watch::Sender<GenerationState>,
     ) -> Result<Arc<NodeView>, SetupError> {
-        NodeView::build(config, node, credentials, generation, Arc::default())
+        NodeView::build(
+            config,
+            node,
+            credentials,
+            generation,
+            Arc::default(),
+            VersionGate::default(),
+        )
     }
 
     /// Returns the next view of the same process.
@@ -52,7 +61,15 @@ impl NodeView {
         credentials: NodeCredentials,
     ) -> Result<Arc<NodeView>, SetupError> {
         let (generation, change_exchange) = (self.generation.clone(), self.change_exchange.clone());
-        NodeView::build(config, self.node.id, credentials, generation, change_exchange)
+        let version_gate = self.version_gate.clone();
+        NodeView::build(
+            config,
+            self.node.id,
+            credentials,
+            generation,
+            change_exchange,
+            version_gate,
+        )
     }
 
     fn build(
@@ -61,6 +78,7 @@ impl NodeView {
         credentials: NodeCredentials,
         generation: watch::Sender<GenerationState>,
         change_exchange: Arc<ChangeExchange>,
+        version_gate: VersionGate,
     ) -> Result<Arc<NodeView>, SetupError> {
         let node = (config.find_node(node).cloned())
             .ok_or_else(|| SetupError::WrongCredentials(format!("no node has node_id={node}")))?;
@@ -81,7 +99,13 @@ impl NodeView {
             is_superseded,
             unlisted_fence_id: AtomicU64::new(0),
             change_exchange,
+            version_gate,
         }))
+    }
+
+    /// Returns the version whose formats the node may write now. It never decreases within a process.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.version_gate.get_status().active
     }
 
     /// Returns the client that holds `certificate`, if it may connect now. Requires the peer's

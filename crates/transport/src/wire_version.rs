@@ -5,14 +5,17 @@
 
 use std::ops::RangeInclusive;
 
+use lanecast_protocol::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::Subject;
 
 /// Raise the end when a release adds a client message, and the start when it drops or changes one.
 pub(crate) const CLIENT_WIRE_VERSIONS: RangeInclusive<u16> = 2..=3;
-/// Raise the end when a release changes any message, and the start unless it can still send the old ones.
-pub(crate) const NODE_WIRE_VERSIONS: RangeInclusive<u16> = 3..=3;
+/// A version only appends variants, and a node sends those only once that cluster version is active. So
+/// a queued message is valid on any connection that the [`crate::version_gate`] permits.
+pub(crate) const NODE_WIRE_VERSIONS: RangeInclusive<u16> =
+    ClusterVersion::LOWEST.0..=ClusterVersion::HIGHEST.0;
 
 /// The first field of a hello. Releases up to 0.3.0 read its tag as a version number.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -300,6 +300,7 @@ impl PipelineCore {
             | Response::IdExpiries(_)
             | Response::Control(_)
             | Response::RuleStatus(_)
+            | Response::ClusterVersion(_)
             | Response::ReplicaList { .. }
             | Response::Revision(_)
             | Response::Query { .. }

@@ -1,10 +1,16 @@
 //! Answers the operator's requests to read the control state, and to change it by compare-and-swap.
 
-use lanecast_protocol::{ControlRecord, ErrorKind, LaneId, Response, Timestamp};
+use lanecast_protocol::{ClusterVersion, ControlRecord, ErrorKind, LaneId, Response, Timestamp};
 
 use super::LaneHost;
 
 impl LaneHost {
+    /// Returns the committed version, if this node hosts lane 0.
+    pub(super) fn get_cluster_version(&self) -> Option<ClusterVersion> {
+        let member = self.lanes[self.find_lane_index(LaneId::CONTROL)?].get_member();
+        Some(member.get_log().get_totals().control.get_cluster_version())
+    }
+
     /// Returns the committed state. A leader also admits `proposal`, if it has the next revision.
     pub(super) fn handle_control_request(
         &mut self,

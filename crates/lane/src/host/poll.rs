@@ -50,6 +50,7 @@ impl RoleCore<Effects> for LaneHost {
         self.poll_peers(now, is_tick, &mut effects.outbox);
         if is_tick {
             self.run_tick(now, new_identity, effects);
+            effects.outbox.cluster_version = self.get_cluster_version();
         } else {
             self.poll_between_ticks(now, new_identity, effects);
         }

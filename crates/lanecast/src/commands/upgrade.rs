@@ -1,4 +1,4 @@
-//! `lanecast upgrade`: shows the rule versions of the state machines, and activates new ones.
+//! `lanecast upgrade`: shows the cluster version and the rule versions, and activates new ones.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
@@ -9,10 +9,10 @@ use anyhow::Context;
 use futures_util::future::join_all;
 use lanecast_client::{ClientError, exchange_control_state, fetch_rule_status};
 use lanecast_protocol::{
-    ClusterConfig, ControlChange, ControlRecord, ControlState, Endpoint, ErrorKind, LaneId, Role,
-    RuleStatus, RuleVersion,
+    ClusterConfig, ClusterVersion, ClusterVersionStatus, ControlChange, ControlRecord,
+    ControlState, Endpoint, ErrorKind, LaneId, Role, RuleStatus, RuleVersion,
 };
-use lanecast_transport::Connector;
+use lanecast_transport::{Connector, NodeReport};
 
 use super::client_flags::{IdentityFlags, build_runtime, parse_timeout};
 use super::expire_ids::RETRY_DELAY;
@@ -20,13 +20,13 @@ use super::output::escape_message;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Show the active rule version of each state machine, and what each replica supports.
+    /// Show the active cluster version and rule versions, and what each node supports.
     #[command(after_help = "Exits with 1 if a replica or all members of lane 0 do not answer, or \
-        if a replica lacks the active version.")]
+        if a node lacks an active version.")]
     Status(IdentityFlags),
-    /// Activate the highest rule version that all replicas of each state machine support.
-    #[command(after_help = "This cannot be undone. Exits with 1 unless every replica applies the \
-        version by the timeout; running the command again is safe.")]
+    /// Activate the highest cluster version and rule versions that all nodes support.
+    #[command(after_help = "This cannot be undone. Exits with 1 unless they are in effect \
+        by the timeout; running the command again is safe.")]
     Finalize {
         /// Give up after this many seconds.
         #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_timeout)]
@@ -89,8 +89,22 @@ impl Cluster {
             let endpoint = Endpoint { node: node.id, role: Role::Replica };
             (node.name.clone(), fetch_rule_status(&self.connector, endpoint).await)
         }));
+        let probes = self.config.nodes.iter().map(|node| self.connector.probe_node(node));
+        let (replicas, reports) = tokio::join!(replicas, join_all(probes));
         let mut survey = Survey { state, revision: self.config.revision, ..Survey::default() };
-        for (name, answer) in replicas.await {
+        for (node, report) in self.config.nodes.iter().zip(reports) {
+            let name = node.name.clone();
+            match report {
+                Ok(NodeReport { cluster_version: versions, cluster_file, .. }) => {
+                    let has_data =
+                        node.roles.iter().any(|role| matches!(role, Role::Lane | Role::Replica));
+                    let revision = cluster_file.revision;
+                    survey.nodes.insert(name, NodeAnswer { versions, revision, has_data });
+                }
+                Err(error) => _ = survey.silent_nodes.insert(name, error.to_string()),
+            }
+        }
+        for (name, answer) in replicas {
             match answer {
                 Ok(status) => _ = survey.replicas.insert(name, status),
                 Err(error) => _ = survey.silent_replicas.insert(name, error.to_string()),
@@ -121,7 +135,15 @@ impl Cluster {
     }
 }
 
-/// The answers of lane 0, and of the replicas by their names.
+struct NodeAnswer {
+    versions: ClusterVersionStatus,
+    /// That of the node's cluster file.
+    revision: u64,
+    /// Whether it is a lane node or a replica. Those always dial a peer, and so learn the active version.
+    has_data: bool,
+}
+
+/// The answers of lane 0, and of the nodes and replicas by their names.
 #[derive(Default)]
 struct Survey {
     /// That of the cluster file from which the replicas were listed.
@@ -131,9 +153,44 @@ struct Survey {
     replicas: BTreeMap<String, RuleStatus>,
     /// Each with its error.
     silent_replicas: BTreeMap<String, String>,
+    nodes: BTreeMap<String, NodeAnswer>,
+    silent_nodes: BTreeMap<String, String>,
 }
 
 impl Survey {
+    /// Lane 0 decides, as for a rule version.
+    fn get_cluster_version(&self) -> ClusterVersion {
+        let learned = self.nodes.values().map(|node| node.versions.active);
+        let committed = self.state.as_ref().map(ControlState::get_cluster_version);
+        committed.or(learned.max()).unwrap_or_default()
+    }
+
+    /// Returns the highest cluster version that any node supports, if that is above the active one.
+    fn find_next_cluster_version(&self) -> Option<ClusterVersion> {
+        let highest = self.nodes.values().map(|node| node.versions.highest).max();
+        highest.filter(|&version| version > self.get_cluster_version())
+    }
+
+    /// Lists the nodes that may lack the next cluster version. While there is one, nothing is activated,
+    /// because even a rule version would prevent the rollback of a half-finished upgrade.
+    fn list_pending_nodes(&self) -> Vec<String> {
+        let Some(next) = self.find_next_cluster_version() else { return Vec::new() };
+        let silent = self.silent_nodes.iter();
+        let mut causes =
+            Vec::from_iter(silent.map(|(name, error)| format!("{name} does not answer: {error}")));
+        for (name, node) in &self.nodes {
+            causes.extend(next.check_support(name, node.versions.highest).err());
+            causes.extend(self.describe_later_file(name, node.revision));
+        }
+        causes
+    }
+
+    fn describe_later_file(&self, name: &str, revision: u64) -> Option<String> {
+        (revision > self.revision).then(|| {
+            format!("the cluster file has revision={}, but {name} has {revision}", self.revision)
+        })
+    }
+
     fn iter_replicas<'a>(
         &'a self,
         name: &'a str,
@@ -159,12 +216,19 @@ impl Survey {
     /// replica may run any state machine.
     fn find_next_version(&self, name: &str) -> Option<RuleVersion> {
         let common = self.iter_replicas(name).map(|(_, status)| status.highest_version).min()?;
-        (common > self.get_active_version(name) && self.list_unknowns().is_empty())
-            .then_some(common)
+        (common > self.get_active_version(name) && self.may_activate()).then_some(common)
+    }
+
+    fn may_activate(&self) -> bool {
+        self.list_unknowns().is_empty() && self.list_pending_nodes().is_empty()
     }
 
     fn build_proposal(&self) -> Option<ControlRecord> {
         let revision = self.state.as_ref()?.get_revision() + 1;
+        if let Some(version) = self.find_next_cluster_version().filter(|_| self.may_activate()) {
+            let change = ControlChange::RaiseClusterVersion(version);
+            return Some(ControlRecord { revision, change });
+        }
         self.list_state_machines().into_iter().find_map(|name| {
             let (state_machine, version) = (name.to_owned(), self.find_next_version(name)?);
             let change = ControlChange::RaiseRuleVersion { state_machine, version };
@@ -178,12 +242,9 @@ impl Survey {
         let mut unknowns =
             Vec::from_iter(silent.map(|(name, error)| format!("{name} does not answer: {error}")));
         let mut replicas = self.replicas.iter();
-        if let Some((name, status)) = replicas.find(|(_, status)| status.revision > self.revision) {
-            unknowns.push(format!(
-                "the cluster file has revision={}, but {name} has {}",
-                self.revision, status.revision
-            ));
-        }
+        unknowns.extend(
+            replicas.find_map(|(name, status)| self.describe_later_file(name, status.revision)),
+        );
         unknowns
     }
 
@@ -191,6 +252,13 @@ impl Survey {
     fn list_obstacles(&self) -> Vec<String> {
         let mut obstacles = self.list_unknowns();
         obstacles.extend(self.state.is_none().then(|| "no member of lane 0 answers".to_owned()));
+        let version = self.get_cluster_version();
+        let nodes = self.nodes.iter();
+        obstacles.extend(
+            nodes.filter_map(|(name, node)| {
+                version.check_support(name, node.versions.highest).err()
+            }),
+        );
         for (name, status) in &self.replicas {
             let active = self.get_active_version(&status.state_machine);
             if status.highest_version < active {
@@ -203,6 +271,19 @@ impl Survey {
     /// Lists why `finalize` has not finished.
     fn list_unfinished_steps(&self) -> Vec<String> {
         let mut steps = self.list_obstacles();
+        let pending_nodes = self.list_pending_nodes().into_iter();
+        steps.extend(Vec::from_iter(pending_nodes.filter(|cause| !steps.contains(cause))));
+        if let Some(version) = self.find_next_cluster_version().filter(|_| self.may_activate()) {
+            steps.push(format!(
+                "lane 0 has not confirmed cluster version {version}; it may yet commit it"
+            ));
+        }
+        let version = self.get_cluster_version();
+        for (name, NodeAnswer { versions, has_data, .. }) in &self.nodes {
+            if *has_data && versions.active < version && version <= versions.highest {
+                steps.push(format!("{name} has not learned cluster version {version}"));
+            }
+        }
         for name in self.list_state_machines() {
             let active = self.get_active_version(name);
             steps.extend(self.find_next_version(name).map(|version| {
@@ -233,6 +314,18 @@ impl Survey {
                     if *is_halted { ", HALTED" } else { "" }
                 );
             }
+        }
+        text += &format!("cluster version {} is active", self.get_cluster_version());
+        if let Some(version) = self.find_next_cluster_version().filter(|_| self.may_activate()) {
+            text += &format!("; `lanecast upgrade finalize` activates {version}");
+        }
+        text += "\n";
+        for (name, NodeAnswer { versions, .. }) in &self.nodes {
+            text +=
+                &format!("  {name} writes {}, reads up to {}\n", versions.active, versions.highest);
+        }
+        for name in self.silent_nodes.keys() {
+            text += &format!("  {name} does not answer\n");
         }
         text
     }
@@ -284,6 +377,40 @@ mod tests {
             survey.list_obstacles(),
             ["the cluster file has revision=0, but replica-0 has 1"]
         );
+    }
+
+    #[test]
+    fn nothing_is_activated_until_every_node_supports_the_next_cluster_version() {
+        let mut survey = build_survey(&[("a", 1, 2)]);
+        let build_answer = |highest| {
+            let (active, highest) = (ClusterVersion(3), ClusterVersion(highest));
+            NodeAnswer {
+                versions: ClusterVersionStatus { active, highest },
+                revision: 0,
+                has_data: true,
+            }
+        };
+        let assert_blocked = |survey: &Survey, cause: &str| {
+            assert_eq!((survey.build_proposal(), survey.list_obstacles()), (None, Vec::new()));
+            let steps = survey.list_unfinished_steps();
+            assert!(matches!(&steps[..], [step] if step.contains(cause)), "{steps:?}");
+        };
+        survey.nodes.insert("new".into(), build_answer(4));
+        survey.silent_nodes.insert("other".into(), "timeout".into());
+        assert_blocked(&survey, "other does not answer");
+        survey.silent_nodes.clear();
+        survey.nodes.insert("other".into(), build_answer(3));
+        assert_blocked(&survey, "other does not support cluster_version=4");
+        survey.nodes.insert("other".into(), NodeAnswer { revision: 1, ..build_answer(4) });
+        assert_blocked(&survey, "but other has 1");
+
+        survey.nodes.insert("other".into(), NodeAnswer { has_data: false, ..build_answer(4) });
+        let record = survey.build_proposal().unwrap();
+        assert_eq!(record.change, ControlChange::RaiseClusterVersion(ClusterVersion(4)));
+        survey.state.as_mut().unwrap().apply_record(record);
+        assert_eq!(survey.build_proposal().unwrap().change, build_record("a", 2).unwrap().change);
+        let steps = survey.list_unfinished_steps();
+        assert_eq!((steps.len(), &steps[0][..]), (2, "new has not learned cluster version 4"));
     }
 
     #[test]

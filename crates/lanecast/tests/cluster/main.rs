@@ -42,6 +42,7 @@ mod replica_history;
 mod restart;
 mod restore_guards;
 mod restore_mistakes;
+mod rolling_upgrade;
 mod snapshots;
 mod state_machine;
 mod statements;

@@ -1,6 +1,6 @@
 //! Statements add up to balances in Rust, on the command line and over HTTP.
 
-mod base_snapshot;
+pub mod base_snapshot;
 
 use lanecast_client::{ClientError, Reader};
 use lanecast_ledger::{

@@ -103,6 +103,13 @@ impl<S: StateMachine> Replica<S> {
                 };
                 outbox.send_response(session, response);
             }
+            Request::RuleStatus if self.epoch_check.is_some() && self.halt_reason.is_none() => {
+                let message = "the replica is still checking its state after a restore".to_owned();
+                outbox.send_response(
+                    session,
+                    Response::Error { kind: ErrorKind::Unavailable, message },
+                );
+            }
             Request::RuleStatus => {
                 let status = RuleStatus {
                     state_machine: self.state.state_machine.get_name().to_owned(),

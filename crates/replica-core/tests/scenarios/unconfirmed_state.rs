@@ -1,6 +1,6 @@
 //! States that no independent replica has confirmed: their history, and their copies.
 
-use lanecast_protocol::{Position, Restore};
+use lanecast_protocol::{ClientId, Position, Request, Response, Restore};
 use lanecast_storage::disk::Disk;
 
 use crate::cluster::{Cluster, FIRST_REPLICA_ID};
@@ -207,6 +207,31 @@ fn forced_recovery_reaches_the_index_and_suspends_a_snapshot_until_the_lanes_con
         cluster.run_rounds(SECOND);
         assert!(is_serving(&mut cluster));
         assert_eq!(cluster.counter.faults.lock().unwrap().index_epoch, 5);
+    }
+}
+
+/// Its version may be from the discarded order, and `upgrade finalize` would return before the activation.
+#[test]
+fn snapshot_from_before_a_restore_reports_no_rule_version_until_the_lanes_confirm_it() {
+    let mut cluster = start_replicas(1).clusters.remove(0);
+    cluster.run_rounds(SECOND);
+    cluster.advance_time(100);
+    let (epoch, first_position) = (5, Position(10));
+    let restore = Restore { epoch, first_position, generation_id: None, archive_segment: None };
+    cluster.sources.iter_mut().for_each(|source| source.is_paused = true);
+    cluster.restart_replica();
+    cluster.announce_restores(vec![restore]);
+    let session = cluster.open_session(1, ClientId::OPERATOR);
+    for is_confirmed in [false, true] {
+        cluster.send_request(session, Request::RuleStatus);
+        let responses = cluster.take_responses(session);
+        assert_eq!(
+            matches!(responses[..], [Response::RuleStatus(_)]),
+            is_confirmed,
+            "{responses:?}"
+        );
+        cluster.sources.iter_mut().for_each(|source| source.is_paused = false);
+        cluster.run_rounds(SECOND);
     }
 }
 

@@ -1,8 +1,7 @@
 //! Checks that control records commit by compare-and-swap, and knows the rule version of each position.
 
 use lanecast_protocol::{
-    Batch, ControlChange, ControlRecord, Entry, LaneCheckpoint, LaneId, Position, RuleVersion,
-    Transaction,
+    Batch, ControlRecord, Entry, LaneCheckpoint, LaneId, Position, RuleVersion, Transaction,
 };
 
 use super::Oracle;
@@ -14,8 +13,8 @@ fn decode_record(transaction: Transaction<'_>) -> Option<ControlRecord> {
 
 /// Returns the version to which `transaction` raises the ledger, if any.
 pub(super) fn find_ledger_version(transaction: Transaction<'_>) -> Option<RuleVersion> {
-    let ControlChange::RaiseRuleVersion { state_machine, version } =
-        decode_record(transaction)?.change;
+    let change = decode_record(transaction)?.change;
+    let (state_machine, version) = change.get_rule_version()?;
     (state_machine == "ledger").then_some(version)
 }
 
@@ -44,12 +43,11 @@ impl Oracle {
             else {
                 continue;
             };
-            let ControlChange::RaiseRuleVersion { state_machine: name, version } = &record.change;
-            let is_raised = self.control_records.iter().all(|earlier| {
-                let ControlChange::RaiseRuleVersion { state_machine, version: lower } =
-                    &earlier.change;
-                state_machine != name || lower < version
-            });
+            let (name, version) =
+                record.change.get_rule_version().expect("only those are proposed");
+            let is_raised = (self.control_records.iter())
+                .filter_map(|earlier| earlier.change.get_rule_version())
+                .all(|(state_machine, lower)| state_machine != name || lower < version);
             require!(
                 (*lane, offset, entry.batch.is_compressed()) == (LaneId::CONTROL, 0, false)
                     && record.revision == self.control_records.len() as u64 + 1

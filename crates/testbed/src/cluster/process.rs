@@ -138,6 +138,11 @@ impl ManagedProcess {
         self.environment.push((key.to_owned(), value.to_owned()));
     }
 
+    /// Replaces the executable of the later starts.
+    pub fn set_program(&mut self, program: String) {
+        self.command_line[0] = program;
+    }
+
     /// Starts the command, after killing its previous run.
     pub fn start(&mut self, stdin: Stdio, stdout: Stdio) -> Result<()> {
         self.kill();

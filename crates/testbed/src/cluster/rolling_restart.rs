@@ -1,6 +1,7 @@
 //! The steps of a planned restart: SIGTERM, and the wait for readiness.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,6 +20,13 @@ impl LocalCluster {
         let index = self.find_node_index(name)?;
         self.nodes[index].record_peak_memory();
         self.nodes[index].send_signal(Signal::TERM)
+    }
+
+    /// Makes the later starts of a node use the `lanecast` executable at `binary`.
+    pub fn set_node_binary(&mut self, name: &str, binary: &Path) -> Result<()> {
+        let index = self.find_node_index(name)?;
+        self.nodes[index].set_program(super::format_path(binary)?);
+        Ok(())
     }
 
     /// Returns whether the node has exited. Fails if its exit code is not 0.

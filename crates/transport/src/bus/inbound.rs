@@ -8,8 +8,10 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::future::OptionFuture;
 use lanecast_protocol::{
-    CertificateSerial, ErrorKind, Input, Request, Response, SessionId, TrafficClass, decode_message,
+    CertificateSerial, ClusterVersion, ErrorKind, Input, Request, Response, SessionId,
+    TrafficClass, decode_message,
 };
 use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
@@ -23,6 +25,7 @@ use super::shared_connection::SharedConnection;
 use super::upload_receipts::UploadReceipts;
 use crate::access::{Peer, PeerClaim};
 use crate::admission::Permit;
+use crate::version_gate::VersionGate;
 use crate::wire::Connection;
 use crate::{NodeView, ReadError, read_clock};
 
@@ -56,7 +59,8 @@ pub(super) struct InboundConnection {
 
 impl InboundConnection {
     pub fn start(
-        AcceptedConnection { connection, claim, local_serial, peer, permit }: AcceptedConnection,
+        AcceptedConnection { connection, claim, local_serial, peer, permit, wire_version }: AcceptedConnection,
+        gate: &VersionGate,
         ready_list: &Arc<ReadyList>,
         class_poller: &mut ClassPoller,
         response_budget: &mut ResponseBudget,
@@ -81,7 +85,14 @@ impl InboundConnection {
         let waker = ready_list.create_waker(class, id);
         waker.wake_by_ref();
         let (close_sender, close_receiver) = oneshot::channel();
-        tokio::spawn(write_until_closed(shared.clone(), waker.clone(), close_receiver, permit));
+        let link_versions = matches!(peer, Peer::Node { .. }).then(|| (gate.clone(), wire_version));
+        tokio::spawn(write_until_closed(
+            shared.clone(),
+            waker.clone(),
+            close_receiver,
+            link_versions,
+            permit,
+        ));
         Ok(InboundConnection {
             id,
             peer,
@@ -238,19 +249,39 @@ impl InboundConnection {
     }
 }
 
+/// Reports each raised cluster version to the dialer of a link. Returns once one exceeds `wire_version`.
+async fn report_versions(shared: &SharedConnection, (gate, wire_version): (VersionGate, u16)) {
+    let mut version = ClusterVersion::FIRST;
+    loop {
+        version = gate.wait_for_version_above(version).await;
+        if let Err(cause) = gate.check_wire_version(wire_version) {
+            return tracing::warn!(cause, "closing a link of an earlier wire version");
+        }
+        if shared.lock_state().queue_message(Response::ClusterVersion(version)) {
+            shared.flush_inline();
+        }
+    }
+}
+
 /// The background task of a connection. It holds `_permit` for as long as the socket is open.
+/// `link_versions` is `None` for a session.
 async fn write_until_closed(
     shared: Arc<SharedConnection>,
     reader: Waker,
     close_receiver: oneshot::Receiver<()>,
+    link_versions: Option<(VersionGate, u16)>,
     _permit: Permit,
 ) {
+    let disconnect = || {
+        shared.lock_state().disconnect();
+        reader.wake_by_ref();
+    };
+    // Boxed, so that the task of a session stays small.
+    let reports = link_versions.map(|versions| Box::pin(report_versions(&shared, versions)));
     tokio::select! {
         biased;
-        _ = shared.write_backlog() => {
-            shared.lock_state().disconnect();
-            reader.wake();
-        }
+        _ = shared.write_backlog() => disconnect(),
+        Some(()) = OptionFuture::from(reports) => disconnect(),
         () = shared.send_receipts() => {}
         _ = close_receiver => {
             let state = std::mem::take(&mut *shared.lock_state());

@@ -10,7 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    CertificateSerial, Channel, Endpoint, ErrorKind, NodeMessage, Response, Role, decode_message,
+    CertificateSerial, Channel, ClusterVersion, Endpoint, ErrorKind, NodeMessage, Response, Role,
+    decode_message,
 };
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -97,6 +98,7 @@ struct Route {
     remote_expiry: LinkExpiry,
     proxy_address: Option<String>,
     receipt_timeout: Duration,
+    wire_version: u16,
 }
 
 impl LinkTask {
@@ -172,6 +174,8 @@ impl LinkTask {
                 _ => {}
             }
             let dialed = result?;
+            let wire_version = dialed.wire_version;
+            view.version_gate.check_wire_version(wire_version).map_err(ConnectError::Rejected)?;
             if change_hash.is_some() {
                 let was_outdated = match dialed.reply {
                     HelloReply::AcceptedWithChanges(changes) => {
@@ -189,6 +193,7 @@ impl LinkTask {
             let node = view.config.find_node(self.destination.node).expect("the node was dialed");
             let route = Route {
                 receipt_timeout: dialer.extend_timeout(NODE_WRITE_TIMEOUT, node),
+                wire_version,
                 address: address.cloned(),
                 local_serial: view.credentials.get_certificate().serial,
                 remote_serial: dialed.certificate.serial,
@@ -202,6 +207,7 @@ impl LinkTask {
     /// Uses `connection` and its replacements. Returns why the last one has ended.
     async fn serve_connection(&self, connection: Connection, mut route: Route) -> String {
         self.shared.lock_state().connection = Some(connection);
+        let gate = self.watch.borrow().version_gate.clone();
         loop {
             // Each connection has its own counts and timeout.
             self.shared.handle_receipt(0);
@@ -216,6 +222,9 @@ impl LinkTask {
                 biased;
                 () = self.wait_for_view(is_obsolete) => {
                     return "the peer's certificate is revoked or expired, or its address changed".to_owned();
+                }
+                version = gate.wait_for_version_above(ClusterVersion(route.wire_version)) => {
+                    return format!("cluster_version={version} exceeds wire_version={}", route.wire_version);
                 }
                 cause = self.wait_for_close(&replacement_request) => return cause,
                 dialed = Box::pin(self.dial_replacement(&route, &replacement_request)) => dialed,
@@ -262,7 +271,7 @@ impl LinkTask {
         }
     }
 
-    /// Returns why the peer closed the connection. It sends only receipts and errors,
+    /// Returns why the peer closed the connection. It sends only receipts, cluster versions and errors,
     /// and an error of the kind `Unavailable` asks for a replacement.
     async fn wait_for_close(&self, replacement_request: &Notify) -> String {
         loop {
@@ -273,6 +282,10 @@ impl LinkTask {
             return match result.await.map(|frame| frame.as_ref().map(decode_message)) {
                 Ok(Some(Ok(Response::Receipt(received_count)))) => {
                     self.shared.handle_receipt(received_count);
+                    continue;
+                }
+                Ok(Some(Ok(Response::ClusterVersion(version)))) => {
+                    self.watch.borrow().version_gate.raise_version(version);
                     continue;
                 }
                 Ok(Some(Ok(Response::Error { kind: ErrorKind::Unavailable, .. }))) => {

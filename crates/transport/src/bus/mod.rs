@@ -55,6 +55,7 @@ pub(crate) struct AcceptedConnection {
     pub local_serial: CertificateSerial,
     pub peer: Peer,
     pub permit: Permit,
+    pub wire_version: u16,
 }
 
 pub(crate) enum BusEvent {
@@ -146,6 +147,9 @@ impl Bus {
     /// error of the kind `Malformed` closes its session.
     pub fn send(&mut self, outbox: &mut Outbox) {
         self.monitor_outbox(outbox);
+        if let Some(version) = outbox.cluster_version.take() {
+            self.handle.view.version_gate.raise_version(version);
+        }
         for (destination, message) in outbox.messages.drain(..) {
             let channel = message.get_channel();
             let connection = self.get_or_start_link(destination, channel).queue_message(message);
@@ -261,8 +265,15 @@ impl Bus {
 
     fn start_inbound(&mut self, accepted: AcceptedConnection, inputs: &mut Vec<Input>) {
         let Bus { ready_list, class_poller, response_budget, .. } = self;
-        match InboundConnection::start(accepted, ready_list, class_poller, response_budget, inputs)
-        {
+        let gate = &self.handle.view.version_gate;
+        match InboundConnection::start(
+            accepted,
+            gate,
+            ready_list,
+            class_poller,
+            response_budget,
+            inputs,
+        ) {
             // The listener may have accepted it under an earlier view.
             Ok(mut connection) if connection.apply_view(&self.handle.view, inputs) => {
                 connection.charge_client(&mut self.request_limiter, None);

@@ -2,6 +2,7 @@
 
 mod bus;
 mod cluster;
+mod cluster_version;
 mod handshake;
 mod init;
 mod link_access;

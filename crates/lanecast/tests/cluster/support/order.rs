@@ -22,6 +22,16 @@ impl TestCluster {
     /// twice, results and balances equal the serial reference's, and all `calls` agree with the
     /// order. Requires that no client is submitting, and that `calls` has all calls of its IDs.
     pub async fn verify_order(&mut self, calls: &[Call]) -> Order {
+        self.verify_order_with_rules(calls, |_| None).await
+    }
+
+    /// Does the same for a ledger with further rules. `find_rejection` gets each posting in order, and
+    /// returns the name of its result if those rules reject it.
+    pub async fn verify_order_with_rules(
+        &mut self,
+        calls: &[Call],
+        mut find_rejection: impl FnMut(&Posting) -> Option<&'static str>,
+    ) -> Order {
         let acknowledged_end = calls.iter().filter_map(|call| call.status.get_position()).max();
         let head = self.open_reader(OPERATOR).fetch_head_position().await.unwrap();
         let minimum_end = acknowledged_end.map_or(head, |last| head.max(Position(last.0 + 1)));
@@ -33,9 +43,10 @@ impl TestCluster {
         let (mut reference, times) = (ReferenceLedger::default(), self.read_commit_times().await);
         for (position, (posting, result)) in transactions.iter().enumerate() {
             reference.unix_ms = times[position].map(CommitTime::to_unix_ms);
-            let expected = match posting.as_transaction().is_control_record() {
-                true => "control_record",
-                false => reference.apply_transaction(posting.client, &posting.payload),
+            let expected = match find_rejection(posting) {
+                Some(name) => name,
+                None if posting.as_transaction().is_control_record() => "control_record",
+                None => reference.apply_transaction(posting.client, &posting.payload),
             };
             assert_eq!(get_result_name(*result), expected, "{posting:?} at position={position}");
         }
