@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use lanecast_ledger::*;
-use lanecast_protocol::{Batch, ClientId, Position, ResultCode, StateMachine, Transaction};
+use lanecast_protocol::{
+    Batch, ClientId, Position, ResultCode, StateMachine, Transaction, apply_declared_columns,
+};
 
 use crate::input::{build_tagged_chunk, join_chunks, split_tagged_chunks};
 
@@ -54,7 +56,7 @@ pub fn apply_transaction(ledger: &mut Ledger, transaction: Transaction<'_>) -> R
 }
 
 /// Each chunk is a client ID and a payload. Balances sum to zero, a refusal changes nothing, batch
-/// boundaries do not matter, and the final state survives a snapshot.
+/// boundaries, IDs and memos do not matter, and the final state survives a snapshot.
 pub fn check_payloads(input: &[u8]) -> bool {
     let batch: Batch = (split_tagged_chunks(input).take(TRANSACTION_COUNT_MAX))
         .filter_map(|(tag, payload)| build_transaction(ClientId(u32::from(tag % 3)), payload))
@@ -80,7 +82,7 @@ pub fn check_payloads(input: &[u8]) -> bool {
     assert_eq!(accounts.iter().map(read_balance).sum::<i128>(), 0);
 
     let (mut other, mut batch_results) = (Ledger::default(), Vec::new());
-    other.apply_batch(Position(0), &batch, &mut batch_results);
+    apply_declared_columns(&mut other, Position(0), &batch, None, &mut batch_results);
     assert_eq!((&batch_results, other.compute_digest()), (&results, ledger.compute_digest()));
     other.restore_snapshot(&mut &write_snapshot(&ledger)[..]).unwrap();
     assert_eq!(other.compute_digest(), ledger.compute_digest());
@@ -98,6 +100,7 @@ pub fn build_payload_seeds() -> Vec<Vec<u8>> {
 pub fn check_formats(input: &[u8]) -> bool {
     let operation = Operation::decode(input).inspect(|(operation, memo)| {
         assert_eq!(encode_payload(operation, memo), input);
+        assert_eq!(lanecast_ledger::PAYLOAD_SPLIT.split_payload(input).1, *memo);
         let text = serde_json::to_string(operation).unwrap();
         assert_eq!(&serde_json::from_str::<Operation>(&text).unwrap(), operation);
     });

@@ -3,14 +3,15 @@
 use std::fmt::Debug;
 
 use bytes::Bytes;
+use lanecast_ledger::PAYLOAD_SPLIT;
 use lanecast_protocol::*;
 use lanecast_protocol::{LaneMessage, NodeMessage};
 
 use crate::input::{CLUSTER_FILE, build_batch};
 
 pub fn check_batch(input: &[u8]) -> bool {
-    let check_form = |is_compressed| {
-        let stored = StoredBatch::from_bytes(Bytes::copy_from_slice(input), is_compressed).ok()?;
+    let check_form = |format| {
+        let stored = StoredBatch::from_bytes(Bytes::copy_from_slice(input), format).ok()?;
         let batch = stored.decompress().ok()?;
         assert_eq!(batch.iter().collect::<Batch>(), batch);
         assert_eq!(
@@ -18,15 +19,35 @@ pub fn check_batch(input: &[u8]) -> bool {
             (stored.get_count(), stored.get_record_bytes())
         );
         assert!(batch.is_empty() || compress_batch(&batch).to_batch() == batch);
+        check_columns(&batch);
         Some(())
     };
-    check_form(false).is_some() | check_form(true).is_some()
+    let partial = StoredBatch::from_bytes(Bytes::copy_from_slice(input), BatchFormat::Operations)
+        .inspect(|partial| assert!(partial.decompress().is_err()));
+    let formats = [BatchFormat::Rows, BatchFormat::CompressedRows, BatchFormat::Columns];
+    formats.map(check_form).iter().any(Option::is_some) | partial.is_ok()
+}
+
+fn check_columns(batch: &Batch) {
+    if !batch.is_empty() {
+        let (joined, operations) = split_batch(batch).to_batch_and_operations();
+        assert_eq!(joined, *batch);
+        let expected = PAYLOAD_SPLIT.extract_operations(batch);
+        assert_eq!(operations.unwrap().get_records(PAYLOAD_SPLIT), Some(&expected));
+    }
+}
+
+pub fn split_batch(batch: &Batch) -> StoredBatch {
+    StoredBatch::split(batch, PAYLOAD_SPLIT, 1)
 }
 
 pub fn build_batch_seeds() -> Vec<Vec<u8>> {
     let batch = build_batch(ClientId(1));
     let repetitive: Batch = batch.iter().cycle().take(40).collect();
-    vec![batch.as_bytes().to_vec(), compress_batch(&repetitive).as_bytes().to_vec()]
+    let stored = [compress_batch(&repetitive), split_batch(&repetitive), split_batch(&batch)];
+    let partial = split_batch(&batch).select_columns(PAYLOAD_SPLIT.select_operations());
+    let seeds = stored.iter().map(StoredBatch::as_bytes);
+    seeds.chain([batch.as_bytes(), partial.as_bytes()]).map(|bytes| bytes.to_vec()).collect()
 }
 
 pub fn compress_batch(batch: &Batch) -> StoredBatch {

@@ -22,7 +22,7 @@ use source::ScriptedSource;
 
 use crate::input::{CONFIG, build_tagged_chunk, join_chunks, split_tagged_chunks};
 use crate::ledger::{apply_transaction, build_operations, build_transaction, encode_payload};
-use crate::protocol::compress_batch;
+use crate::protocol::{compress_batch, split_batch};
 
 const CLIENT_COUNT: u8 = 3;
 const ACTION_COUNT_MAX: usize = 100;
@@ -117,8 +117,11 @@ impl Harness {
         self.transaction_count += u64::from(batch.get_count());
         let previous = self.log.last().map_or(EntryId::default(), Entry::compute_id);
         let round = Round(previous.index.0 + 1);
-        let is_compressed = !batch.is_empty() && round.0.is_multiple_of(2);
-        let batch = if is_compressed { compress_batch(&batch) } else { batch.into() };
+        let batch = match round.0 % 3 {
+            1 if !batch.is_empty() => split_batch(&batch),
+            2 if !batch.is_empty() => compress_batch(&batch),
+            _ => batch.into(),
+        };
         self.log.push(Entry::new(LaneId(0), Term(1), previous, round, None, batch));
         self.source.replicate_log(LaneId(0), &self.log);
     }

@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use lanecast_merge::{FeedServer, OrderView, RecordCountTable};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, IdHasher, LaneId, MemberStatus, NodeConfig, NodeId, Role, Timestamp,
+    ClusterConfig, Endpoint, IdHasher, LaneId, MemberStatus, NodeConfig, NodeId, PayloadSplit,
+    Role, Timestamp,
 };
 use lanecast_timing::CalibratedClock;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -82,12 +83,14 @@ pub struct LaneHost {
 }
 
 impl LaneHost {
-    /// `seed` must differ between all starts of all nodes: new incarnations are drawn from it.
+    /// `seed` must differ between all starts of all nodes: new incarnations are drawn from it. `payload_split`
+    /// selects only the format of this node's batches, and may differ between nodes.
     pub fn new(
         config: Arc<ClusterConfig>,
         node: &NodeConfig,
         recovery: LaneRecovery,
         hasher: IdHasher,
+        payload_split: Option<PayloadSplit>,
         seed: u64,
         now: Timestamp,
     ) -> LaneHost {
@@ -134,6 +137,7 @@ impl LaneHost {
                 is_write_urgent: false,
                 group_commit: GroupCommit::new(&config),
                 deferred_messages: Vec::new(),
+                payload_split,
                 compression_budget: Default::default(),
                 lookup_count: 0,
                 next_chunk_request: now,

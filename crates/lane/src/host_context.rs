@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
-    ClockStamp, ClusterConfig, Endpoint, IdHasher, NodeId, NodeMessage, SyncedRecords, Timestamp,
-    WalRecord,
+    ClockStamp, ClusterConfig, Endpoint, IdHasher, NodeId, NodeMessage, PayloadSplit,
+    SyncedRecords, Timestamp, WalRecord,
 };
 use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -33,6 +33,8 @@ pub struct HostContext {
     pub links: LinkMonitor,
     pub limits: LaneLimits,
     pub hasher: IdHasher,
+    /// That of the cluster's state machine, if this process knows it.
+    pub payload_split: Option<PayloadSplit>,
     pub compression_budget: CompressionBudget,
     pub order: OrderView,
     pub random: Xoshiro256PlusPlus,

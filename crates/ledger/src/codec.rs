@@ -4,7 +4,7 @@
 //! little-endian integers, and a memo that extends to the end. A list of legs starts with a `u16`
 //! count. Decoding checks only the layout; the ledger checks the values.
 
-use lanecast_protocol::ClientId;
+use lanecast_protocol::{ClientId, OperationLayout, PayloadSplit};
 
 use crate::{AccountId, BusinessDate, Leg, Operation};
 
@@ -13,6 +13,15 @@ const TRANSFER_TAG: u8 = 2;
 const MULTI_TRANSFER_TAG: u8 = 3;
 const SET_LIMIT_TAG: u8 = 4;
 const INTEREST_RUN_TAG: u8 = 5;
+
+/// Where the memo of each operation starts. A payload that does not decode has none.
+pub const PAYLOAD_SPLIT: PayloadSplit = PayloadSplit(&[
+    OperationLayout { tag: TRANSFER_TAG, fixed_bytes: 25, item_bytes: 0 },
+    OperationLayout { tag: MULTI_TRANSFER_TAG, fixed_bytes: 3, item_bytes: 24 },
+    OperationLayout { tag: OPEN_ACCOUNTS_TAG, fixed_bytes: 25, item_bytes: 0 },
+    OperationLayout { tag: SET_LIMIT_TAG, fixed_bytes: 17, item_bytes: 0 },
+    OperationLayout { tag: INTEREST_RUN_TAG, fixed_bytes: 15, item_bytes: 0 },
+]);
 
 /// The reason why bytes are not an operation, a balance query or a balance response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -8,14 +8,14 @@
 use std::{io, iter};
 
 use lanecast_protocol::{
-    Batch, ClientId, CommitTime, Position, QueryError, ResultCode, StateDigest, StateMachine,
-    Transaction,
+    Batch, ClientId, CommitTime, PayloadSplit, Position, QueryError, ResultCode, StateDigest,
+    StateMachine, Transaction,
 };
 
 use crate::account_index::{AccountHandle, AccountRange};
 use crate::account_list::{ACCOUNT_LIST_TAG, answer_account_list_query};
 use crate::account_table::{Account, AccountTable};
-use crate::codec::decode_transfer;
+use crate::codec::{PAYLOAD_SPLIT, decode_transfer};
 use crate::interest::{InterestRate, check_overflow, post_interest};
 use crate::query::{answer_balance_query, find_readable_account};
 use crate::rejection::require_condition;
@@ -257,6 +257,10 @@ impl Ledger {
 impl StateMachine for Ledger {
     fn get_name(&self) -> &str {
         "ledger"
+    }
+
+    fn get_payload_split(&self) -> Option<PayloadSplit> {
+        Some(PAYLOAD_SPLIT)
     }
 
     fn set_commit_time(&mut self, time: CommitTime) {

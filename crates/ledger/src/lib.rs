@@ -46,7 +46,7 @@ mod visibility;
 
 pub use account_list::AccountListQuery;
 pub use business_date::{BusinessDate, ParseDateError};
-pub use codec::DecodeError;
+pub use codec::{DecodeError, PAYLOAD_SPLIT};
 pub use interest::InterestRate;
 pub use ledger::Ledger;
 pub use operation::{AccountId, Leg, Operation};

@@ -77,6 +77,7 @@ fn root_gains_on_the_head_while_live_consumers_exceed_the_budget() {
             let cursor = FeedCursor {
                 lane: LANE,
                 priority,
+                columns: ColumnSelection::All,
                 // A live consumer that falls behind starts again at the head.
                 range_id: if node == 0 { 1 } else { 1 + round as u32 / 20 },
                 received_bytes: 0,

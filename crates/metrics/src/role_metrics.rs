@@ -187,7 +187,11 @@ fn add_member_metrics(set: &mut MetricSet, member: &MemberStatus, round_duration
         "Bytes of batches appended as the leader.",
         values.record_bytes,
     );
-    set.add_counter("lane_stored_bytes", "The same bytes after compression.", values.stored_bytes);
+    set.add_counter(
+        "lane_stored_bytes",
+        "The same bytes in their stored form.",
+        values.stored_bytes,
+    );
     set.add_counter("lane_skips", "Skips appended as the leader.", values.skip_count);
     set.add_counter(
         "lane_leader_changes",

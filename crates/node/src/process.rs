@@ -17,7 +17,7 @@ use lanecast_gateway::Gateway;
 use lanecast_lane::LaneHost;
 use lanecast_merge::Aggregator;
 use lanecast_metrics::Monitor;
-use lanecast_protocol::{ClusterConfig, Outbox, Role};
+use lanecast_protocol::{ClusterConfig, Outbox, PayloadSplit, Role};
 use lanecast_storage::GenerationFile;
 use lanecast_storage::disk::{SystemDisk, sync_tree};
 use lanecast_transport::cluster_files::ADOPTED_CLUSTER_FILE;
@@ -86,10 +86,12 @@ impl Threads {
 /// Runs all roles of a node until one of them fails, the cluster file no longer has the node, or
 /// the node has transferred its leaderships after SIGTERM. The process must then exit.
 ///
-/// `run_replica` and `run_relay` are called only if the node has their roles.
+/// `run_replica` and `run_relay` are called only if the node has their roles. Its leaders store batches as
+/// the columns of `payload_split`.
 pub fn run_roles(
     config: Arc<ClusterConfig>,
     options: NodeOptions,
+    payload_split: Option<PayloadSplit>,
     run_replica: RoleRunner,
     run_relay: RoleRunner,
 ) -> Result<(), NodeError> {
@@ -186,7 +188,15 @@ pub fn run_roles(
             (config.clone(), node.clone(), network.take_bus_handle(Role::Lane));
         let workers = LaneWorkers::spawn(storage, hasher, &threads, monitor.clone())?;
         threads.spawn_thread("lane", move || {
-            let host = LaneHost::new(config, &node, recovery, hasher, rand::random(), read_clock());
+            let host = LaneHost::new(
+                config,
+                &node,
+                recovery,
+                hasher,
+                payload_split,
+                rand::random(),
+                read_clock(),
+            );
             drive_role(bus, host, workers, Duration::ZERO)
         })?;
     }

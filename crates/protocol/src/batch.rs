@@ -43,6 +43,24 @@ fn split_record(bytes: &[u8]) -> Option<(Transaction<'_>, &[u8])> {
     Some((Transaction { client_id, id, payload }, rest))
 }
 
+/// Appends the record of `transaction`, whose payload continues with `payload_suffix`.
+#[inline]
+pub(crate) fn write_record(
+    transaction: Transaction<'_>,
+    payload_suffix: &[u8],
+    output: &mut Vec<u8>,
+) {
+    let Transaction { client_id, id, payload } = transaction;
+    let id_bytes = u8::try_from(id.len()).expect("id exceeds 255 bytes");
+    let payload_bytes =
+        u16::try_from(payload.len() + payload_suffix.len()).expect("payload exceeds 65535 bytes");
+    let ([c0, c1, c2, c3], [p0, p1]) = (client_id.0.to_le_bytes(), payload_bytes.to_le_bytes());
+    output.extend_from_slice(&[c0, c1, c2, c3, id_bytes, p0, p1]);
+    output.extend_from_slice(id);
+    output.extend_from_slice(payload);
+    output.extend_from_slice(payload_suffix);
+}
+
 /// Each record's address depends on the previous header, so cache misses would be serial.
 #[inline]
 fn prefetch_next_records(rest: &[u8]) {
@@ -101,6 +119,11 @@ impl Batch {
 
     fn compute_checksum(&self) -> NonZeroU32 {
         NonZeroU32::new(crc32_iscsi(&self.bytes)).unwrap_or(NonZeroU32::MAX)
+    }
+
+    /// Requires that `records` is the output of `count` calls of `write_record`.
+    pub(crate) fn from_records(records: Vec<u8>, count: u32) -> Batch {
+        Batch { bytes: records.into(), count, checksum: None }
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -167,16 +190,9 @@ impl BatchBuilder {
     /// Appends `transaction`. Requires an ID of at most 255 bytes and a payload of at most 65,535.
     #[inline]
     pub fn push(&mut self, transaction: Transaction<'_>) {
-        let id_bytes = u8::try_from(transaction.id.len()).expect("id exceeds 255 bytes");
-        let payload_bytes =
-            u16::try_from(transaction.payload.len()).expect("payload exceeds 65535 bytes");
         let record_bytes = transaction.get_record_bytes();
         self.bytes.reserve(record_bytes.max(std::mem::take(&mut self.previous_bytes)));
-        self.bytes.extend_from_slice(&transaction.client_id.0.to_le_bytes());
-        self.bytes.push(id_bytes);
-        self.bytes.extend_from_slice(&payload_bytes.to_le_bytes());
-        self.bytes.extend_from_slice(transaction.id);
-        self.bytes.extend_from_slice(transaction.payload);
+        write_record(transaction, &[], &mut self.bytes);
         self.count += 1;
     }
 

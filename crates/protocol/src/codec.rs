@@ -2,16 +2,18 @@
 //!
 //! An encoded message is its fields in the postcard format, one little-endian `u32` length per
 //! batch that it contains, and then those batches. Batches are never copied in either direction.
-//! The length of a compressed batch has `COMPRESSED_FLAG` set. Only log entries may have one.
+//! The length of a [`StoredBatch`] has the flag of its format.
 
 use bytes::Bytes;
 use postcard::DeserializerError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Batch, StoredBatch};
+use crate::{Batch, BatchFormat, StoredBatch};
 
 const COMPRESSED_FLAG: u32 = 1 << 31;
+const COLUMNS_FLAG: u32 = 1 << 30;
+const OPERATIONS_FLAG: u32 = COMPRESSED_FLAG | COLUMNS_FLAG;
 
 /// A value with a wire or disk encoding.
 pub trait Message: Serialize + DeserializeOwned {
@@ -20,6 +22,11 @@ pub trait Message: Serialize + DeserializeOwned {
 
     /// Does the same with each [`StoredBatch`]. They follow the plain batches.
     fn visit_stored_batches(&mut self, _visit: &mut dyn FnMut(&mut StoredBatch)) {}
+
+    /// Returns whether its stored batches may have [`BatchFormat::Operations`].
+    fn allows_partial_batches(&self) -> bool {
+        false
+    }
 }
 
 /// The reason why bytes are not a valid message.
@@ -33,20 +40,29 @@ pub enum DecodeError {
     TruncatedRecord { index: u32 },
     #[error("a compressed batch is invalid: {0}")]
     MalformedCompression(String),
+    #[error("the columns of a batch are invalid: {0}")]
+    MalformedColumns(String),
 }
 
 /// Encodes `message` as the bytes appended to `head`, followed by those appended to `batches`.
 pub fn encode_message<M: Message>(mut message: M, head: &mut Vec<u8>, batches: &mut Vec<Bytes>) {
     postcard::to_extend(&message, head).expect("messages are serializable");
-    let mut add_batch = |bytes: &Bytes, is_compressed: bool| {
-        let flag = if is_compressed { COMPRESSED_FLAG } else { 0 };
+    let mut add_batch = |bytes: &Bytes, flag: u32| {
         head.extend_from_slice(&(bytes.len() as u32 | flag).to_le_bytes());
         if !bytes.is_empty() {
             batches.push(bytes.clone());
         }
     };
-    message.visit_batches(&mut |batch| add_batch(batch.as_bytes(), false));
-    message.visit_stored_batches(&mut |batch| add_batch(batch.as_bytes(), batch.is_compressed()));
+    message.visit_batches(&mut |batch| add_batch(batch.as_bytes(), 0));
+    message.visit_stored_batches(&mut |batch| {
+        let flag = match batch.get_format() {
+            BatchFormat::Rows => 0,
+            BatchFormat::CompressedRows => COMPRESSED_FLAG,
+            BatchFormat::Columns => COLUMNS_FLAG,
+            BatchFormat::Operations => OPERATIONS_FLAG,
+        };
+        add_batch(batch.as_bytes(), flag);
+    });
 }
 
 /// Encodes `message` into one buffer, copying its batches.
@@ -78,14 +94,21 @@ pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
     message.visit_batches(&mut |_| plain_count += 1);
     let mut batch_count = plain_count;
     message.visit_stored_batches(&mut |_| batch_count += 1);
+    let allows_partial = message.allows_partial_batches();
 
     let table_bytes = 4 * batch_count;
     let (table, _) = rest[..table_bytes.min(rest.len())].as_chunks();
-    // In the length of a plain batch, the flag exceeds every frame.
+    // A flag that does not belong in a length makes it exceed every frame.
     let mut lengths = table.iter().enumerate().map(|(index, &word)| {
         let word = u32::from_le_bytes(word);
-        let flag = if index < plain_count { 0 } else { word & COMPRESSED_FLAG };
-        ((word - flag) as usize, flag != 0)
+        let (flag, format) = match word & (COMPRESSED_FLAG | COLUMNS_FLAG) {
+            _ if index < plain_count => (0, BatchFormat::Rows),
+            OPERATIONS_FLAG if allows_partial => (OPERATIONS_FLAG, BatchFormat::Operations),
+            COMPRESSED_FLAG => (COMPRESSED_FLAG, BatchFormat::CompressedRows),
+            COLUMNS_FLAG => (COLUMNS_FLAG, BatchFormat::Columns),
+            _ => (0, BatchFormat::Rows),
+        };
+        ((word ^ flag) as usize, format)
     });
     let expected_bytes = table_bytes + lengths.clone().map(|(length, _)| length).sum::<usize>();
     if expected_bytes != rest.len() {
@@ -94,9 +117,9 @@ pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
 
     let mut offset = frame.len() - rest.len() + table_bytes;
     let mut take_batch = || {
-        let (length, is_compressed) = lengths.next().expect("the table has one length per batch");
+        let (length, format) = lengths.next().expect("the table has one length per batch");
         offset += length;
-        (frame.slice(offset - length..offset), is_compressed)
+        (frame.slice(offset - length..offset), format)
     };
     let mut result = Ok(());
     message.visit_batches(&mut |batch| match Batch::from_bytes(take_batch().0) {
@@ -104,8 +127,8 @@ pub fn decode_message<M: Message>(frame: &Bytes) -> Result<M, DecodeError> {
         Err(error) => result = Err(error),
     });
     message.visit_stored_batches(&mut |batch| {
-        let (bytes, is_compressed) = take_batch();
-        match StoredBatch::from_bytes(bytes, is_compressed) {
+        let (bytes, format) = take_batch();
+        match StoredBatch::from_bytes(bytes, format) {
             Ok(decoded) => *batch = decoded,
             Err(error) => result = Err(error),
         }

@@ -1,7 +1,7 @@
 //! Control records: the operator's changes to the whole cluster, which lane 0 commits.
 //!
 //! Invariants:
-//! - A record is the first transaction of an uncompressed batch of lane 0, so every reader finds it in
+//! - A record is the first transaction of a batch of lane 0 in plain rows, so every reader finds it in
 //!   constant time. It has a position, and is stored, sent and archived like any transaction.
 //! - Its ID is longer than [`TRANSACTION_ID_BYTES_MAX`], which every release has refused from clients.
 //! - The revisions in a log are 1, 2, 3 and so on, so no two records in it have one ID.
@@ -9,7 +9,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::limits::TRANSACTION_ID_BYTES_MAX;
-use crate::{Batch, ClientId, ClusterVersion, Entry, LaneId, RuleVersion, Transaction};
+use crate::{
+    Batch, BatchFormat, ClientId, ClusterVersion, Entry, LaneId, RuleVersion, Transaction,
+};
 
 /// The revision follows, with leading zeros up to `ID_BYTES`.
 const ID_PREFIX: &str = "control-record-";
@@ -83,7 +85,7 @@ impl Entry {
     /// # Panics
     /// If a later release has written the record: a member that ignored it would accept its revision again.
     pub fn decode_control_record(&self) -> Option<ControlRecord> {
-        if self.lane != LaneId::CONTROL || self.batch.is_compressed() {
+        if self.lane != LaneId::CONTROL || self.batch.get_format() != BatchFormat::Rows {
             return None;
         }
         ControlRecord::from_batch(&self.batch.to_batch()).unwrap_or_else(|error| {

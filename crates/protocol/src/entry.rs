@@ -1,12 +1,11 @@
 //! Log entries of a lane, and the records of the write-ahead log.
 
-use crc_fast::{CrcAlgorithm, checksum};
 use serde::{Deserialize, Serialize, Serializer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
-    ChainHash, CommitTime, IdExpiry, Incarnation, LaneCheckpoint, LaneId, LogIndex, MemberId,
-    Message, Position, Round, StoredBatch, Term,
+    ChainHash, ColumnSelection, CommitTime, IdExpiry, Incarnation, LaneCheckpoint, LaneId,
+    LogIndex, MemberId, Message, Position, Round, StoredBatch, Term,
 };
 
 /// Identifies an entry and, through the chain hash, the whole log before it. The default value
@@ -175,14 +174,14 @@ impl Entry {
             time: time.filter(|_| !batch.is_empty()),
             batch,
         };
-        entry.content_checksum = entry.compute_content_checksum();
+        entry.content_checksum = entry.compute_content_checksum(entry.batch.compute_hash());
         entry
     }
 
     /// Turns this entry into a membership change.
     pub fn with_voters(mut self, voters: Vec<MemberId>) -> Entry {
         self.voters = Some(voters.into());
-        self.content_checksum = self.compute_content_checksum();
+        self.content_checksum = self.compute_content_checksum(self.batch.compute_hash());
         self
     }
 
@@ -208,7 +207,24 @@ impl Entry {
 
     /// Returns whether `progress`, `voters`, `time` and `batch` are the ones that the chain hash covers.
     pub fn has_valid_content(&self) -> bool {
-        self.content_checksum == self.compute_content_checksum() && self.batch.has_valid_checksum()
+        self.has_valid_columns(ColumnSelection::All)
+    }
+
+    /// Like `has_valid_content`, but `batch` needs only the columns of `selection`.
+    pub fn has_valid_columns(&self, selection: ColumnSelection) -> bool {
+        self.batch.satisfies_selection(selection)
+            && self.content_checksum == self.compute_content_checksum(self.batch.compute_hash())
+            && self.batch.has_valid_checksum()
+    }
+
+    /// Returns this entry for a feed of `selection`. It has the same ID.
+    pub fn select_columns(&self, selection: ColumnSelection) -> Entry {
+        Entry {
+            batch: self.batch.select_columns(selection),
+            progress: self.progress.clone(),
+            voters: self.voters.clone(),
+            ..*self
+        }
     }
 
     /// Returns the size that byte limits count for this entry, in memory or on the wire.
@@ -228,15 +244,13 @@ impl Entry {
         }
     }
 
-    fn compute_content_checksum(&self) -> u64 {
-        let batch_checksum = checksum(CrcAlgorithm::Crc64Nvme, self.batch.as_bytes())
-            ^ u64::from(self.batch.is_compressed());
+    fn compute_content_checksum(&self, batch_hash: u64) -> u64 {
         if self.progress.is_none() && self.voters.is_none() && self.time.is_none() {
-            return batch_checksum;
+            return batch_hash;
         }
         let bytes = postcard::to_vec(&(&self.progress, self.build_extension()))
             .expect("serializable fields");
-        xxh3_64_with_seed(&bytes, batch_checksum)
+        xxh3_64_with_seed(&bytes, batch_hash)
     }
 }
 

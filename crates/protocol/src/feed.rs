@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, EntryId, LaneId, LogIndex, NodeId};
+use crate::{ColumnSelection, Entry, EntryId, LaneId, LogIndex, NodeId};
 
 /// The most connections over which a forwarder sends to one consumer.
 pub const FEED_CONNECTION_COUNT_MAX: usize = 4;
@@ -24,6 +24,8 @@ pub enum FeedPriority {
 pub struct FeedCursor {
     pub lane: LaneId,
     pub priority: FeedPriority,
+    /// Fixed in the range. A source that lacks these columns answers as if it had trimmed every entry.
+    pub columns: ColumnSelection,
     /// A higher value than before starts a new range; a lower one is ignored.
     pub range_id: u32,
     /// The total [`Entry::estimate_bytes`] that the consumer has received in the range.
@@ -57,6 +59,7 @@ pub struct FeedEntries {
     pub is_final: bool,
     /// Whether the source has no entry after these.
     pub is_exhausted: bool,
+    /// Each batch is whole, or has the cursor's `columns`.
     pub entries: Vec<Entry>,
 }
 

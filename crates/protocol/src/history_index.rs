@@ -43,6 +43,9 @@ pub trait HistoryIndex {
     /// peer's snapshot and in a new epoch.
     fn open_index(&mut self, position: Position, config: Arc<ClusterConfig>);
 
+    /// Gives the whole transactions of the batch that [`crate::StateMachine::apply_batch`] has just applied.
+    fn index_batch(&mut self, _first_position: Position, _batch: &Batch, _results: &[ResultCode]) {}
+
     /// Reports that another replica has this one's hashes at `end`. Before the first `open_index`, it reports
     /// that the positions below `end` of a rejected snapshot are valid.
     fn confirm_positions(&mut self, end: Position);

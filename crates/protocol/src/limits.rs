@@ -15,7 +15,7 @@ pub const RECORD_BYTES_MAX: usize =
 pub const INITIAL_CREDIT_BYTES: u64 = 256 << 10;
 /// How much longer a gateway may be silent while its credit reports congestion.
 pub const CONGESTED_SILENCE: Duration = Duration::from_millis(80);
-/// The largest batch in one log entry.
+/// The largest batch in one log entry, as rows. Columns add 3 bytes per transaction and a header.
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 /// The largest frame that a node accepts from a client.
 pub const REQUEST_FRAME_BYTES_MAX: usize = 1 << 20;

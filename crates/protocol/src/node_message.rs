@@ -163,6 +163,10 @@ impl Message for NodeMessage {
         }
     }
 
+    fn allows_partial_batches(&self) -> bool {
+        self.as_feed().is_some()
+    }
+
     fn visit_stored_batches(&mut self, visit: &mut dyn FnMut(&mut StoredBatch)) {
         if let NodeMessage::Relay(RelayMessage::Feed(FeedEntries { entries, .. }))
         | NodeMessage::Replica(ReplicaMessage::Relay(RelayMessage::Feed(FeedEntries {

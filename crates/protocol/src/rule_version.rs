@@ -4,7 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, ControlChange, ControlRecord, Position, ResultCode, StateMachine};
+use crate::{
+    Batch, ControlChange, ControlRecord, OperationColumn, Position, ResultCode, StateMachine,
+    apply_declared_columns,
+};
 
 /// The start of each [`OutdatedBinary`] message, by which a status tells it from a divergence.
 const MESSAGE_PREFIX: &str = "its binary does not support ";
@@ -97,8 +100,19 @@ pub fn apply_ordered_batch(
     batch: &Batch,
     results: &mut Vec<ResultCode>,
 ) -> Result<Option<RuleVersion>, OutdatedBinary> {
+    apply_ordered_columns(state_machine, first_position, batch, None, results)
+}
+
+/// Like [`apply_ordered_batch`], with the `stored_operations` of [`apply_declared_columns`].
+pub fn apply_ordered_columns(
+    state_machine: &mut (impl StateMachine + ?Sized),
+    first_position: Position,
+    batch: &Batch,
+    stored_operations: Option<&OperationColumn>,
+    results: &mut Vec<ResultCode>,
+) -> Result<Option<RuleVersion>, OutdatedBinary> {
     if batch.find_control_record().is_none() {
-        state_machine.apply_batch(first_position, batch, results);
+        apply_declared_columns(state_machine, first_position, batch, stored_operations, results);
         return Ok(None);
     }
     let activation = find_activation(state_machine, batch)?;
@@ -109,9 +123,11 @@ pub fn apply_ordered_batch(
     if !transactions.is_empty() {
         // A state machine may rely on an empty `results`, which every other batch gives it.
         let mut later_results = Vec::new();
-        state_machine.apply_batch(
+        apply_declared_columns(
+            state_machine,
             Position(first_position.0 + 1),
             &transactions,
+            None,
             &mut later_results,
         );
         results.append(&mut later_results);

@@ -4,7 +4,8 @@ use std::io;
 use std::sync::mpsc::Receiver;
 
 use crate::{
-    Batch, ClientId, CommitTime, HistoryIndex, Position, ResultCode, RuleVersion, Transaction,
+    Batch, ClientId, CommitTime, HistoryIndex, PayloadSplit, Position, ResultCode, RuleVersion,
+    Transaction,
 };
 
 /// A hash of a state machine's whole state.
@@ -51,6 +52,13 @@ pub trait StateMachine: Send + 'static {
 
     /// Reports that `position` holds a control record, and so is in no call of `apply_batch`.
     fn skip_position(&mut self, _position: Position) {}
+
+    /// Returns which bytes of a payload `apply_batch` reads. Its transactions then have an empty `id`, and
+    /// a `payload` that ends with the operation. By default it returns `None`, and they are whole. The
+    /// other methods always get whole transactions. The value must not change while the replica runs.
+    fn get_payload_split(&self) -> Option<PayloadSplit> {
+        None
+    }
 
     /// Gives the commit time of the next batch, which is equal on every replica and never decreases.
     /// It is called before each batch, so a snapshot need not hold it. Positions from before the

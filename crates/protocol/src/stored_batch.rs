@@ -1,29 +1,36 @@
 //! The batch of a log entry, which keeps one form in every log, cache and message.
 //!
-//! It is either the records of a [`Batch`], or `checksum: u32, count: u32, record_bytes: u32` and one
-//! Zstandard frame of those records. The CRC-32C `checksum` covers all that follows it.
+//! See [`BatchFormat`] for the forms.
 //!
 //! Invariant: a compressed batch with a correct `checksum` decompresses to its leader's records,
 //! because [`StoredBatch::compress`] computes the checksum first and then tests the round trip.
 
-use std::cell::RefCell;
 use std::fmt;
 
 use bytes::{Buf, Bytes};
-use crc_fast::crc32_iscsi;
-use zstd::bulk::{Compressor, Decompressor};
+use crc_fast::{CrcAlgorithm, checksum, crc32_iscsi};
 
+use crate::column_batch::{Column, ColumnBatch};
 use crate::limits::BATCH_BYTES_MAX;
-use crate::{Batch, DecodeError};
+use crate::zstd_frame::{compress_frame, decompress_frame};
+use crate::{
+    Batch, ColumnCompression, ColumnSelection, DecodeError, OperationColumn, PayloadSplit,
+};
 
 const HEADER_BYTES: usize = 12;
-/// Higher levels save no more bytes; see `journal/compression.md`.
-const ZSTD_LEVEL: i32 = 1;
 
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("ZSTD_LEVEL is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BatchFormat {
+    /// The records of a [`Batch`].
+    Rows,
+    /// `checksum: u32, count: u32, record_bytes: u32` and one Zstandard frame of those records. The
+    /// CRC-32C `checksum` covers all that follows it.
+    CompressedRows,
+    /// Operations, IDs and memos, each of which may be compressed.
+    Columns,
+    /// The header and the operations of [`BatchFormat::Columns`]. Only a feed carries this form, and
+    /// [`crate::Entry::has_valid_content`] rejects it, so it cannot enter a log.
+    Operations,
 }
 
 /// Cloning shares the bytes.
@@ -35,6 +42,10 @@ enum BatchEncoding {
     Plain(Batch),
     /// Has at least `HEADER_BYTES`.
     Compressed(Bytes),
+    /// Has all columns.
+    Columns(ColumnBatch),
+    /// Has only the first column.
+    Operations(ColumnBatch),
 }
 
 struct Header {
@@ -63,8 +74,7 @@ impl StoredBatch {
 
     fn compress_unverified(batch: &Batch, bytes_max: usize) -> Option<StoredBatch> {
         let records = batch.as_bytes();
-        let compress_records = |compressor: &mut Compressor| compressor.compress(records);
-        let frame = COMPRESSOR.with_borrow_mut(compress_records).ok()?;
+        let frame = compress_frame(records)?;
         if HEADER_BYTES + frame.len() > bytes_max {
             return None;
         }
@@ -83,11 +93,31 @@ impl StoredBatch {
         );
     }
 
-    /// Checks the records of a plain batch, but only the header of a compressed one.
-    pub fn from_bytes(bytes: Bytes, is_compressed: bool) -> Result<StoredBatch, DecodeError> {
-        if !is_compressed {
-            return Batch::from_bytes(bytes).map(StoredBatch::from);
+    /// Returns `batch` as the columns of `split`. Requires 1 to [`BATCH_BYTES_MAX`] bytes of records.
+    ///
+    /// # Panics
+    /// If the result does not hold `batch`, which means that memory is corrupt.
+    pub fn split(
+        batch: &Batch,
+        split: PayloadSplit,
+        compression: impl Into<ColumnCompression>,
+    ) -> StoredBatch {
+        StoredBatch(BatchEncoding::Columns(ColumnBatch::split(batch, split, compression.into())))
+    }
+
+    /// Checks the records of [`BatchFormat::Rows`], but only the header of another `format`.
+    pub fn from_bytes(bytes: Bytes, format: BatchFormat) -> Result<StoredBatch, DecodeError> {
+        match format {
+            BatchFormat::Rows => Batch::from_bytes(bytes).map(StoredBatch::from),
+            BatchFormat::CompressedRows => StoredBatch::from_compressed_rows(bytes),
+            BatchFormat::Columns => (ColumnBatch::from_bytes(bytes, Column::Memos))
+                .map(|columns| StoredBatch(BatchEncoding::Columns(columns))),
+            BatchFormat::Operations => (ColumnBatch::from_bytes(bytes, Column::Operations))
+                .map(|columns| StoredBatch(BatchEncoding::Operations(columns))),
         }
+    }
+
+    fn from_compressed_rows(bytes: Bytes) -> Result<StoredBatch, DecodeError> {
         let Header { count, record_bytes, .. } = (bytes.get(..HEADER_BYTES).map(read_header))
             .ok_or_else(|| build_error(format!("its length={} lacks a header", bytes.len())))?;
         if record_bytes > BATCH_BYTES_MAX || !(1..=record_bytes).contains(&(count as usize)) {
@@ -103,11 +133,68 @@ impl StoredBatch {
         match &self.0 {
             BatchEncoding::Plain(batch) => batch.as_bytes(),
             BatchEncoding::Compressed(bytes) => bytes,
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+                columns.as_bytes()
+            }
         }
     }
 
+    pub fn get_format(&self) -> BatchFormat {
+        match self.0 {
+            BatchEncoding::Plain(_) => BatchFormat::Rows,
+            BatchEncoding::Compressed(_) => BatchFormat::CompressedRows,
+            BatchEncoding::Columns(_) => BatchFormat::Columns,
+            BatchEncoding::Operations(_) => BatchFormat::Operations,
+        }
+    }
+
+    fn as_columns(&self) -> Option<&ColumnBatch> {
+        match &self.0 {
+            BatchEncoding::Plain(_) | BatchEncoding::Compressed(_) => None,
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => Some(columns),
+        }
+    }
+
+    /// Returns the columns if they have the operations that `selection` names.
+    fn find_selected_columns(&self, selection: ColumnSelection) -> Option<&ColumnBatch> {
+        self.as_columns().filter(|columns| columns.get_operation_selection() == selection)
+    }
+
+    /// Returns the least of this batch that satisfies `selection`, in constant time. Rows, and the columns of
+    /// another split, stay whole.
+    pub fn select_columns(&self, selection: ColumnSelection) -> StoredBatch {
+        match self.find_selected_columns(selection) {
+            Some(columns) => StoredBatch(BatchEncoding::Operations(columns.slice_operations())),
+            None => self.clone(),
+        }
+    }
+
+    /// Returns whether this batch has all that `selection` names.
+    pub fn satisfies_selection(&self, selection: ColumnSelection) -> bool {
+        self.get_format() != BatchFormat::Operations
+            || self.find_selected_columns(selection).is_some()
+    }
+
+    /// Returns the operation column if `selection` names it. It reads no other column, and copies
+    /// only compressed operations. Has the requirements of `to_batch`.
+    pub fn decode_operations(&self, selection: ColumnSelection) -> Option<OperationColumn> {
+        let outcome = self.find_selected_columns(selection)?.decode_operations();
+        Some(outcome.unwrap_or_else(|error| self.report_corruption(error)))
+    }
+
+    /// Returns the size that decompressing or joining the columns of `selection` produces.
+    pub fn count_decoded_bytes(&self, selection: ColumnSelection) -> usize {
+        match self.find_selected_columns(selection) {
+            Some(columns) => columns.count_compressed_operation_bytes(),
+            None if self.get_format() == BatchFormat::Rows => 0,
+            None => self.get_record_bytes(),
+        }
+    }
+
+    /// Returns whether the rows or any column is compressed.
     pub fn is_compressed(&self) -> bool {
-        matches!(self.0, BatchEncoding::Compressed(_))
+        self.get_format() == BatchFormat::CompressedRows
+            || self.as_columns().is_some_and(ColumnBatch::is_compressed)
     }
 
     /// Returns the number of transactions.
@@ -115,14 +202,20 @@ impl StoredBatch {
         match &self.0 {
             BatchEncoding::Plain(batch) => batch.get_count(),
             BatchEncoding::Compressed(bytes) => read_header(bytes).count,
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+                columns.get_count()
+            }
         }
     }
 
-    /// Returns the size without compression.
+    /// Returns the size as plain rows.
     pub fn get_record_bytes(&self) -> usize {
         match &self.0 {
             BatchEncoding::Plain(batch) => batch.as_bytes().len(),
             BatchEncoding::Compressed(bytes) => read_header(bytes).record_bytes,
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+                columns.get_record_bytes()
+            }
         }
     }
 
@@ -130,48 +223,66 @@ impl StoredBatch {
         self.get_count() == 0
     }
 
-    /// Returns false if this batch has changed since it was compressed.
+    /// Returns the value through which an entry's chain hash covers this batch.
+    pub(crate) fn compute_hash(&self) -> u64 {
+        match &self.0 {
+            BatchEncoding::Plain(batch) => checksum(CrcAlgorithm::Crc64Nvme, batch.as_bytes()),
+            BatchEncoding::Compressed(bytes) => checksum(CrcAlgorithm::Crc64Nvme, bytes) ^ 1,
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+                columns.compute_header_hash()
+            }
+        }
+    }
+
+    /// Returns false if this batch has changed since it was compressed or split.
     pub(crate) fn has_valid_checksum(&self) -> bool {
         match &self.0 {
             BatchEncoding::Plain(_) => true,
             BatchEncoding::Compressed(bytes) => {
                 read_header(bytes).checksum == crc32_iscsi(&bytes[4..])
             }
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+                columns.has_valid_checksums()
+            }
         }
     }
 
-    /// Calls [`Batch::add_checksum`] for a plain batch. A compressed one has a checksum.
+    /// Calls [`Batch::add_checksum`] for a plain batch. The other forms have checksums.
     pub fn add_checksum(&mut self) {
         if let BatchEncoding::Plain(batch) = &mut self.0 {
             batch.add_checksum();
         }
     }
 
-    /// Like `to_batch`, with a checksum that continues that of this batch.
-    pub fn to_checksummed_batch(&self) -> Batch {
-        let mut batch = self.to_batch();
+    /// Like `to_batch_and_operations`, with a checksum that continues those of this batch.
+    pub fn to_checksummed_batch(&self) -> (Batch, Option<OperationColumn>) {
+        let (mut batch, operations) = self.to_batch_and_operations();
         batch.add_checksum();
         assert!(self.has_valid_checksum(), "{batch:?} is corrupt in this process's memory");
-        batch
+        (batch, operations)
     }
 
-    /// Returns the transactions. Allocates `get_record_bytes()`, whatever the frame holds.
+    /// Returns the transactions. Allocates at most three times `get_record_bytes()`, whatever a frame holds.
     pub fn decompress(&self) -> Result<Batch, DecodeError> {
-        let bytes = match &self.0 {
-            BatchEncoding::Plain(batch) => return Ok(batch.clone()),
-            BatchEncoding::Compressed(bytes) => bytes,
-        };
-        let Header { count, record_bytes, .. } = read_header(bytes);
-        let mut records = Vec::with_capacity(record_bytes);
-        let decompress_frame = |decompressor: &mut Decompressor| {
-            decompressor.decompress_to_buffer(&bytes[HEADER_BYTES..], &mut records)
-        };
-        DECOMPRESSOR.with_borrow_mut(decompress_frame).map_err(build_error)?;
-        let batch = Batch::from_bytes(records.into())?;
-        if (batch.get_count(), batch.as_bytes().len()) != (count, record_bytes) {
-            return Err(build_error(format!("{self:?} holds {batch:?}")));
+        self.decode_parts().map(|(batch, _)| batch)
+    }
+
+    fn decode_parts(&self) -> Result<(Batch, Option<OperationColumn>), DecodeError> {
+        match &self.0 {
+            BatchEncoding::Plain(batch) => Ok((batch.clone(), None)),
+            BatchEncoding::Compressed(bytes) => {
+                let Header { count, record_bytes, .. } = read_header(bytes);
+                let records = decompress_frame(&bytes[HEADER_BYTES..], record_bytes)?;
+                let batch = Batch::from_bytes(records.into())?;
+                if batch.get_count() != count {
+                    return Err(build_error(format!("{self:?} holds {batch:?}")));
+                }
+                Ok((batch, None))
+            }
+            BatchEncoding::Columns(columns) | BatchEncoding::Operations(columns) => {
+                columns.join_columns().map(|(batch, operations)| (batch, Some(operations)))
+            }
         }
-        Ok(batch)
     }
 
     /// Like `decompress`. Requires that [`crate::Entry::has_valid_content`] has accepted the entry.
@@ -179,8 +290,16 @@ impl StoredBatch {
     /// # Panics
     /// If this process's memory has changed the batch since then.
     pub fn to_batch(&self) -> Batch {
-        (self.decompress())
-            .unwrap_or_else(|error| panic!("{self:?} is corrupt in this process's memory: {error}"))
+        self.to_batch_and_operations().0
+    }
+
+    /// Like `to_batch`, and also returns any operation column, which may share the stored bytes.
+    pub fn to_batch_and_operations(&self) -> (Batch, Option<OperationColumn>) {
+        self.decode_parts().unwrap_or_else(|error| self.report_corruption(error))
+    }
+
+    fn report_corruption(&self, error: DecodeError) -> ! {
+        panic!("{self:?} is corrupt in this process's memory: {error}")
     }
 }
 
@@ -202,12 +321,15 @@ impl Default for StoredBatch {
 
 impl fmt::Debug for StoredBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let BatchEncoding::Compressed(bytes) = &self.0 else {
-            return self.to_batch().fmt(formatter);
+        let name = match &self.0 {
+            BatchEncoding::Plain(batch) => return batch.fmt(formatter),
+            BatchEncoding::Compressed(_) => "compressed_bytes",
+            BatchEncoding::Columns(_) => "column_bytes",
+            BatchEncoding::Operations(_) => "operation_bytes",
         };
-        let Header { count, record_bytes, .. } = read_header(bytes);
-        let length = bytes.len();
-        write!(formatter, "Batch(count={count}, bytes={record_bytes}, compressed_bytes={length})")
+        let (count, record_bytes) = (self.get_count(), self.get_record_bytes());
+        let length = self.as_bytes().len();
+        write!(formatter, "Batch(count={count}, bytes={record_bytes}, {name}={length})")
     }
 }
 
@@ -261,11 +383,17 @@ mod tests {
         let compressed =
             StoredBatch::compress(&build_batch(200, &[0; 20_000]), usize::MAX).unwrap();
         for bit_index in 32..8 * HEADER_BYTES {
-            let altered = StoredBatch::from_bytes(flip_bit(&compressed, bit_index).into(), true);
+            let altered = StoredBatch::from_bytes(
+                flip_bit(&compressed, bit_index).into(),
+                BatchFormat::CompressedRows,
+            );
             assert!(altered.and_then(|batch| batch.decompress()).is_err(), "bit_index={bit_index}");
         }
         for length in 0..compressed.as_bytes().len() {
-            let prefix = StoredBatch::from_bytes(compressed.as_bytes().slice(..length), true);
+            let prefix = StoredBatch::from_bytes(
+                compressed.as_bytes().slice(..length),
+                BatchFormat::CompressedRows,
+            );
             assert!(prefix.and_then(|batch| batch.decompress()).is_err(), "length={length}");
         }
     }
@@ -273,6 +401,9 @@ mod tests {
     #[test]
     fn a_header_above_the_batch_limit_is_refused_before_decompression() {
         let oversized = StoredBatch::compress(&build_batch(250, &[0; 20_000]), usize::MAX).unwrap();
-        assert!(StoredBatch::from_bytes(oversized.as_bytes().clone(), true).is_err());
+        assert!(
+            StoredBatch::from_bytes(oversized.as_bytes().clone(), BatchFormat::CompressedRows)
+                .is_err()
+        );
     }
 }

@@ -6,8 +6,9 @@ use std::io;
 use std::sync::Arc;
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, CommitTime, OrderChain, Position, ResultCode, Round, RuleVersion,
-    SnapshotManifest, StateMachine, StateSample, apply_ordered_batch, check_rule_version,
+    Batch, ClusterConfig, ColumnSelection, CommitTime, OperationColumn, OrderChain, Position,
+    ResultCode, Round, RuleVersion, SnapshotManifest, StateMachine, StateSample,
+    apply_ordered_columns, check_rule_version,
 };
 use lanecast_storage::disk::DiskFile;
 
@@ -24,6 +25,9 @@ pub struct AppliedBatch<'a> {
     pub first_position: Position,
     pub time: Option<CommitTime>,
     pub batch: &'a Batch,
+    /// If false, each transaction of `batch` has an empty ID, and its operation as its payload. That always
+    /// holds on an apply-only replica, and may hold unless [`crate::ReplicaHost::needs_whole_transactions`].
+    pub is_whole: bool,
     /// One element per transaction of `batch`.
     pub results: &'a [ResultCode],
 }
@@ -34,7 +38,12 @@ pub(crate) struct AppliedState<S> {
     position: Position,
     chain: OrderChain,
     rule_version: RuleVersion,
+    /// What this replica receives of the order.
+    pub columns: ColumnSelection,
+    /// Stays empty unless `columns` are all.
     pub recent: RecentBatches,
+    /// What the last [`AppliedBatch`] refers to.
+    last_batch: Batch,
     /// The states that this one descends from: each snapshot's, and that after each round of a periodic
     /// snapshot, even if none was taken. They are stored with each snapshot.
     pub snapshot_samples: SampleLog,
@@ -48,6 +57,7 @@ impl<S: StateMachine> AppliedState<S> {
         result_file: Arc<dyn DiskFile>,
         stored_samples: Vec<StateSample>,
         config: &ClusterConfig,
+        columns: ColumnSelection,
     ) -> AppliedState<S> {
         let mut snapshot_samples =
             SampleLog::with_limits(config.get_snapshot_round_count(), STORED_SAMPLE_COUNT_MAX);
@@ -58,6 +68,8 @@ impl<S: StateMachine> AppliedState<S> {
             position: Position(0),
             chain: OrderChain::default(),
             rule_version: RuleVersion::FIRST,
+            columns,
+            last_batch: Batch::default(),
             recent: RecentBatches::new(config.get_round_duration()),
             snapshot_samples,
             results: Vec::new(),
@@ -151,7 +163,7 @@ impl<S: StateMachine> AppliedState<S> {
     /// Applies the next batch and appends its rejections to `rejections`.
     pub fn apply_batch(
         &mut self,
-        ordered: OrderedBatch,
+        mut ordered: OrderedBatch,
         rejections: &mut Vec<(Position, ResultCode)>,
     ) -> io::Result<AppliedBatch<'_>> {
         let first_position = ordered.first_position;
@@ -162,7 +174,7 @@ impl<S: StateMachine> AppliedState<S> {
             self.record_snapshot_sample(applied_round);
         }
         let (state_machine, results) = (&mut self.state_machine, &mut self.results);
-        let input = (first_position, ordered.time, &ordered.batch);
+        let input = (first_position, ordered.time, &ordered.batch, ordered.operations.take());
         let (time, activation) =
             apply_and_log_batch(state_machine, &mut self.result_log, input, results, rejections)?;
         if let Some(rule_version) = activation {
@@ -171,8 +183,23 @@ impl<S: StateMachine> AppliedState<S> {
         }
         self.chain.push_batch(first_position, ordered.entry_hash, &self.results);
         self.position = ordered.get_end_position();
-        let batch = &self.recent.push_batch(ordered).batch;
-        Ok(AppliedBatch { first_position, time, batch, results: &self.results })
+        let is_whole = self.retain_batch(ordered);
+        let (batch, results) = (&self.last_batch, &self.results);
+        Ok(AppliedBatch { first_position, time, batch, is_whole, results })
+    }
+
+    /// Updates `recent` and `last_batch`. Returns whether the latter has whole transactions.
+    fn retain_batch(&mut self, mut ordered: OrderedBatch) -> bool {
+        let unjoined = ordered.unjoined.take();
+        let mut is_whole = unjoined.is_none();
+        if self.columns == ColumnSelection::All {
+            let stored = unjoined.unwrap_or_else(|| ordered.batch.clone().into());
+            self.recent.push_batch(ordered.with_batch(stored));
+        } else if let Some(split) = self.state_machine.get_payload_split().filter(|_| is_whole) {
+            (ordered.batch, is_whole) = (split.extract_operations(&ordered.batch), false);
+        }
+        self.last_batch = ordered.batch;
+        is_whole
     }
 }
 
@@ -196,15 +223,21 @@ pub(crate) fn restore_state(
 pub(crate) fn apply_and_log_batch(
     state_machine: &mut (impl StateMachine + ?Sized),
     result_log: &mut ResultLog,
-    (first_position, time, batch): (Position, Option<CommitTime>, &Batch),
+    (first_position, time, batch, operations): (
+        Position,
+        Option<CommitTime>,
+        &Batch,
+        Option<OperationColumn>,
+    ),
     results: &mut Vec<ResultCode>,
     rejections: &mut Vec<(Position, ResultCode)>,
 ) -> io::Result<(Option<CommitTime>, Option<RuleVersion>)> {
     let time = result_log.advance_time(first_position, time)?;
     time.into_iter().for_each(|time| state_machine.set_commit_time(time));
     results.clear();
-    let activation = apply_ordered_batch(state_machine, first_position, batch, results)
-        .map_err(io::Error::other)?;
+    let activation =
+        apply_ordered_columns(state_machine, first_position, batch, operations.as_ref(), results)
+            .map_err(io::Error::other)?;
     assert_eq!(
         results.len(),
         batch.get_count() as usize,

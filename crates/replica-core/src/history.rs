@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, NodeConfig, Outbox, Timestamp};
+use lanecast_protocol::{ClusterConfig, ColumnSelection, NodeConfig, Outbox, Timestamp};
 
 use crate::stream::{OrderedBatch, OrderedStream, StreamCursor, StreamKind, StreamOptions};
 
@@ -41,6 +41,7 @@ impl HistorySource {
         let options = StreamOptions {
             stream_id: self.last_stream_id,
             kind: StreamKind::History,
+            columns: ColumnSelection::All,
             lane_credit_bytes: (self.credit_bytes / self.config.lanes.len())
                 .max(LANE_CREDIT_BYTES_MIN),
             failure_timeout: FAILURE_TIMEOUT.max(self.config.get_failure_timeout()),

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use lanecast_protocol::{Position, Round, Timestamp};
+use lanecast_protocol::{Position, Round, StoredBatch, Timestamp};
 
 use crate::stream::OrderedBatch;
 
@@ -27,13 +27,18 @@ const RESIZE_INTERVAL: Duration = Duration::from_millis(50);
 const TYPICAL_TRANSACTION_BYTES: u64 = 256;
 
 pub(crate) struct RecentBatches {
-    batches: VecDeque<OrderedBatch>,
+    /// Columns stay unjoined until a reader needs them.
+    batches: VecDeque<OrderedBatch<StoredBatch>>,
     byte_count: usize,
     failover_round_count: u64,
     /// The present size of the failover window, and whether it has evicted a batch since it changed.
     failover_bytes: usize,
     is_size_limited: bool,
     resized_at: Timestamp,
+}
+
+fn get_end_offset(ordered: &OrderedBatch<StoredBatch>) -> u64 {
+    ordered.first_position.0 + u64::from(ordered.batch.get_count())
 }
 
 impl RecentBatches {
@@ -56,16 +61,17 @@ impl RecentBatches {
         self.byte_count
     }
 
-    pub fn find_batch(&self, position: Position) -> Option<&OrderedBatch> {
-        let index = self.batches.partition_point(|batch| batch.get_end_position() <= position);
-        self.batches.get(index).filter(|batch| batch.first_position <= position)
+    /// Returns the whole transactions of the batch that holds `position`, and joins them if necessary.
+    pub fn read_batch(&self, position: Position) -> Option<OrderedBatch> {
+        let index = self.batches.partition_point(|ordered| get_end_offset(ordered) <= position.0);
+        let ordered = self.batches.get(index).filter(|batch| batch.first_position <= position)?;
+        Some(ordered.with_batch(ordered.batch.to_checksummed_batch().0))
     }
 
     /// Returns the average size of a transaction.
     pub fn estimate_transaction_bytes(&self) -> u64 {
         let ends = self.batches.front().zip(self.batches.back());
-        let count =
-            ends.map_or(0, |(first, last)| last.get_end_position().0 - first.first_position.0);
+        let count = ends.map_or(0, |(first, last)| get_end_offset(last) - first.first_position.0);
         (self.byte_count as u64).checked_div(count).unwrap_or(TYPICAL_TRANSACTION_BYTES)
     }
 
@@ -73,11 +79,11 @@ impl RecentBatches {
         (self.batches, self.byte_count) = Default::default();
     }
 
-    /// Requires that `ordered` follows the last batch.
-    pub fn push_batch(&mut self, ordered: OrderedBatch) -> &OrderedBatch {
+    /// Requires that `ordered` is whole, and follows the last batch.
+    pub fn push_batch(&mut self, ordered: OrderedBatch<StoredBatch>) {
         self.evict_batches(ordered.round, BASE_ROUND_COUNT_MAX);
-        self.byte_count += ordered.batch.as_bytes().len();
-        self.batches.push_back_mut(ordered)
+        self.byte_count += ordered.batch.get_record_bytes();
+        self.batches.push_back(ordered);
     }
 
     /// Adjusts the failover window, at most once per `RESIZE_INTERVAL`, and evicts what has left it.
@@ -109,7 +115,7 @@ impl RecentBatches {
                 return;
             }
             self.is_size_limited |= is_in_failover_window;
-            self.byte_count -= oldest.batch.as_bytes().len();
+            self.byte_count -= oldest.batch.get_record_bytes();
             self.batches.pop_front();
         }
     }

@@ -30,8 +30,9 @@ use std::time::Duration;
 
 use lanecast_merge::{SummarySubscription, rank_summary_sources};
 use lanecast_protocol::{
-    ClusterConfig, Input, LogEnd, NodeConfig, OrderPoint, Outbox, Position, ReplicaMessage,
-    ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Term, Timestamp,
+    ClusterConfig, ColumnSelection, Input, LogEnd, NodeConfig, OrderPoint, Outbox, Position,
+    ReplicaMessage, ReplicaStatus, Role, Round, SessionId, StateMachine, StateSample, Term,
+    Timestamp,
 };
 
 use crate::applied_state::{AppliedBatch, AppliedState};
@@ -67,6 +68,11 @@ pub trait ReplicaHost {
 
     /// Observes each batch right after it is applied.
     fn record_batch(&mut self, applied: AppliedBatch<'_>);
+
+    /// Returns whether `record_batch` reads IDs or memos, which costs a copy of each batch.
+    fn needs_whole_transactions(&self) -> bool {
+        true
+    }
 
     /// Observes that a snapshot has replaced the state. The next batch is at `position`, and
     /// in a later pass.
@@ -136,14 +142,19 @@ impl<S: StateMachine> Replica<S> {
         config: Arc<ClusterConfig>,
         node: &NodeConfig,
         first_stream_id: u64,
-        state_machine: S,
+        mut state_machine: S,
         store: &SnapshotStore,
     ) -> io::Result<Replica<S>> {
+        let columns = match node.apply_only {
+            true => select_applied_columns(&mut state_machine),
+            false => ColumnSelection::All,
+        };
         let mut state = AppliedState::new(
             state_machine,
             store.result_file.clone(),
             store.sample_file.load_samples(),
             &config,
+            columns,
         );
         let (catalog, fallback) = Catalog::load(store, &mut state)?;
         let start = catalog.get_latest().map_or(StreamCursor::new(config.lanes.len()), Into::into);
@@ -175,8 +186,15 @@ impl<S: StateMachine> Replica<S> {
             cursor_copy: CursorCopy::default(),
             index_service: IndexService::new(first_stream_id),
             base_snapshot: BaseSnapshot::new(config.get_epoch()),
-            forwarder: Forwarder::new(now, &config, node, Role::Replica, forwarder_id),
-            stream: open_applied_stream(now, &config, node, &start, first_stream_id),
+            forwarder: Forwarder::with_columns(
+                now,
+                &config,
+                node,
+                Role::Replica,
+                forwarder_id,
+                columns,
+            ),
+            stream: open_applied_stream(now, &config, node, &start, first_stream_id, columns),
             snapshots: Snapshots::new(&config, node, name, catalog, store),
             state,
             aggregators: SummarySubscription::new(&config, ranked_aggregators, now),
@@ -360,6 +378,14 @@ impl<S: StateMachine> Replica<S> {
     }
 }
 
+/// Returns the columns that `state_machine` and its history index read.
+fn select_applied_columns(state_machine: &mut impl StateMachine) -> ColumnSelection {
+    match state_machine.get_payload_split() {
+        Some(split) if state_machine.get_history_index().is_none() => split.select_operations(),
+        _ => ColumnSelection::All,
+    }
+}
+
 /// Opens the stream that the replica applies.
 fn open_applied_stream(
     now: Timestamp,
@@ -367,7 +393,8 @@ fn open_applied_stream(
     node: &NodeConfig,
     start: &StreamCursor,
     stream_id: u64,
+    columns: ColumnSelection,
 ) -> OrderedStream {
     let options = StreamOptions::new_live(config, stream_id, StreamKind::Applied);
-    OrderedStream::new(now, config, node, start, options)
+    OrderedStream::new(now, config, node, start, StreamOptions { columns, ..options })
 }

@@ -87,6 +87,10 @@ impl AuditLog {
         Ok(())
     }
 
+    pub fn has_files(&self) -> bool {
+        self.trace.is_some() || self.history.is_some()
+    }
+
     /// Buffers the records of `applied`, which must follow the previous batch.
     pub fn record_batch(&mut self, applied: AppliedBatch<'_>, read_clock: impl Fn() -> Timestamp) {
         if let Some(trace) = &mut self.trace {
@@ -177,7 +181,8 @@ mod tests {
             Batch::from_iter([Transaction { client_id: ClientId(7), id: b"k", payload: b"" }]);
         for (position, result) in [(5, 0), (6, 3)] {
             let (first_position, results) = (Position(position), &[ResultCode(result)]);
-            let applied = AppliedBatch { time: None, first_position, batch: &batch, results };
+            let applied =
+                AppliedBatch { time: None, first_position, batch: &batch, is_whole: true, results };
             log.record_batch(applied, || Timestamp(position * 10));
         }
         log.write_records().unwrap();

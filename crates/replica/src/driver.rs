@@ -80,18 +80,21 @@ pub fn run_state_machine(
 /// Runs all roles of a node until one of them fails, the cluster file no longer has the node, or the
 /// node has drained after SIGTERM. The process must then exit.
 ///
-/// `replica_options` and `state_machine` are used only if the node has the role `replica`.
+/// `replica_options` and `state_machine` are used only if the node has the role `replica`, except that
+/// its leaders store batches with the payload split of a `state_machine` that is the cluster's.
 pub fn run_node(
     config: Arc<ClusterConfig>,
     options: NodeOptions,
     replica_options: ReplicaOptions,
     state_machine: impl StateMachine,
 ) -> Result<(), NodeError> {
+    let is_primary = state_machine.get_name() == config.settings.state_machine;
+    let payload_split = state_machine.get_payload_split().filter(|_| is_primary);
     let run_own_replica = move |bus: BusHandle| {
         let (config, node) = (bus.get_view().config.clone(), bus.get_view().node.id);
         run_replica(config, node, bus, state_machine, replica_options)
     };
-    run_roles(config, options, Box::new(run_own_replica), Box::new(run_relay))
+    run_roles(config, options, payload_split, Box::new(run_own_replica), Box::new(run_relay))
 }
 
 fn run_relay(bus: BusHandle) -> Result<(), NodeError> {
@@ -285,6 +288,10 @@ impl ReplicaHost for StepHost<'_> {
 
     fn record_batch(&mut self, applied: AppliedBatch<'_>) {
         self.audit_log.record_batch(applied, read_clock);
+    }
+
+    fn needs_whole_transactions(&self) -> bool {
+        self.audit_log.has_files()
     }
 
     fn record_restore(&mut self, position: Position) {

@@ -16,8 +16,8 @@ pub use frontier_file::{clear_frontier_terms, load_stored_frontiers};
 pub use lanecast_node::{LogWriter, NodeError, NodeOptions, open_replica_directory};
 pub use lanecast_node_storage::ReplicaError;
 pub use lanecast_protocol::{
-    Batch, ClientId, Position, QueryError, ResultCode, RuleVersion, StateDigest, StateMachine,
-    Transaction,
+    Batch, ClientId, OperationLayout, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
+    StateDigest, StateMachine, Transaction,
 };
 pub use lanecast_replica_core::{
     AppliedBatch, DiskCompletion, DiskTask, Replica, ReplicaHost, SnapshotOptions, SnapshotStore,

@@ -33,6 +33,8 @@ define_rare_states! {
     CheckpointWithControlState,
     /// A replica restored a peer's snapshot with a raised rule version.
     RuleVersionTransfer,
+    /// A batch in columns committed only after a later term had begun.
+    InheritedColumnBatch,
     /// A member replaced entries of its log.
     Truncation,
     /// A candidate wrote entries from the suffix of a vote.

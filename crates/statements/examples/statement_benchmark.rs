@@ -116,7 +116,7 @@ fn apply_order(arguments: &Arguments, ledger: &mut impl StateMachine) -> (Positi
                 CommitTime::from_unix_ms(1_800_000_000_000 + 8 * group_index).unwrap(),
             );
             results.clear();
-            ledger.apply_batch(position, batch, &mut results);
+            apply_declared_columns(ledger, position, batch, None, &mut results);
             position.0 += u64::from(batch.get_count());
         }
         apply_time += read_cpu_time(ClockId::ThreadCPUTime) - start;

@@ -14,8 +14,8 @@ use std::sync::{Arc, Weak};
 use lanecast_ledger::{Ledger, StatementQuery};
 use lanecast_protocol::{
     BackfillRequest, Batch, ClientId, ClusterConfig, ClusterId, CommitTime, DeferredAnswer,
-    HistoryBatch, HistoryIndex, Position, QueryError, ResultCode, RuleVersion, StateDigest,
-    StateMachine, Transaction,
+    HistoryBatch, HistoryIndex, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
+    StateDigest, StateMachine, Transaction,
 };
 use lanecast_storage::disk::Disk;
 
@@ -126,6 +126,12 @@ impl HistoryIndex for StatementLedger {
         self.workers.get_mut().submit_task(Task::OpenIndex(position, config, self.is_open.clone()));
     }
 
+    fn index_batch(&mut self, first_position: Position, batch: &Batch, results: &[ResultCode]) {
+        let (time, batch, results) = (self.time, batch.clone(), results.to_vec());
+        let batch = HistoryBatch { first_position, time, batch, results };
+        self.workers.get_mut().submit_task(Task::IndexBatch(batch));
+    }
+
     fn confirm_positions(&mut self, end: Position) {
         self.workers.get_mut().submit_task(Task::ConfirmPositions(end));
     }
@@ -178,6 +184,10 @@ impl StateMachine for StatementLedger {
         }));
     }
 
+    fn get_payload_split(&self) -> Option<PayloadSplit> {
+        self.ledger.get_payload_split()
+    }
+
     fn set_commit_time(&mut self, time: CommitTime) {
         self.time = Some(time);
         self.ledger.set_commit_time(time);
@@ -189,15 +199,7 @@ impl StateMachine for StatementLedger {
         batch: &Batch,
         results: &mut Vec<ResultCode>,
     ) {
-        let start = results.len();
         self.ledger.apply_batch(first_position, batch, results);
-        let (time, batch, results) = (self.time, batch.clone(), results[start..].to_vec());
-        self.workers.get_mut().submit_task(Task::IndexBatch(HistoryBatch {
-            first_position,
-            time,
-            batch,
-            results,
-        }));
     }
 
     fn has_incremental_digest(&self) -> bool {

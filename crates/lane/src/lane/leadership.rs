@@ -190,7 +190,12 @@ impl Lane {
         }
         let batch =
             leadership.admission.seal_batch(self.member.get_log().get_last().id.index.next());
-        let batch = leadership.compressor.encode_batch(batch, &context.compression_budget);
+        let batch = leadership.compressor.encode_batch(
+            batch,
+            context.payload_split,
+            context.config.nodes.iter().any(|node| node.apply_only),
+            &context.compression_budget,
+        );
         self.measurements.record_bytes += batch.get_record_bytes() as u64;
         self.measurements.stored_bytes += batch.as_bytes().len() as u64;
         self.measurements.skip_count += u64::from(batch.is_empty());

@@ -4,13 +4,16 @@
 #[allow(dead_code)]
 pub mod key_value;
 
+use std::collections::HashSet;
 use std::process::Stdio;
 use std::{env, fs};
 
 use lanecast_protocol::{
-    Batch, ClusterConfig, Endpoint, HistoryPolicy, Position, ResultCode, Role, StateMachine,
+    Batch, BatchFormat, ClusterConfig, Endpoint, HistoryPolicy, Position, ResultCode, Role,
+    StateMachine, WalRecord,
 };
 use lanecast_replica::run_state_machine;
+use lanecast_storage::{DataDirectory, NodeIdentity, Wal};
 use lanecast_testbed::cluster::bind_to_parent_process;
 use lanecast_transport::Connector;
 use tokio::net::TcpStream;
@@ -64,6 +67,56 @@ async fn new_state_machine_starts_from_the_archive_and_joins_the_live_order() {
         status.iter_replicas().any(|(_, replica)| replica.state_digest == expected.compute_digest())
     })
     .await;
+}
+
+/// Each payload is large enough to be stored as columns by itself.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn columns_give_the_ledger_its_results_and_a_second_state_machine_all_bytes() {
+    let mut cluster = TestCluster::start().await;
+    cluster.wipe_node("replica-west-1").unwrap();
+    let _replica = spawn_key_value_replica(&cluster, "replica-west-1");
+    let malformed = ResultCode::from(lanecast_ledger::Rejection::MalformedOperation);
+    // The last two have more legs than bytes, and an unknown tag.
+    let cases = [
+        (Posting::build_transfer(1, "text").append_memo(&b"a=b ".repeat(500)), ResultCode::SUCCESS),
+        (Posting::build_transfer(1, "random").append_random_memo(2000), ResultCode::SUCCESS),
+        (Posting::from_bytes(1, b"truncated", &[3; 2000]), malformed),
+        (Posting::from_bytes(1, b"unknown", &[9; 2000]), malformed),
+    ];
+    let mut calls = Vec::new();
+    for (posting, expected) in &cases {
+        calls.extend(cluster.submit_postings([posting.clone()]).await);
+        assert_eq!(calls.last().unwrap().result, Some(*expected));
+    }
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    let transactions = cluster.read_transactions(end).await;
+    assert_eq!(transactions[transactions.len() - cases.len()..], cases);
+    let batch = Batch::from_iter(transactions.iter().map(|(posting, _)| posting.as_transaction()));
+    let mut expected = key_value::KeyValueStore::default();
+    expected.apply_batch(Position(0), &batch, &mut Vec::new());
+    wait_until("the second state machine has applied every byte", async || {
+        let status = cluster.get_status_reader().fetch_cluster_status(&[Role::Replica], &[]).await;
+        status.iter_replicas().any(|(_, replica)| replica.state_digest == expected.compute_digest())
+    })
+    .await;
+
+    let (config, mut column_batches) = (cluster.get_config().clone(), HashSet::new());
+    for node in config.nodes.iter().filter(|node| node.roles.contains(&Role::Lane)) {
+        cluster.kill_node(&node.name).unwrap();
+        let path = cluster.get_directory().get_node_data_path(&node.name);
+        let directory = DataDirectory::open(path, NodeIdentity::new(&config, node.id)).unwrap();
+        let mut visit_record = |record| {
+            if let WalRecord::Entry(entry) = record
+                && entry.batch.get_format() == BatchFormat::Columns
+            {
+                column_batches.insert(entry.batch);
+            }
+        };
+        Wal::open(&directory, &mut visit_record).unwrap();
+    }
+    assert_eq!(column_batches.len(), cases.len(), "{column_batches:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

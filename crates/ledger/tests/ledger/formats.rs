@@ -1,8 +1,8 @@
 //! Fixtures of the binary and JSON forms. A change to one of them breaks stored histories.
 
 use lanecast_ledger::{
-    AccountId, BusinessDate, Operation, decode_balance_response, encode_balance_query,
-    get_result_name,
+    AccountId, BusinessDate, Operation, PAYLOAD_SPLIT, decode_balance_response,
+    encode_balance_query, get_result_name,
 };
 use lanecast_protocol::{ClientId, ResultCode, StateMachine};
 use serde::{Deserialize, Serialize};
@@ -60,6 +60,8 @@ fn operations_match_fixtures() {
         assert_eq!(encode_payload(&operation, b"memo"), [&bytes[..], b"memo"].concat());
         assert_eq!(Operation::decode(&bytes), Ok((operation.clone(), &[][..])));
         assert!((0..bytes.len()).all(|length| Operation::decode(&bytes[..length]).is_err()));
+        let payload = encode_payload(&operation, b"memo");
+        assert_eq!(PAYLOAD_SPLIT.split_payload(&payload), (&bytes[..], &b"memo"[..]));
 
         let line: InputLine = serde_json::from_str(&build_line(expected_fields)).unwrap();
         assert_eq!(line.operation, operation);

@@ -1,7 +1,8 @@
 //! One consumer's position and credit in one lane.
 
 use lanecast_protocol::{
-    Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex, RelayMessage, Round, Timestamp,
+    ColumnSelection, Entry, EntryId, FeedCursor, FeedEntries, LaneId, LogIndex, RelayMessage,
+    Round, Timestamp,
 };
 
 use super::FeedLog;
@@ -10,6 +11,7 @@ pub(super) struct Cursor {
     pub lane: LaneId,
     pub range_id: u32,
     connection_index: u8,
+    pub columns: ColumnSelection,
     pub next_index: LogIndex,
     pub last_index: LogIndex,
     /// The consumer has committed the entries below this one, so no rewind goes further.
@@ -31,6 +33,7 @@ impl Cursor {
             lane: request.lane,
             range_id: request.range_id,
             connection_index,
+            columns: request.columns,
             next_index: request.committed.index.next(),
             last_index: request.last_index,
             rewind_index_min: request.committed.index.next(),

@@ -96,16 +96,16 @@ impl EntrySender {
         log: &impl FeedLog,
         outbox: &mut Outbox,
     ) {
-        let Cursor { lane, next_index: first_index, last_index, .. } = *cursor;
+        let Cursor { lane, next_index: first_index, last_index, columns, .. } = *cursor;
         let bytes_max = cursor.get_credit_bytes().min(READ_BYTES_MAX);
         if let Some(entries) = log.iter_cached_entries(first_index) {
             let mut remaining_bytes = bytes_max.min(CACHED_MESSAGE_BYTES_MAX);
-            let entries = entries.take_while(|entry| {
+            let entries = entries.map(|entry| entry.select_columns(columns)).take_while(|entry| {
                 let is_included = remaining_bytes > 0 && entry.index <= last_index;
                 remaining_bytes = remaining_bytes.saturating_sub(entry.estimate_bytes());
                 is_included
             });
-            let entries = entries.cloned().collect();
+            let entries = entries.collect();
             let bucket = if log.is_backlog(first_index) { Bucket::Backlog } else { Bucket::Live };
             let (message, byte_count) = cursor.build_message(now, stream.1, entries, log);
             self.budget.take_tokens(bucket, byte_count);
@@ -266,8 +266,11 @@ impl FeedServer {
         if entries.first().is_some_and(|first| first.index == cursor.next_index)
             && cursor.is_ready(log)
         {
-            let (message, byte_count) = cursor.build_message(now, read.stream.1, entries, log);
-            self.sender.budget.take_tokens(Bucket::Backlog, byte_count);
+            // The budget also limits the disk, which has read every column.
+            let read_bytes = entries.iter().map(Entry::estimate_bytes).sum();
+            self.sender.budget.take_tokens(Bucket::Backlog, read_bytes);
+            let entries = entries.iter().map(|entry| entry.select_columns(cursor.columns));
+            let (message, _) = cursor.build_message(now, read.stream.1, entries.collect(), log);
             outbox.send_relay_message(read.stream.0, message);
         }
     }

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    Endpoint, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex, NodeId, Outbox,
-    Round, Timestamp,
+    ColumnSelection, Endpoint, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex,
+    NodeId, Outbox, Round, Timestamp,
 };
 use lanecast_topology::FeedRoutes;
 
@@ -44,6 +44,7 @@ impl EntryRequester {
         let build_cursor = |(lane, entry): (LaneId, EntryId)| FeedCursor {
             lane,
             priority: FeedPriority::History,
+            columns: ColumnSelection::All,
             range_id: self.range_id,
             received_bytes: 0,
             credit_end_bytes: 1,

@@ -188,7 +188,7 @@ impl Writer {
         context: &ArchiverContext<'_, impl StateMachine>,
     ) -> Option<OrderedBatch> {
         if self.position >= context.state.get_recent_start() {
-            return context.state.recent.find_batch(self.position).cloned();
+            return context.state.recent.read_batch(self.position);
         }
         self.history.as_mut()?.take_batch(READ_BYTES_MAX)
     }

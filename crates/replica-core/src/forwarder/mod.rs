@@ -14,9 +14,9 @@ use std::time::Duration;
 
 use lanecast_merge::{FeedLog, FeedServer, StreamKey};
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus, Input, LaneId,
-    LogIndex, NodeConfig, NodeId, Outbox, RelayMessage, Role, RoleStatus, Round, Summary,
-    Timestamp,
+    ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus,
+    Input, LaneId, LogIndex, NodeConfig, NodeId, Outbox, RelayMessage, Role, RoleStatus, Round,
+    Summary, Timestamp,
 };
 use lanecast_topology::FanOutPlan;
 
@@ -82,6 +82,8 @@ fn is_far_behind(index: LogIndex, later_index: LogIndex) -> bool {
 pub struct Forwarder {
     node: NodeId,
     cluster_lane_count: usize,
+    /// What it receives and caches.
+    columns: ColumnSelection,
     feeds: FeedSet,
     /// The lanes that are open in `feeds`.
     lanes: BTreeMap<LaneId, ForwardedLane>,
@@ -99,11 +101,24 @@ impl Forwarder {
         role: Role,
         stream_id: u64,
     ) -> Forwarder {
+        Forwarder::with_columns(now, config, node, role, stream_id, ColumnSelection::All)
+    }
+
+    /// Like `new`, but the forwarder serves only consumers that need no more than `columns`.
+    pub(crate) fn with_columns(
+        now: Timestamp,
+        config: &ClusterConfig,
+        node: &NodeConfig,
+        role: Role,
+        stream_id: u64,
+        columns: ColumnSelection,
+    ) -> Forwarder {
         let options = StreamOptions::new_live(config, stream_id, StreamKind::Forwarded(role));
         let mut forwarder = Forwarder {
             node: node.id,
             cluster_lane_count: config.lanes.len(),
-            feeds: FeedSet::new(now, config, node, options),
+            columns,
+            feeds: FeedSet::new(now, config, node, StreamOptions { columns, ..options }),
             lanes: BTreeMap::new(),
             server: FeedServer::new(now, config, role),
             log_cache_bytes: (config.settings.log_cache_mib as usize) << 20,
@@ -246,6 +261,13 @@ impl Forwarder {
         outbox: &mut Outbox,
     ) {
         cursors.retain(|cursor| cursor.lane.to_index() < self.cluster_lane_count);
+        for FeedCursor { lane, .. } in
+            cursors.extract_if(.., |cursor| !self.columns.includes_selection(cursor.columns))
+        {
+            let (stream_id, first_index) = (stream.1, LogIndex(u64::MAX));
+            let refusal = RelayMessage::FeedTrimmed { stream_id, lane, first_index };
+            outbox.send_relay_message(stream.0, refusal);
+        }
         let departure_end = self.feeds.get_detector_time() + DEPARTED_RETENTION;
         for ForwardedLane { cache, retentions, .. } in self.lanes.values_mut() {
             if let Some(retention) = retentions.get_mut(&stream)

@@ -4,12 +4,12 @@
 use std::io;
 
 use lanecast_protocol::{
-    OrderPoint, Outbox, OutdatedBinary, ResultChecksum, Round, StateMachine, Timestamp,
-    find_activation,
+    ColumnSelection, OrderPoint, Outbox, OutdatedBinary, ResultChecksum, Round, StateMachine,
+    Timestamp, find_activation,
 };
 
 use super::confirmation::HeldResults;
-use super::{Replica, ReplicaHost};
+use super::{Replica, ReplicaHost, select_applied_columns};
 use crate::snapshot::DiskTask;
 use crate::standing::Standing;
 use crate::stream::OrderedBatch;
@@ -31,6 +31,7 @@ impl<S: StateMachine> Replica<S> {
         outbox: &mut Outbox,
     ) -> io::Result<()> {
         let snapshot_round = self.get_snapshot_round();
+        self.stream.decoded_columns = self.select_decoded_columns(host);
         let entry_bytes =
             self.stream.take_rounds(APPLY_BYTES_MAX, snapshot_round, &mut self.batches);
         if entry_bytes > 0 {
@@ -84,6 +85,18 @@ impl<S: StateMachine> Replica<S> {
         self.unsupported_point = Some(OrderPoint { round, position });
         self.halt_service(now, error.to_string(), outbox);
         true
+    }
+
+    /// Batches are joined before apply, on helper threads, only while something reads each one whole. A later
+    /// reader joins what it takes from the recent batches.
+    fn select_decoded_columns(&mut self, host: &impl ReplicaHost) -> ColumnSelection {
+        let has_readers = host.needs_whole_transactions()
+            || !self.tails.is_empty()
+            || self.archiver.as_ref().is_some_and(|archiver| archiver.is_writing());
+        match has_readers {
+            true => self.state.columns,
+            false => select_applied_columns(&mut self.state.state_machine),
+        }
     }
 
     /// Returns whether entries may wait in their sockets for the next summary: nothing can be

@@ -59,7 +59,16 @@ impl<S: StateMachine> Replica<S> {
             self.snapshots.fetcher.handle_applied_round(segment.contents.end.order_point.round);
             let ArchivedBatch { round, first_position, entry_hash, time, lane, .. } = archived;
             let batch = archived.batch.clone();
-            let ordered = OrderedBatch { round, first_position, entry_hash, time, lane, batch };
+            let ordered = OrderedBatch {
+                round,
+                first_position,
+                entry_hash,
+                time,
+                lane,
+                batch,
+                operations: None,
+                unjoined: None,
+            };
             if self.halt_before_unsupported_batch(now, &ordered, outbox) {
                 return Ok(false);
             }

@@ -131,7 +131,7 @@ impl<S: StateMachine> Replica<S> {
         if let Some((state_machine, log)) = &mut self.result_repair.replay {
             let (mut results, mut rejections) = Default::default();
             for next in batches {
-                let input = (next.first_position, next.time, &next.batch);
+                let input = (next.first_position, next.time, &next.batch, None);
                 apply_and_log_batch(
                     &mut **state_machine,
                     log,

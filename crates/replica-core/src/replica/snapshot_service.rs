@@ -464,7 +464,14 @@ impl<S: StateMachine> Replica<S> {
         self.restored_frontiers = self.build_frontiers();
         // Tails take the IDs that follow the first one.
         let stream_id = self.stream.get_stream_id().wrapping_sub(1);
-        let mut stream = open_applied_stream(now, &self.config, &self.node, &cursor, stream_id);
+        let mut stream = open_applied_stream(
+            now,
+            &self.config,
+            &self.node,
+            &cursor,
+            stream_id,
+            self.state.columns,
+        );
         stream.feeds.set_counters(self.stream.feeds.get_counters());
         std::mem::replace(&mut self.stream, stream).close(outbox);
         self.comparator.restart_at(cursor.order_point.round);

@@ -1,4 +1,4 @@
-//! Decompresses merged batches on helper threads, ahead of their use: at 1.5 million transactions
+//! Decompresses and joins merged batches on helper threads, ahead of their use: at 1.5 million transactions
 //! per second that is half of a core's work, and the replica's own thread does not have that much
 //! idle time.
 //!
@@ -9,7 +9,7 @@ use std::num::NonZero;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, Weak};
 
-use lanecast_protocol::{Batch, StoredBatch};
+use lanecast_protocol::{Batch, ColumnSelection, OperationColumn, StoredBatch};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::OrderedBatch;
@@ -31,17 +31,24 @@ static HELPERS: LazyLock<Option<ThreadPool>> = LazyLock::new(|| {
 /// A verified batch that the first thread to claim it decompresses.
 pub(super) struct LazyBatch {
     pub stored: StoredBatch,
+    columns: ColumnSelection,
     is_prefetched: AtomicBool,
     is_claimed: AtomicBool,
-    plain: OnceLock<Batch>,
+    plain: OnceLock<DecodedBatch>,
+}
+
+#[derive(Clone)]
+enum DecodedBatch {
+    Whole(Batch, Option<OperationColumn>),
+    Operations(OperationColumn),
 }
 
 pub(super) type ReadyBatch = OrderedBatch<Arc<LazyBatch>>;
 
 impl LazyBatch {
-    pub fn new(stored: StoredBatch) -> Arc<LazyBatch> {
+    pub fn new(stored: StoredBatch, columns: ColumnSelection) -> Arc<LazyBatch> {
         let (is_prefetched, is_claimed, plain) = Default::default();
-        Arc::new(LazyBatch { stored, is_prefetched, is_claimed, plain })
+        Arc::new(LazyBatch { stored, columns, is_prefetched, is_claimed, plain })
     }
 
     fn decompress_if_unclaimed(&self) {
@@ -51,8 +58,14 @@ impl LazyBatch {
     }
 
     /// Waits if another thread is decompressing this batch.
-    fn get_plain(&self) -> &Batch {
-        self.plain.get_or_init(|| self.stored.to_checksummed_batch())
+    fn get_plain(&self) -> &DecodedBatch {
+        self.plain.get_or_init(|| match self.stored.decode_operations(self.columns) {
+            Some(operations) => DecodedBatch::Operations(operations),
+            None => {
+                let (batch, operations) = self.stored.to_checksummed_batch();
+                DecodedBatch::Whole(batch, operations)
+            }
+        })
     }
 }
 
@@ -63,9 +76,10 @@ pub(super) fn prefetch_batches<'a>(batches: impl IntoIterator<Item = &'a ReadyBa
         if visited_bytes >= PREFETCH_BYTES_MAX {
             break;
         }
-        visited_bytes += batch.stored.get_record_bytes();
-        if batch.stored.is_compressed() && !batch.is_prefetched.load(Ordering::Relaxed) {
-            work_bytes += batch.stored.get_record_bytes();
+        let decoded_bytes = batch.stored.count_decoded_bytes(batch.columns);
+        visited_bytes += decoded_bytes.max(batch.stored.as_bytes().len());
+        if decoded_bytes > 0 && !batch.is_prefetched.load(Ordering::Relaxed) {
+            work_bytes += decoded_bytes;
             work.push(batch);
         }
     }
@@ -83,16 +97,16 @@ pub(super) fn prefetch_batches<'a>(batches: impl IntoIterator<Item = &'a ReadyBa
 
 pub(super) fn decompress_batches(batches: Vec<ReadyBatch>) -> impl Iterator<Item = OrderedBatch> {
     batches.iter().for_each(|ordered| ordered.batch.decompress_if_unclaimed());
-    batches.into_iter().map(
-        |OrderedBatch { round, first_position, entry_hash, time, lane, batch }| OrderedBatch {
-            round,
-            first_position,
-            entry_hash,
-            time,
-            lane,
-            batch: batch.get_plain().clone(),
-        },
-    )
+    batches.into_iter().map(|ordered| match ordered.batch.get_plain().clone() {
+        DecodedBatch::Whole(batch, operations) => {
+            OrderedBatch { operations, ..ordered.with_batch(batch) }
+        }
+        DecodedBatch::Operations(operations) => {
+            let output = ordered.with_batch(operations.as_records().clone());
+            let unjoined = Some(ordered.batch.stored.clone());
+            OrderedBatch { operations: Some(operations), unjoined, ..output }
+        }
+    })
 }
 
 #[cfg(test)]
@@ -112,13 +126,18 @@ mod tests {
         let ready = Vec::from_iter((0..).zip(&originals).map(|(index, batch)| OrderedBatch {
             time: None,
             lane: None,
+            operations: None,
             round: Round(1),
             first_position: Position(index),
             entry_hash: ChainHash(index),
-            batch: LazyBatch::new(match index % 3 {
-                0 => batch.clone().into(),
-                _ => StoredBatch::compress(batch, usize::MAX).unwrap(),
-            }),
+            unjoined: None,
+            batch: LazyBatch::new(
+                match index % 3 {
+                    0 => batch.clone().into(),
+                    _ => StoredBatch::compress(batch, usize::MAX).unwrap(),
+                },
+                ColumnSelection::All,
+            ),
         }));
         (originals, ready)
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, EntryId, FeedCounters, FeedEntries, LaneId, LogIndex, NodeConfig,
-    NodeId, Outbox, Role, Round, Timestamp,
+    ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedEntries, LaneId, LogIndex,
+    NodeConfig, NodeId, Outbox, Role, Round, Timestamp,
 };
 use lanecast_timing::DetectorClock;
 use lanecast_topology::{FanOutPlan, FeedRoutes};
@@ -38,6 +38,7 @@ pub(crate) struct StreamOptions {
     /// Distinguishes the stream from all others of this node, including those before a restart.
     pub stream_id: u64,
     pub kind: StreamKind,
+    pub columns: ColumnSelection,
     pub lane_credit_bytes: usize,
     /// The shortest silence or lag after which a lane asks another source.
     pub failure_timeout: Duration,
@@ -49,7 +50,8 @@ impl StreamOptions {
         let lane_credit_bytes = (LIVE_CREDIT_BYTES / config.lanes.len())
             .clamp(LANE_CREDIT_BYTES_MIN, LANE_CREDIT_BYTES_MAX);
         let failure_timeout = config.get_failure_timeout();
-        StreamOptions { stream_id, kind, lane_credit_bytes, failure_timeout }
+        let columns = ColumnSelection::All;
+        StreamOptions { stream_id, kind, columns, lane_credit_bytes, failure_timeout }
     }
 }
 
@@ -57,6 +59,7 @@ pub(crate) struct FeedSet {
     stream_id: u64,
     node: NodeId,
     kind: StreamKind,
+    columns: ColumnSelection,
     /// The open lanes.
     lanes: BTreeMap<LaneId, LaneFeed>,
     routes: FeedRoutes,
@@ -86,6 +89,7 @@ impl FeedSet {
             stream_id: options.stream_id,
             node: node.id,
             kind: options.kind,
+            columns: options.columns,
             lanes: BTreeMap::new(),
             routes: Vec::new(),
             member_counts: Vec::new(),
@@ -161,7 +165,7 @@ impl FeedSet {
     /// This replaces any earlier subscription to `lane`.
     pub fn open_lane(&mut self, lane: LaneId, start: EntryId, round: Round) {
         self.close_lane(lane);
-        let buffer = LaneBuffer::new(lane, start, round);
+        let buffer = LaneBuffer::new(lane, start, round, self.columns);
         let route = Route::new(&self.routes[lane.to_index()], self.node);
         let time = self.detector_clock.get_time();
         self.lanes

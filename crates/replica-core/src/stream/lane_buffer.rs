@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 
-use lanecast_protocol::{Entry, EntryId, LaneId, LogEnd, LogIndex, Round};
+use lanecast_protocol::{ColumnSelection, Entry, EntryId, LaneId, LogEnd, LogIndex, Round};
 
 /// The most frontiers that are remembered until their entries arrive. A lane that is further
 /// behind commits through the ID that accompanies each feed message.
@@ -21,7 +21,7 @@ pub(crate) enum FeedError {
     LostMessage { sent_bytes: u64, received_bytes: u64 },
     #[error("the entry at index={0} does not chain to a held entry")]
     BrokenChain(LogIndex),
-    #[error("the entry at index={0} has a wrong checksum or lane")]
+    #[error("the entry at index={0} has a wrong checksum or lane, or lacks a column")]
     InvalidContent(LogIndex),
 }
 
@@ -46,6 +46,8 @@ struct UnconsumedEntry {
 
 pub(crate) struct LaneBuffer {
     lane: LaneId,
+    /// What every entry must have.
+    columns: ColumnSelection,
     /// The first entry of the last round that the consumer has passed. Later skips of that round may
     /// not have arrived yet, and this ID must be the same on every replica.
     consumed: EntryId,
@@ -65,9 +67,10 @@ pub(crate) struct LaneBuffer {
 
 impl LaneBuffer {
     /// Creates an empty buffer for the entries after `start`, which is consumed through `round`.
-    pub fn new(lane: LaneId, start: EntryId, round: Round) -> LaneBuffer {
+    pub fn new(lane: LaneId, start: EntryId, round: Round, columns: ColumnSelection) -> LaneBuffer {
         LaneBuffer {
             lane,
+            columns,
             consumed: start,
             consumed_round: round,
             unconsumed: VecDeque::new(),
@@ -79,6 +82,10 @@ impl LaneBuffer {
             pending_frontiers: VecDeque::new(),
             has_conflict: false,
         }
+    }
+
+    pub fn get_columns(&self) -> ColumnSelection {
+        self.columns
     }
 
     pub fn get_consumed(&self) -> EntryId {
@@ -140,7 +147,7 @@ impl LaneBuffer {
             return Err(FeedError::BrokenChain(id.index));
         }
         entry.batch.add_checksum();
-        if entry.lane != self.lane || !entry.has_valid_content() {
+        if entry.lane != self.lane || !entry.has_valid_columns(self.columns) {
             return Err(FeedError::InvalidContent(id.index));
         }
         while let Some((_, replaced)) =

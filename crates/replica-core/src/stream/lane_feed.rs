@@ -100,6 +100,7 @@ impl LaneFeed {
                 true => FeedPriority::Fallback,
                 false => FeedPriority::Root,
             },
+            columns: self.buffer.get_columns(),
             range_id: range.range_id,
             received_bytes: range.received_bytes,
             credit_end_bytes: range.granted.byte_count,

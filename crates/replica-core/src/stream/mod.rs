@@ -21,9 +21,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use lanecast_merge::{MergedBatch, Merger};
 use lanecast_protocol::{
-    Batch, ChainHash, ClusterConfig, CommitTime, Endpoint, Entry, EntryId, FeedEntries, LaneId,
-    LogEnd, NodeConfig, OrderPoint, Outbox, Position, Round, SnapshotManifest, StoredBatch,
-    Summary, Timestamp,
+    Batch, ChainHash, ClusterConfig, ColumnSelection, CommitTime, Endpoint, Entry, EntryId,
+    FeedEntries, LaneId, LogEnd, NodeConfig, OperationColumn, OrderPoint, Outbox, Position, Round,
+    SnapshotManifest, StoredBatch, Summary, Timestamp,
 };
 
 use decompression::{LazyBatch, ReadyBatch, decompress_batches, prefetch_batches};
@@ -59,6 +59,19 @@ pub(crate) struct OrderedBatch<B = Batch> {
     /// `None` if the batch is from an archive that does not state it.
     pub lane: Option<LaneId>,
     pub batch: B,
+    /// The operation column of `batch`, if its entry has one.
+    pub operations: Option<OperationColumn>,
+    /// The stored columns, if they were not joined. `batch` then has only the records of `operations`.
+    pub unjoined: Option<StoredBatch>,
+}
+
+impl<B> OrderedBatch<B> {
+    /// Returns `batch` at this location in the order.
+    pub fn with_batch<T>(&self, batch: T) -> OrderedBatch<T> {
+        let OrderedBatch { round, first_position, entry_hash, time, lane, .. } = *self;
+        let (operations, unjoined) = (None, None);
+        OrderedBatch { round, first_position, entry_hash, time, lane, batch, operations, unjoined }
+    }
 }
 
 impl OrderedBatch {
@@ -92,6 +105,9 @@ impl From<&SnapshotManifest> for StreamCursor {
 
 pub(crate) struct OrderedStream {
     pub feeds: FeedSet,
+    /// What the consumer reads of the batches that are merged next. It starts as the feeds' selection, which must
+    /// include it. A batch that has these operations is not joined.
+    pub decoded_columns: ColumnSelection,
     trims: BTreeMap<LaneId, TrimReports>,
     merger: BatchMerger,
     /// The batches after `consumed` and through the merger's order point.
@@ -109,12 +125,14 @@ impl OrderedStream {
         start: &StreamCursor,
         options: StreamOptions,
     ) -> OrderedStream {
+        let decoded_columns = options.columns;
         let mut feeds = FeedSet::new(now, config, node, options);
         for (lane, &entry) in (0..).map(LaneId).zip(&start.entries) {
             feeds.open_lane(lane, entry, start.order_point.round);
         }
         OrderedStream {
             feeds,
+            decoded_columns,
             trims: BTreeMap::new(),
             merger: Merger::new(config.lanes.len(), start.order_point),
             ready: VecDeque::new(),
@@ -177,7 +195,9 @@ impl OrderedStream {
                 entry_hash,
                 time,
                 lane: Some(lane),
-                batch: LazyBatch::new(batch),
+                batch: LazyBatch::new(batch, self.decoded_columns),
+                operations: None,
+                unjoined: None,
             });
         });
         self.agreement.compare_merge(self.merger.get_order_point());

@@ -44,7 +44,7 @@ impl LiveChunks {
         if position < gap_end {
             let (mut chunk, mut next_position) = (Chunk::default(), position);
             while next_position < gap_end && chunk.get_byte_count() < CHUNK_BYTES {
-                let ordered = state.recent.find_batch(next_position).expect("it is recent").clone();
+                let ordered = state.recent.read_batch(next_position).expect("it is recent");
                 let (first_position, count) = (ordered.first_position, ordered.batch.get_count());
                 if !state.result_log.read_results(
                     first_position,

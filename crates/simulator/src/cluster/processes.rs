@@ -8,7 +8,10 @@ use lanecast_gateway::Gateway;
 use lanecast_lane::LaneHost;
 use lanecast_merge::Aggregator;
 use lanecast_node_storage::{NodeGeneration, StorageError, StorageOptions, recover_lanes};
-use lanecast_protocol::{ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, Role, Timestamp};
+use lanecast_protocol::{
+    ClusterConfig, Endpoint, IdHasher, NodeConfig, NodeId, OperationLayout, PayloadSplit, Role,
+    Timestamp,
+};
 use lanecast_replica_core::{Forwarder, Relay};
 use lanecast_storage::{DataDirectory, NodeIdentity, WalOptions};
 use rand::RngExt;
@@ -330,7 +333,13 @@ impl Cluster {
         })?;
         let machine = &self.nodes[to_index(node.id)];
         let (disk, generation) = (&machine.disk, machine.open_generation(Some(&recovery), seed)?);
-        let host = LaneHost::new(config, node, recovery, hasher, seed, now);
+        // The binaries of lane nodes may know different state machines, so a log mixes their formats.
+        let payload_split = match seed % 8 {
+            0 | 1 => None,
+            2 => Some(PayloadSplit(&[OperationLayout { tag: 2, fixed_bytes: 9, item_bytes: 0 }])),
+            _ => Some(lanecast_ledger::PAYLOAD_SPLIT),
+        };
+        let host = LaneHost::new(config, node, recovery, hasher, payload_split, seed, now);
         let log_ends =
             host.iter_members().map(|member| (member.get_lane(), member.get_log().get_last().id));
         let log_ends: Vec<_> = log_ends.collect();

@@ -30,6 +30,8 @@ pub(super) struct ReplicaRole {
     /// The first position that a restore has reassigned, while the process has neither served nor
     /// applied anything. Only then may it replace a snapshot at or above it by an earlier one.
     first_unverified_position: Option<Position>,
+    /// Whether the process records whole transactions, as one with a trace does.
+    is_traced: bool,
     store: SnapshotStore,
     /// Each task with the time at which it ends.
     tasks: VecDeque<(Timestamp, DiskTask)>,
@@ -40,6 +42,7 @@ struct AppliedLog<'a> {
     position: &'a mut Position,
     first_unverified_position: &'a mut Option<Position>,
     has_restored: bool,
+    is_traced: bool,
 }
 
 impl ReplicaHost for AppliedLog<'_> {
@@ -51,6 +54,10 @@ impl ReplicaHost for AppliedLog<'_> {
         self.oracle.check_applied_batch(*self.position, applied);
         *self.first_unverified_position = None;
         self.position.0 += u64::from(applied.batch.get_count());
+    }
+
+    fn needs_whole_transactions(&self) -> bool {
+        self.is_traced
     }
 
     fn record_restore(&mut self, position: Position) {
@@ -100,6 +107,7 @@ impl ReplicaRole {
             replica,
             applied_position: status.applied.position,
             first_unverified_position: config.find_first_reassigned_position(0),
+            is_traced: seed.is_multiple_of(2),
             store,
             tasks: VecDeque::new(),
         })
@@ -130,6 +138,7 @@ impl ReplicaRole {
             position: &mut self.applied_position,
             first_unverified_position: &mut self.first_unverified_position,
             has_restored: false,
+            is_traced: self.is_traced,
         };
         let mut effects = ReplicaEffects { outbox, host: &mut log };
         let schedule = self.replica.run_step(now, inputs, completions, &mut effects)?;

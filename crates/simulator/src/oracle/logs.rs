@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use lanecast_protocol::{
-    Entry, EntryId, LaneCheckpoint, LaneId, MemberId, NodeId, Round, Term, WalRecord,
+    BatchFormat, Entry, EntryId, LaneCheckpoint, LaneId, MemberId, NodeId, Round, Term, WalRecord,
 };
 
 use super::Oracle;
@@ -205,6 +205,8 @@ impl Oracle {
             RareState::InheritedCompressedBatch,
             entry.batch.is_compressed() && is_inherited,
         );
+        let has_columns = entry.batch.get_format() == BatchFormat::Columns;
+        coverage.record_if(RareState::InheritedColumnBatch, has_columns && is_inherited);
         coverage.record_if(RareState::MembershipChange, entry.voters.is_some());
         coverage.record_if(RareState::InterruptedMembershipChange, is_interrupted);
 

@@ -1,5 +1,6 @@
 //! The global order and its results, derived from the committed logs.
 
+use lanecast_ledger::PAYLOAD_SPLIT;
 use lanecast_protocol::{
     Batch, ClientId, CommitTime, EntryId, LaneId, Position, ResultCode, Round, RuleVersion,
     StateDigest, StateMachine, Transaction, find_time,
@@ -131,12 +132,12 @@ impl Oracle {
         let transactions = applied.batch.iter().zip(applied.results);
         for (position, (transaction, &result)) in (first_position.0..).zip(transactions) {
             let expected = self.order.transactions.get(position as usize).map(|transaction| {
+                let (id, payload) = match applied.is_whole {
+                    true => (&transaction.id[..], &transaction.payload[..]),
+                    false => (&[][..], PAYLOAD_SPLIT.split_payload(&transaction.payload).0),
+                };
                 (
-                    Transaction {
-                        client_id: transaction.client_id,
-                        id: &transaction.id,
-                        payload: &transaction.payload,
-                    },
+                    Transaction { client_id: transaction.client_id, id, payload },
                     transaction.result,
                     transaction.time,
                 )

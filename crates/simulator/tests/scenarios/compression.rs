@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{Message, Role, StoredBatch};
+use lanecast_protocol::{BatchFormat, Message, Role, StoredBatch};
 use lanecast_simulator::{Cluster, Load};
 
 use crate::support::*;
@@ -16,10 +16,15 @@ fn measure_stored_shares(compression: bool, has_text_memos: bool) -> [f64; 2] {
     let mut topology = build_single_lane_topology();
     (topology.settings.compression, topology.settings.log_cache_mib) = (compression, 0);
     let mut cluster = Cluster::start(topology, 1);
-    let sizes = record_messages(&mut cluster, |envelope| {
+    let sizes = record_messages(&mut cluster, move |envelope| {
         let (mut stored_bytes, mut record_bytes) = (0, 0);
         envelope.message.clone().visit_stored_batches(&mut |batch: &mut StoredBatch| {
+            assert!(compression || !batch.is_compressed());
             stored_bytes += batch.as_bytes().len();
+            if batch.get_format() == BatchFormat::Columns && !batch.is_compressed() {
+                // The header, and the lengths of IDs and memos.
+                stored_bytes -= 64 + 3 * batch.get_count() as usize;
+            }
             record_bytes += batch.get_record_bytes();
         });
         Some((envelope.message.as_feed().is_some(), stored_bytes, record_bytes))

@@ -180,7 +180,8 @@ impl TestReplica {
             order.batches.iter().enumerate().take(batch_count).skip(self.batch_count)
         {
             time.iter().for_each(|&time| self.ledger.set_commit_time(time));
-            self.ledger.apply_batch(Order::get_position(index), batch, &mut Vec::new());
+            let position = Order::get_position(index);
+            apply_declared_columns(&mut self.ledger, position, batch, None, &mut Vec::new());
         }
         self.batch_count = batch_count;
     }
