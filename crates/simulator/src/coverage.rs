@@ -35,6 +35,8 @@ define_rare_states! {
     RuleVersionTransfer,
     /// A batch in columns committed only after a later term had begun.
     InheritedColumnBatch,
+    /// A forwarder sent only the operations of a batch.
+    ForwardedOperations,
     /// A member replaced entries of its log.
     Truncation,
     /// A candidate wrote entries from the suffix of a vote.

@@ -26,6 +26,10 @@ pub struct Topology {
     pub member_count: usize,
     pub lane_node_count: usize,
     pub replica_count: usize,
+    /// This many of the last replicas are apply-only.
+    pub apply_only_replica_count: usize,
+    /// Whether some lane processes store rows, or the columns of a split that is not the ledger's.
+    pub has_mixed_splits: bool,
     /// Dedicated processes; 0 puts the role in every lane node.
     pub gateway_count: usize,
     /// Dedicated processes; 0 puts the role in the first two lane nodes of each region.
@@ -55,6 +59,8 @@ impl Default for Topology {
             member_count: 3,
             lane_node_count: 3,
             replica_count: 3,
+            apply_only_replica_count: 0,
+            has_mixed_splits: true,
             gateway_count: 0,
             aggregator_count: 0,
             relay_count: 0,
@@ -107,6 +113,8 @@ impl Topology {
                 name,
                 region,
                 roles,
+                apply_only: role == Role::Replica
+                    && index + self.apply_only_replica_count >= self.replica_count,
                 ..Default::default()
             }
         });

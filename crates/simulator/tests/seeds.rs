@@ -21,6 +21,7 @@ fn sample_passes_and_reaches_common_states() {
         RareState::ClusterRestored,
         RareState::ExpiredRetry,
         RareState::RestartFromSnapshot,
+        RareState::ForwardedOperations,
     ] {
         assert!(coverage.get_count(state) > 0, "{SEED_COUNT} seeds never reach {state:?}");
     }

@@ -31,6 +31,13 @@ impl Cluster {
             .collect()
     }
 
+    /// Lists the replicas that are not apply-only.
+    pub fn list_full_replicas(&self) -> Vec<NodeId> {
+        let mut replicas = self.list_nodes_with_role(Role::Replica);
+        replicas.retain(|&id| self.config.find_node(id).is_some_and(|node| !node.apply_only));
+        replicas
+    }
+
     pub fn list_lanes(&self) -> Vec<LaneId> {
         self.config.iter_lanes().map(|(lane, _)| lane).collect()
     }

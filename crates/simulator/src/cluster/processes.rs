@@ -335,6 +335,7 @@ impl Cluster {
         let (disk, generation) = (&machine.disk, machine.open_generation(Some(&recovery), seed)?);
         // The binaries of lane nodes may know different state machines, so a log mixes their formats.
         let payload_split = match seed % 8 {
+            _ if !self.topology.has_mixed_splits => Some(lanecast_ledger::PAYLOAD_SPLIT),
             0 | 1 => None,
             2 => Some(PayloadSplit(&[OperationLayout { tag: 2, fixed_bytes: 9, item_bytes: 0 }])),
             _ => Some(lanecast_ledger::PAYLOAD_SPLIT),

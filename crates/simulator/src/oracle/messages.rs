@@ -2,8 +2,8 @@
 
 use hashbrown::{HashMap, HashSet};
 use lanecast_protocol::{
-    AdmissionResult, ConsensusMessage, FeedPriority, GatewayMessage, LaneId, LaneMessage, NodeId,
-    NodeMessage, RelayMessage, ReplicaMessage, Role, Summary, Term, Timestamp,
+    AdmissionResult, BatchFormat, ConsensusMessage, FeedPriority, GatewayMessage, LaneId,
+    LaneMessage, NodeId, NodeMessage, RelayMessage, ReplicaMessage, Role, Summary, Term, Timestamp,
 };
 
 use super::Oracle;
@@ -35,6 +35,9 @@ impl Oracle {
             self.observe_commit(feed.lane, feed.commit);
             let is_forwarded = !is_from_member && !feed.entries.is_empty();
             self.coverage.record_if(RareState::EntriesForwarded, is_forwarded);
+            let mut formats = feed.entries.iter().map(|entry| entry.batch.get_format());
+            let is_partial = formats.any(|format| format == BatchFormat::Operations);
+            self.coverage.record_if(RareState::ForwardedOperations, is_forwarded && is_partial);
         }
         if let Some((_, cursors)) = envelope.message.as_feed_request() {
             for cursor in cursors {

@@ -16,8 +16,8 @@ const TAIL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A replica waits this long for a peer that lacks the results too, and then asks the next.
 const BACKFILL_TIMEOUT_PER_PEER: Duration = Duration::from_millis(500);
 
-fn choose_replica(cluster: &Cluster, random: &mut Random) -> NodeId {
-    choose_item(random, &cluster.list_nodes_with_role(Role::Replica))
+fn choose_full_replica(cluster: &Cluster, random: &mut Random) -> NodeId {
+    choose_item(random, &cluster.list_full_replicas())
 }
 
 /// Sometimes opens a tail or injects an archive fault, on top of the run's other faults.
@@ -32,7 +32,7 @@ pub fn inject_history_fault(injector: &mut FaultInjector<'_>) {
 
 /// Makes one replica's requests to the archive slow, or fail.
 fn inject_archive_fault(injector: &mut FaultInjector<'_>) {
-    let node = choose_replica(injector.cluster, injector.random);
+    let node = choose_full_replica(injector.cluster, injector.random);
     let link = ArchiveLink {
         delay_max: draw_duration(injector.random, 10, 8000),
         failure_ratio: choose_item(injector.random, &[0.0, 0.0, 0.3, 1.0]),
@@ -45,7 +45,11 @@ fn inject_archive_fault(injector: &mut FaultInjector<'_>) {
 
 fn open_tail(FaultInjector { cluster, random, .. }: &mut FaultInjector<'_>) {
     let from = Position(random.random_range(0..=cluster.get_order().len() as u64));
-    cluster.open_tail(choose_replica(cluster, random), ClientId(random.random_range(1..4)), from);
+    cluster.open_tail(
+        choose_full_replica(cluster, random),
+        ClientId(random.random_range(1..4)),
+        from,
+    );
 }
 
 /// Requires a converged cluster without faults. The archive must reach the end of the order, and a
@@ -58,7 +62,7 @@ pub fn check_history(cluster: &mut Cluster, random: &mut Random) {
             cluster.get_archived_position() >= end
         });
     }
-    let (replica, mut from) = (choose_replica(cluster, random), Position(0));
+    let (replica, mut from) = (choose_full_replica(cluster, random), Position(0));
     // Until then the replica refuses the tail as `Unavailable`, and a client would use another one.
     let replica_count = cluster.list_nodes_with_role(Role::Replica).len() as u32;
     let backfill_timeout = BACKFILL_TIMEOUT_PER_PEER * (replica_count + 2);
@@ -106,7 +110,7 @@ pub fn check_emptied_replicas(cluster: &mut Cluster, load: Load, random: &mut Ra
     }
     for _ in 0..3 {
         cluster.run_for(draw_duration(random, 200, 3200));
-        let replica = choose_replica(cluster, random);
+        let replica = choose_item(random, &cluster.list_nodes_with_role(Role::Replica));
         cluster.restart_node(replica);
     }
     cluster.heal_all();

@@ -34,8 +34,11 @@ pub struct RunReport {
 /// Runs `seed`. Panics if a promise is violated, or if the product panics.
 pub fn run_seed(seed: u64) -> RunReport {
     let mut random = Random::seed_from_u64(seed);
-    let (mut topology, load) = (setup::draw_topology(&mut random), setup::draw_load(&mut random));
+    let (mut topology, mut load) =
+        (setup::draw_topology(&mut random), setup::draw_load(&mut random));
     setup::add_trees(&mut topology, &mut Random::seed_from_u64(seed ^ (1 << 63)));
+    let kind_random = &mut Random::seed_from_u64(seed ^ (1 << 61));
+    setup::add_apply_only_replicas(&mut topology, &mut load, kind_random);
     topology.id_index = setup::draw_id_index_options(&mut Random::seed_from_u64(seed ^ (1 << 62)));
     tracing::info!(seed, ?topology, ?load, "run");
     let mut cluster = Cluster::new(topology.clone(), random.random());

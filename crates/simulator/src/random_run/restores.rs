@@ -137,7 +137,7 @@ fn check_subscriber(
             && cluster.get_order().get(..kept_count) == lost_order.get(..kept_count),
         "violation of P1: the order below first_position={first_position} has changed"
     );
-    let replica = choose_item(random, &cluster.list_nodes_with_role(Role::Replica));
+    let replica = choose_item(random, &cluster.list_full_replicas());
     let from = Position(random.random_range(0..=lost_order.len() as u64));
     let tail = cluster.open_tail_in_epoch(replica, ClientId::OPERATOR, from, lost_epoch);
     cluster.run_for(Duration::from_millis(100));

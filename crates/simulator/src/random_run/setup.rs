@@ -28,6 +28,8 @@ pub fn draw_topology(random: &mut Random) -> Topology {
         gateway_count: choose_item(random, &[0, 0, 2]),
         aggregator_count: choose_item(random, &[0, 0, 2]),
         relay_count: 0,
+        apply_only_replica_count: 0,
+        has_mixed_splits: true,
         retention: RetentionConfig {
             log_retention_s: choose_item(random, &[0.0, 0.0, 0.5]),
             checkpoint_interval_s: choose_item(random, &[0.05, 0.05, 0.3, 5.0]),
@@ -65,6 +67,17 @@ pub fn add_trees(topology: &mut Topology, random: &mut Random) {
             topology.replica_count += choose_item(random, &[0, 2]);
         }
         _ => {}
+    }
+}
+
+/// In one run of four, adds apply-only replicas, sometimes enough for trees, and memos that make most
+/// batches large enough for columns.
+pub fn add_apply_only_replicas(topology: &mut Topology, load: &mut Load, random: &mut Random) {
+    if random.random_bool(0.25) {
+        let tree_replica_count = 3 * topology.region_count + 1;
+        topology.apply_only_replica_count = choose_item(random, &[1, 1, 2, 3, tree_replica_count]);
+        topology.replica_count += topology.apply_only_replica_count;
+        load.memo_bytes_max = load.memo_bytes_max.max(2000);
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod admission;
 mod aggregators;
+mod apply_only;
 mod archive;
 mod clocks;
 mod commit_times;

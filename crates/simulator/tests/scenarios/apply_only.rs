@@ -1,0 +1,139 @@
+//! Replicas that receive only the operations of batches, beside ones that receive every byte.
+
+use std::time::Duration;
+
+use lanecast_protocol::{
+    BatchFormat, ColumnSelection, Endpoint, EntryId, FeedCursor, FeedPriority, LogIndex, NodeId,
+    NodeMessage, RelayMessage, ReplicaMessage, Role,
+};
+use lanecast_simulator::{Cluster, Envelope, Load, Topology};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const LOAD: Load =
+    Load { rate: 1000.0, retry_ratio: 0.0, conflict_ratio: 0.0, memo_bytes_max: 4000 };
+
+/// Starts two full replicas per region, and enough apply-only ones for a tree.
+fn start_cluster(log_cache_mib: u64) -> (Cluster, Vec<NodeId>) {
+    let mut topology =
+        Topology { replica_count: 21, apply_only_replica_count: 15, ..Topology::default() };
+    (topology.settings.compression, topology.settings.log_cache_mib) = (false, log_cache_mib);
+    topology.has_mixed_splits = false;
+    let mut cluster = Cluster::start(separate_roles(topology), 1);
+    cluster.start_load(LOAD);
+    cluster.run_for(SECOND);
+    let apply_only = cluster.list_nodes_with_role(Role::Replica).split_off(6);
+    (cluster, apply_only)
+}
+
+/// Returns the share of the batches' bytes that `replicas` receive during `run`, and whether one of them has
+/// forwarded a partial batch to another node.
+fn measure_received_share(
+    cluster: &mut Cluster,
+    replicas: &[NodeId],
+    run: impl FnOnce(&mut Cluster),
+) -> (f64, bool) {
+    let replicas = replicas.to_vec();
+    let feeds = record_messages(cluster, move |envelope| {
+        let feed = envelope.message.as_feed()?;
+        let is_forwarded = replicas.contains(&envelope.source.node);
+        replicas.contains(&envelope.destination.node).then(|| (is_forwarded, feed.entries.clone()))
+    });
+    run(cluster);
+    let (mut received_bytes, mut record_bytes, mut has_forwarded) = (0, 0, false);
+    for (is_forwarded, entries) in feeds.take() {
+        for batch in entries.iter().map(|entry| &entry.batch) {
+            received_bytes += batch.as_bytes().len();
+            record_bytes += batch.get_record_bytes();
+            has_forwarded |= is_forwarded && batch.get_format() == BatchFormat::Operations;
+        }
+    }
+    assert!(record_bytes > 1 << 20, "record_bytes={record_bytes}");
+    (received_bytes as f64 / record_bytes as f64, has_forwarded)
+}
+
+#[track_caller]
+fn assert_equal_hashes(cluster: &mut Cluster) {
+    cluster.stop_load();
+    cluster.wait_until_converged(TIMEOUT);
+    let hashes =
+        Vec::from_iter(cluster.list_nodes_with_role(Role::Replica).into_iter().map(|node| {
+            let status = cluster.find_replica(node).expect("every replica runs").build_status();
+            (status.applied.position, status.chain_hash, status.state_digest, status.halt_reason)
+        }));
+    assert!(hashes.iter().all(|hash| *hash == hashes[0] && hash.3.is_none()), "{hashes:?}");
+}
+
+#[test]
+fn apply_only_replicas_receive_and_forward_only_operations() {
+    let (mut cluster, apply_only) = start_cluster(16);
+    let (share, has_forwarded) =
+        measure_received_share(&mut cluster, &apply_only, |cluster| cluster.run_for(SECOND));
+    assert!(share < 0.1 && has_forwarded, "share={share} has_forwarded={has_forwarded}");
+    let full = &cluster.list_nodes_with_role(Role::Replica)[..6];
+    let (share, _) = measure_received_share(&mut cluster, full, |cluster| cluster.run_for(SECOND));
+    assert!(share >= 1.0, "share={share}");
+    assert_equal_hashes(&mut cluster);
+}
+
+#[test]
+fn apply_only_replicas_catch_up_on_operations_from_the_disks() {
+    let (mut cluster, apply_only) = start_cluster(0);
+    apply_only.iter().for_each(|&node| cluster.cut_power(node));
+    cluster.run_for(SECOND);
+    let (share, _) = measure_received_share(&mut cluster, &apply_only, |cluster| {
+        cluster.list_nodes().into_iter().for_each(|node| cluster.restart_node(node));
+        cluster.run_for(SECOND);
+        assert_equal_hashes(cluster);
+    });
+    assert!(share < 0.1, "share={share}");
+}
+
+#[test]
+fn apply_only_forwarder_refuses_a_consumer_that_needs_other_columns() {
+    const STREAM_ID: u64 = 7;
+    let (mut cluster, apply_only) = start_cluster(16);
+    let [source, destination] = [cluster.list_nodes_with_role(Role::Replica)[0], apply_only[0]]
+        .map(|node| Endpoint { node, role: Role::Replica });
+    let replies =
+        record_messages(&mut cluster, |envelope| match envelope.message.as_relay_message()? {
+            RelayMessage::Feed(feed) if feed.stream_id == STREAM_ID => Some(None),
+            &RelayMessage::FeedTrimmed { stream_id: STREAM_ID, first_index, .. } => {
+                Some(Some(first_index))
+            }
+            _ => None,
+        });
+    for columns in [ColumnSelection::All, ColumnSelection::Operations { split_fingerprint: 1 }] {
+        let cursor = FeedCursor {
+            lane: LANE,
+            priority: FeedPriority::Fallback,
+            columns,
+            range_id: 1,
+            received_bytes: 0,
+            credit_end_bytes: u64::MAX,
+            committed: cluster.get_committed_entries(LANE).last().unwrap().compute_id(),
+            last_index: LogIndex(u64::MAX),
+            frontier: EntryId::default(),
+        };
+        let request = RelayMessage::FeedRequest { stream_id: STREAM_ID, cursors: vec![cursor] };
+        let message = NodeMessage::Replica(ReplicaMessage::Relay(request));
+        cluster.inject_message(Envelope { source, destination, message, generation_id: 0 });
+        cluster.run_for(SECOND / 4);
+        assert_eq!(replies.take(), [Some(LogIndex(u64::MAX))]);
+    }
+}
+
+/// A process keeps its kind until it restarts, while its peers route by the new revision.
+#[test]
+fn replicas_follow_while_their_kinds_change() {
+    let (mut cluster, apply_only) = start_cluster(16);
+    cluster
+        .revise_config(|config| config.nodes.iter_mut().for_each(|node| node.apply_only = false));
+    cluster.distribute_config();
+    for &node in &apply_only[..6] {
+        cluster.restart_node(node);
+        cluster.run_for(SECOND / 2);
+    }
+    assert_equal_hashes(&mut cluster);
+}
