@@ -1,13 +1,10 @@
 # Batches as columns
 
-**The product does not have this format yet.** A branch from `61c9ec98` implements it, and has the benchmark; `git show e76b28d7:journal/patches/columns.patch | git am -3` applies it. It is left out because it [slows replicas that take every byte](#what-the-implementation-costs),
-and because its checks are incomplete.
-
 ## Problem
 
 On 95 separate machines the order held 1.5 million tx/s, and none of one region's 40 replicas followed it. The stream is 390 MB/s. Plain TCP gave the
 median machine 333 and the slowest 86. With transactions of 64 bytes, 39 replicas followed. The ledger reads only the client and 25 bytes of a transfer,
-but a replica has to receive the ID and the memo too, because one checksum covers the whole batch.
+but a replica had to receive the ID and the memo too, because one checksum covered the whole batch.
 
 ## Measurements
 
@@ -27,7 +24,7 @@ UUIDs: one lane and round at 1.5 million tx/s. Except for apply, the input is in
 In batches of 25, `text` compresses to 105.0 bytes as rows, and to 14.2 and 65.3 as operations and memos. BLAKE3 then takes 251 to 266 ns for the three columns, because
 its vector code needs several KiB. A prototype without checksums split a batch in 17 to 33 ns, and joined it in 14 to 26.
 
-## What the implementation costs
+## What the first implementation cost
 
 The same benchmark with the real types, nine runs, on a machine that was busier still. Apply reads its input from memory, uses 10 million accounts, and includes decoding and
 verifying the entry. It leaves out the network and TLS. The three ledgers end with equal digests.
@@ -51,8 +48,8 @@ other work was heavy, and the one summary that was read had a late generator and
 | Replicas | 0.37, 0.36, 0.39 | 0.40, 0.40, 0.43 | 0.39, 0.44, 0.53 | 0.44, 0.44, 0.49 |
 
 **Replicas use 10% more CPU with `random` memos, in each pair.** The wrong guess was that the ledger's denser input would pay for the join. It saves about 9 ns, and the join costs 20 to 66: it copies
-every byte, where rows were used in place. The remedy is not to join for apply. `OrderedBatch` and `RecentBatches` should keep the stored columns, and a tail, the archiver or the indexer should join what it reads.
-Members join too, for the ID index; they could hash the operation and the memo in sequence instead.
+every byte, where rows were used in place. The [remedy](#no-join-for-apply) is not to join for apply.
+Members still join, for the ID index; they could hash the operation and the memo in sequence instead.
 
 ## The content hash stays CRC-64
 
@@ -84,7 +81,7 @@ The input of `apply_batch` is *defined* as the table applied to the whole transa
 entries of earlier releases, the archive, lane nodes with another binary, and a second state machine on the same order. A payload with an unknown tag or a truncated operation has no memo, so the ledger
 sees all of it, and its result stays `malformed_operation`. The leader's round trip also compares each operation's end, since wrong ends still join to the right rows.
 
-The ledger with statements reads IDs in `apply_batch`. It would have to declare nothing, and a lane node that runs it would then store rows. On the branch its index gets whole transactions through `HistoryIndex::index_batch`.
+The ledger with statements read IDs in `apply_batch`. It would have had to declare nothing, and a lane node that runs it would then have stored rows. Its index now gets whole transactions through `HistoryIndex::index_batch`.
 
 ## The layout
 
@@ -93,32 +90,43 @@ The ledger with statements reads IDs in `apply_batch`. It would have to declare 
 | One buffer: header, operations, IDs, memos | Any subset of columns | IDs and memos are useless without the client, which is in the operations. Each useful subset is then a prefix: one slice. |
 | Operations are records with an empty ID | A packed column of 29 to 31 bytes | The column *is* a `Batch`: no copy, and `apply_batch` keeps its signature. |
 | A batch below 1 KiB stays rows | Always columns | The header has 64 bytes. Sending such batches whole costs at most 8 MB/s with 64 lanes. |
-| A column is compressed if that saves a fifth of the *batch* | A fifth of the column | That would compress the operations of `random` traffic: about 200 ns on the leader and 60 on every member and replica, for 20 of 260 bytes. |
+| A column is compressed if that saves a fifth of the *batch*, unless the cluster has apply-only replicas | A fifth of the column | That would compress the operations of `random` traffic: about 200 ns on the leader and 60 on every member and replica, for 20 of 260 bytes. |
 | A partial batch has its own flag in the message | Only its own type | Its test showed that an unflagged prefix can parse as rows, and so decode as a whole entry. |
 | The archive keeps rows | Columns | It stores each entry's chain hash, and never recomputes it. Its readers need all bytes. |
 
 With that threshold a `text` posting takes 104.9 bytes instead of 95.7. Compressing its operations too would give 85.0. Both are derived from the table.
 
-## Design of apply-only feeds
+## No join for apply
 
-None of this is built. The branch has `PartialEntry`, its codec and its verification, and no message has one.
+| Option | Verdict |
+|---|---|
+| Always join, on helper threads | The first implementation: 10% more CPU, and a copy of 390 MB/s that a replica without readers never uses |
+| Never join before apply; each reader joins | Tails, the archiver and a trace would each join, and decompress memos on the apply thread |
+| A lazy cell of rows beside the columns | Doubles the 768 MiB of recent batches on a replica with subscribers |
+| **Join ahead only while something reads every batch** | Chosen |
 
-1. **A node's kind is in the cluster file:** operations, operations and IDs, or all. A `FeedCursor` names that `ColumnSet` and the split's fingerprint.
-2. **A source answers with `PartialEntry::from_entry`, or with the whole entry if that returns `None`.** A feed therefore carries an enum of both. The consumer extracts operations from a whole entry, so old logs, small
-   batches and a changed table cost bandwidth and nothing else. Credit counts the bytes sent. Both kinds have the same `EntryId`, so commit, truncation, summaries and the order chain need no change.
-3. **A forwarder serves only consumers that need no more than it has.** Each kind gets its own trees, and a consumer that falls back ranks only such sources and the lane's members.
-4. **An apply-only replica has no `RecentBatches`, tails, archiver or statements**, and says so in its status, so that clients route readers elsewhere. It still confirms results and serves snapshots and queries.
-5. **Trimming must not count apply-only replicas as holders of history.**
-6. **A trace fingerprints IDs and payloads.** An apply-only replica can be compared only by its chain hash and digest, which suffices if a full replica has a trace.
-7. **The operations are 48 MB/s at 1.5 million tx/s, and 96 at 3 million.** The slowest machine received 60 to 90. For 3 million, compress them (36 MB/s) once the cluster file has an apply-only replica. The format allows it.
-8. **A lane node with `lanecast node` cannot split for another state machine.** It stores rows, so put the table into the cluster file.
-9. **Readers by lane** can use whole entries of those lanes only, beside the operations of all lanes for results. Readers by bank gain nothing from columns, because a batch mixes banks.
+A replica with a tail, an archive writer, a history index or a trace joins on its helper threads, as it decompresses. Any other applies the operation column in place and keeps the stored columns as its recent
+batches. The first reader that arrives joins those. A join checks the columns' CRCs after it has computed the CRC of the rows, so no byte is ever without a checksum.
 
-## Before the branch is applied
+## Apply-only feeds
 
-The format adds no wait, and changes nothing in availability.
+A `FeedCursor` names all columns, or the operations with a split's fingerprint. The source slices the header and the first column from the stored bytes, in constant time. Rows, which
+include small batches, control records and the logs of earlier releases, and the columns of another split are sent whole. They cost bandwidth and nothing else.
 
-1. Remove the join from the apply path, and measure again on a quiet machine.
-2. Give the format new versions if 0.4.0 has been released. The branch extends WAL version 4 and node wire version 2. Write the fixture and a wire sample.
-3. Keep the in-memory checksums of a replica's batches across the join, and extend them to the operation column.
-4. Run the whole CI, with 2,000 seeds and the fuzz targets. Add a process test of a 4 MiB batch of tiny transactions, which takes up to 5.5 MiB as columns.
+| Choice | Alternative | Why |
+|---|---|---|
+| A partial batch is a form of `StoredBatch` | A type `PartialEntry`, as in the first implementation | Lane buffers, caches, credit and the merge would all need an enum of both. The 115 lines of that type are deleted. Three checks replace the compiler's: only a feed decodes the form, `has_valid_content` rejects it in consensus and in the log's writer, and a consumer accepts only its own selection. |
+| Two selections | Also operations with IDs | Statements need memos too, so nothing would use it. |
+| A forwarder refuses what it lacks with `FeedTrimmed` | A new message | The consumer already skips a source that lacks an entry. Routes avoid the case, except between a revision and a restart. |
+| History streams take whole entries on every replica | The replica's selection | Their readers need IDs and memos, except for the rare repair of results. |
+| A disk read takes tokens for all columns | For the bytes sent | The budget would let a backlog read 8 times as much from a member's disk. |
+| With apply-only replicas, the leader compresses operations that shrink by a fifth | Only above some rate | No rate has to be estimated. The node's compression budget covers it, at 32 bytes per transaction. |
+
+RESULTS
+
+## Cost
+
+The format adds no wait. An apply-only replica can read only from its own kind, a full forwarder or a member, and a full replica not from an apply-only one.
+
+Not built: a lane node with `lanecast node` cannot split for another state machine, and stores rows; the table would have to be in the cluster file. Members read all columns from disk for a backlog.
+A batch of 4 MiB of tiny transactions takes 5.5 MiB as columns; the log is tested with one, and processes are not, since no round admits 524,288 transactions.

@@ -120,3 +120,43 @@ impl RecentBatches {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::{Batch, BatchFormat, ChainHash, ClientId, PayloadSplit, Transaction};
+
+    use super::*;
+
+    /// Stores a batch as columns, adds `last_byte_mask` to its last memo, and reads it back.
+    fn check_round_trip(last_byte_mask: u8) {
+        const SPLIT: PayloadSplit = lanecast_ledger::PAYLOAD_SPLIT;
+        let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: &[2; 40] };
+        let batch = Batch::from_iter([transaction; 3]);
+        let mut bytes = StoredBatch::split(&batch, SPLIT, usize::MAX).as_bytes().to_vec();
+        *bytes.last_mut().unwrap() ^= last_byte_mask;
+        let mut recent = RecentBatches::new(Duration::from_millis(8));
+        recent.push_batch(OrderedBatch {
+            round: Round(1),
+            first_position: Position(5),
+            entry_hash: ChainHash(0),
+            time: None,
+            lane: None,
+            batch: StoredBatch::from_bytes(bytes.into(), BatchFormat::Columns).unwrap(),
+            operations: None,
+            unjoined: None,
+        });
+        let read_batch = |position| recent.read_batch(Position(position)).map(|read| read.batch);
+        assert_eq!([4, 5, 7, 8].map(read_batch), [None, Some(batch.clone()), Some(batch), None]);
+    }
+
+    #[test]
+    fn a_reader_gets_the_whole_transactions_of_unjoined_columns() {
+        check_round_trip(0);
+    }
+
+    #[test]
+    #[should_panic(expected = "corrupt in this process's memory")]
+    fn a_memo_that_changes_before_the_join_stops_the_process() {
+        check_round_trip(1);
+    }
+}

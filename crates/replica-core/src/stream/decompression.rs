@@ -154,6 +154,21 @@ mod tests {
     }
 
     #[test]
+    fn selected_operations_are_used_in_place_and_other_columns_are_joined() {
+        let split = lanecast_ledger::PAYLOAD_SPLIT;
+        let (originals, ready) = build_batches(1);
+        let stored = StoredBatch::split(&originals[0], split, usize::MAX);
+        let [unjoined, joined] = [split.select_operations(), ColumnSelection::All].map(|columns| {
+            let ready = ready[0].with_batch(LazyBatch::new(stored.clone(), columns));
+            decompress_batches(vec![ready]).next().unwrap()
+        });
+        assert!(stored.as_bytes().as_ptr_range().contains(&unjoined.batch.as_bytes().as_ptr()));
+        assert_eq!(unjoined.batch, split.extract_operations(&originals[0]));
+        assert_eq!([unjoined.unjoined, joined.unjoined], [Some(stored), None]);
+        assert_eq!(joined.batch, originals[0]);
+    }
+
+    #[test]
     fn repeated_calls_prefetch_no_more_than_the_limit() {
         let (_, ready) = build_batches(250);
         (0..3).for_each(|_| prefetch_batches(&ready));

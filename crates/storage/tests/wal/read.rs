@@ -3,8 +3,11 @@
 use std::sync::mpsc;
 use std::thread;
 
-use lanecast_protocol::limits::BATCH_BYTES_MAX;
-use lanecast_protocol::{Batch, LaneId, WalRecord};
+use lanecast_protocol::limits::{BATCH_BYTES_MAX, FRAME_BYTES_MAX};
+use lanecast_protocol::{
+    Batch, ClientId, Entry, EntryId, LaneId, PayloadSplit, Round, StoredBatch, Term, Transaction,
+    WalRecord,
+};
 use lanecast_storage::WalOptions;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -54,6 +57,28 @@ fn sync_larger_than_a_group_is_split() {
 
     let log = OpenLog::open(&directory, options).unwrap();
     assert_eq!(log.replayed, records);
+    model.assert_reads_match(&log.reader, &mut StdRng::seed_from_u64(0));
+}
+
+/// Columns add 3 bytes to each record of 8, so this batch exceeds `BATCH_BYTES_MAX` by the most.
+#[test]
+fn largest_batch_in_columns_is_written_and_read() {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_real_directory(root.path());
+    let transaction = Transaction { client_id: ClientId(1), id: b"i", payload: b"" };
+    let batch = Batch::from_iter(std::iter::repeat_n(transaction, BATCH_BYTES_MAX / 8));
+    let stored = StoredBatch::split(&batch, PayloadSplit(&[]), usize::MAX);
+    assert!((BATCH_BYTES_MAX * 11 / 8..FRAME_BYTES_MAX / 2).contains(&stored.as_bytes().len()));
+    let mut model = Model::default();
+    for lane in (0..LANE_COUNT).map(LaneId) {
+        let entry = Entry::new(lane, Term(0), EntryId::default(), Round(1), None, stored.clone());
+        model.apply_record(WalRecord::Entry(entry));
+    }
+    let options = WalOptions::default();
+    OpenLog::open(&directory, options).unwrap().commit_records(&model.records).unwrap();
+
+    let log = OpenLog::open(&directory, options).unwrap();
+    assert_eq!(log.replayed, model.records);
     model.assert_reads_match(&log.reader, &mut StdRng::seed_from_u64(0));
 }
 
