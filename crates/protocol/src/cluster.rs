@@ -127,6 +127,10 @@ pub struct NodeConfig {
     pub statements: bool,
     /// The size beyond which the replica removes its oldest statements.
     pub statement_limit_mib: Option<u64>,
+    /// Whether the node's replica receives only the bytes that its state machine reads. It then serves
+    /// no tails, statements or archive. Every other replica is a *full* one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub apply_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -162,6 +166,11 @@ impl LaneRouter {
 }
 
 impl NodeConfig {
+    /// Returns whether the node has a replica that receives every byte of every transaction.
+    pub fn is_full_replica(&self) -> bool {
+        self.roles.contains(&Role::Replica) && !self.apply_only
+    }
+
     /// Returns the host of `address`. Nodes with equal hosts are on one machine.
     pub fn get_host(&self) -> &str {
         self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
