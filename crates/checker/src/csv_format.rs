@@ -73,6 +73,7 @@ impl HistoryFormat for CsvFormat {
             if position != first_position + records.len() as u64 || row_us != applied_us {
                 if !records.is_empty() {
                     visit(Block {
+                        has_only_results: false,
                         hashed_records: None,
                         first_position,
                         applied_us,
@@ -90,7 +91,13 @@ impl HistoryFormat for CsvFormat {
             Ok(())
         })?;
         if !records.is_empty() {
-            visit(Block { hashed_records: None, first_position, applied_us, records: &records });
+            visit(Block {
+                hashed_records: None,
+                has_only_results: false,
+                first_position,
+                applied_us,
+                records: &records,
+            });
         }
         Ok(())
     }

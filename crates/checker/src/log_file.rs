@@ -36,6 +36,10 @@ impl Record {
         xxh3_64_with_seed(words.as_flattened(), seed)
     }
 
+    pub fn remove_fingerprints(self) -> Record {
+        Record::new(0, 0, self.get_result())
+    }
+
     pub fn get_result(self) -> u16 {
         (self.payload_and_result >> 48) as u16
     }
@@ -48,6 +52,8 @@ pub(crate) struct Block<'a> {
     /// Empty if the block has `hashed_records`.
     pub records: &'a [Record],
     pub hashed_records: Option<HashedRecords>,
+    /// Whether the fingerprints of `records` are 0, because an apply-only replica wrote them.
+    pub has_only_results: bool,
 }
 
 impl Block<'_> {

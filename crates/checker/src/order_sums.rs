@@ -2,7 +2,8 @@
 //!
 //! Each side adds a hash of every (position, ID, payload, result) to the sum of its block of
 //! positions. Sums of disjoint sets of clients add up. Equal counts and sums show that the replica
-//! applied exactly the answered transactions, each once, at the stated position.
+//! applied exactly the answered transactions, each once, at the stated position. A second sum has only
+//! the positions and results of rejections, which is all that the trace of an apply-only replica states.
 
 use std::path::Path;
 
@@ -21,6 +22,7 @@ const BLOCK_COUNT_MAX: u64 = 1 << 20;
 struct BlockSum {
     count: u64,
     sum: u64,
+    rejection_sum: u64,
 }
 
 /// The count and the sum of hashes of a set of transactions, per 65,536 positions.
@@ -29,20 +31,31 @@ pub struct OrderSums {
     blocks: Vec<BlockSum>,
     /// The position of the snapshot that a replica's trace continues, or 0.
     first_position: u64,
+    /// Whether the trace is that of an apply-only replica.
+    has_only_results: bool,
 }
 
 impl OrderSums {
     pub(crate) fn add_record(&mut self, position: u64, record: Record) {
         let index = (position / BLOCK_POSITION_COUNT).min(BLOCK_COUNT_MAX - 1) as usize;
-        self.add_block(index, BlockSum { count: 1, sum: record.compute_hash(position, 0) });
+        let sum = if self.has_only_results { 0 } else { record.compute_hash(position, 0) };
+        let rejection_sum = match record.get_result() {
+            0 => 0,
+            _ => record.remove_fingerprints().compute_hash(position, 0),
+        };
+        self.add_block(index, BlockSum { count: 1, sum, rejection_sum });
     }
 
-    fn add_block(&mut self, index: usize, BlockSum { count, sum }: BlockSum) {
+    fn add_block(&mut self, index: usize, BlockSum { count, sum, rejection_sum }: BlockSum) {
         if self.blocks.len() <= index {
             self.blocks.resize(index + 1, BlockSum::default());
         }
         let block = &mut self.blocks[index];
-        *block = BlockSum { count: block.count + count, sum: block.sum.wrapping_add(sum) };
+        *block = BlockSum {
+            count: block.count + count,
+            sum: block.sum.wrapping_add(sum),
+            rejection_sum: block.rejection_sum.wrapping_add(rejection_sum),
+        };
     }
 
     /// Adds the transactions of other clients.
@@ -59,10 +72,16 @@ impl OrderSums {
         self.first_position > 0
     }
 
+    /// Returns whether the sums lack IDs and payloads.
+    pub fn has_only_results(&self) -> bool {
+        self.has_only_results
+    }
+
     /// Compares these sums, of the answers of all clients, with those that `replica` has `applied`.
     /// Of a block that starts before the replica's snapshot, only the count is compared.
     pub fn compare_with_replica(&self, replica: &str, applied: &OrderSums) -> Option<Violation> {
         let mut violations = ViolationSet::default();
+        let has_only_results = applied.has_only_results;
         let restored_block_count =
             applied.first_position.div_ceil(BLOCK_POSITION_COUNT).min(BLOCK_COUNT_MAX);
         for index in
@@ -75,6 +94,8 @@ impl OrderSums {
                 [self, applied].map(|sums| sums.blocks.get(index).copied().unwrap_or_default());
             if restored_count > 0 {
                 applied = BlockSum { count: restored_count + applied.count, ..answered };
+            } else if has_only_results {
+                applied.sum = answered.sum;
             }
             if answered != applied {
                 violations.record(ViolationKind::DifferentSums, || {
@@ -106,10 +127,11 @@ pub fn sum_traces(trace_directory: &Path) -> Result<Vec<TraceSums>, CheckError> 
         let mut sums = OrderSums::default();
         for file in files {
             let first_position = file.read_start().map_or(0, |start| start.end_position);
-            sums = OrderSums { blocks: Vec::new(), first_position };
+            sums = OrderSums { blocks: Vec::new(), first_position, has_only_results: false };
             let (mut points, mut end_position) = (Vec::new(), first_position);
             TraceFormat.read_blocks(&file.path, &mut |block| {
                 let position = block.first_position;
+                sums.has_only_results |= block.has_only_results;
                 if position != end_position {
                     violations.record(ViolationKind::Gap, || {
                         format!(

@@ -14,7 +14,7 @@ use crate::{Attempt, CheckError, Timeline, TimelinePoint, ViolationKind};
 pub(crate) struct ScannedLog<'a> {
     pub file: &'a LogFile,
     /// The positions from the log's first record to its first gap or its end. Empty if it has
-    /// a hashed block.
+    /// a block without fingerprints.
     pub consecutive_range: Range<u64>,
     pub timeline: Timeline,
 }
@@ -43,11 +43,11 @@ fn scan_log<'a>(
     let mut points = Vec::from_iter(file.read_start());
     let start = points.first().map_or(0, |point| point.end_position);
     let (mut consecutive_range, mut has_gap) = (start..start, false);
-    let mut is_hashed = false;
+    let mut lacks_fingerprints = false;
     format.read_blocks(&file.path, &mut |block| {
         let position = block.first_position;
         let end_position = block.get_end_position();
-        is_hashed |= block.hashed_records.is_some();
+        lacks_fingerprints |= block.hashed_records.is_some() || block.has_only_results;
         match points.last().map(|point| point.end_position) {
             None => consecutive_range = position..end_position,
             Some(expected) if position != expected => {
@@ -62,7 +62,7 @@ fn scan_log<'a>(
         points.push(TimelinePoint { end_position, applied_us: block.applied_us });
     })?;
     let first_position = consecutive_range.start;
-    if is_hashed {
+    if lacks_fingerprints {
         consecutive_range.end = first_position;
     }
     // A later incarnation may start from a snapshot.
@@ -163,13 +163,17 @@ fn compare_log(
             }
         }
         for (position, &record) in positions.zip(records) {
-            if record != expected_records[position] {
+            let expected = match block.has_only_results {
+                true => expected_records[position].remove_fingerprints(),
+                false => expected_records[position],
+            };
+            if record != expected {
                 violations.record(ViolationKind::Divergence, || {
                     format!(
                         "at position={position}, {file} applied {} and {} applied {}",
                         format.describe_record(record),
                         order.get_source(position),
-                        format.describe_record(expected_records[position]),
+                        format.describe_record(expected),
                     )
                 });
             } else if let Some(start_us) = submissions.get_unrefused_start_us(position)

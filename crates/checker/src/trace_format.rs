@@ -14,6 +14,9 @@ const RECORD_BYTES: usize = 16;
 const BLOCK_RECORD_COUNT_MAX: u64 = 1 << 24;
 /// Set in the `count` of a block that has the hash of its records instead of them.
 const HASHED_BLOCK_FLAG: u64 = 1 << 31;
+/// Set in the `count` of a block that has the number of its rejections, and the offset and result of each.
+const RESULT_BLOCK_FLAG: u64 = 1 << 30;
+const REJECTION_BYTES: usize = 6;
 
 pub(crate) struct TraceFormat;
 
@@ -33,19 +36,58 @@ impl HistoryFormat for TraceFormat {
             let first_position = decode_integer(&header[..8]);
             let applied_us = decode_integer(&header[8..16]);
             let flagged_count = decode_integer(&header[16..]);
-            let count = flagged_count & !HASHED_BLOCK_FLAG;
+            let has_only_results =
+                flagged_count & (HASHED_BLOCK_FLAG | RESULT_BLOCK_FLAG) == RESULT_BLOCK_FLAG;
+            let count = flagged_count
+                & !if has_only_results { RESULT_BLOCK_FLAG } else { HASHED_BLOCK_FLAG };
+            let build_error =
+                move |reason| CheckError::MalformedBlock { path: path.to_owned(), offset, reason };
             if first_position >= POSITION_LIMIT || count > BLOCK_RECORD_COUNT_MAX {
                 let reason = format!(
                     "first_position={first_position} must be below {POSITION_LIMIT}, and \
                      count={count} at most {BLOCK_RECORD_COUNT_MAX}"
                 );
-                return Err(CheckError::MalformedBlock { path: path.to_owned(), offset, reason });
+                return Err(build_error(reason));
+            }
+            let empty_block = Block {
+                first_position,
+                applied_us,
+                records: &[],
+                hashed_records: None,
+                has_only_results,
+            };
+            if has_only_results {
+                let (mut count_bytes, mut rejection) = ([0; 4], [0; REJECTION_BYTES]);
+                if !try_fill(&mut count_bytes)? {
+                    break;
+                }
+                records.clear();
+                records.resize(count as usize, Record::new(0, 0, 0));
+                let rejection_count = decode_integer(&count_bytes);
+                for _ in 0..rejection_count {
+                    if !try_fill(&mut rejection)? {
+                        return Ok(());
+                    }
+                    let index = decode_integer(&rejection[..4]) as usize;
+                    let record = records.get_mut(index).ok_or_else(|| {
+                        build_error(format!(
+                            "a rejection's offset={index} must be below count={count}"
+                        ))
+                    })?;
+                    *record = Record::new(0, 0, decode_integer(&rejection[4..]) as u16);
+                }
+                if count > 0 {
+                    visit(Block { records: &records, ..empty_block });
+                }
+                offset += (HEADER_BYTES + count_bytes.len()) as u64
+                    + rejection_count * REJECTION_BYTES as u64;
+                continue;
             }
             if flagged_count & HASHED_BLOCK_FLAG != 0 {
                 let mut hash = [0; 8];
                 if try_fill(&mut hash)? && count > 0 {
                     let hashed_records = Some(HashedRecords { count, hash: decode_integer(&hash) });
-                    visit(Block { first_position, applied_us, records: &[], hashed_records });
+                    visit(Block { hashed_records, ..empty_block });
                 }
                 offset += (HEADER_BYTES + hash.len()) as u64;
                 continue;
@@ -65,12 +107,7 @@ impl HistoryFormat for TraceFormat {
                 payload_and_result: decode_integer(&bytes[8..]),
             }));
             if count > 0 {
-                visit(Block {
-                    first_position,
-                    applied_us,
-                    records: &records,
-                    hashed_records: None,
-                });
+                visit(Block { records: &records, ..empty_block });
             }
             offset = end_offset;
         }

@@ -91,6 +91,13 @@ impl NodeLink {
         self.select_nodes(|_| true)
     }
 
+    /// Returns a link to those of this link's nodes that serve tails.
+    pub fn select_full_replicas(&self) -> NodeLink {
+        self.select_nodes(|id| {
+            self.dialer.config.find_node(id).is_some_and(|node| node.is_full_replica())
+        })
+    }
+
     /// Returns a link to those of this link's nodes that keep statements.
     pub fn select_statement_nodes(&self) -> NodeLink {
         let has_statements =
@@ -206,7 +213,9 @@ impl NodeLink {
         let result = result.unwrap_or_else(|| {
             self.prefer_other_node();
             let mut cause = self.dialer.latest_failure.clone();
-            if let Some((earliest_position, _)) = self.misses.earliest {
+            if let Some((earliest_position, _)) = self.misses.earliest
+                && earliest_position != Position(u64::MAX)
+            {
                 cause += &format!(
                     "; the replicas that answered have only the history from position {earliest_position}"
                 );

@@ -137,7 +137,7 @@ impl Reader {
     /// Does what [`Reader::tail`] does, for a position `from` that was obtained in `epoch`.
     pub fn tail_in_epoch(&self, from: Position, epoch: Epoch) -> Tail {
         Tail {
-            link: self.replica_link.clone_disconnected(),
+            link: self.replica_link.select_full_replicas(),
             next_position: from,
             epoch,
             known_head: Position(self.observed_head.load(Ordering::Relaxed)),

@@ -32,8 +32,8 @@ use std::time::Duration;
 use lanecast_merge::OrderView;
 use lanecast_protocol::{
     AnswerCounters, ClusterConfig, Endpoint, GatewayMessage, GatewayStatus, Input, LaneMessage,
-    LogIndex, NodeConfig, NodeId, Outbox, Position, Request, Role, RoleStatus,
-    SUBSCRIPTION_RENEWAL, SessionId, Term, Timestamp,
+    LogIndex, NodeConfig, NodeId, Outbox, Position, Request, RoleStatus, SUBSCRIPTION_RENEWAL,
+    SessionId, Term, Timestamp,
 };
 use lanecast_timing::{CalibratedClock, RoundCutoff};
 
@@ -117,7 +117,7 @@ impl Gateway {
             region: node.region.clone(),
             lookups: Lookups::new(first_request_id),
             order: OrderView::new(&config, node, now),
-            results: ResultTracker::new(config.rank_endpoints_for_node(Role::Replica, node), now),
+            results: ResultTracker::new(config.rank_result_sources(node), now),
             entries: config.lanes.iter().map(|_| BTreeMap::new()).collect(),
             waiter_count: 0,
             flush_timeout: (config.get_round_duration() * 5 / 4).min(FLUSH_TIMEOUT_MAX),
@@ -242,7 +242,7 @@ impl Gateway {
         if let Some(node) = node {
             self.clock.update_config(&config, node);
             self.order.update_config(&config, node, now);
-            self.results.update_replicas(config.rank_endpoints_for_node(Role::Replica, node), now);
+            self.results.update_replicas(config.rank_result_sources(node), now);
         }
         self.sessions.is_draining = node.is_none_or(|node| node.draining);
         self.sessions.update_limits(&config.limits);

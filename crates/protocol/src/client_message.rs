@@ -67,7 +67,7 @@ pub enum Request {
     /// To any role, without a response: from now on the transport sends a [`Response::Receipt`] while a
     /// frame of this session arrives slowly.
     EnableReceipts,
-    /// To a replica: asks which replicas its cluster file lists.
+    /// To a replica: asks which full replicas its cluster file lists.
     ReplicaList,
     /// From the operator to a lane node: asks for the recent batches of its logs.
     LaneBatches,
@@ -157,7 +157,7 @@ pub enum Response {
     Receipt(u64),
     /// One entry per lane; the default ID if none is known.
     Frontiers(Vec<EntryId>),
-    /// The replicas in the node's cluster file, and the revision of that file.
+    /// The full replicas in the node's cluster file, and the revision of that file.
     ReplicaList {
         revision: u64,
         nodes: Vec<crate::NodeId>,

@@ -263,6 +263,17 @@ impl ClusterConfig {
         endpoints
     }
 
+    /// Ranks the replicas whose results or hashes `node` subscribes to. At equal distance the apply-only
+    /// ones come first, because full ones are the first to lag under load.
+    pub fn rank_result_sources(&self, node: &NodeConfig) -> Vec<Endpoint> {
+        let mut endpoints = self.rank_endpoints_for_node(Role::Replica, node);
+        endpoints.sort_by_cached_key(|endpoint| {
+            let peer = self.find_node(endpoint.node).expect("a ranked endpoint has a node");
+            (peer.id != node.id, self.get_round_trip(&node.region, &peer.region), !peer.apply_only)
+        });
+        endpoints
+    }
+
     /// Returns the client's lanes: those of its home region, or all if that region has none.
     pub fn build_lane_router(&self, client: &ClientIdentity) -> LaneRouter {
         let lanes = self.iter_region_lanes(&client.home_region).collect();

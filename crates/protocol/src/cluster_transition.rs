@@ -219,6 +219,7 @@ impl ClusterConfig {
                 metrics_address,
                 statements,
                 statement_limit_mib,
+                apply_only,
                 // `validate_transition` refuses a change.
                 id: _,
                 name: _,
@@ -227,7 +228,7 @@ impl ClusterConfig {
                 draining: _,
             } = next;
             restore_keys!(running, roles, address, http_address, metrics_address);
-            restore_keys!(running, statements, statement_limit_mib);
+            restore_keys!(running, statements, statement_limit_mib, apply_only);
         }
         keys
     }

@@ -44,6 +44,7 @@ impl ClusterConfig {
         self.validate_restores()?;
         self.validate_regions()?;
         self.validate_nodes()?;
+        self.validate_replica_kinds()?;
         self.validate_lanes()
     }
 
@@ -102,6 +103,33 @@ impl ClusterConfig {
         for role in [Role::Gateway, Role::Aggregator] {
             let has_role = self.nodes.iter().any(|node| node.roles.contains(&role));
             require!(has_role, "no node has the role {role}");
+        }
+        Ok(())
+    }
+
+    fn validate_replica_kinds(&self) -> Result<(), ConfigError> {
+        let full_replicas = self.nodes.iter().filter(|node| node.is_full_replica());
+        let full_regions = BTreeSet::from_iter(full_replicas.map(|node| &node.region));
+        for NodeConfig { name, region, roles, statements, .. } in
+            self.nodes.iter().filter(|node| node.apply_only)
+        {
+            require!(
+                roles.contains(&Role::Replica) && !roles.contains(&Role::Relay),
+                "node {name:?} has apply_only = true, which requires the role replica and excludes relay"
+            );
+            require!(
+                !statements,
+                "node {name:?} has apply_only = true and statements = true; statements need a full replica"
+            );
+            require!(
+                !full_regions.is_empty(),
+                "every replica has apply_only = true; tails and exports need a full replica"
+            );
+            require!(
+                self.retention.get_archive_url().is_none() || full_regions.contains(region),
+                "every replica of region {region:?} has apply_only = true; with an archive, each \
+                 region needs a full replica that verifies it"
+            );
         }
         Ok(())
     }

@@ -75,12 +75,16 @@ impl PartialEq for RelativeArchiveUrl {
 
 impl ClusterConfig {
     /// Returns whether the replica `node` tells the lanes how far they may trim: fewer than four replicas of its
-    /// region precede it, not counting draining ones.
+    /// region precede it, not counting draining ones. With an archive, whose blocks a reporter reads back, only
+    /// full replicas report and count.
     pub fn is_retention_reporter(&self, node: &NodeConfig) -> bool {
+        let has_archive = self.retention.get_archive_url().is_some();
+        let is_excluded = |replica: &NodeConfig| has_archive && replica.apply_only;
         let predecessors = self.nodes.iter().take_while(|peer| peer.id != node.id).filter(|peer| {
             peer.region == node.region && peer.roles.contains(&Role::Replica) && !peer.draining
         });
-        predecessors.count() < REPORTER_COUNT
+        !is_excluded(node)
+            && predecessors.filter(|peer| !is_excluded(peer)).count() < REPORTER_COUNT
     }
 }
 

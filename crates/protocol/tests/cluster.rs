@@ -170,3 +170,67 @@ fn each_changed_key_is_refused_applied_or_named_for_a_restart() {
          nodes.0.draining proxy.address proxy.scope revision settings.compression"
     );
 }
+
+/// Gives east the replicas 0 (full), 3 and 6, and central the full replica 1.
+fn create_mixed_config() -> ClusterConfig {
+    let mut config = create_config(3);
+    for (index, apply_only) in [(0, false), (3, true), (6, true), (1, false)] {
+        config.nodes[index].roles.push(Role::Replica);
+        config.nodes[index].apply_only = apply_only;
+    }
+    config
+}
+
+fn enable_archive(config: &mut ClusterConfig) {
+    config.retention.history = HistoryPolicy::Archive;
+    config.retention.archive_url = Some("archive".to_owned());
+}
+
+#[test]
+fn readers_of_all_bytes_require_full_replicas() {
+    create_mixed_config().validate().unwrap();
+    let assert_refused = |change: fn(&mut ClusterConfig), expected: &str| {
+        let mut config = create_mixed_config();
+        change(&mut config);
+        let error = config.validate().unwrap_err();
+        assert!(error.to_string().contains(expected), "{expected:?} is not in {error}");
+    };
+    assert_refused(|config| config.nodes[2].apply_only = true, "requires the role replica");
+    assert_refused(|config| config.nodes[3].roles.push(Role::Relay), "excludes relay");
+    assert_refused(|config| config.nodes[3].statements = true, "statements need a full replica");
+    assert_refused(
+        |config| (config.nodes[0].apply_only, config.nodes[1].apply_only) = (true, true),
+        "tails and exports need a full replica",
+    );
+    assert_refused(
+        |config| {
+            config.nodes[1].apply_only = true;
+            enable_archive(config);
+        },
+        "every replica of region \"central\"",
+    );
+}
+
+#[test]
+fn apply_only_replicas_give_results_first_and_read_no_archive_back() {
+    let mut config = create_mixed_config();
+    config.nodes[6].roles.pop();
+    config.nodes[6].apply_only = false;
+    let sources = config.rank_result_sources(&config.nodes[6]);
+    assert_eq!(Vec::from_iter(sources.iter().map(|source| source.node.0)), [3, 0, 1]);
+    let list_reporters =
+        |config: &ClusterConfig| [0, 3].map(|id| config.is_retention_reporter(&config.nodes[id]));
+    assert_eq!(list_reporters(&config), [true, true]);
+    enable_archive(&mut config);
+    assert_eq!(list_reporters(&config), [true, false]);
+}
+
+#[test]
+fn kind_of_a_replica_changes_at_its_next_start() {
+    let running = create_mixed_config();
+    let mut next = ClusterConfig { revision: 1, ..running.clone() };
+    next.nodes[3].apply_only = false;
+    running.validate_transition(&next).unwrap();
+    assert_eq!(next.restore_startup_keys(&running, NodeId(3)), ["apply_only"]);
+    assert!(next.nodes[3].apply_only);
+}

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, VecDeque};
 use lanecast_merge::{Subscribers, Subscription};
 use lanecast_protocol::{
     AppliedHashes, ClusterConfig, Endpoint, NodeConfig, NodeId, Outbox, Position, ReplicaMessage,
-    Role, StateDigest, Timestamp,
+    StateDigest, Timestamp,
 };
 
 use crate::query_queue::CONFIRMATION_TIMEOUT;
@@ -60,7 +60,7 @@ pub(crate) struct Confirmer {
 }
 
 fn rank_peers(config: &ClusterConfig, node: &NodeConfig) -> Vec<Endpoint> {
-    let mut peers = config.rank_endpoints_for_node(Role::Replica, node);
+    let mut peers = config.rank_result_sources(node);
     peers.retain(|peer| peer.node != node.id);
     peers
 }

@@ -3,6 +3,8 @@
 //! Each file gets one write per apply pass, before the results of that pass are published. The
 //! files are not synced, and a killed replica may leave a partial last block or line.
 //!
+//! An apply-only replica has no IDs or memos, so its trace has only results, and it writes no history.
+//!
 //! A restore starts new files. Each file that continues a snapshot has a companion `.start` with its
 //! first position and the time of the restore, which covers a replica that applies nothing more.
 
@@ -10,7 +12,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use lanecast_protocol::{Position, ResultCode, Timestamp};
+use lanecast_protocol::{NodeConfig, Position, ResultCode, Timestamp};
 use twox_hash::XxHash3_64;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -21,6 +23,10 @@ const TRACE_HEADER_BYTES: usize = 20;
 const TRACE_RECORD_BYTES: usize = 16;
 /// Set in the last byte of a header that is followed by the hash of its records.
 const HASHED_BLOCK_FLAG: u8 = 0x80;
+/// Set in the last byte of a header that is followed by the number of its rejections, and by those.
+const RESULT_BLOCK_FLAG: u8 = 0x40;
+const RESULT_HEADER_BYTES: usize = TRACE_HEADER_BYTES + 4;
+const REJECTION_BYTES: usize = 6;
 const HISTORY_HEADER: &str = "position,client_id,transaction_id,payload_hash,result,applied_us\n";
 
 /// A new file and the bytes of its next write.
@@ -55,26 +61,35 @@ impl AuditFile {
 pub(crate) struct AuditLog {
     trace: Option<AuditFile>,
     is_trace_hashed: bool,
+    is_apply_only: bool,
     history: Option<AuditFile>,
     get_result_name: fn(ResultCode) -> &'static str,
 }
 
 impl AuditLog {
-    /// Creates the files that `options` asks for, for the replica `name`.
-    pub fn create(name: &str, options: &ReplicaOptions) -> Result<AuditLog, ReplicaError> {
+    /// Creates the files that `options` asks for, for the replica of `node`.
+    pub fn create(node: &NodeConfig, options: &ReplicaOptions) -> Result<AuditLog, ReplicaError> {
+        let (name, is_apply_only) = (&node.name, node.apply_only);
+        let history_directory = options.history_directory.clone().filter(|_| !is_apply_only);
+        if history_directory != options.history_directory {
+            tracing::warn!(
+                "a replica with apply_only = true has no IDs, and writes no history file"
+            );
+        }
         let create_file = |directory: &Option<PathBuf>, kind, extension| {
             (directory.as_deref())
                 .map(|directory| AuditFile::create(directory, &format!("{kind}-{name}"), extension))
                 .transpose()
         };
         let trace = create_file(&options.trace_directory, "trace", "bin")?;
-        let mut history = create_file(&options.history_directory, "applied", "csv")?;
+        let mut history = create_file(&history_directory, "applied", "csv")?;
         if let Some(history) = &mut history {
             history.buffer.extend(HISTORY_HEADER.as_bytes());
             history.write_buffer()?;
         }
         let ReplicaOptions { is_trace_hashed, get_result_name, .. } = *options;
-        Ok(AuditLog { trace, is_trace_hashed, history, get_result_name })
+        let is_trace_hashed = is_trace_hashed && !is_apply_only;
+        Ok(AuditLog { trace, is_trace_hashed, is_apply_only, history, get_result_name })
     }
 
     /// Records that the new files continue a snapshot at `position`.
@@ -94,7 +109,8 @@ impl AuditLog {
     /// Buffers the records of `applied`, which must follow the previous batch.
     pub fn record_batch(&mut self, applied: AppliedBatch<'_>, read_clock: impl Fn() -> Timestamp) {
         if let Some(trace) = &mut self.trace {
-            append_trace_records(applied, read_clock(), &mut trace.buffer);
+            let append = if self.is_apply_only { append_rejections } else { append_trace_records };
+            append(applied, read_clock(), &mut trace.buffer);
         }
         if let Some(history) = &mut self.history {
             append_history_rows(applied, read_clock(), self.get_result_name, &mut history.buffer);
@@ -129,6 +145,28 @@ fn append_trace_records(applied: AppliedBatch<'_>, applied_at: Timestamp, block:
     let record_count = ((block.len() - TRACE_HEADER_BYTES) / TRACE_RECORD_BYTES) as u32;
     block[8..16].copy_from_slice(&applied_at.0.to_le_bytes());
     block[16..20].copy_from_slice(&record_count.to_le_bytes());
+}
+
+/// Extends the one block of results in `block`, whose time becomes `applied_at`.
+fn append_rejections(applied: AppliedBatch<'_>, applied_at: Timestamp, block: &mut Vec<u8>) {
+    if block.is_empty() {
+        block.extend(applied.first_position.0.to_le_bytes());
+        block.resize(RESULT_HEADER_BYTES, 0);
+    }
+    let block_start = u64::from_le_bytes(*block.first_chunk().expect("the block has a header"));
+    let first_offset = (applied.first_position.0 - block_start) as u32;
+    for (offset, &result) in (first_offset..).zip(applied.results) {
+        if result != ResultCode::SUCCESS {
+            block.extend(offset.to_le_bytes());
+            block.extend(result.0.to_le_bytes());
+        }
+    }
+    let result_count = first_offset + applied.results.len() as u32;
+    let rejection_count = ((block.len() - RESULT_HEADER_BYTES) / REJECTION_BYTES) as u32;
+    block[8..16].copy_from_slice(&applied_at.0.to_le_bytes());
+    block[16..20].copy_from_slice(&result_count.to_le_bytes());
+    block[20..24].copy_from_slice(&rejection_count.to_le_bytes());
+    block[TRACE_HEADER_BYTES - 1] |= RESULT_BLOCK_FLAG;
 }
 
 fn replace_records_by_hash(block: &mut Vec<u8>) {
@@ -175,8 +213,9 @@ mod tests {
             history_directory: Some(directory.path().to_owned()),
             ..ReplicaOptions::new(directory.path())
         };
-        AuditLog::create("r", &options).unwrap();
-        let mut log = AuditLog::create("r", &options).unwrap();
+        let node = NodeConfig { name: "r".to_owned(), ..NodeConfig::default() };
+        AuditLog::create(&node, &options).unwrap();
+        let mut log = AuditLog::create(&node, &options).unwrap();
         let batch =
             Batch::from_iter([Transaction { client_id: ClientId(7), id: b"k", payload: b"" }]);
         for (position, result) in [(5, 0), (6, 3)] {

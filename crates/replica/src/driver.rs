@@ -148,7 +148,7 @@ pub fn run_replica<S: StateMachine>(
             .map_err(ReplicaError::wrap_file_error(&directory))?;
     replica.set_cpu_clock(read_thread_cpu_time);
     let snapshot_worker = SnapshotWorker::spawn(store).map_err(ReplicaError::Thread)?;
-    let audit_log = AuditLog::create(&node.name, &options)?;
+    let audit_log = AuditLog::create(node, &options)?;
     if let Some(order_point) = replica.build_status().snapshots.latest {
         tracing::info!(position = %order_point.position, "restored the local snapshot");
         audit_log.record_start(order_point.position, read_clock())?;
@@ -180,7 +180,7 @@ pub fn run_replica<S: StateMachine>(
         archive_worker,
         snapshot_worker,
         disk_completions: Vec::new(),
-        name: node.name.clone(),
+        node: node.clone(),
         options,
         directory,
     };
@@ -218,7 +218,7 @@ struct ReplicaExecutor {
     archive_worker: Option<ArchiveWorker>,
     snapshot_worker: SnapshotWorker,
     disk_completions: Vec<DiskCompletion>,
-    name: String,
+    node: NodeConfig,
     options: ReplicaOptions,
     directory: PathBuf,
 }
@@ -257,7 +257,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
         let restored_position = host.restored_position;
         self.audit_log.write_records()?;
         if let Some(position) = restored_position {
-            self.audit_log = AuditLog::create(&self.name, &self.options)?;
+            self.audit_log = AuditLog::create(&self.node, &self.options)?;
             self.audit_log.record_start(position, read_clock())?;
         }
         replica.take_disk_tasks().for_each(|task| self.snapshot_worker.submit_task(task));

@@ -14,7 +14,7 @@ mod signing_request;
 
 pub use authority::Authority;
 pub use editor::ClusterEditor;
-pub use init::{InitOptions, initialize_cluster};
+pub use init::{FULL_REPLICA_COUNT, InitOptions, initialize_cluster};
 pub use issuance::Holder;
 pub use redundancy::list_single_points_of_failure;
 pub use registry::Registry;

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use lanecast_protocol::{ClusterConfig, LaneConfig, NodeConfig, Role};
 
 /// Describes each node or region without which every lane has a majority, but no gateway or no
-/// aggregator remains, or no two replicas.
+/// aggregator remains, no two replicas, or no full replica beside apply-only ones.
 pub fn list_single_points_of_failure(config: &ClusterConfig) -> Vec<String> {
     let mut descriptions = Vec::new();
     for role in [Role::Gateway, Role::Aggregator] {
@@ -22,6 +22,13 @@ pub fn list_single_points_of_failure(config: &ClusterConfig) -> Vec<String> {
         }
     }
     descriptions.extend(list_result_outages(config));
+    let full_replicas = Vec::from_iter(config.nodes.iter().filter(|node| node.is_full_replica()));
+    if let [NodeConfig { name, .. }] = full_replicas[..]
+        && config.nodes.iter().any(|node| node.apply_only)
+    {
+        descriptions
+            .push(format!("{name}: is the only full replica, which tails and exports need"));
+    }
     descriptions
 }
 

@@ -4,8 +4,8 @@ use std::io;
 
 use lanecast_ledger::Ledger;
 use lanecast_protocol::{
-    Batch, ClientId, CommitTime, Position, QueryError, ResultCode, RuleVersion, StateDigest,
-    StateMachine, Transaction,
+    Batch, ClientId, CommitTime, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
+    StateDigest, StateMachine, Transaction,
 };
 
 /// Above every code of the ledger.
@@ -47,12 +47,20 @@ impl StateMachine for VersionedLedger {
         self.version = version;
     }
 
+    fn get_payload_split(&self) -> Option<PayloadSplit> {
+        self.ledger.get_payload_split()
+    }
+
     fn set_commit_time(&mut self, time: CommitTime) {
         self.ledger.set_commit_time(time);
     }
 
     fn apply_batch(&mut self, position: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
-        assert!(!batch.iter().any(|item| item.is_control_record()), "a record at {position}");
+        // The split has removed the IDs, so a control record is known by the tag of its payload.
+        let is_record = |item: Transaction<'_>| {
+            item.client_id == ClientId::OPERATOR && item.payload.starts_with(&[0xff])
+        };
+        assert!(!batch.iter().any(is_record), "a record at {position}");
         let start = results.len();
         self.ledger.apply_batch(position, batch, results);
         let offset = ((self.version.0 - 1) % DISTINCT_VERSION_COUNT * CODE_STEP) as u16;

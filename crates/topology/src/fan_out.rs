@@ -4,6 +4,8 @@
 //! The lanes are divided into *stripes*, each of which has a tree over one group. The first of a tree,
 //! its *root*, reads from the lanes' members. Every replica reads each stripe from one forwarder.
 //!
+//! Apply-only replicas have trees of their own, without relays, so they wait for no node that must carry all bytes.
+//!
 //! Invariant: a lane flows either only to higher endpoints or only to lower ones, by its ID alone, so
 //! no mix of revisions of the cluster file can form a cycle.
 
@@ -33,7 +35,7 @@ const FALLBACK_COUNT: usize = 2;
 /// For each lane, the sources of one consumer in order of preference: forwarders, members, former members.
 pub type FeedRoutes = Vec<Vec<Endpoint>>;
 
-/// The trees of one region, which are a function of the cluster file alone.
+/// The trees of one kind of replica in one region, which are a function of the cluster file alone.
 pub struct FanOutPlan {
     /// The members of each lane: nearest first, but draining ones last.
     members: FeedRoutes,
@@ -65,10 +67,21 @@ pub fn is_lane_descending(lane: LaneId) -> bool {
 }
 
 impl FanOutPlan {
+    /// Returns the plan of the full replicas and the relays of `region`.
     pub fn new(config: &ClusterConfig, region: &str) -> FanOutPlan {
+        FanOutPlan::for_kind(config, region, false)
+    }
+
+    /// Returns the plan of the region and the kind of `node`.
+    pub fn for_node(config: &ClusterConfig, node: &NodeConfig) -> FanOutPlan {
+        FanOutPlan::for_kind(config, &node.region, node.apply_only)
+    }
+
+    fn for_kind(config: &ClusterConfig, region: &str, apply_only: bool) -> FanOutPlan {
         let list_endpoints = |role, includes_draining: bool| {
             let nodes = config.nodes.iter().filter(|node| {
                 node.region == region
+                    && node.apply_only == apply_only
                     && node.roles.contains(&role)
                     && (includes_draining || !node.draining)
             });
@@ -238,7 +251,9 @@ fn list_former_members(config: &ClusterConfig, lane: &LaneConfig) -> Vec<Endpoin
 /// for no handshake: a member's direct consumers in all regions, or such a consumer's members.
 pub fn list_standby_peers(config: &ClusterConfig, endpoint: Endpoint) -> BTreeSet<Endpoint> {
     let mut peers = BTreeSet::new();
-    for plan in config.regions.iter().map(|region| FanOutPlan::new(config, region)) {
+    let build_plans =
+        |region: &String| [false, true].map(|kind| FanOutPlan::for_kind(config, region, kind));
+    for plan in config.regions.iter().flat_map(build_plans) {
         for (&stripe, members) in plan.stripes.iter().zip(&plan.members) {
             let consumers = plan.trees[stripe].forwarders.get(..1).unwrap_or(&plan.replicas);
             if members.contains(&endpoint) {

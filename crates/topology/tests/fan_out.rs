@@ -134,3 +134,29 @@ fn removal_of_one_node_changes_few_edges() {
         assert!(mean_percent <= 20, "mean_percent={mean_percent}");
     }
 }
+
+#[test]
+fn apply_only_replicas_and_the_other_nodes_never_read_from_each_other() {
+    for (replica_count, full_count, relay_count) in [(40, 2, 0), (40, 8, 0), (40, 2, 4), (5, 2, 0)]
+    {
+        let mut config = create_config(replica_count, relay_count);
+        let replicas = config.nodes.iter_mut().filter(|node| node.roles == [Role::Replica]);
+        replicas.skip(full_count).for_each(|node| node.apply_only = true);
+        for node in config.nodes.iter().filter(|node| node.roles == [Role::Replica]) {
+            let plan = FanOutPlan::for_node(&config, node);
+            let replica_routes = plan.build_replica_routes(node.id);
+            if node.apply_only {
+                let has_trees = replica_count - full_count > 3;
+                assert!(
+                    replica_routes.iter().all(|route| (route[0].role != Role::Lane) == has_trees)
+                );
+            }
+            let forwarder_routes =
+                plan.build_forwarder_routes(Endpoint { node: node.id, role: Role::Replica });
+            for source in [replica_routes, forwarder_routes].concat().concat() {
+                let apply_only = config.find_node(source.node).unwrap().apply_only;
+                assert!(source.role == Role::Lane || apply_only == node.apply_only, "{source:?}");
+            }
+        }
+    }
+}

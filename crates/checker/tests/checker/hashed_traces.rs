@@ -1,9 +1,9 @@
-//! Traces whose blocks hold a hash instead of their records.
+//! Traces whose blocks hold a hash instead of their records, or only results.
 
 use std::fs;
 
 use lanecast_checker::ViolationKind::{self, *};
-use lanecast_checker::{Attempt, Status, check_traces};
+use lanecast_checker::{Attempt, Status, check_traces, sum_traces};
 use xxhash_rust::xxh3::xxh3_64;
 
 const START_US: u64 = 10;
@@ -53,4 +53,51 @@ fn hashed_trace_is_compared_with_a_full_one() {
         assert_eq!(list_violations(&[0, 1, 2, 3], &last_block), expected.as_slice());
     }
     assert!(list_violations(&[0, 1, 2], &correct_block).contains(&Gap));
+}
+
+fn build_result_block(first_position: u64, count: usize, rejections: &[(u32, u16)]) -> Vec<u8> {
+    let mut block = build_block(first_position, START_US, &vec![0; count])[..19].to_vec();
+    block.push(0x40);
+    block.extend((rejections.len() as u32).to_le_bytes());
+    for (offset, result) in rejections {
+        block.extend([&offset.to_le_bytes()[..], &result.to_le_bytes()].concat());
+    }
+    block
+}
+
+#[test]
+fn results_are_compared_with_a_full_trace() {
+    let wrong_block = build_result_block(2, 2, &[(1, 7)]);
+    for (last_block, expected) in [
+        (build_result_block(2, 2, &[]), None),
+        (wrong_block.clone(), Some(Divergence)),
+        (build_result_block(3, 1, &[]), Some(Gap)),
+        (wrong_block[..27].to_vec(), Some(IncompleteReplica)),
+    ] {
+        assert_eq!(list_violations(&[0, 1, 2, 3], &last_block), expected.as_slice());
+    }
+    assert!(list_violations(&[0, 1, 2], &build_result_block(2, 2, &[])).contains(&Gap));
+}
+
+#[test]
+fn sums_of_results_cover_the_position_and_code_of_each_rejection() {
+    let mut full_trace = build_block(0, START_US, &[5, 6, 7]);
+    // The result of position 1.
+    full_trace[20 + 16 + 14] = 9;
+    for (count, rejections, is_equal) in [
+        (3, &[(1, 9)][..], true),
+        (3, &[], false),
+        (3, &[(2, 9)], false),
+        (3, &[(1, 8)], false),
+        (2, &[(1, 9)], false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let result_trace = build_result_block(0, count, rejections);
+        fs::write(directory.path().join("trace-a-0.bin"), &full_trace).unwrap();
+        fs::write(directory.path().join("trace-b-0.bin"), result_trace).unwrap();
+        let [full, results] = sum_traces(directory.path()).unwrap().try_into().unwrap();
+        assert!(results.sums.has_only_results() && !full.sums.has_only_results());
+        let violation = full.sums.compare_with_replica("b", &results.sums);
+        assert_eq!(violation.is_none(), is_equal, "count={count} rejections={rejections:?}");
+    }
 }

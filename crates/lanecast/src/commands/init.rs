@@ -40,6 +40,10 @@ pub struct Arguments {
     /// The number of nodes that apply the order to the ledger.
     #[arg(long, default_value_t = InitOptions::default().replica_count)]
     replica_count: usize,
+    /// The replicas per region that receive all bytes, and serve tails, statements and the archive. The
+    /// others are apply-only [default: 2 in a region with more than 8 replicas, otherwise all].
+    #[arg(long)]
+    full_replica_count: Option<usize>,
     /// The number of nodes that are only aggregators. With 0 or 1, two lane nodes per region are too.
     #[arg(long, default_value_t = InitOptions::default().aggregator_count)]
     aggregator_count: usize,
@@ -139,6 +143,8 @@ struct FleetNode {
     name: String,
     http_address: Option<String>,
     metrics_address: Option<String>,
+    #[serde(default)]
+    apply_only: bool,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -189,6 +195,7 @@ fn build_options(arguments: Arguments) -> anyhow::Result<InitOptions> {
         lane_count: arguments.lane_count,
         lane_node_count: arguments.lane_node_count,
         replica_count: arguments.replica_count,
+        full_replica_count: arguments.full_replica_count,
         aggregator_count: arguments.aggregator_count,
         member_count: arguments.member_count,
         spread_followers: arguments.spread_followers,
@@ -222,8 +229,10 @@ fn load_fleet(path: &Path) -> anyhow::Result<Vec<NodeConfig>> {
     let text = read_text_file(path).with_context(|| format!("cannot read fleet {name}"))?;
     let file: FleetFile = toml::from_str(&text).with_context(|| format!("invalid fleet {name}"))?;
     ensure!(!file.nodes.is_empty(), "fleet {name} has no nodes");
-    let build_node = |FleetNode { address, region, roles, name, http_address, metrics_address }| {
-        let defaults = NodeConfig::default();
+    let build_node = |node| {
+        let FleetNode { address, region, roles, name, http_address, metrics_address, apply_only } =
+            node;
+        let defaults = NodeConfig { apply_only, ..NodeConfig::default() };
         NodeConfig { address, region, roles, name, http_address, metrics_address, ..defaults }
     };
     Ok(file.nodes.into_iter().map(build_node).collect())

@@ -174,6 +174,44 @@ async fn sums_of_parts_without_results_match_every_trace() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merge_checks_both_kinds_of_replica_and_gives_their_lags() {
+    let topology =
+        Topology { replica_count: 6, full_replica_count: Some(1), ..Topology::build_small() };
+    let traces = tempfile::tempdir().unwrap();
+    let mut cluster = TestCluster::start_without_accounts(|options| {
+        options.topology = Some(topology);
+        options.trace_directory = Some(traces.path().to_owned());
+    })
+    .await;
+    cluster.wait_until_ready().await.unwrap();
+    let directory = cluster.get_directory().get_path();
+    fs::write(directory.join("workload.toml"), WORKLOAD).unwrap();
+    let common = format!("workload.toml --start-at {}", compute_start_time());
+    let spawn = |arguments: &str| spawn_bench(directory, &Vec::from_iter(arguments.split(' ')));
+    let part = spawn(&format!("{common} --cluster cluster.toml --sums --report 1.json"));
+    assert_outcome(part, 0, &["0 unanswered"]).await;
+    let summarize = format!("{common} --traces {} --report r.json", traces.path().display());
+    assert_outcome(spawn(&summarize), 0, &[]).await;
+
+    let merge = "--merge 1.json --replicas r.json --report report.json";
+    assert_outcome(spawn(merge), 0, &["no violation", "of 3 apply-only", "of 3 full"]).await;
+    for replica in read_json(&directory.join("report.json"))["replicas"].as_array().unwrap() {
+        assert_eq!(replica["is_apply_only"], replica["name"].as_str().unwrap().ends_with("-2"));
+        let seconds = replica["lag_ms_by_second"].as_array().unwrap();
+        assert_eq!(seconds.len(), 3, "{replica}");
+        // A commit takes a round trip between regions, of at least 30 ms.
+        let is_plausible = |lag: &Value| (30.0..1e6).contains(&lag["p50"].as_f64().unwrap());
+        assert!(seconds.iter().all(is_plausible), "{replica}");
+    }
+    let mut replicas = read_json(&directory.join("r.json"));
+    assert_eq!(replicas[1]["summary"]["is_apply_only"], true);
+    assert_ne!(replicas[1]["sums"]["blocks"][0]["rejection_sum"], 0);
+    replicas[1]["sums"]["blocks"][0]["rejection_sum"] = json!(0);
+    fs::write(directory.join("r.json"), replicas.to_string()).unwrap();
+    assert_outcome(spawn(merge), 1, &["differ from the applied ones (count=1)"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn part_reports_a_foreign_posting_a_dead_replica_and_a_missing_part() {
     let mut cluster = start_cluster().await;
     let part = spawn_part(cluster.get_directory().get_path(), "1/2", &compute_start_time(), "2");

@@ -3,6 +3,7 @@
 //! Each test ends with [`support::TestCluster::verify_order`], which compares every answer that a
 //! client got with the global order and with a serial reference ledger.
 
+mod apply_only;
 mod archive;
 mod archive_restore;
 mod backup;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Position, Role, Timestamp};
+use lanecast_protocol::{ClusterConfig, NodeConfig, NodeId, Position, Timestamp};
 
 /// The replica of rank 0 replaces a writer that leaves a position unarchived for this long.
 const FAILOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -16,13 +16,13 @@ const FAILOVER_STAGGER: Duration = Duration::from_secs(2);
 /// The most times that the timeout doubles.
 const BACKOFF_COUNT_MAX: u32 = 4;
 
-/// Ranks the replicas so that consecutive ones are in different regions.
+/// Ranks the full replicas so that consecutive ones are in different regions.
 pub(super) fn compute_rank(config: &ClusterConfig, node: &NodeConfig) -> u32 {
     let mut region_counts = BTreeMap::new();
     let mut replicas: Vec<_> = (config
         .nodes
         .iter()
-        .filter(|replica| replica.roles.contains(&Role::Replica)))
+        .filter(|replica| replica.is_full_replica() || replica.id == node.id))
     .map(|replica| {
         (*region_counts.entry(&replica.region).and_modify(|n| *n += 1).or_insert(0), replica.id)
     })

@@ -83,7 +83,7 @@ pub(crate) struct Archiver {
     node: NodeId,
     config: Arc<ClusterConfig>,
     schedule: Schedule,
-    /// This replica's rank in a failover; `None` if its results are not the cluster's.
+    /// This replica's rank in a failover; `None` if it is apply-only, or its results are not the cluster's.
     rank: Option<u32>,
     history_source: HistorySource,
     writer: Option<Writer>,
@@ -119,7 +119,7 @@ impl Archiver {
         first_stream_id: u64,
         is_primary: bool,
     ) -> Archiver {
-        let rank = is_primary.then(|| compute_rank(&config, node));
+        let rank = (is_primary && !node.apply_only).then(|| compute_rank(&config, node));
         let stream_id = first_stream_id.wrapping_add(STREAM_ID_OFFSET);
         let routes = FanOutPlan::new(&config, &node.region).build_member_routes();
         let [head_requester, trim_requester] = [0, 1]

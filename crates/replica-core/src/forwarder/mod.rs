@@ -189,7 +189,7 @@ impl Forwarder {
         let node = config.find_node(self.node).expect("a running node is in its cluster file");
         self.feeds.update_config(config, node);
         self.server
-            .set_connection_count(FanOutPlan::new(config, &node.region).count_feed_connections());
+            .set_connection_count(FanOutPlan::for_node(config, node).count_feed_connections());
     }
 
     pub(crate) fn handle_summary(&mut self, summary: &Summary) {

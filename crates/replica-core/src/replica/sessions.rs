@@ -4,7 +4,7 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, Role, RoleStatus, RuleStatus,
+    ClientId, Epoch, ErrorKind, Outbox, Position, Request, Response, RoleStatus, RuleStatus,
     SessionId, StateMachine, Timestamp,
 };
 
@@ -61,6 +61,13 @@ impl Session {
     }
 }
 
+/// An apply-only replica has no position's history. A client that does not know the replicas' kinds then asks
+/// the others without a delay, and reports the earliest position that any of them has.
+fn build_apply_only_refusal() -> (ErrorKind, String) {
+    let kind = ErrorKind::HistoryUnavailable { earliest_position: Position(u64::MAX) };
+    (kind, "the replica has apply_only = true, and serves no tails".to_owned())
+}
+
 impl<S: StateMachine> Replica<S> {
     pub(super) fn handle_request(
         &mut self,
@@ -93,8 +100,7 @@ impl<S: StateMachine> Replica<S> {
                 client.has_selected_state_machine = name == self.state.state_machine.get_name();
             }
             Request::ReplicaList => {
-                let replicas =
-                    self.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
+                let replicas = self.config.nodes.iter().filter(|node| node.is_full_replica());
                 let statement_replicas = replicas.clone().filter(|node| node.statements);
                 let response = Response::ReplicaList {
                     revision: self.config.revision,
@@ -156,9 +162,11 @@ impl<S: StateMachine> Replica<S> {
                 self.answer_queries(now, session..=session, outbox);
             }
             Request::Tail { from, epoch } => {
-                let refusal = self.check_tail_epoch(epoch).err().or_else(|| {
-                    Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?))
-                });
+                let refusal = (self.check_tail_epoch(epoch).err())
+                    .or_else(|| self.node.apply_only.then(build_apply_only_refusal))
+                    .or_else(|| {
+                        Some((ErrorKind::Unavailable, self.describe_tail_refusal(session, from)?))
+                    });
                 match refusal {
                     None => self.tails.open_tail(now, session, client_id, from, outbox),
                     Some((kind, message)) => {

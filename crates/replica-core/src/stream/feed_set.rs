@@ -103,7 +103,7 @@ impl FeedSet {
     }
 
     pub fn update_config(&mut self, config: &ClusterConfig, node: &NodeConfig) {
-        let plan = FanOutPlan::new(config, &node.region);
+        let plan = FanOutPlan::for_node(config, node);
         self.routes = match self.kind {
             StreamKind::Applied => plan.build_replica_routes(node.id),
             StreamKind::History => plan.build_history_routes(),

@@ -90,9 +90,11 @@ fn run_init(options: &ClusterOptions, layout: &ClusterDirectory) -> Result<PortR
         format!("--proxy={}", addresses[node_count]),
         format!("--proxy-scope={proxy_scope}"),
     ]);
+    command.args(topology.full_replica_count.map(|count| format!("--full-replica-count={count}")));
     // A workload measures exactly the roles that it states.
     let has_single_node = topology.aggregator_count == 1 || topology.gateway_count == 1;
-    command.args((has_single_node || topology.replica_count < 3).then_some("--force"));
+    let lacks_replicas = topology.replica_count < 3 || topology.full_replica_count == Some(1);
+    command.args((has_single_node || lacks_replicas).then_some("--force"));
     for (regions, rtt_ms) in topology.get_round_trips_ms() {
         command.arg(format!("--rtt-ms={regions}={rtt_ms}"));
     }

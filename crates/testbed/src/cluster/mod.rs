@@ -142,7 +142,7 @@ impl LocalCluster {
             let mut arguments = vec!["--name".to_owned(), node.name.clone()];
             if node.roles.contains(&Role::Replica) {
                 arguments.extend_from_slice(&replica_arguments);
-                replica_count += 1;
+                replica_count += usize::from(!node.apply_only);
                 if replica_count > FULL_TRACE_COUNT && options.trace_directory.is_some() {
                     arguments.push("--hash-trace".to_owned());
                 }

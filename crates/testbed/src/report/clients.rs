@@ -85,6 +85,15 @@ impl ClientMeasurements {
         self.latencies.acknowledged_count
     }
 
+    /// Returns a violation if a posting was never acknowledged.
+    pub fn describe_unanswered_postings(&self) -> Option<String> {
+        let BankLatencies { submitted_count, acknowledged_count, .. } = self.latencies;
+        let count = submitted_count.saturating_sub(acknowledged_count);
+        (count > 0).then(|| {
+            format!("liveness: {count} of {submitted_count} postings were never acknowledged")
+        })
+    }
+
     /// Returns a report with the clients' figures. The caller adds what it knows of the cluster,
     /// and then calls [`Report::withhold_invalid_latencies`].
     pub fn build_report(&self) -> Report {

@@ -6,6 +6,7 @@ mod delivery;
 mod external;
 mod flood;
 mod latency;
+mod replica_lag;
 mod resources;
 mod role_load;
 mod subscribers;
@@ -34,6 +35,7 @@ pub use external::ExternalRun;
 pub use flood::FloodReport;
 pub use latency::PostingLog;
 use latency::{EventWindows, LatencyWindows, RegionLatencies};
+pub use replica_lag::{ApplyTimes, DueTimeSamples, ReplicaLag};
 pub use resources::{CpuCores, ResourceSample};
 pub use role_load::RoleLoadReport;
 pub use subscribers::SubscriberFindings;
@@ -159,9 +161,13 @@ pub struct PartSummary {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaSummary {
     pub name: String,
+    pub is_apply_only: bool,
     pub applied_per_s: f64,
     /// The longest time in which it applied nothing.
     pub delivery_gap: AnswerGap,
+    /// Only the merge knows the due times.
+    #[serde(flatten)]
+    pub lag: ReplicaLag,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -248,6 +254,7 @@ pub fn build_report(
             .iter()
             .cloned()
             .chain(checker_violations)
+            .chain(clients.describe_unanswered_postings())
             .chain(subscribers.into_iter().flat_map(|check| check.violations.clone()))
             .collect(),
         delivery_gap_ms: Some(convert_to_milliseconds(delivery.gap)),

@@ -86,6 +86,33 @@ impl Report {
         Ok(())
     }
 
+    /// Writes one line for each kind of replica that a merged report has.
+    fn write_replica_lags(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        for (is_apply_only, kind) in [(true, "apply-only"), (false, "full")] {
+            let replicas =
+                self.replicas.iter().filter(|replica| replica.is_apply_only == is_apply_only);
+            let mut lags =
+                Vec::from_iter(replicas.map(|replica| (replica.lag.lag_ms, &replica.name)));
+            lags.sort_by(|first, second| {
+                first.0.p99.partial_cmp(&second.0.p99).expect("no lag is NaN")
+            });
+            let Some(&(slowest, name)) = lags.last() else { continue };
+            let median = lags[lags.len() / 2].0;
+            let current_count =
+                lags.iter().filter(|(lag, _)| lag.max.is_some_and(|max| max <= 1000.0)).count();
+            let [median, slowest] = [median, slowest].map(|lag| {
+                let [p50, p99, max] = [lag.p50, lag.p99, lag.max].map(format_figure);
+                format!("p50 {p50}, p99 {p99}, max {max}")
+            });
+            writeln!(
+                formatter,
+                "Lag, ms     {current_count} of {} {kind} replicas within 1 s; median replica {median}; {name} {slowest}",
+                lags.len()
+            )?;
+        }
+        Ok(())
+    }
+
     fn write_cluster_figures(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         write!(formatter, "Delivery    ")?;
         let slowest_rate =
@@ -140,6 +167,7 @@ impl Display for Report {
             let [p50, p99, max] = [lag.p50, lag.p99, lag.max].map(format_figure);
             writeln!(formatter, "Subscribers lag p50 {p50} ms, p99 {p99} ms, max {max} ms")?;
         }
+        self.write_replica_lags(formatter)?;
         self.write_cluster_figures(formatter)?;
         if self.violations.is_empty() {
             let count = HumanCount(self.applied_count);

@@ -203,6 +203,7 @@ fn unanswered_posting_is_infinitely_late_and_stays_outstanding() {
     test.add_timeline("replica", |due_ms| Some(due_ms + 40));
     let report = test.build_report();
     assert_eq!((report.submitted_count, report.unanswered_count), (2000, 1));
+    assert_eq!(report.violations, ["liveness: 1 of 2000 postings were never acknowledged"]);
     assert_figure(report.ack_latency_ms["east"].p99, 40.0);
     assert_eq!(report.delivery_gap_ms, Some(21_000.0 - 20_030.0));
     assert_eq!(report.ack_gap["east"].duration_ms, 21_000.0 - 20_020.0);

@@ -43,6 +43,8 @@ pub struct Topology {
     pub lane_count: usize,
     pub lane_node_count: usize,
     pub replica_count: usize,
+    /// The full replicas of each region; `None` selects the default of `lanecast init`.
+    pub full_replica_count: Option<usize>,
     pub member_count: usize,
     pub gateway_count: usize,
     pub aggregator_count: usize,
@@ -71,6 +73,7 @@ impl Default for Topology {
             lane_count: 64,
             lane_node_count: 9,
             replica_count: 6,
+            full_replica_count: None,
             member_count: 3,
             gateway_count: 0,
             aggregator_count: 0,

@@ -34,6 +34,25 @@ fn dedicated_gateways_and_relays_have_one_role() {
 }
 
 #[test]
+fn large_region_keeps_two_full_replicas_by_default() {
+    for (replica_count, full_replica_count, expected) in
+        [(24, None, 24), (25, None, 18), (120, None, 6), (120, Some(40), 120), (6, Some(1), 3)]
+    {
+        let root = TempDir::new().unwrap();
+        let options = InitOptions {
+            replica_count,
+            full_replica_count,
+            bank_count: 0,
+            ..InitOptions::default()
+        };
+        let config = initialize_cluster(&ClusterDirectory::new(root.path()), &options).unwrap();
+        let full_count = config.nodes.iter().filter(|node| node.is_full_replica()).count();
+        assert_eq!(full_count, expected, "replica_count={replica_count}");
+        assert_eq!(config.nodes.iter().filter(|node| node.statements).count(), 3);
+    }
+}
+
+#[test]
 fn single_dedicated_aggregator_or_gateway_is_the_only_one_only_if_forced() {
     for (force, expected_counts) in [(false, [7, 10]), (true, [1, 1])] {
         let root = TempDir::new().unwrap();

@@ -7,8 +7,8 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use lanecast_protocol::{NodeConfig, Role, Round};
-use lanecast_setup::{ClusterEditor, Holder, Registry};
+use lanecast_protocol::{ClusterConfig, NodeConfig, Role, Round};
+use lanecast_setup::{ClusterEditor, FULL_REPLICA_COUNT, Holder, Registry};
 use lanecast_testbed::cluster::OPERATOR_NAME;
 use lanecast_transport::cluster_files::{
     AUTHORITY_CERTIFICATE_FILE, RootCertificate, load_certificates,
@@ -94,6 +94,10 @@ pub struct AddArguments {
     /// Make the node's replica keep the accounts' statements.
     #[arg(long)]
     statements: bool,
+    /// Whether the node's replica receives only what its state machine reads, and serves no tails [default: true
+    /// without --statements, if the region has an apply-only replica and two full ones].
+    #[arg(long, value_name = "true|false")]
+    apply_only: Option<bool>,
     #[command(flatten)]
     machine: MachineArguments,
 }
@@ -139,7 +143,19 @@ fn parse_role(text: &str) -> Result<Role, serde::de::value::Error> {
     Role::deserialize(text.into_deserializer())
 }
 
-fn add_node(AddArguments { region, roles, statements, machine }: AddArguments) -> Result<()> {
+/// Returns whether `node` joins apply-only replicas, in a region that has enough full ones.
+fn is_apply_only_by_default(config: &ClusterConfig, node: &NodeConfig) -> bool {
+    let mut peers = config.nodes.iter().filter(|peer| peer.region == node.region);
+    let full_count = peers.clone().filter(|peer| peer.is_full_replica() && !peer.draining).count();
+    node.is_full_replica()
+        && !node.statements
+        && !node.roles.contains(&Role::Relay)
+        && full_count >= FULL_REPLICA_COUNT
+        && peers.any(|peer| peer.apply_only)
+}
+
+fn add_node(arguments: AddArguments) -> Result<()> {
+    let AddArguments { region, roles, statements, apply_only, machine } = arguments;
     let MachineArguments { name, address, http_address, metrics_address, validity, flags } =
         machine;
     let mut editor = flags.open_current_editor()?;
@@ -147,6 +163,7 @@ fn add_node(AddArguments { region, roles, statements, machine }: AddArguments) -
     let mut node =
         NodeConfig { id, name, region, address, roles, statements, ..NodeConfig::default() };
     (node.http_address, node.metrics_address) = (http_address, metrics_address);
+    node.apply_only = apply_only.unwrap_or_else(|| is_apply_only_by_default(&editor.config, &node));
     editor.config.nodes.push(node.clone());
     editor.validate_change()?;
     validity.issue_credentials(&editor, &[Holder::Node(node.clone())])?;

@@ -49,6 +49,8 @@ pub struct NodeReport<'a> {
     pub version: Option<&'a str>,
     pub revision: Option<u64>,
     pub is_draining: bool,
+    /// According to the cluster file.
+    pub is_apply_only: bool,
     pub disk: Option<DiskSpace>,
     certificate_expiry_s: Option<u64>,
     pub roles: BTreeMap<Role, RoleEntry>,
@@ -165,6 +167,7 @@ fn build_node_report<'a>(
         version: process.map(|process| &*process.version),
         revision: process.map(|process| process.revision),
         is_draining: process.map_or(node.draining, |process| process.is_draining),
+        is_apply_only: node.apply_only,
         disk: process.and_then(|process| process.disk),
         certificate_expiry_s: process.map(|process| process.certificate_expiry_s),
         roles,

@@ -86,7 +86,9 @@ fn write_nodes(output: &mut impl Write, report: &ClusterReport, has_all: bool) -
             status.extend(
                 entry.not_ready_reason.iter().map(|reason| format!("; NOT READY: {reason}")),
             );
-            rows.push([name, region, address, revision, disk, role.to_string(), status]);
+            let kind =
+                if node.is_apply_only && *role == Role::Replica { " (apply-only)" } else { "" };
+            rows.push([name, region, address, revision, disk, format!("{role}{kind}"), status]);
         }
     }
     write_section(output, &rows, omitted_count, "nodes")

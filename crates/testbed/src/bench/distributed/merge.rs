@@ -9,7 +9,10 @@ use lanecast_protocol::{ClientId, ClusterId};
 use serde::{Deserialize, Serialize};
 
 use super::{CheckMethod, ReplicaReport};
-use crate::report::{ClientMeasurements, PartSummary, Report};
+use crate::histogram::LatencyHistogram;
+use crate::report::{
+    ClientMeasurements, DueTimeSamples, PartSummary, Percentiles, ReplicaSummary, Report,
+};
 
 /// What all parts of one run have in common.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +55,7 @@ pub struct PartReport {
     pub(super) applied_counts: BTreeMap<u32, u64>,
     pub(super) leader_change_count: u64,
     pub(super) real_time: RealTimeSummary,
+    pub(super) due_times: DueTimeSamples,
     pub(super) clients: ClientMeasurements,
 }
 
@@ -114,6 +118,13 @@ pub fn merge_parts(
     let gaps_ms = replicas.iter().map(|replica| replica.summary.delivery_gap.duration_ms);
     let leader_change_count = parts.iter().map(|part| part.leader_change_count).fold(0, u64::max);
     let summaries = parts.iter().map(|part| part.summary.clone()).collect();
+    let due_times = DueTimeSamples::merge_parts(parts.iter().map(|part| &part.due_times));
+    let mut total_lag = LatencyHistogram::default();
+    let replica_summaries = Vec::from_iter(replicas.iter().map(|replica| {
+        let (histogram, lag) = replica.apply_times.measure_lag(&due_times);
+        total_lag.merge(&histogram);
+        ReplicaSummary { lag, ..replica.summary.clone() }
+    }));
     let clients = parts.into_iter().map(|part| part.clients).reduce(ClientMeasurements::merge);
     let report = Report {
         violations,
@@ -121,7 +132,8 @@ pub fn merge_parts(
         leader_change_count,
         parts: summaries,
         delivery_gap_ms: gaps_ms.reduce(f64::max),
-        replicas: replicas.iter().map(|replica| replica.summary.clone()).collect(),
+        replica_lag_ms: Percentiles::from(&total_lag),
+        replicas: replica_summaries,
         ..clients.expect("there is a first part").build_report()
     };
     Ok(report.withhold_invalid_latencies())
@@ -153,9 +165,11 @@ fn check_replicas(
     }
     if run.check_method == CheckMethod::Sums
         && !replicas.is_empty()
-        && replicas.iter().all(|replica| replica.sums.is_after_snapshot())
+        && replicas
+            .iter()
+            .all(|replica| replica.sums.is_after_snapshot() || replica.sums.has_only_results())
     {
-        violations.push("coverage: every replica's trace starts at a snapshot".to_owned());
+        violations.push("coverage: every full replica's trace starts at a snapshot".to_owned());
     }
     Ok(violations)
 }

@@ -29,7 +29,7 @@ use crate::load::{
     AccountLayout, AttemptLog, LoadGenerator, LoadOutcome, MachineUse, OperatorLog, build_marker,
 };
 use crate::progress::Progress;
-use crate::report::{ClientMeasurements, PartSummary, Window};
+use crate::report::{ClientMeasurements, DueTimeSamples, PartSummary, Window};
 use crate::workload::Workload;
 pub use calls::BankCalls;
 use merge::RunIdentity;
@@ -106,6 +106,7 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
     violations.extend(find_unexpected_answers(&logs));
     let regions = &options.config.regions;
     let clients = ClientMeasurements::measure_part(&load, regions, run.phases.clone(), drained_at);
+    violations.extend(clients.describe_unanswered_postings());
     let replicas = options.config.nodes.iter().filter(|node| node.roles.contains(&Role::Replica));
     Ok(PartReport {
         run: RunIdentity {
@@ -128,6 +129,7 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
         applied_counts: check.applied_counts,
         leader_change_count: run.count_elections().await.saturating_sub(initial_election_count),
         real_time: check.real_time,
+        due_times: DueTimeSamples::sample_banks(&load.banks, &run.phases, part.count),
         clients,
     })
 }

@@ -8,13 +8,14 @@ use lanecast_checker::{OrderSums, Timeline, sum_traces};
 use lanecast_transport::read_clock;
 use serde::{Deserialize, Serialize};
 
-use crate::report::{AnswerGap, ReplicaSummary};
+use crate::report::{AnswerGap, ApplyTimes, ReplicaLag, ReplicaSummary};
 use crate::workload::Workload;
 
 #[derive(Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub(super) start_at: u64,
     pub(super) summary: ReplicaSummary,
+    pub(super) apply_times: ApplyTimes,
     pub(super) sums: OrderSums,
     pub(super) violations: Vec<String>,
 }
@@ -32,7 +33,11 @@ pub fn summarize_traces(
     ensure!(!traces.is_empty(), "{} has no trace-NAME-N.bin", trace_directory.display());
     let reports = traces.into_iter().map(|trace| ReplicaReport {
         start_at,
-        summary: measure_timelines(&trace.timelines, start_us, workload.compute_duration_s()),
+        summary: ReplicaSummary {
+            is_apply_only: trace.sums.has_only_results(),
+            ..measure_timelines(&trace.timelines, start_us, workload.compute_duration_s())
+        },
+        apply_times: ApplyTimes::new(&trace.timelines, start_us),
         sums: trace.sums,
         violations: trace.violations.iter().map(ToString::to_string).collect(),
     });
@@ -62,6 +67,8 @@ fn measure_timelines(timelines: &[Timeline], start_us: f64, duration_s: f64) -> 
         name: timelines[0].replica.clone(),
         applied_per_s: applied_count as f64 / duration_s,
         delivery_gap,
+        is_apply_only: false,
+        lag: ReplicaLag::default(),
     }
 }
 
