@@ -14,6 +14,7 @@ Nothing that a bank waits for may need one.
 | Where the kind is | `apply_only` in the cluster file, read at the node's start | In the replica's status: trees are a function of the file alone, and clients choose before they connect. A third kind with IDs: only statements would use it, and they are two replicas per region. |
 | Trees | One set per kind. Apply-only replicas ignore relays. | Shared trees with full roots save a member one copy of the operations, 12% of a full copy, but put the slowest machines above all others. |
 | Results and confirmation | At equal distance, apply-only replicas rank first | No change: a subscription drops a lagging producer by itself, but only after two renewals, and each probe of it costs the same again. A node's own replica still ranks first, since the second producer covers for it. |
+| A full replica that stays over 2,048 rounds (16 s) behind | It thins the peers' queued hashes evenly | Dropping the oldest, as before, left it no hash to compare, so its tails and the archive stopped entirely instead of lagging. |
 | A tail at an apply-only replica | `history_unavailable` from position 2^64 − 1 | `unavailable` costs a 0.3.0 client 50 ms per replica, and it would never report discarded history, because that needs the same answer from every replica. With this answer it dials 16 replicas at once, and takes the least position. A new error kind would not decode. A proxied tail would move all bytes through the replica that cannot carry them. |
 | Trimming | Both kinds report, but with an archive only full ones | Only full ones, as first designed: the history is in the lanes, and a snapshot and its results are the same on both kinds, so lagging full replicas would only fill the lanes' disks. A reporter reads the archive back, which is all bytes. Statements hold the base snapshot back as before. |
 | Default | Two full replicas in a region with more than 8; `node add` follows the region's present kinds | Apply-only from 4 replicas: 2 + 2 all read from the members, which doubles their egress against a tree. `node add` by size alone would change an upgraded cluster's file so that 0.3.0 clients refuse it. |

@@ -22,8 +22,8 @@ use crate::query_queue::CONFIRMATION_TIMEOUT;
 use crate::sample_log::{SAMPLE_INTERVAL, SampleLog};
 use crate::standing::Standing;
 
-/// The hashes that are kept of this replica, and of each peer that is ahead. Replicas that are more rounds
-/// apart confirm each other by their samples.
+/// The hashes that are kept of this replica, and of each peer that is ahead. A replica confirms a peer
+/// that is more rounds behind by its samples.
 const HASHES_COUNT_MAX: usize = 2048;
 const MESSAGE_HASHES_COUNT_MAX: usize = 64;
 
@@ -57,6 +57,20 @@ pub(crate) struct Confirmer {
     /// A position whose state is not confirmed yet, and the time at which the replica was there.
     wait: Option<(Position, Timestamp)>,
     is_withholding_results: bool,
+}
+
+/// Keeps about half of `HASHES_COUNT_MAX` of the non-empty `hashes`: the first, the last, and evenly spaced positions.
+/// A replica that stays far behind its peers, as a full one may during a peak, thus continues to release results.
+fn thin_hashes(hashes: &mut VecDeque<AppliedHashes>) {
+    let (mut next, last) = (hashes[0].position.0, hashes[hashes.len() - 1].position.0);
+    let spacing = (last - next).div_ceil(HASHES_COUNT_MAX as u64 / 2);
+    hashes.retain(|&AppliedHashes { position: Position(position), .. }| {
+        let is_kept = position >= next || position == last;
+        if is_kept {
+            next = position.saturating_add(spacing);
+        }
+        is_kept
+    });
 }
 
 fn rank_peers(config: &ClusterConfig, node: &NodeConfig) -> Vec<Endpoint> {
@@ -231,7 +245,9 @@ impl Confirmer {
                 Err(index) => peer.pending.insert(index, hashes),
             }
         }
-        peer.pending.drain(..peer.pending.len().saturating_sub(HASHES_COUNT_MAX));
+        if peer.pending.len() > HASHES_COUNT_MAX {
+            thin_hashes(&mut peer.pending);
+        }
     }
 
     /// Keeps the subscription to `source`, which has reached `position`, if its hashes can confirm any.
@@ -314,6 +330,33 @@ impl Confirmer {
         for peer in self.subscription.poll_renewals(now) {
             let state_machine = self.state_machine.clone();
             outbox.send_message(peer, ReplicaMessage::HashesRequest { state_machine });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanecast_protocol::Role;
+
+    use super::*;
+
+    #[test]
+    fn replica_that_stays_far_behind_its_peer_releases_results() {
+        let build_node =
+            |id| NodeConfig { id: NodeId(id), roles: vec![Role::Replica], ..NodeConfig::default() };
+        let config = ClusterConfig { nodes: [1, 2].map(build_node).into(), ..Default::default() };
+        let (now, samples) = (Timestamp(0), SampleLog::with_limits(1, 1));
+        let mut confirmer = Confirmer::new(now, (&config, &config.nodes[0]), "ledger", Position(0));
+        let (mut standing, lag) = (Standing::default(), 10 * HASHES_COUNT_MAX as u64);
+        for peer_position in 1..3 * lag {
+            let (position, chain_hash) = (Position(peer_position), [0; 32]);
+            let hashes = AppliedHashes { position, chain_hash, state_digest: None };
+            confirmer.push_peer_hashes(NodeId(2), None, &[hashes]);
+            let applied = peer_position.saturating_sub(lag);
+            confirmer.record_hashes(now, (Position(applied), chain_hash), None);
+            confirmer.compare_hashes(&samples, &mut standing);
+            let released = confirmer.get_released_position().0;
+            assert!(applied - released < 100, "applied={applied} released={released}");
         }
     }
 }
