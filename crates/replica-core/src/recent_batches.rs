@@ -123,13 +123,16 @@ impl RecentBatches {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{Batch, BatchFormat, ChainHash, ClientId, PayloadSplit, Transaction};
+    use lanecast_protocol::{
+        Batch, BatchFormat, ChainHash, ClientId, OperationLayout, PayloadSplit, Transaction,
+    };
 
     use super::*;
 
     /// Stores a batch as columns, adds `last_byte_mask` to its last memo, and reads it back.
     fn check_round_trip(last_byte_mask: u8) {
-        const SPLIT: PayloadSplit = lanecast_ledger::PAYLOAD_SPLIT;
+        const SPLIT: PayloadSplit =
+            PayloadSplit(&[OperationLayout { tag: 2, fixed_bytes: 25, item_bytes: 0 }]);
         let transaction = Transaction { client_id: ClientId(1), id: b"id", payload: &[2; 40] };
         let batch = Batch::from_iter([transaction; 3]);
         let mut bytes = StoredBatch::split(&batch, SPLIT, usize::MAX).as_bytes().to_vec();

@@ -111,7 +111,9 @@ pub(super) fn decompress_batches(batches: Vec<ReadyBatch>) -> impl Iterator<Item
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{ChainHash, ClientId, Position, Round, Transaction};
+    use lanecast_protocol::{
+        ChainHash, ClientId, OperationLayout, PayloadSplit, Position, Round, Transaction,
+    };
 
     use super::*;
 
@@ -155,7 +157,7 @@ mod tests {
 
     #[test]
     fn selected_operations_are_used_in_place_and_other_columns_are_joined() {
-        let split = lanecast_ledger::PAYLOAD_SPLIT;
+        let split = PayloadSplit(&[OperationLayout { tag: 0, fixed_bytes: 25, item_bytes: 0 }]);
         let (originals, ready) = build_batches(1);
         let stored = StoredBatch::split(&originals[0], split, usize::MAX);
         let [unjoined, joined] = [split.select_operations(), ColumnSelection::All].map(|columns| {

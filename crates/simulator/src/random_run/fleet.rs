@@ -6,7 +6,7 @@ use rand::RngExt;
 use super::choose_item;
 use super::injector::FaultInjector;
 
-/// The first replicas stay, so that each region keeps one.
+/// The first replicas stay, so that each region keeps a full one.
 const PERMANENT_REPLICA_COUNT: usize = 3;
 /// Limits the cost of a run.
 const REVISION_COUNT_MAX: u64 = 8;

@@ -76,7 +76,9 @@ pub fn add_apply_only_replicas(topology: &mut Topology, load: &mut Load, random:
     if random.random_bool(0.25) {
         let tree_replica_count = 3 * topology.region_count + 1;
         topology.apply_only_replica_count = choose_item(random, &[1, 1, 2, 3, tree_replica_count]);
-        topology.replica_count += topology.apply_only_replica_count;
+        // Each region has a full replica, as a cluster with an archive requires.
+        topology.replica_count =
+            topology.replica_count.max(topology.region_count) + topology.apply_only_replica_count;
         load.memo_bytes_max = load.memo_bytes_max.max(2000);
     }
 }
