@@ -48,3 +48,15 @@ A full replica still receives the whole stream, so tails and the archive keep up
 5. Statements need IDs but no memos: 48 MB/s plus the ID column. They need a selection of two columns, and no division until the index itself is the limit.
 
 Step 4 is the largest, and is independent of steps 1 to 3.
+
+## Measured
+
+On 4 CPUs of a busy machine, with the dev profile, one run each: 42 replicas in one region, 12 lanes, 60,000 tx/s for 6 s, and one replica paused for 1 s. The CPUs were saturated and the generator
+was late, so these are diagnostic figures.
+
+| Replicas | Result p99 | Longest delivery gap | Catch-up of the paused replica |
+|---|--:|--:|--:|
+| 42 full | 3,158 ms | 2,035 ms | 6.7 s |
+| 2 full, 40 apply-only | 254 ms | 838 ms | 0.5 s |
+
+The 0.3.0 binary, with a cluster file without the key and 54 of 60 replicas apply-only, finished `tail` and `export` in 122 to 292 ms, against 164 ms for `balance`.

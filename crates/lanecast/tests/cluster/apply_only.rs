@@ -3,25 +3,25 @@
 use std::fs;
 use std::sync::Arc;
 
-use lanecast_client::Reader;
-use lanecast_protocol::{ClusterConfig, Position};
+use lanecast_client::{ClientError, Reader};
+use lanecast_protocol::{ClusterConfig, HistoryPolicy, Position, Role};
 use lanecast_testbed::cluster::PortReservation;
 use lanecast_testbed::workload::Topology;
 
+use crate::archive::{build_retention, trim_first_positions, wait_until_archived};
 use crate::support::*;
 
 const FULL_REPLICAS: [&str; 2] = ["replica-east-1", "replica-east-2"];
 
 /// The four apply-only replicas forward to each other.
-async fn start_mixed_cluster() -> TestCluster {
-    TestCluster::start_with_topology(Topology {
+fn build_mixed_topology() -> Topology {
+    Topology {
         regions: vec!["east".to_owned()],
         lane_count: 4,
         replica_count: 6,
         full_replica_count: Some(2),
         ..Topology::build_small()
-    })
-    .await
+    }
 }
 
 /// Returns the operator's reader with a cluster file that lists only `names` as replicas, and all as full.
@@ -45,7 +45,7 @@ async fn read_postings(reader: &Reader, end: usize) -> Vec<Posting> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn results_need_no_full_replica_and_readers_find_one() {
-    let mut cluster = start_mixed_cluster().await;
+    let mut cluster = TestCluster::start_with_topology(build_mixed_topology()).await;
     let options = LoadOptions { rate: 1000, memo_bytes: 1000, ..LoadOptions::default() };
     let load = Load::start(&cluster, "load", options);
     load.wait_for_acknowledgements(500).await;
@@ -87,7 +87,7 @@ async fn results_need_no_full_replica_and_readers_find_one() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn operator_adds_replicas_and_changes_their_kind() {
-    let mut cluster = start_mixed_cluster().await;
+    let mut cluster = TestCluster::start_with_topology(build_mixed_topology()).await;
     let calls = cluster.submit_postings(build_transfers(1, "early", 200)).await;
     let status = cluster.run_operation("status").await;
     assert_eq!(status.matches("replica (apply-only)").count(), 4, "{status}");
@@ -117,4 +117,61 @@ async fn operator_adds_replicas_and_changes_their_kind() {
     }
     let arguments = build_arguments(3, " --statements --apply-only true");
     cluster.assert_refused_operation(&arguments, "statements need a full replica").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn only_full_replicas_write_the_archive() {
+    let mut cluster = TestCluster::start_with_options(|options| {
+        options.topology = Some(build_mixed_topology());
+        options.retention = build_retention(HistoryPolicy::Archive, "archive");
+    })
+    .await;
+    let mut calls = trim_first_positions(&cluster).await;
+    let load = Load::start(&cluster, "load", LoadOptions { rate: 1000, ..LoadOptions::default() });
+    cluster.kill_nodes(&FULL_REPLICAS).unwrap();
+    // At least 8 s of load. A replica of rank 2 replaces a silent writer after 7 s.
+    load.wait_for_acknowledgements(8000).await;
+    calls.extend(load.finish_calls().await);
+    assert_all_acknowledged(&calls);
+    let (reader, down_nodes) = (cluster.get_status_reader(), cluster.list_down_nodes());
+    let status = reader.fetch_cluster_status(&[Role::Replica], &down_nodes).await;
+    let archives = status.iter_replicas().map(|(_, replica)| replica.archive.as_ref().unwrap());
+    assert_eq!(Vec::from_iter(archives.map(|archive| archive.is_writing)), [false; 4]);
+
+    FULL_REPLICAS.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    let end = cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    wait_until_archived(&cluster, end).await;
+    cluster.verify_order(&calls).await;
+    cluster.run_operation("verify").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "slow"]
+async fn lanes_discard_history_without_full_replicas() {
+    let mut cluster = TestCluster::start_with_options(|options| {
+        options.topology = Some(Topology { statements: false, ..build_mixed_topology() });
+        options.retention = build_retention(HistoryPolicy::Discard, "");
+        options.retention.archive_url = None;
+    })
+    .await;
+    cluster.kill_nodes(&FULL_REPLICAS).unwrap();
+    let calls = trim_first_positions(&cluster).await;
+    assert_all_acknowledged(&calls);
+    // They continue from snapshots of apply-only replicas.
+    FULL_REPLICAS.iter().for_each(|name| cluster.restart_node(name).unwrap());
+    let reader = cluster.open_reader(OPERATOR);
+    cluster.wait_until_replicas_agree(reader.fetch_head_position().await.unwrap()).await;
+    cluster.assert_deduplication(&calls, &build_client_options()).await;
+    let mut tail = reader.tail(Position(0));
+    let error = loop {
+        match tail.receive().await {
+            Ok(_) => assert_eq!(tail.get_next_position(), Position(0)),
+            Err(error) => break error,
+        }
+    };
+    assert!(
+        matches!(error, ClientError::HistoryUnavailable { earliest_position, .. } if earliest_position.0 < u64::MAX),
+        "{error}"
+    );
 }
