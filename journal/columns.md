@@ -122,7 +122,15 @@ include small batches, control records and the logs of earlier releases, and the
 | A disk read takes tokens for all columns | For the bytes sent | The budget would let a backlog read 8 times as much from a member's disk. |
 | With apply-only replicas, the leader compresses operations that shrink by a fifth | Only above some rate | No rate has to be estimated. The node's compression budget covers it, at 32 bytes per transaction. |
 
-RESULTS
+### Results
+
+| Measurement | Result |
+|---|---|
+| 95 separate machines, 1.5 million tx/s of 250 bytes, one run | 37 of 38 apply-only replicas stayed within 1 s (p50 101 ms, p99 241 ms); the other had 2.5 cores stolen. None of the 6 full replicas did: they applied 1.1 to 1.36 million a second. No violation. |
+| CPU time of an apply-only replica's thread for a backlog of 300,000 postings from real feeds, with TLS, decompression, a trace and 1 million accounts | 107, 149 and 191 ns each, which is 5.2 to 9.3 million a second. It is the CPU time in the second after a pause of 3 s, less that of a steady second, on 4 CPUs of the busy machine. The target of 8 million is not shown. |
+| `node_with_too_little_cpu_gives_up_its_lanes`, seeds 1 to 30 | 4 exceed the p99 bound with columns, and 4 with rows. Its own seed failed on an intermediate commit, so this was checked. |
+
+The CPU time of full replicas without the join has not been compared with rows again.
 
 ## Cost
 
