@@ -2,7 +2,7 @@
 
 use lanecast_archive::Archive;
 use lanecast_client::ClientError;
-use lanecast_protocol::{Epoch, HistoryPolicy, Position, Refusal, SubmitStatus};
+use lanecast_protocol::{Epoch, HistoryPolicy, Position, Refusal, Role, RoleStatus, SubmitStatus};
 use lanecast_testbed::cluster::{PortReservation, RestoreMode};
 use tokio::process::Child;
 
@@ -100,11 +100,22 @@ pub async fn recover_lanes(cluster: &mut TestCluster) -> String {
 async fn assert_only_voter_admits_nothing(cluster: &mut TestCluster) {
     LOST_NODES.iter().for_each(|name| cluster.kill_node(name).unwrap());
     start_node(cluster, REMAINING_MEMBER).await;
-    // A head proves that the gateway knows a leader, and that the order advances.
-    cluster.open_reader(OPERATOR).fetch_head_position().await.unwrap();
+    let node = cluster.get_node_id(REMAINING_MEMBER);
+    wait_until("the member leads every lane, and its gateway knows that", async || {
+        let (members, reader) = (cluster.fetch_members(REMAINING_MEMBER).await, cluster.get_status_reader());
+        let status = reader.fetch_cluster_status(&[Role::Gateway], &cluster.list_down_nodes()).await;
+        members.iter().filter(|member| member.leader == Some(node)).count() == 12
+            && status.answers.iter().any(|(endpoint, status)| {
+                matches!(status, RoleStatus::Gateway(gateway) if endpoint.node == node && gateway.leaderless_lane_count == 0)
+            })
+    })
+    .await;
     let mut session = GatewaySession::open(cluster, 1, REMAINING_MEMBER).await;
     let call = session.submit_attempt(Posting::build_transfer(1, "one-disk")).await;
-    assert_eq!(call.status, SubmitStatus::Refused(Refusal::Unavailable));
+    // The order does not advance, so the gateway may refuse before the lane does.
+    let is_refused =
+        matches!(call.status, SubmitStatus::Refused(Refusal::Unavailable | Refusal::Stalled));
+    assert!(is_refused, "{call:?}");
     LOST_NODES.iter().for_each(|name| cluster.restart_node(name).unwrap());
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lanecast_client::ClientOptions;
 use lanecast_testbed::workload::Topology;
 
 use crate::support::*;
@@ -127,11 +128,16 @@ async fn lagging_members_continue_after_the_loss_of_the_member_whose_log_was_con
 async fn restored_cluster_acknowledges_nothing_while_a_lane_has_one_voter() {
     let mut cluster = start_disjoint_lanes().await;
     restore_without_nodes(&mut cluster, &SECOND_MEMBERS[1..], "--allow-minority").await;
-    let calls = cluster.submit_postings(build_transfers(1, "early", 1)).await;
+    for name in MEMBERS.into_iter().chain([SECOND_MEMBERS[0]]) {
+        cluster.wait_until_rejoined(name).await;
+    }
+    let options = ClientOptions { deadline: Duration::from_secs(10), ..build_client_options() };
+    let calls = cluster.submit_with_options(build_transfers(1, "early", 1), &options).await;
     assert!(
         !calls[0].status.is_acknowledged(),
         "a posting is acknowledged while another lane has one voter"
     );
+    cluster.wipe_node(SECOND_MEMBERS[1]).unwrap();
     cluster.restart_node(SECOND_MEMBERS[1]).unwrap();
     let calls = cluster.submit_postings(build_transfers(1, "early", 1)).await;
     assert_all_acknowledged(&calls);
