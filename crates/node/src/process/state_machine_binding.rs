@@ -49,12 +49,11 @@ impl NodeOptions {
         Ok(file.store_state_machine(configured)?)
     }
 
-    /// Returns whether the directory has a lane's log or a replica's snapshot.
+    /// Returns whether the directory has a lane's log or a replica's files, which need not include a snapshot.
     fn has_ordered_data(&self, lane_recovery: Option<&LaneRecovery>) -> bool {
         let mut members = lane_recovery.into_iter().flat_map(LaneRecovery::iter_members);
-        let snapshots = self.data_directory.join("replica/snapshots").read_dir();
         members.any(|member| member.get_term() > Term::default())
-            || snapshots.is_ok_and(|mut files| files.next().is_some())
+            || self.data_directory.join("replica").exists()
     }
 }
 
