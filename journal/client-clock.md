@@ -46,6 +46,6 @@ Deleted: the rule that discarded all samples at a leading reading, with its two 
 ## What remains
 
 A client whose clock is as wrong as its gateway's and a suspended leader's confirms the wrong time. That needs all three on one machine, or several faults, and the time is then right on that client's clock.
-A stop of under 1 s makes a time early by as much, which is within the clocks' tolerance.
+A stop of under 2 s can make a time early by as much ([1.8 s was measured](test-review-0.4.0-safety.md)), which is within the clocks' tolerance.
 
 Random runs now stop both clocks whatever other fault is present, and half of the clients may send no clock.
