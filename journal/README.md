@@ -139,4 +139,5 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Independent test of the restore manifest](test-review-0.4.0-restore.md)
 - [Review of confirmed results, the fixed state machine and summary checksums](test-review-0.4.0-results.md)
 - [Review of the base snapshots' tests](test-review-0.4.0-retention.md)
+- [Review of attempt checksums, the client's clock, sole voters and the upgrade's state machine](test-review-0.4.0-safety.md)
 - [Review of the disk proofs, ID policies and wire versions](test-review-0.4.0-votes-and-ids.md)
