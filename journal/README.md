@@ -99,6 +99,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 ## Designs that are not in the product yet
 
 - [Batches as columns](columns.md)
+- [Apply-only replicas on separate machines](apply-only-fleet.md)
 - [The cluster file in control records](configuration-records.md)
 
 ## Measurements
