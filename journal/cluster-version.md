@@ -34,13 +34,13 @@ The simulator does not run the transport, and has no cluster version.
 
 The test's two dev builds ran on 4 cores of a busy machine: 3 lane nodes, 3 replicas, emulated regions, 3,000 tx/s. Each cell is the longest time for which one bank got no acknowledgement, and the longest latency, in ms.
 
-| Phase | Run 1 |
-|---|--:|
-| All nodes forward | 75, 158 |
-| Three nodes back | 70, 167 |
-| A lane node is killed between mixed binaries | 270, 315 |
-| Forward again | 69, 170 |
-| Finalization, with lane 0's leader killed | 236, 415 |
-| Refused rollbacks, each ended by a kill | 457, 572 |
+| Phase | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| All nodes forward | 75, 158 | 70, 164 | 72, 153 |
+| Three nodes back | 70, 167 | 86, 167 | 84, 183 |
+| A lane node is killed between mixed binaries | 270, 315 | 271, 357 | 265, 371 |
+| Forward again | 69, 170 | 54, 157 | 71, 158 |
+| Finalization, with lane 0's leader killed | 236, 415 | 185, 245 | 296, 500 |
+| Refused rollbacks, each ended by a kill | 457, 572 | 337, 499 | 426, 556 |
 
-No call failed. The test asserts the promised 2 s; the target of 300 ms needs a quiet machine.
+No call failed. Runs 1 and 2 then failed in their last step, on mistakes of the test: it expected a recomputation without a scrub, and an interest entry without an interest run. The test asserts the promised 2 s; the target of 300 ms needs a quiet machine.

@@ -13,12 +13,12 @@ use lanecast_protocol::{
 use lanecast_transport::Connector;
 
 use crate::archive::{REPLICA_NAMES, build_retention};
-use crate::archive_restore::archive_whole_order;
+use crate::archive_restore::{archive_whole_order, start_stopped_nodes, wipe_all_nodes};
 use crate::statements::base_snapshot::{
     check_rebuild_from_base, damage_results_and_statements, read_statements,
     start_discarding_cluster,
 };
-use crate::statements::check_bank;
+use crate::statements::{check_bank, run_business_day};
 use crate::support::*;
 
 /// Rule version 2 of the next release rejects a transfer of a larger amount.
@@ -174,12 +174,13 @@ async fn releases_are_rolled_forward_and_back_and_finalized_under_load() {
 
     phases.push(("refused rollbacks", Instant::now()));
     check_refused_rollbacks(&mut cluster).await;
-    let calls = load.finish_calls().await;
+    let mut calls = load.finish_calls().await;
     print_gaps(&calls, &phases);
     println!("{:?}", count_statuses(&calls));
     assert_all_acknowledged(&calls);
     assert_prompt_answers(&calls);
     assert!(!calls.iter().any(|call| matches!(call.status, SubmitStatus::Conflict(_))));
+    calls.extend(run_business_day(&cluster, 1).await);
     let activation = verify_both_versions(&mut cluster, &calls).await;
     check_replays(&mut cluster, &calls, activation).await;
 }
@@ -267,4 +268,25 @@ async fn results_and_statements_are_rebuilt_under_the_rule_version_of_the_base_s
     let output = cluster.run_operation("upgrade finalize").await;
     assert!(output.starts_with("ledger: rule version 2 is active\n"), "{output}");
     check_rebuild_from_base(&mut cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "builds a second binary"]
+async fn restore_from_the_archive_keeps_both_versions() {
+    let next = NEXT_BINARY.as_path();
+    let mut cluster = TestCluster::start_with_options(|options| {
+        options.binary = next.to_owned();
+        options.retention = build_retention(HistoryPolicy::Archive, "archive");
+    })
+    .await;
+    let mut calls = cluster.submit_postings(build_transfers(1, "first", 100)).await;
+    let expected = cluster.run_operation("upgrade finalize").await;
+    calls.extend(cluster.submit_postings(build_transfers(1, "second", 100)).await);
+    archive_whole_order(&cluster).await;
+    wipe_all_nodes(&mut cluster);
+    cluster.run_operation("restore --from-archive --new-epoch").await;
+    start_stopped_nodes(&mut cluster).await;
+    assert_eq!(cluster.run_operation("upgrade finalize").await, expected);
+    calls.extend(cluster.submit_postings(build_transfers(1, "restored", 100)).await);
+    verify_both_versions(&mut cluster, &calls).await;
 }
