@@ -14,6 +14,18 @@ Each answer was compared with the exported order, and each ordered transaction w
 | The same, with the client of 0.3.0 | Not run | None in 225 flips; 8 gateways stopped |
 
 Stops at random times changed no transaction even before the fix (133 stops). A preceding pause fills the sockets, so that the next stop often falls between decryption and the first checksum.
+One of a first pair of such runs, one per build, changed 120 transactions, but its output did not name the build. The table has the five labelled runs that followed.
+
+### CPU cost
+
+Cores at 150,000 tx/s, in three alternating runs of `lanecast bench` on a heavily loaded machine. Both release builds lack LTO; the later one also has the client's clock.
+
+| | Before | After |
+|---|--:|--:|
+| The load's clients | 0.262, 0.272, 0.272 | 0.332, 0.317, 0.310 |
+| The gateways' event loops | 0.362, 0.391, 0.388 | 0.401, 0.393, 0.376 |
+
+The clients need about 19% more, or 0.3 µs per transaction; `perf` attributes about 30% of that to XXH3. The gateways' difference is within the noise. A build with LTO, and the peak rate, were not compared.
 
 ## Suspended leader
 
@@ -50,4 +62,4 @@ Clusters of each of the three releases, without an archive, were killed and star
 | The two tests of the confirmation's cost use clients without a clock | As strict: same limits, and only those clients are held |
 | `change_of_the_primary_state_machine_...` states the previous name | As strict: the refusal is asserted before that |
 | `restored_cluster_acknowledges_nothing_...` | Stricter: it now requires the order to resume. Its first version restarted an unrestored node with its old data, and failed; the node is now emptied. |
-| `assert_only_voter_admits_nothing` also accepts `stalled` | Accepted: the order no longer advances there. It may not reach the leader's own refusal, which the simulator's log oracle still checks. |
+| `assert_only_voter_admits_nothing` also accepts `stalled` | Accepted: the order no longer advances there. It may not reach the leader's own refusal, which the simulator's log oracle still checks after a restore. |
