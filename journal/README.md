@@ -67,6 +67,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [Fan-out trees](fan-out.md)
 - [Full and apply-only replicas](replica-kinds.md)
 - [What limited the replicas' rate](feed-rate.md)
+- [Pull from any holder](pull-from-any-holder.md)
 - [Latency while a replica or follower catches up](catch-up-latency.md)
 - [A replica that is down for 10 minutes](ten-minute-outage.md)
 

@@ -1,8 +1,10 @@
-# A backlog changes its source without gain, and leaves a paused one late (open)
+# A backlog changes its source without gain, and leaves a paused one late
+
+Closed by [pull from any holder](../pull-from-any-holder.md).
 
 - **Found by** a model reviewing changed tests.
 - **Cause.** A replica tries another source to tell a shared lag from one source's. A backlog adds 500 ms to the silence timeout, because its messages may share a slow link.
-- **Tests.** `lag_that_all_sources_share_causes_no_failover` and `paused_source_of_a_backlog_is_left_within_100_ms`, both expected failures.
+- **Tests.** `lag_that_all_sources_share_causes_no_failover` and `paused_source_of_a_backlog_is_left_within_100_ms`.
 
 | Attempt | Outcome |
 |---|---|

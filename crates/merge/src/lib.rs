@@ -20,7 +20,7 @@ mod summary_subscription;
 
 pub use aggregator::Aggregator;
 pub use commit_learner::{CommitLearner, HeaderGap, is_majority};
-pub use feed_server::{FeedLog, FeedRead, FeedServer, StreamKey};
+pub use feed_server::{FeedLog, FeedRead, FeedServer, StreamKey, answer_probes};
 pub use levels::{rank_root_aggregators, rank_summary_sources};
 pub use merger::{MergedBatch, Merger};
 pub use order_view::OrderView;

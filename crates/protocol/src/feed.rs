@@ -7,6 +7,10 @@ use crate::{ColumnSelection, Entry, EntryId, LaneId, LogIndex, NodeId};
 /// The most connections over which a forwarder sends to one consumer.
 pub const FEED_CONNECTION_COUNT_MAX: usize = 4;
 
+/// The [`FeedCursor::range_id`] of a *probe*: a cursor that the source answers with a [`FeedHolding`],
+/// and does not keep.
+pub const PROBE_RANGE_ID: u32 = 0;
+
 /// The order in which a source serves its consumers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedPriority {
@@ -41,6 +45,21 @@ pub struct FeedCursor {
     pub frontier: EntryId,
 }
 
+impl FeedCursor {
+    pub fn is_probe(&self) -> bool {
+        self.range_id == PROBE_RANGE_ID
+    }
+}
+
+/// The entries of `lane` that a source can send. They include uncommitted ones only if the source
+/// holds the probe's `frontier`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedHolding {
+    pub lane: LaneId,
+    pub first_index: LogIndex,
+    pub last_index: LogIndex,
+}
+
 /// Consecutive entries from a member's log. They replace the consumer's uncommitted entries from
 /// the first one that differs, and are committed only once a committed ID chains to them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,13 +87,13 @@ pub struct FeedEntries {
 pub enum SourceChange {
     /// The source has sent nothing within its timeout.
     Silent,
-    /// The source delivers later than the summaries allow, or does not reduce a backlog.
+    /// Entries are overdue, and another source holds them.
     Late,
     /// The source no longer holds the next entry, is far from it, or holds a damaged copy.
     Missing,
     /// A source that ranks higher is tried again.
     Preferred,
-    /// The next range of a backlog goes to a source with less work.
+    /// As `Late`, but the lane has a backlog and first receives the entries in flight.
     Balanced,
 }
 

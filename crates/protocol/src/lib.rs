@@ -69,8 +69,8 @@ pub use commit_time::{CommitTime, InvalidTime, find_time, push_time};
 pub use control::{ControlChange, ControlRecord, ControlState, UnknownRecord};
 pub use entry::*;
 pub use feed::{
-    FEED_CONNECTION_COUNT_MAX, FeedCounters, FeedCursor, FeedEntries, FeedPriority,
-    ForwarderStatus, SourceChange,
+    FEED_CONNECTION_COUNT_MAX, FeedCounters, FeedCursor, FeedEntries, FeedHolding, FeedPriority,
+    ForwarderStatus, PROBE_RANGE_ID, SourceChange,
 };
 pub use generation::{Generation, GenerationState};
 pub use header_queue::HeaderQueue;

@@ -187,7 +187,7 @@ impl RelayMessage {
         use RelayMessage::*;
         match self {
             FeedRequest { .. } => &[Role::Replica, Role::Relay],
-            Feed(_) | FeedHeartbeat { .. } | FeedTrimmed { .. } => {
+            Feed(_) | FeedHeartbeat { .. } | FeedTrimmed { .. } | FeedHoldings { .. } => {
                 &[Role::Lane, Role::Replica, Role::Relay]
             }
         }

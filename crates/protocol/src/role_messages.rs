@@ -8,10 +8,10 @@ use strum::IntoStaticStr;
 
 use crate::{
     AdmissionResult, AppliedHashes, Batch, ClockReply, ClockStamp, CommitTime, ConsensusMessage,
-    FeedCursor, FeedEntries, HealthReport, IdChunk, IdExpiry, IdGap, IdKey, IdQuery, IdQueryReply,
-    IdTime, Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, Position, Readiness,
-    RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample, Summary,
-    SyncedRecords, Term, Timestamp,
+    FeedCursor, FeedEntries, FeedHolding, HealthReport, IdChunk, IdExpiry, IdGap, IdKey, IdQuery,
+    IdQueryReply, IdTime, Incarnation, LaneId, LogIndex, MarkReport, MemberId, NodeId, Position,
+    Readiness, RecoveryProbeReply, ResultChecksum, ResultCode, Round, SnapshotMessage, StateSample,
+    Summary, SyncedRecords, Term, Timestamp,
 };
 
 /// A message to a lane node.
@@ -204,7 +204,7 @@ pub enum ArchiveMessage {
 pub enum RelayMessage {
     /// From a consumer: the complete set of cursors of `stream_id` on the receiver. A lane that is
     /// left out is unsubscribed. A new or idle cursor is answered at once, with no entries if need
-    /// be, and an empty set with a heartbeat.
+    /// be, and an empty set with a heartbeat. Probes are answered with `FeedHoldings`.
     FeedRequest { stream_id: u64, cursors: Vec<FeedCursor> },
     /// From a source.
     Feed(FeedEntries),
@@ -213,4 +213,6 @@ pub enum RelayMessage {
     /// From a source: the cursor of `stream_id` is below `first_index`, where the sender's retained
     /// log or cache starts.
     FeedTrimmed { stream_id: u64, lane: LaneId, first_index: LogIndex },
+    /// From a source: the answers to the probes of one request.
+    FeedHoldings { stream_id: u64, holdings: Vec<FeedHolding> },
 }

@@ -301,7 +301,7 @@ impl Comparator {
         }
     }
 
-    /// Returns the latest sample that half of the answering replicas have reached, among them this
+    /// Returns the latest sample that a majority of the answering replicas has reached, among them this
     /// one and a peer. A replica that runs ahead is thus compared too, and laggards delay no comparison.
     fn select_sample(&self) -> Option<StateSample> {
         let latest = self.samples.get_latest_sample()?;
@@ -309,6 +309,6 @@ impl Comparator {
             .filter_map(|peer| self.samples.find_sample(peer.latest_position?.min(latest.position)))
             .collect();
         reached.sort_by_key(|sample| std::cmp::Reverse(sample.position));
-        Some(reached.get((reached.len() / 2).saturating_sub(1)).copied().unwrap_or(latest))
+        Some(reached.get(reached.len().saturating_sub(1) / 2).copied().unwrap_or(latest))
     }
 }

@@ -1,6 +1,6 @@
 //! Connects the node's feed server to its logs and its disk.
 
-use lanecast_merge::{FeedLog, FeedRead, StreamKey};
+use lanecast_merge::{FeedLog, FeedRead, StreamKey, answer_probes};
 use lanecast_protocol::{Entry, EntryId, FeedCursor, LaneId, LogIndex, Round, Timestamp};
 
 use super::LaneHost;
@@ -16,6 +16,11 @@ impl LaneHost {
         effects: &mut Effects,
     ) {
         cursors.retain(|cursor| self.find_lane_index(cursor.lane).is_some());
+        let get_log = |lane| {
+            let index = self.find_lane_index(lane).expect("a cursor is of a hosted lane");
+            self.lanes[index].get_member().get_log()
+        };
+        answer_probes(stream, &mut cursors, get_log, &mut effects.outbox);
         self.feeds.handle_request(now, stream, &cursors, &mut effects.outbox);
     }
 

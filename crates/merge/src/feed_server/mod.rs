@@ -15,8 +15,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, Entry, EntryId, FeedCursor, FeedPriority, LaneId, LogIndex, Outbox,
-    RelayMessage, Role, Round, SUBSCRIPTION_LEASE, SUBSCRIPTION_RENEWAL, Timestamp,
+    ClusterConfig, Endpoint, Entry, EntryId, FeedCursor, FeedHolding, FeedPriority, LaneId,
+    LogIndex, Outbox, RelayMessage, Role, Round, SUBSCRIPTION_LEASE, SUBSCRIPTION_RENEWAL,
+    Timestamp,
 };
 use lanecast_topology::DIRECT_REPLICA_COUNT_MAX;
 
@@ -67,6 +68,39 @@ pub struct FeedRead {
     pub first_index: LogIndex,
     pub last_index: LogIndex,
     pub bytes_max: usize,
+}
+
+/// Removes the probes from the `cursors` of a request, and sends what their logs hold.
+pub fn answer_probes<'a, L: FeedLog + 'a>(
+    (consumer, stream_id): StreamKey,
+    cursors: &mut Vec<FeedCursor>,
+    get_log: impl Fn(LaneId) -> &'a L,
+    outbox: &mut Outbox,
+) {
+    let probes = cursors.extract_if(.., |cursor| cursor.is_probe());
+    let holdings = Vec::from_iter(probes.map(|FeedCursor { lane, frontier, .. }| {
+        let log = get_log(lane);
+        FeedHolding {
+            lane,
+            first_index: log.get_first_index(),
+            last_index: find_useful_end(log, frontier),
+        }
+    }));
+    if !holdings.is_empty() {
+        outbox.send_relay_message(consumer, RelayMessage::FeedHoldings { stream_id, holdings });
+    }
+}
+
+/// Returns the last index of `log`, or its commit index if the entries after that do not chain through
+/// the committed ID `frontier`. They may then be those of a deposed leader.
+fn find_useful_end(log: &impl FeedLog, frontier: EntryId) -> LogIndex {
+    let last_index = log.get_last_index();
+    let commit_index = log.find_committed_id(last_index).map_or(last_index, |id| id.index);
+    let is_on_chain = frontier.index <= commit_index
+        || (frontier.index <= last_index
+            && (log.iter_cached_entries(frontier.index).and_then(|mut entries| entries.next()))
+                .is_some_and(|entry| entry.compute_id() == frontier));
+    if is_on_chain { last_index } else { commit_index }
 }
 
 struct Stream {

@@ -12,7 +12,7 @@ mod entry_cache;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use lanecast_merge::{FeedLog, FeedServer, StreamKey};
+use lanecast_merge::{FeedLog, FeedServer, StreamKey, answer_probes};
 use lanecast_protocol::{
     ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedCursor, ForwarderStatus,
     Input, LaneId, LogIndex, NodeConfig, NodeId, Outbox, RelayMessage, Role, RoleStatus, Round,
@@ -224,6 +224,9 @@ impl Forwarder {
             RelayMessage::FeedHeartbeat { stream_id } if stream_id == own_id => {
                 self.feeds.handle_heartbeat(source);
             }
+            RelayMessage::FeedHoldings { stream_id, holdings } if stream_id == own_id => {
+                self.feeds.handle_holdings(source, holdings);
+            }
             RelayMessage::FeedTrimmed { stream_id, lane, first_index } if stream_id == own_id => {
                 if self.feeds.handle_trim(source, lane, first_index) && source.role == Role::Lane {
                     self.skip_trimmed_entries(lane);
@@ -231,6 +234,7 @@ impl Forwarder {
             }
             RelayMessage::Feed(_)
             | RelayMessage::FeedHeartbeat { .. }
+            | RelayMessage::FeedHoldings { .. }
             | RelayMessage::FeedTrimmed { .. } => return Some(message),
         }
         None
@@ -277,6 +281,7 @@ impl Forwarder {
             }
         }
         cursors.iter().for_each(|cursor| self.follow_consumer(stream, cursor));
+        answer_probes(stream, &mut cursors, |lane| &self.lanes[&lane].cache, outbox);
         self.server.handle_request(now, stream, &cursors, outbox);
     }
 

@@ -112,6 +112,11 @@ impl<S: StateMachine> Replica<S> {
                     stream.feeds.handle_heartbeat(source);
                 }
             }
+            Some(RelayMessage::FeedHoldings { stream_id, holdings }) => {
+                if let Some(stream) = self.find_stream(stream_id) {
+                    stream.feeds.handle_holdings(source, holdings);
+                }
+            }
             Some(RelayMessage::FeedTrimmed { stream_id, lane, first_index }) => {
                 if let Some(stream) = self.find_stream(stream_id) {
                     stream.handle_trim(now, source, lane, first_index);

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedEntries, LaneId, LogIndex,
-    NodeConfig, NodeId, Outbox, Role, Round, Timestamp,
+    ClusterConfig, ColumnSelection, Endpoint, EntryId, FeedCounters, FeedEntries, FeedHolding,
+    LaneId, LogIndex, NodeConfig, NodeId, Outbox, Role, Round, Timestamp,
 };
 use lanecast_timing::DetectorClock;
 use lanecast_topology::{FanOutPlan, FeedRoutes};
@@ -14,7 +14,7 @@ use super::credit::Credit;
 use super::lane_buffer::{EntrySink, LaneBuffer};
 use super::lane_feed::LaneFeed;
 use super::route::Route;
-use super::source::{DetectorTime, Sources};
+use super::source::{DetectorTime, Source, Sources};
 
 /// The entries in flight over all lanes, and the least share of a lane. One node may be the source of
 /// every lane, and its transport drops messages once 128 MiB are queued.
@@ -192,6 +192,19 @@ impl FeedSet {
         self.sources.by_endpoint.entry(source).and_modify(|source| source.record_message());
     }
 
+    /// Takes a `FeedHoldings` message.
+    pub fn handle_holdings(&mut self, source: Endpoint, holdings: Vec<FeedHolding>) {
+        self.handle_heartbeat(source);
+        let time = self.detector_clock.get_time();
+        for holding in holdings {
+            if let Some(feed) = self.lanes.get_mut(&holding.lane)
+                && feed.handle_holding(time, source, holding)
+            {
+                self.next_assignment = time;
+            }
+        }
+    }
+
     pub fn handle_feed(
         &mut self,
         source: Endpoint,
@@ -234,7 +247,7 @@ impl FeedSet {
         self.detector_clock.advance_to(now, self.sources.round_duration);
         let (stream_id, time) = (self.stream_id, self.detector_clock.get_time());
         for (endpoint, source) in &mut self.sources.by_endpoint {
-            if source.poll_silence(time) {
+            if source.poll_silence(time, self.sources.backoff.timeout) {
                 if source.has_ever_answered {
                     tracing::info!(stream_id, source = %endpoint.node, "source timed out");
                 }
@@ -242,22 +255,26 @@ impl FeedSet {
             }
         }
         if time >= self.next_assignment {
-            self.sources.duplicate_budget.advance_time(time);
             self.next_assignment = time + self.sources.round_duration / 2;
-            self.sources.by_endpoint.values_mut().for_each(|source| {
-                (source.has_backlog, source.backlog_wait) = (false, Duration::ZERO)
-            });
-            self.lanes.values_mut().for_each(|feed| feed.measure_ranges(time, &mut self.sources));
+            let has_backlog = self.lanes.values().any(|feed| feed.has_backlog);
+            let lagging_count = self.iter_buffers().filter(|lane| lane.get_lag_count() > 0).count();
+            self.sources.backoff.poll_decay(
+                time,
+                has_backlog,
+                2 * lagging_count > self.lanes.len(),
+            );
+            self.sources.by_endpoint.values_mut().for_each(Source::cancel_probe);
             self.lanes.values_mut().for_each(|feed| feed.assign_ranges(time, &mut self.sources));
         }
         let is_history = matches!(self.kind, StreamKind::History);
+        let probe_interval = self.sources.get_probe_interval();
         for (&endpoint, source) in &mut self.sources.by_endpoint {
-            if source.needs_request(now, self.sources.round_duration) {
+            if source.needs_request(now, self.sources.round_duration, probe_interval) {
                 let feeds = self.lanes.values_mut();
                 let cursors = Vec::from_iter(
-                    feeds.filter_map(|feed| feed.build_cursor(endpoint, is_history)),
+                    feeds.flat_map(|feed| feed.build_cursors(endpoint, is_history)).flatten(),
                 );
-                source.record_request(now, time, !cursors.is_empty());
+                source.record_request(now, time, &cursors);
                 outbox.send_feed_request(endpoint, stream_id, cursors);
             }
         }

@@ -1,18 +1,16 @@
 //! Fetches one lane: its ranges, their credit, and the entries that arrive in them.
 //!
 //! Invariants:
-//! - A lane has one range, or two that overlap. Entries are chained, so the first copy counts.
+//! - A lane has one range, and a second during a trial. Entries are chained, so the first copy counts.
 //! - A new range has credit for the uncommitted entries again, so replaced entries cannot exhaust it.
 //! - The lane that blocks the merge has no committed entry beyond the complete rounds. Once those
 //!   are consumed it has its whole credit again, so credit cannot deadlock the merge.
 
 mod assignment;
 
-use std::time::Duration;
-
 use lanecast_protocol::{
-    Endpoint, Entry, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex, NodeId,
-    Round,
+    Endpoint, Entry, EntryId, FeedCursor, FeedEntries, FeedHolding, FeedPriority, LaneId, LogIndex,
+    NodeId, PROBE_RANGE_ID, Round,
 };
 
 use super::credit::{Credit, RangeEnd};
@@ -20,26 +18,22 @@ use super::lane_buffer::{EntrySink, FeedError, LaneBuffer};
 use super::range::{FAR_ENTRY_COUNT, Range};
 use super::route::Route;
 use super::source::{DetectorTime, Sources, is_forwarder};
+use assignment::Trial;
 
 pub(super) struct LaneFeed {
     lane: LaneId,
     pub buffer: LaneBuffer,
     credit: Credit,
     route: Route,
-    /// In order of preference.
-    ranges: Vec<Range>,
+    range: Range,
+    trial: Option<Trial>,
+    /// The sources whose next request asks what they hold of this lane.
+    probed_sources: Vec<Endpoint>,
     /// What was committed at the last feed error.
     committed_at_error: Option<EntryId>,
     /// The last committed index, and since when the lane has waited for the next one.
     progress: (LogIndex, DetectorTime),
-    has_backlog: bool,
-    /// The source that has replaced one under which the backlog grew or stalled.
-    substitute: Option<Endpoint>,
-    /// Until then, lateness makes the lane try no source of a lower rank.
-    retry_at: DetectorTime,
-    /// How long a source that fails now is held off. It doubles while failures recur.
-    hold_off: Duration,
-    failed_at: Option<DetectorTime>,
+    pub has_backlog: bool,
 }
 
 impl LaneFeed {
@@ -53,17 +47,15 @@ impl LaneFeed {
     ) -> LaneFeed {
         LaneFeed {
             lane,
-            ranges: vec![Range::new(route.get_first_source(), &buffer, sources)],
+            range: Range::new(route.get_first_source(), &buffer, sources),
+            trial: None,
+            probed_sources: Vec::new(),
             progress: (buffer.get_committed().index, time),
             buffer,
             credit,
             route,
             committed_at_error: None,
             has_backlog: false,
-            substitute: None,
-            retry_at: time,
-            hold_off: Duration::ZERO,
-            failed_at: None,
         }
     }
 
@@ -72,28 +64,30 @@ impl LaneFeed {
     }
 
     pub fn iter_sources(&self) -> impl Iterator<Item = Endpoint> {
-        self.ranges.iter().map(|range| range.source)
+        self.iter_ranges().map(|range| range.source)
+    }
+
+    fn iter_ranges(&self) -> impl Iterator<Item = &Range> {
+        [&self.range].into_iter().chain(self.trial.as_ref().map(|trial| &trial.range))
     }
 
     /// Takes the route of a new revision. Unless a source in use has left the cluster, it stays until
     /// a preferred one is on time.
     pub fn update_route(&mut self, route: &[Endpoint], node: NodeId, sources: &mut Sources) {
         if !self.route.iter_sources().eq(route.iter().copied()) {
-            (self.route, self.substitute) = (Route::new(route, node), None);
+            self.route = Route::new(route, node);
         }
         let is_known = |source| sources.by_endpoint.contains_key(&source);
-        self.ranges.retain(|range| is_known(range.source) && range.successor.is_none_or(is_known));
-        self.ranges.sort_by_key(|range| self.route.get_rank(range.source));
-        if self.ranges.is_empty() {
-            self.ranges.push(Range::new(route[0], &self.buffer, sources));
+        self.probed_sources.clear();
+        self.trial.take_if(|trial| !is_known(trial.range.source));
+        if !is_known(self.range.source) || !self.range.successor.is_none_or(is_known) {
+            (self.range, self.trial) = (Range::new(route[0], &self.buffer, sources), None);
         }
     }
 
-    /// Returns this lane's cursor for a request to `source`, if it has a range there.
-    pub fn build_cursor(&mut self, source: Endpoint, is_history: bool) -> Option<FeedCursor> {
-        let range = self.ranges.iter_mut().find(|range| range.source == source)?;
-        range.granted = self.credit.compute_end(range, &self.buffer);
-        Some(FeedCursor {
+    /// Returns this lane's cursors for a request to `source`: that of its range there, and its probe.
+    pub fn build_cursors(&mut self, source: Endpoint, is_history: bool) -> [Option<FeedCursor>; 2] {
+        let probe = FeedCursor {
             lane: self.lane,
             priority: match is_forwarder(self.route.get_first_source()) {
                 _ if is_history => FeedPriority::History,
@@ -101,13 +95,40 @@ impl LaneFeed {
                 false => FeedPriority::Root,
             },
             columns: self.buffer.get_columns(),
-            range_id: range.range_id,
-            received_bytes: range.received_bytes,
-            credit_end_bytes: range.granted.byte_count,
-            last_index: range.granted.last_index,
+            range_id: PROBE_RANGE_ID,
+            received_bytes: 0,
+            credit_end_bytes: 0,
+            last_index: LogIndex(0),
             committed: self.buffer.get_committed(),
             frontier: self.buffer.get_frontier(),
-        })
+        };
+        let range = find_range(&mut self.range, &mut self.trial, |range| range.source == source);
+        let cursor = range.map(|range| {
+            range.granted = self.credit.compute_end(range, &self.buffer);
+            FeedCursor {
+                range_id: range.range_id,
+                received_bytes: range.received_bytes,
+                credit_end_bytes: range.granted.byte_count,
+                last_index: range.granted.last_index,
+                ..probe
+            }
+        });
+        [cursor, self.probed_sources.contains(&source).then_some(probe)]
+    }
+
+    /// Takes the answer of `source` to a probe. Returns whether `assign_ranges` is due at once.
+    pub fn handle_holding(
+        &mut self,
+        time: DetectorTime,
+        source: Endpoint,
+        holding: FeedHolding,
+    ) -> bool {
+        // A source that has trimmed the next entry is asked for it once the one in use fails, since
+        // only its `FeedTrimmed` counts for a snapshot.
+        if holding.first_index <= self.buffer.get_committed().index.next() {
+            self.route.record_holding(time, source, holding.last_index);
+        }
+        source != self.range.source
     }
 
     /// Returns whether `assign_ranges` is due at once.
@@ -118,7 +139,8 @@ impl LaneFeed {
         sink: &mut impl EntrySink,
         sources: &mut Sources,
     ) -> bool {
-        let range = self.ranges.iter_mut().find(|range| range.range_id == feed.range_id);
+        let range =
+            find_range(&mut self.range, &mut self.trial, |range| range.range_id == feed.range_id);
         let byte_count: usize = feed.entries.iter().map(Entry::estimate_bytes).sum();
         let end_bytes = feed.sent_bytes + byte_count as u64;
         let Some(range) = range.filter(|range| end_bytes >= range.received_bytes) else {
@@ -154,12 +176,7 @@ impl LaneFeed {
             return true;
         }
         if is_final && let Some(successor) = range.successor {
-            // A substitute is evaluated separately, but moves between forwarders must not hide a
-            // growing backlog.
-            if self.substitute.is_some() {
-                range.reset_timeliness();
-            }
-            range.continue_at(successor, &self.buffer, sources);
+            self.move_range(time, successor, sources);
         }
         self.announce_credit(sources);
         false
@@ -183,7 +200,7 @@ impl LaneFeed {
 
     /// Sends new credit before the next renewal, if there is enough of it; at once if none is left.
     fn announce_credit(&self, sources: &mut Sources) {
-        for range in self.ranges.iter().filter(|range| range.has_reply) {
+        for range in self.iter_ranges().filter(|range| range.has_reply) {
             if self.credit.is_worth_request(range, &self.buffer) {
                 let source = sources.get_source(range.source);
                 let RangeEnd { byte_count, last_index } = range.granted;
@@ -194,6 +211,15 @@ impl LaneFeed {
             }
         }
     }
+}
+
+fn find_range<'a>(
+    range: &'a mut Range,
+    trial: &'a mut Option<Trial>,
+    is_match: impl Fn(&Range) -> bool,
+) -> Option<&'a mut Range> {
+    let mut ranges = [range].into_iter().chain(trial.as_mut().map(|trial| &mut trial.range));
+    ranges.find(|range| is_match(range))
 }
 
 fn insert_entries(
@@ -209,7 +235,6 @@ fn insert_entries(
     }
     // A source whose lease has expired repeats some entries.
     (range.received_bytes, range.has_reply) = (sent_bytes, true);
-    range.is_source_exhausted = feed.is_exhausted;
     for entry in feed.entries {
         let (index, byte_count) = (entry.index, entry.estimate_bytes());
         let useful_bytes = if buffer.insert_entry(entry, sink)? { byte_count } else { 0 };

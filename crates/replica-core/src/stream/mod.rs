@@ -6,9 +6,9 @@
 //! - A lane holds at most its credit plus one entry.
 
 mod agreement;
+mod backoff;
 mod credit;
 mod decompression;
-mod duplicate_budget;
 mod feed_set;
 mod lane_buffer;
 mod lane_feed;

@@ -6,46 +6,34 @@ use lanecast_protocol::{Endpoint, LogIndex};
 
 use super::credit::RangeEnd;
 use super::lane_buffer::LaneBuffer;
-use super::source::{DetectorTime, FIRST_ANSWER_TIMEOUT_FACTOR, Sources};
+use super::source::{DetectorTime, Sources};
 
 /// A lane that lacks more committed entries than this has a backlog.
 pub(crate) const LIVE_ENTRY_COUNT: u64 = 40;
 /// A forwarder or a consumer that lacks more entries than this is replaying history.
 pub(crate) const FAR_ENTRY_COUNT: u64 = 64;
-/// The time in which a backlog must shrink, by more than the jitter of the summaries.
-const BACKLOG_WINDOW: Duration = Duration::from_secs(1);
+/// The time over which the rate of a backlog is measured.
+const BACKLOG_WINDOW: Duration = Duration::from_millis(600);
+/// The entries by which the arrival of summaries makes a lag vary.
 const JITTER_ENTRY_COUNT: u64 = 2;
+/// A source that delivers this many entries per round reduces its lag.
+const CATCH_UP_ENTRY_RATE: f64 = 1.125;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Timeliness {
-    Unknown,
-    OnTime { since: DetectorTime },
-    Late,
-}
-
-/// By `deadline`, the source must deliver `frontier_index`, or else reduce its lag.
+/// By `end_time`, the source must deliver `target_index`, or reduce its lag.
 #[derive(Clone, Copy)]
-struct Window {
+struct Deadline {
     start_time: DetectorTime,
-    deadline: DetectorTime,
-    frontier_index: LogIndex,
-    lag_count: u64,
+    end_time: DetectorTime,
+    start_index: LogIndex,
+    target_index: LogIndex,
 }
 
-impl Window {
-    /// A relay learns the frontier late, so the lag must also shrink by the clock.
-    fn has_lag_shrunk(
-        self,
-        delivered_index: LogIndex,
-        lag_count: u64,
-        round_duration: Duration,
-    ) -> bool {
-        let round_count =
-            self.deadline.duration_since(self.start_time).div_duration_f64(round_duration) as u64;
-        lag_count + JITTER_ENTRY_COUNT < self.lag_count
-            && delivered_index.0 + self.lag_count
-                > self.frontier_index.0 + round_count + JITTER_ENTRY_COUNT
-    }
+/// A deadline that the source has missed.
+#[derive(Clone, Copy)]
+pub(super) struct Overdue {
+    pub target_index: LogIndex,
+    /// The entries per round that it delivered instead. A lane grows by about one.
+    pub entry_rate: f64,
 }
 
 /// A range starts after the lane's last committed entry, and ends where its credit does.
@@ -60,10 +48,9 @@ pub(super) struct Range {
     /// The source of the next range. While there is one, this range's credit is revoked.
     pub successor: Option<Endpoint>,
     pub has_reply: bool,
-    /// `is_exhausted` of the last reply.
-    pub is_source_exhausted: bool,
-    pub timeliness: Timeliness,
-    window: Option<Window>,
+    /// Present from a missed deadline until one is met.
+    pub overdue: Option<Overdue>,
+    deadline: Option<Deadline>,
 }
 
 impl Range {
@@ -77,17 +64,9 @@ impl Range {
             granted: RangeEnd::default(),
             successor: None,
             has_reply: false,
-            is_source_exhausted: false,
-            timeliness: Timeliness::Unknown,
-            window: None,
+            overdue: None,
+            deadline: None,
         }
-    }
-
-    /// Ends this range and starts the next one at `source`, by the same deadline.
-    pub fn continue_at(&mut self, source: Endpoint, buffer: &LaneBuffer, sources: &mut Sources) {
-        sources.get_source(std::mem::replace(&mut self.source, source)).schedule_request();
-        sources.get_source(source).schedule_request();
-        self.restart(buffer, sources);
     }
 
     /// Makes the next request ask again for all that follows the last committed entry.
@@ -98,8 +77,8 @@ impl Range {
         (self.successor, self.has_reply) = (None, false);
     }
 
-    pub fn reset_timeliness(&mut self) {
-        (self.timeliness, self.window) = (Timeliness::Unknown, None);
+    pub fn clear_deadline(&mut self) {
+        (self.overdue, self.deadline) = (None, None);
     }
 
     /// Returns the last entry that has arrived in this range and is known to be the committed one.
@@ -107,44 +86,38 @@ impl Range {
         self.last_index.min(buffer.get_committed().index)
     }
 
-    pub fn update_timeliness(
+    /// Evaluates the deadline, and sets the next one for the entries that summaries have named.
+    pub fn poll_deadline(
         &mut self,
         time: DetectorTime,
         buffer: &LaneBuffer,
-        sources: &mut Sources,
+        timeout: Duration,
+        round_duration: Duration,
     ) {
         let (delivered_index, frontier_index) =
             (self.get_delivered_index(buffer), buffer.get_frontier().index);
         let lag_count = frontier_index.0 - delivered_index.0;
-        let target_index = self.window.map_or(frontier_index, |window| window.frontier_index);
-        let is_on_time = match self.window {
-            _ if self.has_reply && delivered_index >= target_index => Some(true),
-            // After a stall of this process, the summaries reveal its backlog in steps.
-            Some(window) if lag_count > LIVE_ENTRY_COUNT.max(2 * window.lag_count) => None,
-            Some(window) if time < window.deadline => return,
-            Some(window) => {
-                Some(window.has_lag_shrunk(delivered_index, lag_count, sources.round_duration))
+        if let Some(Deadline { start_time, end_time, start_index, target_index }) = self.deadline {
+            if delivered_index < target_index && time < end_time {
+                return;
             }
-            None => None,
+            let round_count = time.duration_since(start_time).div_duration_f64(round_duration);
+            let entry_rate = delivered_index.0.saturating_sub(start_index.0) as f64 / round_count;
+            // A relay learns the frontier late, so the lag must also shrink by the clock.
+            let is_catching_up = entry_rate >= CATCH_UP_ENTRY_RATE
+                && lag_count + JITTER_ENTRY_COUNT < target_index.0 - start_index.0;
+            self.overdue = (delivered_index < target_index && !is_catching_up)
+                .then_some(Overdue { target_index, entry_rate });
+        }
+        let transfer_time = match lag_count > LIVE_ENTRY_COUNT {
+            true => BACKLOG_WINDOW,
+            false => round_duration * lag_count as u32 / 3,
         };
-        self.timeliness = match (is_on_time, self.timeliness) {
-            (Some(true), Timeliness::Unknown | Timeliness::Late) => {
-                Timeliness::OnTime { since: time }
-            }
-            (Some(false), _) => Timeliness::Late,
-            (Some(true) | None, timeliness) => timeliness,
-        };
-        self.window = (lag_count > 0 || !self.has_reply).then(|| {
-            let transfer_time = BACKLOG_WINDOW * u32::from(lag_count > LIVE_ENTRY_COUNT);
-            // A source that does not answer at all is found to be silent first.
-            let factor = if self.has_reply { 1 } else { FIRST_ANSWER_TIMEOUT_FACTOR + 1 };
-            let tolerance = sources.get_source(self.source).tolerance * factor;
-            Window {
-                start_time: time,
-                deadline: time + tolerance + transfer_time,
-                frontier_index,
-                lag_count,
-            }
+        self.deadline = (lag_count > 0).then(|| Deadline {
+            start_time: time,
+            end_time: time + timeout + transfer_time,
+            start_index: delivered_index,
+            target_index: frontier_index,
         });
     }
 }

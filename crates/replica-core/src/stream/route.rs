@@ -1,4 +1,4 @@
-//! The sources of one lane in order of preference, and which of them to ask next.
+//! The sources of one lane in order of preference: what each holds, and how it last failed.
 
 use std::time::Duration;
 
@@ -8,13 +8,32 @@ use super::source::{DetectorTime, Sources, is_forwarder};
 
 /// A source that lacked a usable entry is asked for it again after this time.
 const MISS_TIMEOUT: Duration = Duration::from_secs(1);
-/// A backlog moves to a forwarder other than the first if that halves its wait and saves this time.
-const BALANCE_MARGIN: Duration = Duration::from_millis(100);
+/// The limits of `Failure::penalty`.
+const PENALTY_MIN: Duration = Duration::from_millis(200);
+const PENALTY_MAX: Duration = Duration::from_millis(3200);
+/// For this long, a failure doubles the next penalty.
+const FAILURE_MEMORY: Duration = Duration::from_secs(16);
+/// The penalty in a backlog, in units of the stream's timeout. A longer timeout measures a rate better.
+const BACKLOG_PENALTY_FACTOR: u32 = 16;
+/// Between two sources that have failed, the less preferred one must be faster by this factor.
+const RATE_MARGIN: f64 = 1.5;
 
-struct Candidate {
-    source: Endpoint,
-    /// Until then, the source is asked only if the lane has no other choice.
-    hold_off_end: DetectorTime,
+#[derive(Clone, Copy)]
+struct Failure {
+    time: DetectorTime,
+    /// The time for which the source ranks below those that have not failed, at the head.
+    penalty: Duration,
+    /// The same in a backlog.
+    backlog_penalty: Duration,
+    /// The entries per round that it delivered.
+    entry_rate: f64,
+}
+
+pub(super) struct Candidate {
+    pub source: Endpoint,
+    /// The last index in the source's last answer to a probe, and when that arrived.
+    holding: Option<(LogIndex, DetectorTime)>,
+    failure: Option<Failure>,
     /// Until `miss_end`, the source is taken to lack the entries below `first_index`.
     first_index: LogIndex,
     miss_end: DetectorTime,
@@ -25,6 +44,7 @@ struct Candidate {
 pub(super) struct Demand<'a> {
     pub time: DetectorTime,
     pub next_index: LogIndex,
+    pub has_backlog: bool,
     pub sources: &'a Sources,
 }
 
@@ -33,18 +53,39 @@ impl Candidate {
         demand.next_index < self.first_index && demand.time < self.miss_end
     }
 
-    fn is_usable(&self, demand: Demand) -> bool {
+    pub fn is_usable(&self, demand: Demand) -> bool {
         !self.is_missing_entry(demand) && !demand.sources.is_silent(self.source)
     }
 
-    fn is_available(&self, demand: Demand) -> bool {
-        demand.time >= self.hold_off_end && self.is_usable(demand)
+    /// Returns whether the source has just reported that it holds `index`.
+    pub fn is_holder(&self, index: LogIndex, demand: Demand) -> bool {
+        self.holding.is_some_and(|(last_index, time)| {
+            last_index >= index && demand.time < time + demand.sources.get_probe_interval()
+        }) && self.is_usable(demand)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.is_some()
+    }
+
+    pub fn get_penalty(&self) -> Duration {
+        self.failure.map_or(PENALTY_MIN, |failure| failure.penalty)
+    }
+
+    /// Returns the entries per round to expect: those of a failure that still counts, or infinity.
+    pub fn estimate_rate(&self, demand: Demand) -> f64 {
+        let failure = self.failure.filter(|failure| {
+            let penalty =
+                if demand.has_backlog { failure.backlog_penalty } else { failure.penalty };
+            demand.time < failure.time + penalty
+        });
+        failure.map_or(f64::INFINITY, |failure| failure.entry_rate)
     }
 }
 
 pub(super) struct Route {
     /// Forwarders, then members.
-    candidates: Vec<Candidate>,
+    pub candidates: Vec<Candidate>,
     /// The consumer's own node.
     node: NodeId,
 }
@@ -53,7 +94,8 @@ impl Route {
     pub fn new(sources: &[Endpoint], node: NodeId) -> Route {
         let candidates = sources.iter().map(|&source| Candidate {
             source,
-            hold_off_end: Timestamp(0),
+            holding: None,
+            failure: None,
             first_index: LogIndex(0),
             miss_end: Timestamp(0),
         });
@@ -70,7 +112,7 @@ impl Route {
 
     /// A source of an earlier revision of the cluster file ranks last.
     pub fn get_rank(&self, source: Endpoint) -> usize {
-        self.iter_sources().position(|other| other == source).unwrap_or(usize::MAX)
+        self.iter_sources().position(|other| other == source).unwrap_or(self.candidates.len())
     }
 
     /// Returns whether `source` is this replica's own forwarder, which fetches the entries in any case.
@@ -85,103 +127,69 @@ impl Route {
 
     /// Records that `source` has no usable entry below `first_index`.
     pub fn record_miss(&mut self, time: DetectorTime, source: Endpoint, first_index: LogIndex) {
-        for candidate in self.candidates.iter_mut().filter(|candidate| candidate.source == source) {
+        if let Some(candidate) = self.find_candidate(source) {
             (candidate.first_index, candidate.miss_end) = (first_index, time + MISS_TIMEOUT);
         }
     }
 
-    pub fn hold_off(&mut self, source: Endpoint, end: DetectorTime) {
-        let candidates = self.candidates.iter_mut().filter(|candidate| candidate.source == source);
-        candidates.for_each(|candidate| candidate.hold_off_end = end);
-    }
-
-    /// Returns the first source that is usable and not held off, if it ranks above `current`.
-    pub fn find_preferred_source(&self, current: Endpoint, demand: Demand) -> Option<Endpoint> {
-        let first = self.iter_available(demand).next();
-        first.filter(|&first| self.get_rank(first) < self.get_rank(current))
-    }
-
-    /// Returns the first available member that ranks below `current`.
-    pub fn find_next_member(&self, current: Endpoint, demand: Demand) -> Option<Endpoint> {
-        let rank = self.get_rank(current);
-        let mut sources = self.iter_available(demand);
-        sources.find(|&source| !is_forwarder(source) && self.get_rank(source) > rank)
-    }
-
-    /// Returns the source to ask in place of `failed`: the usable one whose hold-off ends first.
-    /// A hold-off still counts for `extension` after its end.
-    pub fn find_replacement(
-        &self,
-        failed: Endpoint,
-        demand: Demand,
-        extension: Duration,
-    ) -> Option<Endpoint> {
-        (self.candidates.iter())
-            .filter(|candidate| candidate.source != failed && candidate.is_usable(demand))
-            .min_by_key(|candidate| (candidate.hold_off_end + extension).max(demand.time))
-            .map(|candidate| candidate.source)
-    }
-
-    /// Returns the source to ask beside `late`. Lateness never takes a consumer with two
-    /// forwarders to a member: its cause may be this consumer, or above both forwarders.
-    pub fn find_second_source(&self, late: Endpoint, demand: Demand) -> Option<Endpoint> {
-        let source = self.iter_available(demand).find(|&source| source != late)?;
-        (is_forwarder(source) || !self.has_two_forwarders(demand)).then_some(source)
-    }
-
-    fn has_two_forwarders(&self, demand: Demand) -> bool {
-        let forwarders = self.candidates.iter().filter(|candidate| is_forwarder(candidate.source));
-        forwarders.filter(|candidate| candidate.is_usable(demand)).count() >= 2
-    }
-
-    /// Returns the source for the next range of a backlog: among forwarders, the one for which the
-    /// lanes wait least. A slow one thereby gets less work.
-    pub fn select_backlog_source(&self, demand: Demand) -> Option<Endpoint> {
-        let first = self.iter_available(demand).next()?;
-        if !is_forwarder(first) || self.is_own_forwarder(first) {
-            return Some(first);
+    pub fn record_holding(&mut self, time: DetectorTime, source: Endpoint, last_index: LogIndex) {
+        if let Some(candidate) = self.find_candidate(source) {
+            candidate.holding = Some((last_index, time));
         }
-        let forwarders = self.iter_available(demand).filter(|&source| is_forwarder(source));
-        forwarders.min_by_key(|&source| {
-            let state = demand.sources.by_endpoint.get(&source);
-            let wait = state.map_or(Duration::ZERO, |state| state.backlog_wait);
-            if source == first { wait } else { 2 * wait + BALANCE_MARGIN }
-        })
     }
 
-    fn iter_available(&self, demand: Demand) -> impl Iterator<Item = Endpoint> {
-        let candidates =
-            self.candidates.iter().filter(move |candidate| candidate.is_available(demand));
-        candidates.map(|candidate| candidate.source)
+    /// Records that the lane has left `source`, which delivered `entry_rate` entries per round.
+    pub fn record_failure(&mut self, source: Endpoint, entry_rate: f64, demand: Demand) {
+        let Some(Candidate { failure, .. }) = self.find_candidate(source) else { return };
+        let previous = failure.filter(|previous| demand.time < previous.time + FAILURE_MEMORY);
+        let penalty =
+            previous.map_or(PENALTY_MIN, |previous| PENALTY_MAX.min(2 * previous.penalty));
+        let backlog_penalty =
+            demand.sources.backoff.timeout * BACKLOG_PENALTY_FACTOR * u32::from(demand.has_backlog);
+        *failure = Some(Failure { time: demand.time, penalty, backlog_penalty, entry_rate });
+    }
+
+    /// Returns the candidates that rank above `source`.
+    pub fn list_preferred(&self, source: Endpoint) -> &[Candidate] {
+        &self.candidates[..self.get_rank(source)]
+    }
+
+    /// Returns the candidates that a lane with overdue entries may ask. While two forwarders answer,
+    /// those exclude the members, which cannot serve all consumers of a tree.
+    pub fn list_alternatives(&self, demand: Demand) -> &[Candidate] {
+        let count = self.candidates.partition_point(|candidate| is_forwarder(candidate.source));
+        let forwarders = &self.candidates[..count];
+        let usable_count = forwarders.iter().filter(|other| other.is_usable(demand)).count();
+        if usable_count >= 2 { forwarders } else { &self.candidates }
+    }
+
+    /// Returns whether `candidate` may do better than `current`, which delivers `entry_rate`. At
+    /// the head any other may, since a rate over a few rounds says little.
+    pub fn is_faster(
+        &self,
+        candidate: &Candidate,
+        (current, entry_rate): (Endpoint, f64),
+        demand: Demand,
+    ) -> bool {
+        let is_preferred = self.get_rank(candidate.source) < self.get_rank(current);
+        let margin = if is_preferred { RATE_MARGIN } else { RATE_MARGIN.recip() };
+        candidate.source != current
+            && (!demand.has_backlog || candidate.estimate_rate(demand) * margin >= entry_rate)
+    }
+
+    fn find_candidate(&mut self, source: Endpoint) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.source == source)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use lanecast_protocol::{ClusterConfig, NodeConfig, Role};
-
-    use super::*;
-
-    /// Returns the node that is selected from the relays 2, 1 and 3 and the member 4, in that order.
-    fn select_node(waits_ms: [u64; 4]) -> u16 {
-        let endpoints = [(2, Role::Relay), (1, Role::Relay), (3, Role::Relay), (4, Role::Lane)]
-            .map(|(id, role)| Endpoint { node: NodeId(id), role });
-        let nodes = endpoints.map(|source| NodeConfig { id: source.node, ..Default::default() });
-        let mut sources = Sources::new(Duration::from_millis(30), Duration::from_millis(8));
-        sources.update_config(&ClusterConfig { nodes: nodes.into(), ..Default::default() }, "");
-        for (endpoint, wait_ms) in endpoints.into_iter().zip(waits_ms) {
-            sources.get_source(endpoint).backlog_wait = Duration::from_millis(wait_ms);
-        }
-        let demand = Demand { time: Timestamp(0), next_index: LogIndex(1), sources: &sources };
-        let route = Route::new(&endpoints, NodeId(9));
-        route.select_backlog_source(demand).unwrap().node.0
-    }
-
-    #[test]
-    fn backlog_leaves_a_slow_parent_only_for_a_much_faster_forwarder() {
-        assert_eq!(select_node([100, 0, 0, 0]), 2);
-        assert_eq!(select_node([200, 50, 30, 0]), 3);
-        assert_eq!(select_node([200, 30, 50, 0]), 1);
-        assert_eq!(select_node([200, 50, 50, 0]), 2);
-    }
+/// Returns the first of `candidates` without a penalty, or else the one whose failure is oldest.
+pub(super) fn select_source<'a>(
+    candidates: impl Iterator<Item = &'a Candidate>,
+    demand: Demand,
+) -> Option<Endpoint> {
+    let best = candidates.min_by_key(|candidate| {
+        let failure = candidate.failure.filter(|_| candidate.estimate_rate(demand).is_finite());
+        failure.map(|failure| failure.time)
+    });
+    best.map(|candidate| candidate.source)
 }

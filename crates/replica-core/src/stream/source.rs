@@ -7,26 +7,24 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lanecast_protocol::{
-    ClusterConfig, Endpoint, FeedCounters, NodeId, Role, SUBSCRIPTION_LEASE, SUBSCRIPTION_RENEWAL,
-    Timestamp,
+    ClusterConfig, Endpoint, FeedCounters, FeedCursor, NodeId, Role, SUBSCRIPTION_LEASE,
+    SUBSCRIPTION_RENEWAL, Timestamp,
 };
 use lanecast_timing::AdaptiveTimeout;
 
-use super::duplicate_budget::DuplicateBudget;
+use super::backoff::Backoff;
 
 /// The time from the end of a long pause of this process to the next renewal.
 const PAUSE_RENEWAL_DELAY: Duration = Duration::from_millis(5);
 
 /// The limit to which recurring gaps between messages raise the silence timeout.
 const SILENCE_TIMEOUT_MAX: Duration = Duration::from_millis(500);
-/// Added to the silence timeout during a backlog, whose large messages may share a slow link.
-const BACKLOG_SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
 /// A forwarder's delay adds to that of its own source. Its timeout is this many times a member's.
 const FORWARDER_TIMEOUT_FACTOR: u32 = 2;
-/// The limit on that product. With `BACKLOG_SILENCE_TIMEOUT`, a failover must still end within 2 s.
+/// The limit on that product. A failover must still end within 2 s.
 const FORWARDER_TIMEOUT_MAX: Duration = Duration::from_secs(1);
 /// The first answer of a source may wait for two handshakes, and gets this many timeouts.
-pub(super) const FIRST_ANSWER_TIMEOUT_FACTOR: u32 = 2;
+const FIRST_ANSWER_TIMEOUT_FACTOR: u32 = 2;
 
 /// A time on the stream's failure detection clock, which omits this process's own stalls.
 pub(super) type DetectorTime = Timestamp;
@@ -44,7 +42,7 @@ pub(super) struct Sources {
     failure_timeout: Duration,
     pub round_duration: Duration,
     last_range_id: u32,
-    pub duplicate_budget: DuplicateBudget,
+    pub backoff: Backoff,
     pub counters: FeedCounters,
 }
 
@@ -57,7 +55,7 @@ impl Sources {
             failure_timeout,
             round_duration,
             last_range_id: 0,
-            duplicate_budget: DuplicateBudget::default(),
+            backoff: Backoff::new(failure_timeout),
             counters: FeedCounters::default(),
         }
     }
@@ -79,6 +77,22 @@ impl Sources {
         })
     }
 
+    /// Returns how much later than a summary `endpoint` may deliver an entry that it names.
+    pub fn get_delivery_timeout(&self, endpoint: Endpoint) -> Duration {
+        self.round_trips[&endpoint.node] + self.backoff.timeout
+    }
+
+    /// Returns the time between two urgent probes, which is also how long an answer counts.
+    pub fn get_probe_interval(&self) -> Duration {
+        self.failure_timeout / 2
+    }
+
+    /// Returns whether `endpoint` has sent nothing for its shortest silence timeout at `time`.
+    pub fn has_gap(&self, endpoint: Endpoint, time: DetectorTime) -> bool {
+        let source = self.by_endpoint.get(&endpoint);
+        source.is_some_and(|source| time >= source.waiting_since + source.gap_min)
+    }
+
     pub fn is_silent(&self, endpoint: Endpoint) -> bool {
         self.by_endpoint.get(&endpoint).is_some_and(|source| source.is_silent)
     }
@@ -98,19 +112,19 @@ impl Sources {
     pub fn record_entries(&mut self, useful_bytes: usize, duplicate_bytes: usize) {
         self.counters.received_bytes += (useful_bytes + duplicate_bytes) as u64;
         self.counters.duplicate_bytes += duplicate_bytes as u64;
-        self.duplicate_budget.record_entries(useful_bytes, duplicate_bytes);
     }
 }
 
 pub(super) struct Source {
-    /// How much later than a summary this source may deliver the entries that it names.
-    pub tolerance: Duration,
+    /// The time in which the source must answer a request.
+    answer_timeout: Duration,
+    gap_min: Duration,
     silence_timeout: AdaptiveTimeout,
     has_new_message: bool,
     pub has_ever_answered: bool,
     /// The last message since the stream subscribed.
     last_message_at: Option<DetectorTime>,
-    /// When the source counts as silent; present while the stream is subscribed.
+    /// When the source counts as silent; present while the stream is subscribed or a probe is unanswered.
     silence_deadline: Option<DetectorTime>,
     /// The time of the last message, or of the subscription if that is later.
     waiting_since: DetectorTime,
@@ -121,16 +135,18 @@ pub(super) struct Source {
     is_credit_due: bool,
     requested_at: Timestamp,
     next_renewal: Timestamp,
-    /// Whether a lane has a backlog here.
-    pub has_backlog: bool,
-    /// The sum of the times that the lanes in backlog have waited for this source.
-    pub backlog_wait: Duration,
+    /// Present if a lane probes this source: whether it does so more often than at each renewal.
+    probe_urgency: Option<bool>,
+    /// Whether the last request had a range, and any cursor.
+    is_subscribed: bool,
+    has_cursors: bool,
 }
 
 impl Source {
     fn new(round_trip: Duration, failure_timeout: Duration) -> Source {
         Source {
-            tolerance: round_trip + failure_timeout,
+            answer_timeout: round_trip + failure_timeout,
+            gap_min: failure_timeout,
             silence_timeout: AdaptiveTimeout::new(failure_timeout, SILENCE_TIMEOUT_MAX),
             has_new_message: false,
             has_ever_answered: false,
@@ -142,13 +158,22 @@ impl Source {
             requested_at: Timestamp(0),
             next_renewal: Timestamp(0),
             is_request_due: false,
-            has_backlog: false,
-            backlog_wait: Duration::ZERO,
+            probe_urgency: None,
+            is_subscribed: false,
+            has_cursors: false,
         }
     }
 
     pub fn is_subscribed(&self) -> bool {
-        self.silence_deadline.is_some()
+        self.is_subscribed
+    }
+
+    pub fn schedule_probe(&mut self, is_urgent: bool) {
+        self.probe_urgency = self.probe_urgency.max(Some(is_urgent));
+    }
+
+    pub fn cancel_probe(&mut self) {
+        self.probe_urgency = None;
     }
 
     /// Makes the next poll send a request.
@@ -164,44 +189,61 @@ impl Source {
         self.has_new_message = true;
     }
 
-    /// Returns whether the source has just become silent.
-    pub fn poll_silence(&mut self, time: DetectorTime) -> bool {
+    /// Returns whether the source has just become silent. `backoff` is the stream's [`Backoff::timeout`].
+    pub fn poll_silence(&mut self, time: DetectorTime, backoff: Duration) -> bool {
         if std::mem::take(&mut self.has_new_message) {
             (self.has_ever_answered, self.is_silent, self.waiting_since) = (true, false, time);
+            // The answer to an earlier probe does not shorten the time for a range's first reply.
+            let first_deadline = self.silence_deadline.take();
             if self.is_subscribed() {
                 if let Some(previous_time) = self.last_message_at.replace(time) {
                     self.silence_timeout.record_delay(time, time.duration_since(previous_time));
                 }
-                self.silence_deadline = Some(time + self.silence_timeout.get_duration());
+                let deadline = time + self.silence_timeout.get_duration();
+                self.silence_deadline = first_deadline.max(Some(deadline));
             }
         }
-        let extension =
-            BACKLOG_SILENCE_TIMEOUT * u32::from(self.has_backlog && self.has_ever_answered);
-        self.silence_deadline.is_some_and(|deadline| time >= deadline + extension)
+        self.silence_deadline.is_some_and(|deadline| time >= deadline)
+            && time >= self.waiting_since + backoff.min(SILENCE_TIMEOUT_MAX)
             && !std::mem::replace(&mut self.is_silent, true)
     }
 
-    pub fn needs_request(&mut self, now: Timestamp, round_duration: Duration) -> bool {
+    pub fn needs_request(
+        &mut self,
+        now: Timestamp,
+        round_duration: Duration,
+        probe_interval: Duration,
+    ) -> bool {
         // After a pause of this process the source has dropped the cursors, and restarts at the next
         // request. The entries that wait in the socket are read first, or they would be sent twice.
         if self.is_subscribed() && now > self.next_renewal + SUBSCRIPTION_LEASE {
             self.next_renewal = now + PAUSE_RENEWAL_DELAY;
         }
         let is_credit_due = self.is_credit_due && now >= self.requested_at + round_duration;
+        let is_probe_due = self.probe_urgency == Some(true)
+            && !self.is_silent
+            && now >= self.requested_at + probe_interval;
+        let needs_renewal = self.has_cursors || self.is_silent || self.probe_urgency.is_some();
         self.is_request_due
             || is_credit_due
-            || (now >= self.next_renewal && (self.is_subscribed() || self.is_silent))
+            || is_probe_due
+            || (needs_renewal && now >= self.next_renewal)
     }
 
-    pub fn record_request(&mut self, now: Timestamp, time: DetectorTime, has_cursors: bool) {
+    pub fn record_request(&mut self, now: Timestamp, time: DetectorTime, cursors: &[FeedCursor]) {
         (self.is_request_due, self.is_credit_due, self.requested_at) = (false, false, now);
-        self.next_renewal = now + SUBSCRIPTION_RENEWAL;
-        if !has_cursors {
+        (self.next_renewal, self.has_cursors) = (now + SUBSCRIPTION_RENEWAL, !cursors.is_empty());
+        let has_range = cursors.iter().any(|cursor| !cursor.is_probe());
+        if std::mem::replace(&mut self.is_subscribed, has_range) != has_range || !self.has_cursors {
             (self.silence_deadline, self.last_message_at) = (None, None);
-        } else if !self.is_subscribed() {
+        }
+        if self.has_cursors && self.silence_deadline.is_none() {
             let factor = if self.has_ever_answered { 1 } else { FIRST_ANSWER_TIMEOUT_FACTOR };
-            let timeout = self.tolerance.max(self.silence_timeout.get_duration());
-            (self.silence_deadline, self.waiting_since) = (Some(time + timeout * factor), time);
+            let timeout = self.answer_timeout.max(self.silence_timeout.get_duration());
+            self.silence_deadline = Some(time + timeout * factor);
+            if !self.is_silent {
+                self.waiting_since = time;
+            }
         }
     }
 }
@@ -215,10 +257,9 @@ mod tests {
         let mut sources = Sources::new(Duration::from_secs(1), Duration::from_millis(8));
         sources.round_trips.insert(NodeId(1), Duration::ZERO);
         let source = sources.get_source(Endpoint { node: NodeId(1), role: Role::Relay });
-        source.record_request(Timestamp(0), Timestamp(0), true);
+        source.is_subscribed = true;
         source.record_message();
-        source.has_backlog = true;
-        assert!(!source.poll_silence(Timestamp(0)));
-        assert!(source.poll_silence(Timestamp(1_500_000)));
+        assert!(!source.poll_silence(Timestamp(0), Duration::MAX));
+        assert!(source.poll_silence(Timestamp(1_500_000), Duration::MAX));
     }
 }

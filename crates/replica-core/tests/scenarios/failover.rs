@@ -87,9 +87,7 @@ fn check_shared_lag(failover_round_count: u64) -> usize {
     moved_count
 }
 
-/// A known issue: a replica cannot tell a shared lag from one source's without trying another.
 #[test]
-#[should_panic(expected = "a lane has left its source")]
 fn lag_that_all_sources_share_causes_no_failover() {
     assert_eq!(check_shared_lag(120), 0, "a lane has left its source");
 }
@@ -99,9 +97,7 @@ fn lag_that_all_sources_share_rarely_moves_a_lane_and_costs_few_bytes() {
     check_shared_lag(120);
 }
 
-/// A known issue: a backlog adds 500 ms to the silence timeout.
 #[test]
-#[should_panic(expected = "a lane has no feed from a running source")]
 fn paused_source_of_a_backlog_is_left_within_100_ms() {
     check_shared_lag(20);
 }

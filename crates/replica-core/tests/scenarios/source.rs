@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanecast_protocol::{
-    Entry, EntryId, FeedCursor, FeedEntries, FeedPriority, LaneId, LogIndex, RelayMessage,
-    ReplicaMessage,
+    Entry, EntryId, FeedCursor, FeedEntries, FeedHolding, FeedPriority, LaneId, LogIndex,
+    RelayMessage, ReplicaMessage,
 };
 
 const HEARTBEAT_INTERVAL_MS: u64 = 16;
@@ -22,6 +22,7 @@ pub struct ScriptedSource {
     cursors: BTreeMap<(u64, LaneId), Cursor>,
     /// When each stream that has cursors or an unanswered request gets a heartbeat.
     heartbeat_times_ms: BTreeMap<u64, u64>,
+    probe_answers: Vec<ReplicaMessage>,
     /// A paused source neither receives nor sends.
     pub is_paused: bool,
     /// The number of each lane's latest entries that this source does not have yet.
@@ -44,6 +45,7 @@ impl ScriptedSource {
             commit_counts: vec![0; lane_count],
             cursors: BTreeMap::new(),
             heartbeat_times_ms: BTreeMap::new(),
+            probe_answers: Vec::new(),
             is_paused: false,
             lag_entry_count: 0,
             entry_rate: 16,
@@ -85,11 +87,21 @@ impl ScriptedSource {
     }
 
     pub fn handle_request(&mut self, stream_id: u64, requests: &[FeedCursor]) {
+        let (probes, requests): (Vec<_>, Vec<_>) =
+            requests.iter().copied().partition(FeedCursor::is_probe);
+        let holdings = Vec::from_iter(probes.iter().map(|&FeedCursor { lane, .. }| {
+            let last_index = LogIndex(self.logs[lane.to_index()].len() as u64);
+            FeedHolding { lane, first_index: LogIndex(1), last_index }
+        }));
+        if !holdings.is_empty() {
+            let message = RelayMessage::FeedHoldings { stream_id, holdings };
+            self.probe_answers.push(ReplicaMessage::Relay(message));
+        }
         self.cursors.retain(|&(cursor_stream_id, lane), _| {
             cursor_stream_id != stream_id || requests.iter().any(|request| request.lane == lane)
         });
         self.heartbeat_times_ms.insert(stream_id, 0);
-        for &state in requests {
+        for state in requests {
             match self.cursors.get_mut(&(stream_id, state.lane)) {
                 Some(cursor) if cursor.state.range_id > state.range_id => {}
                 Some(cursor) if cursor.state.range_id == state.range_id => {
@@ -108,7 +120,7 @@ impl ScriptedSource {
     }
 
     pub fn poll_messages(&mut self, now_ms: u64) -> Vec<ReplicaMessage> {
-        let mut messages = Vec::new();
+        let mut messages = std::mem::take(&mut self.probe_answers);
         if let Some(turn) = &mut self.history_turn {
             let ready = self.cursors.iter().filter(|(_, Cursor { state, .. })| {
                 state.priority == FeedPriority::History

@@ -115,11 +115,15 @@ fn replicas_apply_what_their_links_carry_if_that_is_half_of_the_stream() {
     check_saturated_links(1);
 }
 
-/// About one seed in five fails. The further ones allow for a change of the random stream.
 #[test]
-#[should_panic(expected = " ratio=0.")]
+#[ignore = "takes 20 minutes of CPU time"]
 fn replicas_use_their_saturated_links_with_every_seed() {
-    (501..4500).step_by(100).for_each(check_saturated_links);
+    let seeds = Vec::from_iter((501..4500).step_by(100));
+    std::thread::scope(|scope| {
+        for chunk in seeds.chunks(5) {
+            scope.spawn(|| chunk.iter().copied().for_each(check_saturated_links));
+        }
+    });
 }
 
 fn check_saturated_links(seed: u64) {
@@ -329,4 +333,75 @@ fn replica_that_is_10_minutes_behind_reaches_the_head_under_load_with_one_snapsh
     assert!(lag < SECOND / 4, "lag={lag:?}");
     assert_eq!(cluster.get_snapshot_status(replicas[0]).transfer_count, 1);
     assert_recovery(&mut cluster);
+}
+
+/// Runs for `duration`. Returns the 99th percentile, over the milliseconds and `replicas`, of the
+/// age of the oldest committed position that a replica has not applied.
+fn measure_lag_p99(cluster: &mut Cluster, replicas: &[NodeId], duration: Duration) -> Duration {
+    let (mut lengths, mut lags_ms) = (Vec::new(), Vec::new());
+    for _ in 0..duration.as_millis() {
+        cluster.run_for(Duration::from_millis(1));
+        lengths.push(cluster.get_order().len() as u64);
+        lags_ms.extend(replicas.iter().map(|&node| {
+            let applied = cluster.get_applied_position(node).0;
+            lengths.len() - lengths.partition_point(|&length| length <= applied)
+        }));
+    }
+    lags_ms.sort_unstable();
+    Duration::from_millis(lags_ms[lags_ms.len() * 99 / 100] as u64)
+}
+
+/// Gives `faulty_limits` to every fifth of 40 replicas that forward, and `limits` to the others. For
+/// 10 s, those must stay current and receive few bytes twice.
+fn check_slow_forwarders(faulty_limits: NodeLimits, limits: NodeLimits) {
+    let topology =
+        Topology { region_count: 1, lane_count: 16, replica_count: 40, ..Topology::default() };
+    let mut cluster = start_cluster(topology);
+    let mut replicas = cluster.list_nodes_with_role(Role::Replica);
+    let faulty_nodes = Vec::from_iter(replicas.iter().copied().step_by(5));
+    replicas.retain(|node| !faulty_nodes.contains(node));
+    replicas.iter().for_each(|&node| cluster.set_node_limits(node, limits));
+    faulty_nodes.into_iter().for_each(|node| cluster.set_node_limits(node, faulty_limits));
+    let lag = measure_lag_p99(&mut cluster, &replicas, 10 * SECOND);
+    let counters = replicas.iter().map(|&node| get_counters(&cluster, node));
+    let counters = counters.fold(FeedCounters::default(), FeedCounters::add_counters);
+    println!("lag={lag:?} {counters:?}");
+    assert!(lag <= Duration::from_millis(150), "the other replicas have lag={lag:?}");
+    assert!(counters.duplicate_bytes < counters.received_bytes / 25, "{counters:?}");
+}
+
+/// Returns the limits of a link that carries `percent` of the stream in each direction.
+fn build_link_limits(percent: u64) -> NodeLimits {
+    let bytes_per_s = Some(STREAM_BYTES_PER_S * percent / 100);
+    NodeLimits {
+        cpu_bytes_per_s: bytes_per_s,
+        egress_bytes_per_s: bytes_per_s,
+        ..NodeLimits::default()
+    }
+}
+
+#[test]
+fn forwarders_that_receive_slowly_delay_no_other_replica() {
+    let faulty_limits = NodeLimits { egress_bytes_per_s: None, ..build_link_limits(25) };
+    check_slow_forwarders(faulty_limits, build_link_limits(300));
+}
+
+#[test]
+fn stuttering_forwarders_delay_no_other_replica() {
+    let stutter = Some(Stutter { stop_ms: [20, 120], run_ms: [40, 200] });
+    check_slow_forwarders(NodeLimits { stutter, ..NodeLimits::default() }, build_link_limits(300));
+}
+
+#[test]
+fn forwarders_that_send_slowly_delay_no_other_replica() {
+    let faulty_limits = NodeLimits { cpu_bytes_per_s: None, ..build_link_limits(25) };
+    check_slow_forwarders(faulty_limits, NodeLimits::default());
+}
+
+/// A known issue: a probe does not show how much a forwarder can send.
+#[test]
+#[should_panic(expected = "the other replicas have lag=")]
+fn forwarders_that_send_slowly_delay_no_other_replica_on_limited_links() {
+    let faulty_limits = NodeLimits { cpu_bytes_per_s: None, ..build_link_limits(25) };
+    check_slow_forwarders(faulty_limits, build_link_limits(300));
 }

@@ -1,116 +1,76 @@
-//! Assigns a lane's ranges to its sources.
+//! Selects the source of a lane: the most preferred one that holds the entries and delivers them on time.
 //!
-//! At the head, latency counts: a second range overlaps the first until one source has proved to be
-//! on time. Failover and the return to a preferred source are both such a race, so neither
-//! interrupts the lane. In a backlog, bandwidth counts: a range's credit is revoked, and the next one
-//! starts when it has arrived, so nothing is sent twice.
+//! The lane probes the sources that it might use, and they answer with what they hold. Overdue
+//! entries are requested from a holder. Where no other source holds them, nothing moves and nothing is
+//! sent twice. A preferred holder gets the lane back after a trial beside the source in use.
 
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, SourceChange};
+use lanecast_protocol::{Endpoint, LogIndex, SourceChange};
 
 use super::LaneFeed;
-use crate::stream::range::{LIVE_ENTRY_COUNT, Range, Timeliness};
-use crate::stream::route::Demand;
+use crate::stream::range::{LIVE_ENTRY_COUNT, Overdue, Range};
+use crate::stream::route::{Candidate, Demand, select_source};
 use crate::stream::source::{DetectorTime, Sources, is_forwarder};
 
-/// The limits of `LaneFeed::hold_off`, which is at its minimum after `FAILURE_MEMORY` without a failure.
-const HOLD_OFF_MIN: Duration = Duration::from_millis(100);
-const HOLD_OFF_MAX: Duration = Duration::from_millis(800);
-const FAILURE_MEMORY: Duration = Duration::from_secs(8);
-/// A preferred source wins a race once it has been on time for the hold-off, or for this long.
-const RACE_DURATION_MAX: Duration = Duration::from_millis(400);
-/// A source loses a race if the other is more than this many entries ahead.
+/// Two sources are level if neither is more than this many entries ahead.
 const LEAD_ENTRY_COUNT: u64 = 4;
-/// If a second source is late too, the consumer is probably the cause. No other is tried for this
-/// long: at the head, and in a backlog.
-const RACE_RETRY_DELAY: Duration = Duration::from_millis(400);
-const BACKLOG_RETRY_DELAY: Duration = Duration::from_secs(16);
-/// A lane that has waited this much longer than its source's tolerance may ask any source.
+/// A lane that has made no progress for this long, beyond its source's timeout, may ask any source.
 const STALL_TIMEOUT: Duration = Duration::from_millis(500);
-/// In a backlog, whose entries may be queued on a slow link, it discards its range only after this time.
-const DISCARD_TIMEOUT: Duration = Duration::from_secs(4);
-/// The wait of a lane that has just made progress.
-const RANGE_WAIT_MIN: Duration = Duration::from_millis(1);
+/// A trial lasts for half of its source's last penalty, and at most for this long.
+const TRIAL_DURATION_MAX: Duration = Duration::from_millis(400);
+/// A backlog waits this much longer than a stall for the entries in flight from a source that it leaves.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A second range. It replaces the one in use by delivering entries that are overdue there or, if its
+/// source is preferred, by being on time until `end_time`.
+pub(super) struct Trial {
+    pub range: Range,
+    end_time: DetectorTime,
+}
 
 impl LaneFeed {
-    /// Updates the timeliness of the ranges, and adds this lane to the backlog of its source.
-    pub fn measure_ranges(&mut self, time: DetectorTime, sources: &mut Sources) {
+    /// Evaluates the deadlines, moves the lane if that is due, and selects the sources to probe.
+    pub fn assign_ranges(&mut self, time: DetectorTime, sources: &mut Sources) {
+        self.poll_deadlines(time, sources);
+        self.evaluate_trial(time, sources);
+        let mut probed = Vec::new();
+        match self.find_fault(&self.range, self.build_demand(time, sources)) {
+            // It fetches these entries in any case, and replaces its own sources.
+            Some(SourceChange::Late) if self.route.is_own_forwarder(self.range.source) => {}
+            Some(SourceChange::Late) => self.request_overdue_entries(time, &mut probed, sources),
+            Some(cause) => self.replace_source(time, cause, sources),
+            None => self.start_trial(time, &mut probed, sources),
+        }
+        // A backlog's large messages may be slow to arrive. The answers show that its source is alive.
+        let is_urgent = self.has_backlog || self.range.overdue.is_some();
+        if is_urgent && !self.route.is_own_forwarder(self.range.source) {
+            probed.push(self.range.source);
+        }
+        probed.iter().for_each(|&source| sources.get_source(source).schedule_probe(is_urgent));
+        self.probed_sources = probed;
+    }
+
+    fn poll_deadlines(&mut self, time: DetectorTime, sources: &mut Sources) {
         self.credit.advance_time(time);
-        let committed_index = self.buffer.get_committed().index;
-        let lag_count = self.buffer.get_lag_count();
-        let is_waiting = lag_count > 0 && !self.is_credit_limited();
+        let (committed_index, lag_count) =
+            (self.buffer.get_committed().index, self.buffer.get_lag_count());
+        let is_credit_limited = self.is_credit_limited();
+        let has_progress = lag_count == 0 || is_credit_limited || committed_index > self.progress.0;
         // A range that is closing has progressed only once it has closed.
-        if self.ranges[0].successor.is_none() && (!is_waiting || committed_index > self.progress.0)
-        {
+        if has_progress && self.range.successor.is_none() {
             self.progress = (committed_index, time);
         }
-        if self.has_backlog != (lag_count > LIVE_ENTRY_COUNT) {
-            (self.has_backlog, self.retry_at) = (!self.has_backlog, time);
-            self.ranges.iter_mut().for_each(Range::reset_timeliness);
+        let had_backlog = std::mem::replace(&mut self.has_backlog, lag_count > LIVE_ENTRY_COUNT);
+        if had_backlog != self.has_backlog || (is_credit_limited && !self.has_backlog) {
+            self.range.clear_deadline();
         }
-        for range in &mut self.ranges {
-            range.update_timeliness(time, &self.buffer, sources);
+        let trial_range = self.trial.as_mut().map(|trial| &mut trial.range);
+        for range in [&mut self.range].into_iter().chain(trial_range) {
+            let timeout =
+                sources.get_delivery_timeout(range.source) * if range.has_reply { 1 } else { 2 };
+            range.poll_deadline(time, &self.buffer, timeout, sources.round_duration);
         }
-        if self.has_backlog {
-            let source = sources.get_source(self.ranges[0].source);
-            source.has_backlog = true;
-            if is_waiting {
-                source.backlog_wait += self.get_wait(time);
-            }
-        }
-    }
-
-    /// Starts and ends ranges. Requires that `measure_ranges` has just run for all lanes.
-    pub fn assign_ranges(&mut self, time: DetectorTime, sources: &mut Sources) {
-        self.evaluate_race(time, sources);
-        let [range] = &self.ranges[..] else { return };
-        let source = range.source;
-        let delay = time.duration_since(self.progress.1 + sources.get_source(source).tolerance);
-        let demand = self.build_demand(time, sources);
-        // Sources that answer but lack the entries are tried in turn, so that they cannot hide a further one.
-        let is_exhausted = range.has_reply && range.is_source_exhausted;
-        let is_searching = is_exhausted || (self.substitute.is_some() && !range.has_reply);
-        let extension = if is_searching { BACKLOG_RETRY_DELAY } else { Duration::ZERO };
-        let may_have_queued = self.has_backlog && (is_forwarder(source) || !is_exhausted);
-        match self.find_fault(range, demand) {
-            Some(cause @ (SourceChange::Silent | SourceChange::Missing)) => {
-                let extension = self.substitute.map_or(Duration::ZERO, |_| extension);
-                if let Some(replacement) = self.route.find_replacement(source, demand, extension) {
-                    self.add_range(time, replacement, cause, sources);
-                }
-            }
-            // It fetches these entries in any case, and replaces its own sources.
-            _ if self.route.is_own_forwarder(source) => {}
-            _ if delay >= if may_have_queued { DISCARD_TIMEOUT } else { STALL_TIMEOUT } => {
-                self.substitute =
-                    range.successor.or(self.route.find_replacement(source, demand, extension));
-                self.progress.1 = time;
-                self.route.hold_off(source, time + HOLD_OFF_MAX);
-                match self.substitute {
-                    Some(substitute) => {
-                        self.add_range(time, substitute, SourceChange::Late, sources)
-                    }
-                    None => self.ranges[0].continue_at(source, &self.buffer, sources),
-                }
-            }
-            _ if range.successor.is_some() => {}
-            fault if self.has_backlog => {
-                let is_stalled = delay >= STALL_TIMEOUT && self.substitute.is_none();
-                self.assign_backlog(time, fault.is_some() || is_stalled, sources)
-            }
-            Some(_) if self.is_credit_limited() => self.ranges[0].reset_timeliness(),
-            fault => {
-                if let Some((competing_source, cause)) = self.find_competing_source(fault, demand) {
-                    self.add_range(time, competing_source, cause, sources);
-                }
-            }
-        }
-    }
-
-    /// Returns what this lane adds to the `backlog_wait` of its source.
-    fn get_wait(&self, time: DetectorTime) -> Duration {
-        time.duration_since(self.progress.1) + RANGE_WAIT_MIN
     }
 
     /// Returns whether the consumer or another lane limits this lane's rate.
@@ -119,7 +79,14 @@ impl LaneFeed {
     }
 
     fn build_demand<'a>(&self, time: DetectorTime, sources: &'a Sources) -> Demand<'a> {
-        Demand { time, next_index: self.buffer.get_committed().index.next(), sources }
+        let next_index = self.buffer.get_committed().index.next();
+        Demand { time, next_index, has_backlog: self.has_backlog, sources }
+    }
+
+    /// Returns how much longer than its source's timeout the lane has made no progress.
+    fn get_delay(&self, demand: Demand) -> Duration {
+        let timeout = demand.sources.get_delivery_timeout(self.range.source);
+        demand.time.duration_since(self.progress.1 + timeout)
     }
 
     fn find_fault(&self, range: &Range, demand: Demand) -> Option<SourceChange> {
@@ -128,140 +95,153 @@ impl LaneFeed {
         } else if self.route.is_missing_entry(range.source, demand) {
             Some(SourceChange::Missing)
         } else {
-            (range.timeliness == Timeliness::Late).then_some(SourceChange::Late)
+            let is_stalled =
+                range.range_id == self.range.range_id && self.get_delay(demand) >= STALL_TIMEOUT;
+            (range.overdue.is_some() || is_stalled).then_some(SourceChange::Late)
         }
     }
 
-    /// Returns the source that is to race the only range at the head, which has `fault`.
-    fn find_competing_source(
-        &self,
-        fault: Option<SourceChange>,
-        demand: Demand,
-    ) -> Option<(Endpoint, SourceChange)> {
-        let (source, cause) = (self.ranges[0].source, fault.unwrap_or(SourceChange::Preferred));
-        let competing_source = match self.route.find_preferred_source(source, demand) {
-            None if fault.is_some() && demand.time >= self.retry_at => {
-                self.route.find_second_source(source, demand)
-            }
-            preferred => preferred,
-        };
-        Some((
-            competing_source.filter(|_| demand.sources.duplicate_budget.allows_race(cause))?,
-            cause,
-        ))
-    }
-
-    /// Ends one of two ranges, once the outcome is known.
-    fn evaluate_race(&mut self, time: DetectorTime, sources: &mut Sources) {
-        let [first, second] = &self.ranges[..] else { return };
+    /// Leaves a source that is silent or lacks the next entry, without waiting for a probe.
+    fn replace_source(&mut self, time: DetectorTime, cause: SourceChange, sources: &mut Sources) {
         let demand = self.build_demand(time, sources);
-        let mut faults = [first, second].map(|range| self.find_fault(range, demand));
-        let race_duration = match is_forwarder(first.source) && !is_forwarder(second.source) {
-            true => HOLD_OFF_MIN,
-            false => self.hold_off.clamp(HOLD_OFF_MIN, RACE_DURATION_MAX),
-        };
-        let indexes = [first, second].map(|range| range.get_delivered_index(&self.buffer).0);
-        let is_ahead = |index: usize| indexes[index] > indexes[1 - index] + LEAD_ENTRY_COUNT;
-        if is_ahead(1) && first.timeliness != Timeliness::Unknown {
-            faults[0] = faults[0].or(Some(SourceChange::Late));
-        }
-        let loser_index = match (faults, first.timeliness, second.timeliness) {
-            ([None, _], Timeliness::OnTime { since }, _) if time >= since + race_duration => 1,
-            ([None, Some(_)], Timeliness::OnTime { .. }, _) => 1,
-            ([Some(_), None], _, Timeliness::OnTime { .. }) => 0,
-            ([None, _] | [_, None], ..) if !self.has_backlog => return,
-            _ => {
-                // The range that was there first stays, unless the other has proved to be better.
-                let (old, new) = if first.range_id < second.range_id { (0, 1) } else { (1, 0) };
-                let has_failed = |index: usize| {
-                    !self.ranges[index].has_reply
-                        || faults[index].is_some_and(|cause| cause != SourceChange::Late)
-                };
-                if !has_failed(new) && (has_failed(old) || is_ahead(new)) { old } else { new }
+        let alternatives = self.route.list_alternatives(demand).iter();
+        let usable = alternatives.filter(|candidate| candidate.is_usable(demand));
+        if let Some(source) = select_source(usable, demand) {
+            if cause == SourceChange::Silent {
+                self.route.record_failure(self.range.source, 0.0, demand);
+                sources.backoff.record_move(time);
             }
-        };
-        let loser = self.ranges.remove(loser_index).source;
-        tracing::debug!(lane = %self.lane, source = ?loser, ?faults, "source removed");
-        sources.get_source(loser).schedule_request();
-        self.substitute.take_if(|substitute| *substitute == loser);
-        // A member cannot serve all consumers of a tree, so those return as soon as they can.
-        let has_left_tree = is_forwarder(loser) && !is_forwarder(self.ranges[0].source);
-        let fault = faults[loser_index];
-        if fault == Some(SourceChange::Late)
-            || (fault == Some(SourceChange::Silent) && !has_left_tree)
-        {
-            self.record_failure(time);
-            self.route.hold_off(loser, time + self.hold_off);
-        }
-        if faults == [Some(SourceChange::Late); 2] {
-            self.retry_at = time + RACE_RETRY_DELAY;
+            sources.counters.record_change(cause);
+            self.move_range(time, source, sources);
         }
     }
 
-    /// Returns whether another failure was recent.
-    fn record_failure(&mut self, time: DetectorTime) -> bool {
-        let is_recurrence =
-            self.failed_at.replace(time).is_some_and(|previous| time < previous + FAILURE_MEMORY);
-        let hold_off = if is_recurrence { 2 * self.hold_off } else { Duration::ZERO };
-        self.hold_off = hold_off.clamp(HOLD_OFF_MIN, HOLD_OFF_MAX);
-        is_recurrence
-    }
-
-    /// Closes the range if another source is better for the next one.
-    /// A backlog that `is_growing` tries a second source, and keeps it for as long as it shrinks.
-    fn assign_backlog(&mut self, time: DetectorTime, is_growing: bool, sources: &mut Sources) {
-        let (source, demand) = (self.ranges[0].source, self.build_demand(time, sources));
-        if is_growing {
-            self.ranges[0].reset_timeliness();
-            if self.substitute.take().is_some() {
-                self.retry_at = time + BACKLOG_RETRY_DELAY;
-            } else if time >= self.retry_at && !self.is_credit_limited() {
-                // Forwarders that have the entries have shared the work already.
-                self.substitute = match self.ranges[0].is_source_exhausted {
-                    true => self.route.find_second_source(source, demand),
-                    false => self.route.find_next_member(source, demand),
-                };
+    /// Asks a source that holds the overdue entries for them. Adds those that might to `probed`.
+    fn request_overdue_entries(
+        &mut self,
+        time: DetectorTime,
+        probed: &mut Vec<Endpoint>,
+        sources: &mut Sources,
+    ) {
+        let demand = self.build_demand(time, sources);
+        let delay = self.get_delay(demand);
+        if let Some(successor) = self.range.successor {
+            if delay >= STALL_TIMEOUT + DRAIN_TIMEOUT {
+                self.move_range(time, successor, sources);
             }
-        }
-        // Only a forwarder that has the entries, and keeps this lane waiting for them, is the cause.
-        let Range { received_bytes, is_source_exhausted, .. } = self.ranges[0];
-        let is_cause = received_bytes > 0 && !is_source_exhausted && !self.is_credit_limited();
-        if is_forwarder(source) && self.substitute.is_none() && !is_growing && !is_cause {
             return;
         }
-        let best = self.substitute.or_else(|| self.route.select_backlog_source(demand));
-        if let Some(best) = best.filter(|&best| best != source && self.ranges[0].has_reply) {
-            self.ranges[0].successor = Some(best);
-            let cause = self.substitute.map_or(SourceChange::Balanced, |_| SourceChange::Late);
-            sources.counters.record_change(cause);
-            // The other lanes then see the work that this one moves.
-            sources.get_source(best).backlog_wait += self.get_wait(time);
-            sources.get_source(source).schedule_request();
+        let (Overdue { target_index, entry_rate }, alternatives) = match self.range.overdue {
+            // The source is not the cause, and a preferred one may do as well.
+            Some(overdue) if self.is_credit_limited() => {
+                (overdue, self.route.list_preferred(self.range.source))
+            }
+            Some(overdue) if delay < STALL_TIMEOUT => {
+                (overdue, self.route.list_alternatives(demand))
+            }
+            _ => {
+                let overdue = Overdue { target_index: demand.next_index, entry_rate: 0.0 };
+                (overdue, &self.route.candidates[..])
+            }
+        };
+        if self.trial.is_some() || self.range.get_delivered_index(&self.buffer) >= target_index {
+            return;
         }
+        let rank = self.route.get_rank(self.range.source);
+        let is_consumer_slow = sources.backoff.is_saturated() && delay < STALL_TIMEOUT;
+        let faster = alternatives.iter().enumerate().filter(move |&(other_rank, candidate)| {
+            !is_consumer_slow || other_rank < rank || is_forwarder(candidate.source)
+        });
+        let faster = faster.map(|(_, candidate)| candidate).filter(|candidate| {
+            self.route.is_faster(candidate, (self.range.source, entry_rate), demand)
+        });
+        probed.extend(faster.clone().map(|candidate| candidate.source));
+        let index = target_index.min(LogIndex(self.range.last_index.0 + LEAD_ENTRY_COUNT + 1));
+        let holders = faster.filter(|candidate| candidate.is_holder(index, demand));
+        let Some(holder) = select_source(holders, demand) else { return };
+        if self.has_backlog {
+            // A backlog is limited by bandwidth, so the entries in flight are not requested again.
+            self.route.record_failure(self.range.source, entry_rate, demand);
+            sources.counters.record_change(SourceChange::Balanced);
+            sources.get_source(self.range.source).schedule_request();
+            (self.range.successor, self.progress.1) = (Some(holder), time);
+        } else {
+            sources.counters.record_change(SourceChange::Late);
+            let range = Range::new(holder, &self.buffer, sources);
+            self.trial = Some(Trial { range, end_time: time + TRIAL_DURATION_MAX });
+        }
+        sources.backoff.record_move(time);
     }
 
-    /// Adds a range beside the only one or, in a backlog, in its place.
-    fn add_range(
+    /// Ends the range in use and any trial, and continues at `source`.
+    pub(super) fn move_range(
         &mut self,
         time: DetectorTime,
         source: Endpoint,
-        cause: SourceChange,
         sources: &mut Sources,
     ) {
-        let previous_source = self.ranges[0].source;
-        tracing::debug!(lane = %self.lane, ?previous_source, ?source, ?cause, "source added");
-        sources.counters.record_change(cause);
-        // A relay learns from this request how far it is behind.
-        sources.get_source(previous_source).schedule_request();
-        if self.has_backlog || cause == SourceChange::Missing || self.ranges[0].successor.is_some()
-        {
-            self.ranges.clear();
-            self.substitute = self.substitute.map(|_| source);
-        } else if cause != SourceChange::Preferred && self.record_failure(time) {
-            // After a single failure, the race ends as soon as the source is back.
-            self.ranges[0].reset_timeliness();
+        let (lane, previous_source) = (self.lane, self.range.source);
+        tracing::debug!(%lane, ?previous_source, ?source, "source changed");
+        self.iter_sources().for_each(|source| sources.get_source(source).schedule_request());
+        self.progress.1 = time;
+        let trial = self.trial.take().filter(|trial| trial.range.source == source);
+        self.range =
+            trial.map_or_else(|| Range::new(source, &self.buffer, sources), |trial| trial.range);
+    }
+
+    /// Starts a trial of a preferred source that is level with the one in use, or has never failed.
+    /// Adds those that might be level to `probed`.
+    fn start_trial(
+        &mut self,
+        time: DetectorTime,
+        probed: &mut Vec<Endpoint>,
+        sources: &mut Sources,
+    ) {
+        if self.has_backlog || self.range.successor.is_some() {
+            return;
         }
-        self.ranges.push(Range::new(source, &self.buffer, sources));
-        self.ranges.sort_by_key(|range| self.route.get_rank(range.source));
+        let demand = self.build_demand(time, sources);
+        let best_source = self.trial.as_ref().map_or(self.range.source, |trial| trial.range.source);
+        let mut preferred = self
+            .route
+            .list_preferred(best_source)
+            .iter()
+            .filter(|candidate| candidate.estimate_rate(demand).is_infinite());
+        probed.extend(preferred.clone().map(|candidate| candidate.source));
+        let index = LogIndex(self.range.last_index.0.saturating_sub(LEAD_ENTRY_COUNT));
+        let is_level = |candidate: &&Candidate| match candidate.has_failed() {
+            true => candidate.is_holder(index, demand),
+            false => candidate.is_usable(demand),
+        };
+        if let Some(candidate) = preferred.find(is_level).filter(|_| self.trial.is_none()) {
+            sources.counters.record_change(SourceChange::Preferred);
+            let end_time = time + TRIAL_DURATION_MAX.min(candidate.get_penalty() / 2);
+            let range = Range::new(candidate.source, &self.buffer, sources);
+            self.trial = Some(Trial { range, end_time });
+        }
+    }
+
+    fn evaluate_trial(&mut self, time: DetectorTime, sources: &mut Sources) {
+        let Some(Trial { range, end_time }) = &self.trial else { return };
+        let (source, demand) =
+            (range.source, Demand { has_backlog: false, ..self.build_demand(time, sources) });
+        let [trial_index, index] =
+            [range, &self.range].map(|range| range.get_delivered_index(&self.buffer).0);
+        let is_late = self.find_fault(&self.range, demand).is_some();
+        let is_preferred = self.route.get_rank(source) < self.route.get_rank(self.range.source);
+        let is_behind = trial_index + LEAD_ENTRY_COUNT < index || sources.has_gap(source, time);
+        let has_failed = (range.has_reply && is_behind) || self.find_fault(range, demand).is_some();
+        if is_late && trial_index > index {
+            self.route.record_failure(self.range.source, 0.0, demand);
+            self.move_range(time, source, sources);
+        } else if has_failed || self.has_backlog || !(is_late || is_preferred) {
+            if has_failed {
+                self.route.record_failure(source, 0.0, demand);
+            }
+            sources.get_source(source).schedule_request();
+            self.trial = None;
+        } else if is_preferred && time >= *end_time && range.has_reply {
+            self.move_range(time, source, sources);
+        }
     }
 }
