@@ -32,7 +32,7 @@ All figures are from the simulator, one run of 10 s each: 40 replicas that forwa
 - **Parity** was not built. One parity stripe in nine covers one slow source, and the faults above give most replicas more than one.
 - **Pull from any holder** was chosen. A cursor with range ID 0 is a probe, and the answer names the entries that the source holds. [The manual](../docs/fan-out.md#what-a-consumer-fetches) has the rules.
 
-With links of half the stream, replicas apply 0.95 to 0.99 of what their links carry (seed 1), against 0.92 to 0.97. Members then send 0.32 of a copy across regions, against 0.10.
+With links of half the stream, replicas apply at least 0.93 of what their links carry in each of 40 seeds; before, about one seed in five was below 0.9. Members then send 0.30 to 0.42 of a copy across regions, against 0.10.
 
 ## Wrong guesses
 
