@@ -44,3 +44,6 @@ The test's two dev builds ran on 4 cores of a busy machine: 3 lane nodes, 3 repl
 | Refused rollbacks, each ended by a kill | 457, 572 | 337, 499 | 426, 556 |
 
 No call failed. Runs 1 and 2 then failed in their last step, on mistakes of the test: it expected a recomputation without a scrub, and an interest entry without an interest run. The test asserts the promised 2 s; the target of 300 ms needs a quiet machine.
+
+One run at 30,000 tx/s checked 2,002,387 calls, with gaps of 79, 69, 275, 58, 246 and 473 ms in those phases. The gaps with a kill hardly depend on the load. The cause of the longer ones in the last phase was not
+examined. An idle cluster of 27 nodes with relays, gateways, leaf aggregators and apply-only replicas finalized in 3 s, and every node had learned the version.
