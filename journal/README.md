@@ -76,6 +76,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 - [The client pipeline](client.md)
 - [One frame per client and round, and the CPU limit](client-cutoff.md)
 - [Admission by credit](credit.md)
+- [Admission by measured queue delay](queue-delay-admission.md)
 - [Fairness between banks](fairness.md)
 - [Overload](overload.md)
 - [Checksums for the remaining buffers of transactions and results](buffer-checksums.md)

@@ -1,5 +1,7 @@
 # A large bank stayed throttled for as long as its own backlog
 
+[Admission by measured queue delay](../queue-delay-admission.md) has since narrowed the limit below to banks with about half of the transactions.
+
 **Found by** a model testing under stress. With a quarter of the postings retried after 10 s, new payments waited 10 to 20 s at a tenth of the capacity. A bank with 65% of the load
 did not recover from a stall.
 

@@ -63,13 +63,14 @@ impl Gateway {
                 hold_duration,
                 admission_results.len(),
             );
-            let old_end = self.sessions.old_end;
-            let is_old = |result: &AdmissionResult| match *result {
-                AdmissionResult::Final { position, .. } => position < old_end,
-                AdmissionResult::Pending { .. } | AdmissionResult::Refused(_) => false,
-            };
-            if admission_results.iter().any(is_old) {
-                self.congestion.record_index_delay(now, now.duration_since(cutoff + round_trip));
+            let positions = admission_results.iter().filter_map(|result| match *result {
+                AdmissionResult::Final { position, .. } => Some(position),
+                AdmissionResult::Pending { .. } | AdmissionResult::Refused(_) => None,
+            });
+            if let Some(position) = positions.min() {
+                let delay = now.duration_since(cutoff + round_trip);
+                let is_old = position < self.sessions.old_end;
+                self.congestion.record_known_ids(now, is_old.then_some(delay));
             }
         }
         let attempts = self.dispatcher.take_request(request_id).into_iter().flatten();
@@ -159,7 +160,7 @@ impl Gateway {
                         == DuplicateStatus::Original
                     {
                         self.congestion.record_latency(latency, waiters.attempts.len());
-                        self.slowness.record_entry(now, self.congestion.is_late(latency));
+                        self.slowness.record_entry(now, latency);
                     }
                 }
                 self.answer_waiters(

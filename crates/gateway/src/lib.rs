@@ -321,12 +321,6 @@ impl Gateway {
             }
             GatewayMessage::RateReply { sent_at, time } => {
                 self.clock.handle_reply(raw_now, source, sent_at, time);
-                let peer = self.config.find_node(source.node);
-                if let Some(peer) = peer.filter(|peer| peer.region != self.region) {
-                    let configured = self.config.get_round_trip(&self.region, &peer.region);
-                    self.congestion
-                        .record_round_trip(now, raw_now.duration_since(sent_at + configured));
-                }
             }
         }
     }

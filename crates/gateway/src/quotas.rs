@@ -286,7 +286,7 @@ fn divide_window(mut demands: Vec<f64>, window: f64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use lanecast_protocol::{ClusterConfig, Position};
+    use lanecast_protocol::{ClusterConfig, OrderPoint};
 
     use super::*;
     use crate::congestion::CongestionControl;
@@ -304,7 +304,7 @@ lanes = [{ home_region = "east", members = [1] }]
     fn list_flood_windows() -> Vec<Windows> {
         let config = ClusterConfig::from_toml(CLUSTER_FILE).unwrap();
         let mut congestion = CongestionControl::new(&config, "east");
-        let mut end = Position(0);
+        let mut end = OrderPoint::default();
         let run_interval = |index: u64| {
             let now = Timestamp(index * 32_000);
             congestion.record_latency(Duration::from_millis(if index == 100 { 50 } else { 4 }), 1);
@@ -316,10 +316,12 @@ lanes = [{ home_region = "east", members = [1] }]
                 completed_cost,
                 ordered_count: completed_cost as u64 / 250,
                 ordered_bytes: completed_cost,
+                position_count: completed_cost as u64 / 250,
                 is_backlogged: index >= 100,
                 ..Usage::default()
             };
-            end.0 += usage.ordered_count + 1;
+            end.position.0 += usage.ordered_count + 1;
+            end.round.0 += 4;
             congestion.update_windows(now, end, usage, usage);
             congestion.get_windows(|total| (total, false))
         };

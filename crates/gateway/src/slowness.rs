@@ -10,6 +10,10 @@ use lanecast_protocol::Timestamp;
 /// periods. One stall, or the start of a flood, is shorter.
 const PERIOD: Duration = Duration::from_millis(300);
 const LATE_PERIOD_COUNT: u32 = 3;
+/// An entry is late if its latency exceeds the reference latency by this much.
+const LATENESS_MIN_S: f64 = 0.034;
+/// The most that the reference latency rises in a period.
+const REFERENCE_GROWTH_MAX: f64 = 1.1;
 /// How long a gateway stays slow. Without clients it cannot measure its recovery, so this doubles
 /// each time it becomes slow again, and is reset once the gateway has been healthy for
 /// [`HOLD_OFF_DURATION_MAX`].
@@ -21,6 +25,9 @@ pub struct SlownessDetector {
     period_end: Timestamp,
     entry_count: u32,
     late_entry_count: u32,
+    latency_sum_s: f64,
+    /// Follows the mean latency of each period, and rises slowly.
+    reference_latency_s: Option<f64>,
     late_period_count: u32,
     hold_off_duration: Duration,
     slow_until: Timestamp,
@@ -31,8 +38,8 @@ impl SlownessDetector {
         now < self.slow_until
     }
 
-    /// Records that the attempts of one entry got their positions.
-    pub fn record_entry(&mut self, now: Timestamp, is_late: bool) {
+    /// Records that the attempts of one entry got their positions `latency` after they were forwarded.
+    pub fn record_entry(&mut self, now: Timestamp, latency: Duration) {
         if now >= self.period_end {
             let was_late =
                 now < self.period_end + PERIOD && 3 * self.late_entry_count > self.entry_count;
@@ -40,8 +47,16 @@ impl SlownessDetector {
             if self.late_period_count >= LATE_PERIOD_COUNT {
                 self.record_slowness(now);
             }
+            if self.entry_count > 0 {
+                let mean_s = std::mem::take(&mut self.latency_sum_s) / f64::from(self.entry_count);
+                let reference_s = self.reference_latency_s.unwrap_or(mean_s);
+                self.reference_latency_s = Some(mean_s.min(REFERENCE_GROWTH_MAX * reference_s));
+            }
             (self.period_end, self.entry_count, self.late_entry_count) = (now + PERIOD, 0, 0);
         }
+        let latency_s = latency.as_secs_f64();
+        let is_late = self.reference_latency_s.is_some_and(|s| latency_s > s + LATENESS_MIN_S);
+        self.latency_sum_s += latency_s;
         self.entry_count += 1;
         self.late_entry_count += u32::from(is_late);
     }

@@ -410,7 +410,6 @@ fn late_retries_below_the_capacity_do_not_delay_new_postings() {
 
 /// The last bank starts with a backlog of 1 s, and then has 65% of a load of 80% of the capacity.
 #[test]
-#[should_panic(expected = "the backlog remains")]
 fn backlog_of_a_bank_without_a_usual_rate_drains() {
     let mut scenario = Scenario::start(60_000_000, 3, ClientOptions::default());
     scenario.run_load(0.28, Extra::None, 2 * SECOND);
@@ -419,6 +418,7 @@ fn backlog_of_a_bank_without_a_usual_rate_drains() {
     let after = scenario.run_load(0.28, Extra::Postings(0.52), SECOND / 2);
     scenario.cluster.wait_until_converged(TIMEOUT);
     let (p99, shares) = (scenario.compute_p99(&after, |_| true), scenario.compute_shares(&drain));
+    eprintln!("p99={p99:?} shares={shares:.2?}");
     assert!(
         p99 < Duration::from_millis(250),
         "the backlog remains: p99={p99:?} shares={shares:.2?}"
@@ -427,7 +427,6 @@ fn backlog_of_a_bank_without_a_usual_rate_drains() {
 
 /// A sync takes 150 to 300 ms, whatever its size.
 #[test]
-#[should_panic(expected = "throttled: shares=")]
 fn slow_syncs_do_not_limit_the_throughput() {
     let mut scenario = Scenario::start(100_000_000, 0, ClientOptions::default());
     for node in scenario.cluster.list_nodes_with_role(Role::Lane) {
