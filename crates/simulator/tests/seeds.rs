@@ -27,6 +27,16 @@ fn sample_passes_and_reaches_common_states() {
     }
 }
 
+/// In these seeds, a stream reaches the end of a former member's log, and the members have trimmed
+/// the next entry. `run_seed` panics if a tail fails or the cluster does not converge.
+#[test]
+fn stream_leaves_a_former_member_when_the_members_have_trimmed_the_next_entry() {
+    for seed in [446, 795, 1393] {
+        println!("seed={seed}");
+        run_seed(seed);
+    }
+}
+
 #[test]
 fn seed_replays_exactly() {
     let reports: Vec<_> = (0..8).map(run_seed).collect();

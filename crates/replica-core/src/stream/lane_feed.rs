@@ -123,11 +123,7 @@ impl LaneFeed {
         source: Endpoint,
         holding: FeedHolding,
     ) -> bool {
-        // A source that has trimmed the next entry is asked for it once the one in use fails, since
-        // only its `FeedTrimmed` counts for a snapshot.
-        if holding.first_index <= self.buffer.get_committed().index.next() {
-            self.route.record_holding(time, source, holding.last_index);
-        }
+        self.route.record_holding(time, source, holding);
         source != self.range.source
     }
 

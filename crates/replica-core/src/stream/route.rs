@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{Endpoint, LogIndex, NodeId, Timestamp};
+use lanecast_protocol::{Endpoint, FeedHolding, LogIndex, NodeId, Timestamp};
 
 use super::source::{DetectorTime, Sources, is_forwarder};
 
@@ -31,8 +31,8 @@ struct Failure {
 
 pub(super) struct Candidate {
     pub source: Endpoint,
-    /// The last index in the source's last answer to a probe, and when that arrived.
-    holding: Option<(LogIndex, DetectorTime)>,
+    /// The source's last answer to a probe, and when that arrived.
+    holding: Option<(FeedHolding, DetectorTime)>,
     failure: Option<Failure>,
     /// Until `miss_end`, the source is taken to lack the entries below `first_index`.
     first_index: LogIndex,
@@ -57,11 +57,24 @@ impl Candidate {
         !self.is_missing_entry(demand) && !demand.sources.is_silent(self.source)
     }
 
-    /// Returns whether the source has just reported that it holds `index`.
+    /// Returns whether the source has just reported that it holds the next entry and `index`.
     pub fn is_holder(&self, index: LogIndex, demand: Demand) -> bool {
-        self.holding.is_some_and(|(last_index, time)| {
-            last_index >= index && demand.time < time + demand.sources.get_probe_interval()
-        }) && self.is_usable(demand)
+        self.find_recent_holding(demand).is_some_and(|holding| {
+            holding.first_index <= demand.next_index && holding.last_index >= index
+        })
+    }
+
+    /// Returns whether the source has just reported that its log starts after the next entry.
+    pub fn has_trimmed_entry(&self, demand: Demand) -> bool {
+        let holding = self.find_recent_holding(demand);
+        holding.is_some_and(|holding| holding.first_index > demand.next_index)
+    }
+
+    /// Returns the answer to a probe, if it still counts and the source is usable.
+    fn find_recent_holding(&self, demand: Demand) -> Option<&FeedHolding> {
+        let (holding, time) = self.holding.as_ref()?;
+        let is_recent = demand.time < *time + demand.sources.get_probe_interval();
+        (is_recent && self.is_usable(demand)).then_some(holding)
     }
 
     pub fn has_failed(&self) -> bool {
@@ -132,9 +145,9 @@ impl Route {
         }
     }
 
-    pub fn record_holding(&mut self, time: DetectorTime, source: Endpoint, last_index: LogIndex) {
+    pub fn record_holding(&mut self, time: DetectorTime, source: Endpoint, holding: FeedHolding) {
         if let Some(candidate) = self.find_candidate(source) {
-            candidate.holding = Some((last_index, time));
+            candidate.holding = Some((holding, time));
         }
     }
 

@@ -157,8 +157,20 @@ impl LaneFeed {
         });
         probed.extend(faster.clone().map(|candidate| candidate.source));
         let index = target_index.min(LogIndex(self.range.last_index.0 + LEAD_ENTRY_COUNT + 1));
-        let holders = faster.filter(|candidate| candidate.is_holder(index, demand));
-        let Some(holder) = select_source(holders, demand) else { return };
+        let holders = faster.clone().filter(|candidate| candidate.is_holder(index, demand));
+        let Some(holder) = select_source(holders, demand) else {
+            // A former member answers, but its log has ended. If the others have trimmed the next
+            // entry, they must be asked for it: only `FeedTrimmed` leads to a snapshot or the archive.
+            let trimmed = faster.filter(|candidate| candidate.has_trimmed_entry(demand));
+            if let Some(source) = select_source(trimmed, demand).filter(|_| delay >= STALL_TIMEOUT)
+            {
+                self.route.record_failure(self.range.source, 0.0, demand);
+                self.route.record_failure(source, 0.0, demand);
+                sources.counters.record_change(SourceChange::Missing);
+                self.move_range(time, source, sources);
+            }
+            return;
+        };
         if self.has_backlog {
             // A backlog is limited by bandwidth, so the entries in flight are not requested again.
             self.route.record_failure(self.range.source, entry_rate, demand);
