@@ -17,6 +17,8 @@ const HASHED_BLOCK_FLAG: u64 = 1 << 31;
 /// Set in the `count` of a block that has the number of its rejections, and the offset and result of each.
 const RESULT_BLOCK_FLAG: u64 = 1 << 30;
 const REJECTION_BYTES: usize = 6;
+/// A block of results is visited in chunks, because its size in the file does not bound its `count`.
+const RESULT_CHUNK_RECORD_COUNT: u64 = 4096;
 
 pub(crate) struct TraceFormat;
 
@@ -61,23 +63,32 @@ impl HistoryFormat for TraceFormat {
                 if !try_fill(&mut count_bytes)? {
                     break;
                 }
-                records.clear();
-                records.resize(count as usize, Record::new(0, 0, 0));
+                let mut rejections = Vec::new();
                 let rejection_count = decode_integer(&count_bytes);
                 for _ in 0..rejection_count {
                     if !try_fill(&mut rejection)? {
                         return Ok(());
                     }
-                    let index = decode_integer(&rejection[..4]) as usize;
-                    let record = records.get_mut(index).ok_or_else(|| {
-                        build_error(format!(
-                            "a rejection's offset={index} must be below count={count}"
-                        ))
-                    })?;
-                    *record = Record::new(0, 0, decode_integer(&rejection[4..]) as u16);
+                    let index = decode_integer(&rejection[..4]);
+                    if index >= count {
+                        let reason =
+                            format!("a rejection's offset={index} must be below count={count}");
+                        return Err(build_error(reason));
+                    }
+                    rejections.push((index, decode_integer(&rejection[4..]) as u16));
                 }
-                if count > 0 {
-                    visit(Block { records: &records, ..empty_block });
+                rejections.sort_by_key(|&(index, _)| index);
+                let mut rejections = rejections.into_iter().peekable();
+                for start in (0..count).step_by(RESULT_CHUNK_RECORD_COUNT as usize) {
+                    let end = count.min(start + RESULT_CHUNK_RECORD_COUNT);
+                    records.clear();
+                    records.resize((end - start) as usize, Record::new(0, 0, 0));
+                    while let Some((index, result)) = rejections.next_if(|&(index, _)| index < end)
+                    {
+                        records[(index - start) as usize] = Record::new(0, 0, result);
+                    }
+                    let first_position = first_position + start;
+                    visit(Block { first_position, records: &records, ..empty_block });
                 }
                 offset += (HEADER_BYTES + count_bytes.len()) as u64
                     + rejection_count * REJECTION_BYTES as u64;
