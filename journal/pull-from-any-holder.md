@@ -45,6 +45,7 @@ With links of half the stream, replicas apply at least 0.93 of what their links 
 | Rates can choose between sources at the head | A rate over four rounds is 0 or noise | Rates count only in a backlog |
 | A backlog can remember rates for a fixed time | Rates from the onset kept lanes in other regions: 0.59 to 1.13 of a copy, where 0.5 is allowed | The memory is proportional to the window that measured the rate |
 | Only a holder is worth a request | Seeds 446, 795 and 1393 of the simulator: a lane stayed at the end of a former member's log. The members had trimmed the next entry, so they were never asked, and no snapshot or archive replay started. | A stalled lane without a holder asks the sources that have trimmed the entry |
+| A backlog's deadline suits every source | In a cut between two regions with five members, summaries name over 40 entries at once, which the local member lacks. The longest delivery of 12 seeds without idle ticks rose from 854 to 909 ms to 952 to 1,066 | A member's answer that it lacks the next entry ends the deadline: 698 to 752 ms |
 
 A request for exactly the overdue entries, and no later ones, was not built: each entry from another region would cost a round trip, and the scenarios allow one way.
 

@@ -138,6 +138,14 @@ impl Route {
         candidate.is_some_and(|candidate| candidate.is_missing_entry(demand))
     }
 
+    /// Returns whether `source` is a member that has just reported that its log ends before the next entry.
+    pub fn is_lagging_member(&self, source: Endpoint, demand: Demand) -> bool {
+        let candidate = self.candidates.get(self.get_rank(source));
+        let holding = candidate.and_then(|candidate| candidate.find_recent_holding(demand));
+        !is_forwarder(source)
+            && holding.is_some_and(|holding| holding.last_index < demand.next_index)
+    }
+
     /// Records that `source` has no usable entry below `first_index`.
     pub fn record_miss(&mut self, time: DetectorTime, source: Endpoint, first_index: LogIndex) {
         if let Some(candidate) = self.find_candidate(source) {

@@ -97,7 +97,10 @@ impl LaneFeed {
         } else {
             let is_stalled =
                 range.range_id == self.range.range_id && self.get_delay(demand) >= STALL_TIMEOUT;
-            (range.overdue.is_some() || is_stalled).then_some(SourceChange::Late)
+            // A backlog's deadline allows for its transfer, which a member without it cannot start.
+            let lacks_backlog =
+                demand.has_backlog && self.route.is_lagging_member(range.source, demand);
+            (range.overdue.is_some() || is_stalled || lacks_backlog).then_some(SourceChange::Late)
         }
     }
 
