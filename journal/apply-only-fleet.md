@@ -37,3 +37,24 @@ With the ramp, a replica that follows applies 1.39 million a second.
 - All runs with such a backlog had banks that wait for results, and neither run without did. Seven runs on changing hosts cannot tell whether that is a cause.
 - **Lane processes cost 40% more than those of `b23e195`:** the lane thread 13.5 to 14.3 s per run instead of 10.3, and the gateway thread 9.0 to 9.7 instead of 7.4. The missing link-time optimization is one part.
 - The wrong guess was that the replicas would be the remaining risk, and that the order would hold as it had before.
+
+## Second fleet: pull, and windows by queue delay
+
+Commit `561ad3e2`, with link-time optimization, on new machines of the same shape. Banks wait for results. The last run adds 38 apply-only replicas to each other region, for 171 machines, lasts 60 s, and stops one lane node for 3 s.
+
+| Replicas | Acknowledgement p50; p99 | Result p99 | Apply-only replicas within 1 s | Median one's lag p50; p99 | Full replicas within 1 s | Full replicas apply, million/s | Cores of a lane process |
+|--:|---|--:|--:|---|--:|---|--:|
+| 44 † | 95; 226 | 337 | 38 of 38 | 82; 193 | 2 of 6 | 1.30 to 1.39 | 0.62 |
+| 44 † | 91; 184 | 359 | 38 of 38 | 81; 173 | 3 of 6 | From 1.22 | 0.63 |
+| 44 † | 103; 213 | 388 | 38 of 38 | 90; 201 | 3 of 6 | From 1.10 | 0.63 |
+| 120 † | 90; 188 | 233 | 113 of 114 | 74; 187 | 0 of 6 | 0.65 to 1.40 of 1.45 | 0.61 |
+
+- No backlog formed in four runs. The machines, the compiler's settings, the feeds and the admission control all differ from the first fleet, so the gain of each is not known.
+- The lane thread took 10.1 to 10.7 s and the gateway thread 7.0 to 7.4, as on `b23e195`. The 40% were therefore probably the missing optimization.
+- Of the 114, 106 had a lag p99 of at most 250 ms. The one that reached 1,011 ms had 2.2 of its 4 cores withheld.
+- Around the pause, acknowledgements stopped for at most 160 ms, and the two worst seconds had a p99 of 268 and 220 ms. Seconds without a fault reached 336. That run had 48 leader changes, and the others 30 to 36.
+- **Full replicas are slower in the larger fleet**, by up to 18.7 s of lag, also on machines without steal time. The cause was not
+  isolated, and plain TCP was not measured on these machines.
+- Results at 44 replicas are slower than at 120, probably because two regions then take them from east.
+
+Not run: 12 minutes, kills, a returning replica, subscribers, the archive, and 3 million with this build.
