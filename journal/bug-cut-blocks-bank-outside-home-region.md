@@ -29,3 +29,8 @@ attempts, and the leader would count that region as one of its clients', with a 
 
 **Tests.** Expected failures in `persistent_cuts.rs`: `bank_outside_its_home_region_is_served_with_gateways_in_two_regions` and
 `bank_outside_its_home_region_is_served_with_gateways_in_all_regions`. With the first attempt, both run to their end.
+
+## An unfinished fix
+
+`git show dd836014:journal/patches/relay-and-move.patch | git am -3` applies it. Followers relay submissions, but not lookups, and a move ends before an emptied voter returns. The simulator's scenarios pass
+with it, the expected failures included. Seed 434 fails, for an unknown cause, and there is no process test.

@@ -38,3 +38,8 @@ With the direct steps allowed, `joint_removal_of_common_voter` finds a divergenc
 
 - Removing the old voter first only shifts the window to the loss of any other member.
 - Deriving the pair from ranks: they come from the cluster file, about which nodes may disagree, and an addition of 0.2.0 would change its meaning after an unsafe step has followed it.
+
+## An unfinished fix
+
+`git show dd836014:journal/patches/relay-and-move.patch | git am -3` applies it. Followers relay submissions, but not lookups, and a move ends before an emptied voter returns. The simulator's scenarios pass
+with it, the expected failures included. Seed 434 fails, for an unknown cause, and there is no process test.

@@ -52,3 +52,5 @@ which probably explains them, but it did not record N or the time.
 | `backlog_leaves_a_slow_parent_only_for_a_much_faster_forwarder` | Deleted with its function. Only scenarios cover the behaviour; none replaces its four exact choices. |
 | `estimate_rises_again_during_a_backlog_only_if_the_throughput_has_changed` | Deleted with its mechanism. **The replacement is weaker**: the old test bounded the estimate behind a standing queue for 75 s, and the new one accepts a standing queue as the base after 2.25 s. That drains prevent this is tested only by scenarios. |
 | The regression test of a former member's stall | It is three fixed seeds, and asserts no coverage, so the next change of the random stream can silently end its effect. |
+
+A process test of edge payloads on both kinds compiles, but has never run: `git show dd836014:journal/patches/edge-payloads.patch | git am -3`.
