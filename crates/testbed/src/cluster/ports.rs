@@ -61,10 +61,14 @@ impl PortReservation {
             let parsed =
                 address.parse().ok().filter(|parsed: &SocketAddr| parsed.ip().is_loopback());
             let parsed = parsed.with_context(|| format!("{address} is not a loopback address"))?;
-            while TcpListener::bind(parsed).is_err() && start.elapsed() < RELEASE_TIMEOUT {
+            // One success suffices. A second bind can fail while another thread's child process, before
+            // its `exec`, still holds the first listener.
+            let mut result = TcpListener::bind(parsed);
+            while result.is_err() && start.elapsed() < RELEASE_TIMEOUT {
                 thread::sleep(RELEASE_POLL_INTERVAL);
+                result = TcpListener::bind(parsed);
             }
-            TcpListener::bind(parsed).with_context(|| {
+            result.with_context(|| {
                 format!("cannot listen on {address}; a node of this cluster may still be running")
             })?;
             ports.insert(parsed.port());
