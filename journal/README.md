@@ -102,6 +102,7 @@ Files named `bug-*` belong to [open bugs](../docs/known-issues.md), [`bugs/`](bu
 
 - [Batches as columns](columns.md)
 - [Apply-only replicas on separate machines](apply-only-fleet.md)
+- [The layout of a fleet, and its latency](fleet-layouts.md)
 - [The cluster file in control records](configuration-records.md)
 
 ## Measurements

@@ -18,6 +18,8 @@ The ignored tests run under nextest, whose `threads-required` stands for the sem
 
 A whole run now takes 1,526 s: 11 minutes for the first phase and 14 for the second.
 
+The ignored tests that are not heavy later moved from the end to the 16 CPUs that the README's command leaves after 9.5 minutes. That shortens the second phase from 18.5 minutes to about 15.
+
 ## What went wrong first
 
 - The model waited for the debug build (350 s), and then ran alone for 272 s. It now has its own target directory.

@@ -212,6 +212,27 @@ async fn merge_checks_both_kinds_of_replica_and_gives_their_lags() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn merge_checks_the_rows_that_subscribers_receive_from_all_parts() {
+    let cluster = start_cluster().await;
+    let (directory, start_at) = (cluster.get_directory().get_path(), compute_start_time());
+    fs::write(directory.join("workload.toml"), format!("{WORKLOAD}subscriber_count = 5")).unwrap();
+    for part in ["1/3", "2/3", "3/3"].map(|part| spawn_part(directory, part, &start_at, "60")) {
+        assert_outcome(part, 0, &["0 unanswered"]).await;
+    }
+    let expected_texts = ["no violation", "Subscribers lag p50"];
+    assert_outcome(spawn_merge(directory, &PART_FILES), 0, &expected_texts).await;
+
+    // Part 1 has the banks 1 and 4, which credit bank 2.
+    let mut part = read_json(&directory.join(PART_FILES[0]));
+    let difference = &mut part["subscribers"]["differences"][1];
+    assert!(difference["row_count"].as_i64().unwrap() < 0, "{difference}");
+    difference["row_hash_sum"] = json!(1);
+    fs::write(directory.join(PART_FILES[0]), part.to_string()).unwrap();
+    let expected_texts = ["exactly its rows (count=1): client_id=2"];
+    assert_outcome(spawn_merge(directory, &PART_FILES), 1, &expected_texts).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn part_reports_a_foreign_posting_a_dead_replica_and_a_missing_part() {
     let mut cluster = start_cluster().await;
     let part = spawn_part(cluster.get_directory().get_path(), "1/2", &compute_start_time(), "2");

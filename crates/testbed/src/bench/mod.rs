@@ -91,9 +91,10 @@ pub async fn run_bench(options: &BenchOptions) -> Result<Report> {
     progress.begin_stage(format!("Connecting {} banks", workload.traffic.bank_count));
     let (config, layout) = (cluster.get_config().clone(), cluster.get_directory().clone());
     let bank_indexes = Vec::from_iter(0..workload.traffic.bank_count as usize);
-    let (subscriber_count, from) = (workload.traffic.subscriber_count, find_end(&[&openings]));
+    let client_ids = (1..=workload.traffic.subscriber_count).map(lanecast_protocol::ClientId);
     let subscribers =
-        Subscribers::connect_banks(subscriber_count, from, &config, &layout, clock).await?;
+        Subscribers::connect_banks(client_ids, find_end(&[&openings]), &config, &layout, clock)
+            .await?;
     let generator = LoadGenerator::connect_banks(
         workload,
         &bank_indexes,

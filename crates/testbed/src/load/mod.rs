@@ -35,7 +35,7 @@ pub use record::{AttemptKind, AttemptLog, AttemptRecord, BankLog, PostingOutcome
 pub use subscribers::{FrameRecord, SubscriberLog, Subscribers, compute_row_hash};
 use worker::{LoadCommand, SharedState};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What a load generator, or one of its threads, has recorded.
 #[derive(Default)]

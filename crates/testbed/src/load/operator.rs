@@ -41,6 +41,10 @@ impl OperatorLog {
         OperatorLog { id_prefix, operations, records }
     }
 
+    pub fn format_id(id_prefix: &str, index: u32) -> String {
+        format!("{id_prefix}-{index}")
+    }
+
     /// Sends the calls of a new log, as [`OperatorLog::submit_operations`] does.
     pub async fn submit_calls(
         mut self,
@@ -89,7 +93,7 @@ impl AttemptLog for OperatorLog {
     }
 
     fn write_transaction(&self, record: &AttemptRecord, buffer: &mut TransactionBuffer) {
-        buffer.id = format!("{}-{}", self.id_prefix, record.sequence).into_bytes();
+        buffer.id = OperatorLog::format_id(&self.id_prefix, record.sequence).into_bytes();
         buffer.payload.clear();
         self.operations[record.sequence as usize].encode(&[], &mut buffer.payload);
     }

@@ -56,10 +56,9 @@ pub struct Subscribers {
 }
 
 impl Subscribers {
-    /// Subscribes the banks 1 to `subscriber_count` at position `from`, and waits until each has its
-    /// first frame.
+    /// Subscribes the banks at position `from`, and waits until each has its first frame.
     pub async fn connect_banks(
-        subscriber_count: u32,
+        client_ids: impl Iterator<Item = ClientId>,
         from: Position,
         config: &Arc<ClusterConfig>,
         directory: &ClusterDirectory,
@@ -67,13 +66,13 @@ impl Subscribers {
     ) -> Result<Subscribers> {
         let mut subscribers =
             Subscribers { runtimes: vec![], tasks: vec![], stop_sender: watch::Sender::new(()) };
+        let client_ids = Vec::from_iter(client_ids);
         // One thread per runtime: work stealing would cost a wake-up per frame.
-        for _ in 0..(subscriber_count as usize).div_ceil(THREAD_SUBSCRIPTION_COUNT) {
+        for _ in 0..client_ids.len().div_ceil(THREAD_SUBSCRIPTION_COUNT) {
             let mut builder = Builder::new_multi_thread();
             builder.worker_threads(1).thread_name("subscriber").enable_all();
             subscribers.runtimes.push(builder.build().context("cannot start a subscriber thread")?);
         }
-        let client_ids = Vec::from_iter((1..=subscriber_count).map(ClientId));
         for group in client_ids.chunks(CONNECTING_COUNT_MAX) {
             let mut first_frames = Vec::new();
             for &client_id in group {
@@ -95,7 +94,7 @@ impl Subscribers {
                 };
                 let next_position = subscription.next_position.clone();
                 let runtimes = &subscribers.runtimes;
-                let task = runtimes[client_id.0 as usize % runtimes.len()]
+                let task = runtimes[subscribers.tasks.len() % runtimes.len()]
                     .spawn(subscription.run_until_stopped(subscribers.stop_sender.subscribe()));
                 subscribers.tasks.push((task, next_position));
                 first_frames.push(first_frame);

@@ -3,12 +3,14 @@
 mod answer_gap;
 mod clients;
 mod delivery;
+mod expected_row;
 mod external;
 mod flood;
 mod latency;
 mod replica_lag;
 mod resources;
 mod role_load;
+mod subscriber_sums;
 mod subscribers;
 mod summary;
 #[cfg(test)]
@@ -38,6 +40,7 @@ use latency::{EventWindows, LatencyWindows, RegionLatencies};
 pub use replica_lag::{ApplyTimes, DueTimeSamples, ReplicaLag};
 pub use resources::{CpuCores, ResourceSample};
 pub use role_load::RoleLoadReport;
+pub use subscriber_sums::SubscriberSums;
 pub use subscribers::SubscriberFindings;
 pub use time_series::TimeSeries;
 use unaffected_lanes::measure_unaffected_p99s;

@@ -1,21 +1,15 @@
 //! Checks the rows that subscribers received against the clients' calls, and measures their lag.
-//!
-//! A bank must receive each transaction that it submitted, each posted transfer that credits one of
-//! its accounts, and each interest run, and nothing else.
 
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
 
-use lanecast_ledger::Operation;
-use lanecast_protocol::{Position, ResultCode, SubmitStatus, Transaction};
+use lanecast_protocol::{Position, SubmitStatus};
 use rayon::prelude::*;
 
 use super::delivery::CATCH_UP_DISTANCE;
+use super::expected_row::ExpectedRow;
 use crate::histogram::{INFINITELY_LATE, LatencyHistogram};
 use crate::load::clock::{NEVER, RunTime, convert_to_seconds};
-use crate::load::{
-    AccountLayout, AttemptKind, AttemptLog, AttemptRecord, SubscriberLog, TransactionBuffer,
-    compute_row_hash,
-};
+use crate::load::{AccountLayout, AttemptLog, AttemptRecord, SubscriberLog, TransactionBuffer};
 
 /// The fewest transactions that are worth a parallel task.
 const CHUNK_TRANSACTION_COUNT: usize = 1 << 14;
@@ -130,42 +124,23 @@ impl RowCheck<'_> {
         buffer: &mut TransactionBuffer,
         findings: &mut SubscriberFindings,
     ) {
-        let acknowledgements = (calls.iter())
-            .filter(|call| call.kind != AttemptKind::Conflict && call.status.is_acknowledged());
-        let Some(call) = acknowledgements.min_by_key(|call| call.answered_at) else {
+        let Some(row) = ExpectedRow::new(log, calls, self.layout, buffer) else {
             let is_unknown =
                 calls.iter().any(|call| call.is_sent() && call.status == SubmitStatus::Unknown);
             findings.unknown_count += usize::from(is_unknown);
             return;
         };
-        let position = call.status.get_position().expect("an acknowledgement has a position");
-        let (client_id, result) = (log.get_client_id(), log.predict_result(call));
-        log.write_transaction(call, buffer);
-        let row = Transaction { client_id, id: &buffer.id, payload: &buffer.payload };
-        let row_hash = compute_row_hash(position, row, result);
-        let mut subtract_row = |bank_index: usize| {
-            let Some(arrived_at) = self.subtract_row(bank_index, position, row_hash) else {
-                return;
+        for bank_index in row.iter_readers(self.subscribers.len()) {
+            let Some(arrived_at) = self.subtract_row(bank_index, row.position, row.hash) else {
+                continue;
             };
             findings.lag.record_interval(calls[0].due_at, arrived_at);
-            let late_at = call.answered_at.saturating_add(CATCH_UP_DISTANCE);
+            let late_at = row.acknowledged_at.saturating_add(CATCH_UP_DISTANCE);
             if arrived_at > late_at
                 && let Some(&start) = self.event_starts.iter().filter(|&&at| at <= late_at).max()
             {
                 findings.record_late_arrival(start, arrived_at);
             }
-        };
-        let submitter_index = (client_id.0 as usize).checked_sub(1);
-        submitter_index.into_iter().for_each(&mut subtract_row);
-        match Operation::decode(row.payload).map(|(operation, _memo)| operation) {
-            Ok(Operation::Transfer { credit, .. }) if result == ResultCode::SUCCESS => {
-                let creditor_index = self.layout.find_owner_index(credit.0) as usize;
-                if Some(creditor_index) != submitter_index {
-                    subtract_row(creditor_index);
-                }
-            }
-            Ok(Operation::InterestRun { .. }) => (0..self.subscribers.len()).for_each(subtract_row),
-            _ => {}
         }
     }
 
@@ -217,11 +192,13 @@ fn describe_failure(
 #[cfg(test)]
 mod tests {
     use lanecast_ledger::Ledger;
-    use lanecast_protocol::{Batch, ClientId, StateMachine};
+    use lanecast_protocol::{Batch, ClientId, StateMachine, Transaction};
 
     use super::*;
     use crate::load::clock::SECOND;
-    use crate::load::{BankLog, FrameRecord, PostingGenerator, parse_test_workload};
+    use crate::load::{
+        AttemptKind, BankLog, FrameRecord, PostingGenerator, compute_row_hash, parse_test_workload,
+    };
 
     const EVENT_START: RunTime = 2 * SECOND;
 

@@ -16,7 +16,7 @@ const DURATION_S_MAX: f64 = 3000.0;
 const RETRY_DELAY_MS_MAX: u32 = 300_000;
 const EVENT_DURATION_MS_MAX: u32 = 900_000;
 /// Attempt records hold 32-bit sequence numbers.
-const POSTING_COUNT_MAX: f64 = 1e9;
+const POSTING_COUNT_MAX: f64 = 1.4e9;
 /// The longest ID format plus a transfer without a memo fits in this size.
 const TRANSACTION_BYTES_MIN: usize = 64;
 

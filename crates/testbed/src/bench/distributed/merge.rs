@@ -12,6 +12,7 @@ use super::{CheckMethod, ReplicaReport};
 use crate::histogram::LatencyHistogram;
 use crate::report::{
     ClientMeasurements, DueTimeSamples, PartSummary, Percentiles, ReplicaSummary, Report,
+    SubscriberSums,
 };
 
 /// What all parts of one run have in common.
@@ -57,6 +58,7 @@ pub struct PartReport {
     pub(super) real_time: RealTimeSummary,
     pub(super) due_times: DueTimeSamples,
     pub(super) clients: ClientMeasurements,
+    pub(super) subscribers: SubscriberSums,
 }
 
 impl PartReport {
@@ -108,7 +110,20 @@ pub fn merge_parts(
         }
     }
     violations.extend(check_coverage(&parts));
+    let subscribers =
+        parts.iter().fold(SubscriberSums::default(), |sums, part| sums.merge(&part.subscribers));
+    violations.extend(subscribers.find_violation());
     violations.extend(check_replicas(&first.run, &sums, replicas)?);
+    // The subscriptions of all banks also show each posting's ID and payload at its position.
+    if first.run.check_method == CheckMethod::Sums
+        && subscribers.count_subscribers() < first.run.bank_count as usize
+        && !replicas.is_empty()
+        && replicas
+            .iter()
+            .all(|replica| replica.sums.is_after_snapshot() || replica.sums.has_only_results())
+    {
+        violations.push("coverage: every full replica's trace starts at a snapshot".to_owned());
+    }
     let real_time_violation = real_time.check_order(clock_skew.as_micros() as u64);
     violations.extend(real_time_violation.as_ref().map(ToString::to_string));
     let applied_count = match &first.order_record {
@@ -133,6 +148,8 @@ pub fn merge_parts(
         parts: summaries,
         delivery_gap_ms: gaps_ms.reduce(f64::max),
         replica_lag_ms: Percentiles::from(&total_lag),
+        subscriber_lag_ms: (subscribers.count_subscribers() > 0)
+            .then(|| Percentiles::from(&subscribers.lag)),
         replicas: replica_summaries,
         ..clients.expect("there is a first part").build_report()
     };
@@ -162,14 +179,6 @@ fn check_replicas(
                 .map(|violation| violation.to_string()),
             None => Some(format!("coverage: the report of {name} is missing")),
         });
-    }
-    if run.check_method == CheckMethod::Sums
-        && !replicas.is_empty()
-        && replicas
-            .iter()
-            .all(|replica| replica.sums.is_after_snapshot() || replica.sums.has_only_results())
-    {
-        violations.push("coverage: every full replica's trace starts at a snapshot".to_owned());
     }
     Ok(violations)
 }

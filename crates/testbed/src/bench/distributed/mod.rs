@@ -9,6 +9,7 @@ mod merge;
 mod order;
 mod part;
 mod replica;
+mod subscriptions;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
@@ -92,15 +93,17 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
         MachineUse::Exclusive,
     )
     .await?;
+    let subscribers = run.connect_subscribers(&bank_indexes, &openings).await?;
     let initial_election_count = run.count_elections().await;
     let (load, drained_at) = run.run_load(generator).await?;
 
     run.progress.begin_stage("Submitting the end marker".to_owned());
     let marker = run.submit_operations(part.get_marker_prefix(), vec![build_marker()]).await?;
+    let (subscribers, mut violations) = run.check_subscribers(subscribers, &load.banks).await?;
     let check_start = Instant::now();
     let operator_calls = calls::OperatorCalls::new(&openings, &marker, *part, run.phases.start);
     let check = run.check_order(operator_calls, &load.banks).await?;
-    let mut violations = check.violations;
+    violations.extend(check.violations);
     violations.extend(marker.find_failure().map(|text| format!("coverage: the end marker {text}")));
     let logs: Vec<_> = load.banks.iter().map(|log| log as &dyn AttemptLog).collect();
     violations.extend(find_unexpected_answers(&logs));
@@ -131,14 +134,11 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
         real_time: check.real_time,
         due_times: DueTimeSamples::sample_banks(&load.banks, &run.phases, part.count),
         clients,
+        subscribers,
     })
 }
 
 fn validate_workload(workload: &Workload, config: &ClusterConfig) -> Result<()> {
-    ensure!(
-        workload.traffic.subscriber_count == 0,
-        "traffic.subscriber_count requires a cluster that the benchmark starts itself"
-    );
     ensure!(
         workload.events.is_empty(),
         "the workload has {} events, but bench injects no faults into an existing cluster",
