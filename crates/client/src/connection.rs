@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanecast_protocol::{
     ClusterConfig, ControlRecord, ControlState, Endpoint, EntryId, Epoch, IdExpiry, IdPolicies,
     IdTime, LaneId, ProcessStatus, Request, Response, RoleStatus, Round, RuleStatus,
-    SnapshotManifest,
+    SnapshotManifest, StageTimes,
 };
 use lanecast_transport::{
     ClientCredentials, ConnectError, Connector, MessageReader, MessageWriter,
@@ -198,6 +198,17 @@ pub async fn fetch_full_status(
         }
     }
     Err(ClientError::Unreachable("the answer is not a status frame".to_owned()))
+}
+
+/// Asks one role for the times of its stages, which requires the operator's credentials. The caller sets the timeout.
+pub async fn fetch_stage_times(
+    connector: &Connector,
+    endpoint: Endpoint,
+) -> Result<StageTimes, ClientError> {
+    match exchange_frames(connector, endpoint, [Request::StageTimes]).await? {
+        Response::StageTimes(times) => Ok(times),
+        _ => Err(ClientError::Unreachable("the answer is not a StageTimes frame".to_owned())),
+    }
 }
 
 /// Asks a lane node to raise the expiry horizon of the lanes that it leads, which requires the

@@ -39,8 +39,8 @@ mod statement_discovery;
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
     FullStatus, confirm_disk, exchange_control_state, fetch_frontiers, fetch_full_status,
-    fetch_lane_batches, fetch_rule_status, fetch_status, request_id_expiry, request_result_scrub,
-    request_snapshot, update_id_expiry,
+    fetch_lane_batches, fetch_rule_status, fetch_stage_times, fetch_status, request_id_expiry,
+    request_result_scrub, request_snapshot, update_id_expiry,
 };
 pub use error::{ClientError, TrySubmitError};
 pub use lanecast_client_core::{

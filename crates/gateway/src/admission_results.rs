@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     AdmissionResult, Checked, DuplicateStatus, Endpoint, LaneId, LogIndex, NodeId, Position,
-    Refusal, SubmitStatus, Summary, Term, Timestamp,
+    Refusal, Stage, SubmitStatus, Summary, Term, Timestamp,
 };
 
 use super::Gateway;
@@ -53,6 +53,8 @@ impl Gateway {
             && let Some(leader) = self.config.find_node(leader)
         {
             let cutoff = sent_at + hold_duration + Duration::from_micros(slack_us.into());
+            let (excess, count) = (now.duration_since(cutoff), admission_results.len());
+            self.stage_timer.record_stage(Stage::ForwardRoundTrip, excess, count);
             if leader.region == self.region {
                 self.cutoff.record_sample(cutoff);
             }
@@ -142,6 +144,7 @@ impl Gateway {
             return;
         };
         self.advanced_at = now;
+        self.stage_timer.record_summary(now, summary.end.position);
         self.results.set_order_end(summary.end.position);
         self.results.expire_results(now);
         self.dispatcher.handle_complete_round();
@@ -155,6 +158,7 @@ impl Gateway {
                     let latency = now.duration_since(waiters.forwarded_at);
                     let count = waiters.attempts.len() as u64;
                     self.answers.ordering_latency.record_samples(latency, count);
+                    self.stage_timer.record_stage(Stage::Ordering, latency, count as usize);
                     // A retry can join an entry that is about to commit.
                     if waiters.attempts[0].get_unverified().duplicate_status
                         == DuplicateStatus::Original

@@ -23,6 +23,7 @@ mod results;
 mod role_core;
 mod sessions;
 mod slowness;
+mod stage_timer;
 mod submissions;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ use reachability::Reachability;
 use results::ResultTracker;
 use sessions::Sessions;
 use slowness::SlownessDetector;
+use stage_timer::StageTimer;
 
 /// Answers are flushed with each summary. Without one they are flushed a quarter of a round late,
 /// and after this long at most.
@@ -88,6 +90,7 @@ pub struct Gateway {
     summarized_at: Timestamp,
     advanced_at: Timestamp,
     answers: AnswerCounters,
+    stage_timer: StageTimer,
     /// In raw time.
     next_session_read: Timestamp,
 }
@@ -126,6 +129,7 @@ impl Gateway {
             summarized_at: now,
             advanced_at: now,
             answers: AnswerCounters::default(),
+            stage_timer: StageTimer::default(),
             next_session_read: now,
             config,
         }
@@ -180,6 +184,7 @@ impl Gateway {
             self.flush_answers(now, outbox);
         }
         self.dispatcher.flush_at_cutoff(now, &self.cutoff, outbox);
+        self.stage_timer.finish_step(now, self.dispatcher.get_flush_time().is_none(), outbox);
     }
 
     fn flush_answers(&mut self, now: Timestamp, outbox: &mut Outbox) {
@@ -300,6 +305,7 @@ impl Gateway {
                 self.drop_unreachable_leader(now, source.node);
             }
             GatewayMessage::Results { start, end, ref rejections, .. } => {
+                self.stage_timer.record_results(now, end);
                 self.results.handle_results(
                     now,
                     source,

@@ -119,7 +119,7 @@ impl Gateway {
             let may_wait = now.duration_since(request.received_at) < QUEUE_TIMEOUT
                 && self.queued_bytes <= QUEUED_BYTES_MAX;
             let (session, quota) = self.sessions.get_session_and_quota(request.session);
-            let (mut byte_count, mut invalid_bytes) = (0, 0);
+            let (mut byte_count, mut invalid_bytes, first_index) = (0, 0, request.next_index);
             let attempts =
                 request.attempts.iter().zip(request.batch.iter()).skip(request.next_index);
             for (attempt, transaction) in attempts {
@@ -174,6 +174,7 @@ impl Gateway {
                 request.next_index += 1;
                 byte_count += record_bytes;
             }
+            self.stage_timer.record_dequeue(request.received_at, request.next_index - first_index);
             session.credit.record_dequeue(byte_count);
             quota.queued_bytes -= byte_count;
             self.queued_bytes -= byte_count;

@@ -86,6 +86,10 @@ impl ClockSync {
         (self.delays, self.peers) = (delays, peers);
     }
 
+    pub fn get_clock(&self) -> &RoundClock {
+        &self.clock
+    }
+
     pub fn get_delays(&self) -> &RegionDelays {
         &self.delays
     }

@@ -38,6 +38,8 @@ pub struct WriteToken {
     /// The number of records in the write-ahead log once this write is synced.
     pub(crate) record_count: u64,
     pub(crate) queued_at: Timestamp,
+    /// When the record was handed to the write-ahead log.
+    pub(crate) submitted_at: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug)]

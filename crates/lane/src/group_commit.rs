@@ -50,8 +50,9 @@ impl GroupCommit {
         now >= deadline || !self.append_times.iter().any(is_expected)
     }
 
-    pub fn record_write(&mut self) {
-        self.deadline = None;
+    /// Returns for how long a follower's entries have waited, if the write has any.
+    pub fn record_write(&mut self, now: Timestamp) -> Option<Duration> {
+        self.deadline.take().map(|deadline| (now + self.wait_max).duration_since(deadline))
     }
 }
 
@@ -65,7 +66,7 @@ mod tests {
     fn append_entry(group: &mut GroupCommit, time_us: u64, lane: u16) -> bool {
         group.record_append(Timestamp(time_us), LaneId(lane));
         let is_due = group.is_write_due(Timestamp(time_us), TICK_INTERVAL);
-        is_due.then(|| group.record_write()).is_some()
+        is_due.then(|| group.record_write(Timestamp(time_us))).is_some()
     }
 
     #[test]
@@ -82,7 +83,7 @@ mod tests {
         assert!(!append_entry(&mut group, 16_000, 0));
         assert_eq!(group.get_deadline(), Some(Timestamp(18_000)));
         assert!(group.is_write_due(Timestamp(18_000), TICK_INTERVAL));
-        group.record_write();
+        assert_eq!(group.record_write(Timestamp(18_000)), Some(Duration::from_millis(2)));
         assert!(append_entry(&mut group, 20_000, 2));
         assert!(append_entry(&mut group, 24_000, 0));
     }

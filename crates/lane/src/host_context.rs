@@ -73,6 +73,7 @@ impl HostContext {
             lane_write,
             record_count: self.record_count,
             queued_at: now,
+            submitted_at: now,
         });
     }
 

@@ -82,7 +82,7 @@ impl SerialOrder {
                 }
             }
             Request::Head => Response::Head(end),
-            Request::ProcessStatus | Request::EnableReceipts => {
+            Request::ProcessStatus | Request::StageTimes | Request::EnableReceipts => {
                 unreachable!("the transport answers it")
             }
             Request::Snapshot { .. } => panic!("no test requests a snapshot"),

@@ -5,11 +5,12 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::time::Duration;
 
 use lanecast_protocol::{
     AggregatorMessage, AggregatorStatus, ClockReply, ClusterConfig, Deferral, Endpoint, Input,
     LaneMessage, MemberId, NodeConfig, NodeId, OrderPoint, Outbox, RecoveryProbeReply, Role,
-    RoleCore, RoleStatus, Round, Schedule, Summary, Timestamp, TrafficClass,
+    RoleCore, RoleStatus, Round, Schedule, Stage, Summary, Timestamp, TrafficClass,
 };
 use lanecast_timing::CalibratedClock;
 
@@ -97,6 +98,8 @@ impl Aggregator {
                     Ok(Some(low_watermark)) => {
                         let round_count = self.log.get_end().round.0.saturating_sub(after_round.0);
                         self.completion_estimator.record_completion(now, round_count);
+                        let rounds = after_round..self.log.get_end().round;
+                        self.round_clock.record_ages(now, Stage::RoundAge, rounds, outbox);
                         self.publish_rounds(now, after_round, low_watermark, outbox);
                     }
                     Ok(None) => {}
@@ -168,13 +171,28 @@ impl Aggregator {
         let now = self.clock.read_time(raw_now);
         match (&message, &mut self.level) {
             (
-                &AggregatorMessage::Marks { node, synced_records, ref reports },
+                &AggregatorMessage::Marks { node, clock_us, synced_records, ref reports },
                 Level::Root(root),
             ) => {
                 self.record_counts.record_sync(node, synced_records);
+                if let Some(round_trip_us) = self.round_trips.find_median(node) {
+                    let due_us = clock_us.saturating_add(round_trip_us / 2);
+                    let excess_us = self.round_clock.read_us(now).saturating_sub(due_us);
+                    outbox.record_stage(Stage::MarkTransit, Duration::from_micros(excess_us), 1);
+                }
                 let result = reports.iter().try_for_each(|report| {
                     let member = MemberId { node, incarnation: report.incarnation };
-                    root.handle_report(now, member, report, &mut self.log, outbox)
+                    let get_round = |root: &Root| {
+                        root.get_closed_rounds()
+                            .get(report.lane.to_index())
+                            .copied()
+                            .unwrap_or_default()
+                    };
+                    let first_round = get_round(root);
+                    root.handle_report(now, member, report, &mut self.log, outbox)?;
+                    let rounds = first_round..get_round(root);
+                    self.round_clock.record_ages(now, Stage::LaneCommitAge, rounds, outbox);
+                    Ok(())
                 });
                 result.unwrap_or_else(|DamagedState| self.discard_damaged_state());
             }

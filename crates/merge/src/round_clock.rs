@@ -3,13 +3,16 @@
 //! It runs at the rate of the monotonic clock and jumps forward to follow its peers. It affects
 //! latency only: the order is correct for any clock values.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use lanecast_protocol::{Round, Timestamp};
+use lanecast_protocol::{Outbox, Round, Stage, Timestamp};
 
 /// Subtracted from each estimate of a one-way delay. With an overestimate, two clocks would advance
 /// each other without bound.
 const DELAY_MARGIN_US: u64 = 100;
+/// Of more rounds that pass a stage at once, as after a start, only this many of the last are timed.
+const TIMED_ROUND_COUNT_MAX: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct RoundClock {
@@ -39,6 +42,21 @@ impl RoundClock {
     /// Returns the time until `round` ends, or zero if it has.
     pub fn get_time_to_round_end(&self, now: Timestamp, round: Round) -> Duration {
         Duration::from_micros((round.0 * self.round_us).saturating_sub(self.read_us(now)))
+    }
+
+    /// Records the time since the end of each round after `rounds.start` and through `rounds.end`.
+    pub fn record_ages(
+        &self,
+        now: Timestamp,
+        stage: Stage,
+        rounds: Range<Round>,
+        outbox: &mut Outbox,
+    ) {
+        for round in (rounds.start.0..rounds.end.0).rev().take(TIMED_ROUND_COUNT_MAX) {
+            let age_us =
+                self.read_us(now).saturating_sub((round + 1).saturating_mul(self.round_us));
+            outbox.record_stage(stage, Duration::from_micros(age_us), 1);
+        }
     }
 
     /// Jumps to the end of `round` if that is ahead.

@@ -31,8 +31,17 @@ impl RoundTripTable {
         }
     }
 
+    /// Returns the median of the region of `node`.
+    pub fn find_median(&self, node: NodeId) -> Option<u64> {
+        select_median(&self.reports[*self.region_indexes.get(&node)?])
+    }
+
     /// Returns each region's median, which one node with a wrong clock rate cannot move.
     pub fn list_medians(&self) -> Vec<Option<u64>> {
-        self.reports.iter().map(|reports| Some(reports.get(reports.len() / 2)?.0)).collect()
+        self.reports.iter().map(|reports| select_median(reports)).collect()
     }
+}
+
+fn select_median(reports: &[(u64, NodeId)]) -> Option<u64> {
+    Some(reports.get(reports.len() / 2)?.0)
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use lanecast_protocol::{BUCKET_BOUNDS_US, DurationHistogram};
+use lanecast_protocol::{BUCKET_BOUNDS_US, DurationHistogram, STAGE_BOUNDS_US, StageHistogram};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -17,7 +17,32 @@ pub enum Value {
     /// Exported in seconds.
     MicrosecondCounter(u64),
     Gauge(f64),
-    Histogram(Box<DurationHistogram>),
+    /// `bucket_counts` has one element more than `bounds_us`.
+    Histogram {
+        bounds_us: &'static [u64],
+        bucket_counts: Vec<u64>,
+        sum_us: u64,
+    },
+}
+
+impl From<&DurationHistogram> for Value {
+    fn from(&DurationHistogram { bucket_counts, sum_us }: &DurationHistogram) -> Value {
+        Value::Histogram {
+            bounds_us: &BUCKET_BOUNDS_US,
+            bucket_counts: bucket_counts.into(),
+            sum_us,
+        }
+    }
+}
+
+impl From<&StageHistogram> for Value {
+    fn from(&StageHistogram { bucket_counts, sum_us }: &StageHistogram) -> Value {
+        Value::Histogram {
+            bounds_us: &STAGE_BOUNDS_US,
+            bucket_counts: bucket_counts.into(),
+            sum_us,
+        }
+    }
 }
 
 #[derive(Debug)]
@@ -83,7 +108,7 @@ impl Collector for MetricSet {
             let metric_type = match series[0].1 {
                 Value::Counter(_) | Value::MicrosecondCounter(_) => MetricType::Counter,
                 Value::Gauge(_) => MetricType::Gauge,
-                Value::Histogram(_) => MetricType::Histogram,
+                Value::Histogram { .. } => MetricType::Histogram,
             };
             let mut encoder = encoder.encode_descriptor(name, help, None, metric_type)?;
             for (labels, value) in series {
@@ -105,12 +130,11 @@ fn encode_value(encoder: &mut MetricEncoder<'_>, value: &Value) -> fmt::Result {
             encoder.encode_counter::<NoLabelSet, _, u64>(&convert_to_seconds(*duration_us), None)
         }
         Value::Gauge(value) => encoder.encode_gauge(value),
-        Value::Histogram(histogram) => {
-            let bounds = BUCKET_BOUNDS_US.into_iter().map(convert_to_seconds);
+        Value::Histogram { bounds_us, bucket_counts, sum_us } => {
+            let bounds = bounds_us.iter().copied().map(convert_to_seconds);
             let buckets: Vec<_> =
-                bounds.chain([f64::INFINITY]).zip(histogram.bucket_counts).collect();
-            let (sum, count) =
-                (convert_to_seconds(histogram.sum_us), histogram.bucket_counts.iter().sum());
+                bounds.chain([f64::INFINITY]).zip(bucket_counts.iter().copied()).collect();
+            let (sum, count) = (convert_to_seconds(*sum_us), bucket_counts.iter().sum());
             encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
         }
     }

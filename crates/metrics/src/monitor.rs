@@ -94,8 +94,15 @@ impl Monitor {
         let roles = join_all(requests.collect::<Vec<_>>()).await;
         let sync_durations = self.lock_sync_durations().clone();
         let id_index = self.id_index_source.get().map(|source| source()).unwrap_or_default();
-        let sample =
-            NodeSample { roles, round_duration: self.round_duration, sync_durations, id_index };
+        let stage_times =
+            self.iter_probes().map(|(role, probe)| (*role, probe.get_stage_times())).collect();
+        let sample = NodeSample {
+            roles,
+            round_duration: self.round_duration,
+            sync_durations,
+            stage_times,
+            id_index,
+        };
         last_sample.insert((Instant::now(), Arc::new(sample))).1.clone()
     }
 

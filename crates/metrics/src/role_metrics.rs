@@ -6,7 +6,8 @@ use heck::ToSnakeCase;
 use lanecast_protocol::{
     AggregatorStatus, DegradationCause, ElectionCause, FeedCounters, GatewayStatus, HttpStatus,
     MemberStatus, NodeConfig, OrderPoint, OutdatedBinary, ProcessStatus, Refusal, ReplicaStatus,
-    RoleLoad, RoleStatus, TailStatus, check_readiness, compute_round_lag, count_elections,
+    RoleLoad, RoleStatus, StageTimes, TailStatus, check_readiness, compute_round_lag,
+    count_elections,
 };
 use lanecast_storage::IdIndexStatistics;
 
@@ -37,6 +38,9 @@ pub fn collect_metrics(node: &NodeConfig, member_counts: &[u64], sample: &NodeSa
             if let Some((status, _)) = answer {
                 add_status_metrics(set, node, member_counts, sample, status);
             }
+        }
+        for (role, times) in &sample.stage_times {
+            set.add_labeled("role", role, |set| add_stage_metrics(set, times));
         }
         // A node may be both a replica and a relay.
         let feeds = sample.roles.iter().filter_map(|(_, answer)| match &answer.as_ref()?.0 {
@@ -92,6 +96,14 @@ fn add_load_metrics(set: &mut MetricSet, load: &RoleLoad) {
     set.add_gauge("open_sockets", "Incoming and outgoing connections.", load.socket_count);
 }
 
+fn add_stage_metrics(set: &mut MetricSet, times: &StageTimes) {
+    for (stage, histogram) in &times.0 {
+        set.add_labeled("stage", stage, |set| {
+            set.add_value("stage_seconds", "One stage of a transaction's path.", histogram.into());
+        });
+    }
+}
+
 fn add_id_index_metrics(set: &mut MetricSet, index: &IdIndexStatistics) {
     set.add_gauge("id_index_records", "IDs in the files of the index.", index.durable_record_count);
     set.add_gauge(
@@ -114,7 +126,7 @@ fn add_status_metrics(
     let round_duration = sample.round_duration;
     match status {
         RoleStatus::Lane(members) => {
-            let durations = Value::Histogram(Box::new(sample.sync_durations.clone()));
+            let durations = Value::from(&sample.sync_durations);
             set.add_value("wal_sync_seconds", "Write and fsync of one group commit.", durations);
             add_id_index_metrics(set, &sample.id_index);
             add_health_metrics(set, members);
@@ -210,7 +222,7 @@ fn add_gateway_metrics(set: &mut MetricSet, status: &GatewayStatus) {
     let help = "Lanes whose leader the gateway does not know.";
     set.add_gauge("gateway_leaderless_lanes", help, status.leaderless_lane_count);
     let answers = &status.answers;
-    let latency = Value::Histogram(Box::new(answers.ordering_latency.clone()));
+    let latency = Value::from(&answers.ordering_latency);
     set.add_value("ordering_latency_seconds", "From forwarding to the position.", latency);
     for (name, count) in [
         ("ordered", answers.ordered_count),
@@ -344,8 +356,7 @@ mod tests {
         node: &NodeConfig,
         roles: Vec<(Role, Option<(RoleStatus, ProcessStatus)>)>,
     ) -> String {
-        let (round_duration, sync_durations, id_index) = Default::default();
-        let sample = NodeSample { roles, round_duration, sync_durations, id_index };
+        let sample = NodeSample { roles, ..NodeSample::default() };
         collect_metrics(node, &[5], &sample).encode_text()
     }
 

@@ -2,14 +2,18 @@
 
 use std::time::Duration;
 
-use lanecast_protocol::{DurationHistogram, ProcessStatus, Role, RoleStatus, check_readiness};
+use lanecast_protocol::{
+    DurationHistogram, ProcessStatus, Role, RoleStatus, StageTimes, check_readiness,
+};
 use lanecast_storage::IdIndexStatistics;
 
+#[derive(Default)]
 pub struct NodeSample {
     /// Empty while the node recovers its data. `None` stands for a role that did not answer.
     pub roles: Vec<(Role, Option<(RoleStatus, ProcessStatus)>)>,
     pub round_duration: Duration,
     pub sync_durations: DurationHistogram,
+    pub stage_times: Vec<(Role, StageTimes)>,
     pub id_index: IdIndexStatistics,
 }
 
@@ -37,8 +41,7 @@ mod tests {
     use super::*;
 
     fn count_failures(roles: Vec<(Role, Option<(RoleStatus, ProcessStatus)>)>) -> (usize, usize) {
-        let (round_duration, sync_durations, id_index) = Default::default();
-        let sample = NodeSample { roles, round_duration, sync_durations, id_index };
+        let sample = NodeSample { roles, ..NodeSample::default() };
         (sample.list_liveness_failures().len(), sample.list_readiness_failures().len())
     }
 

@@ -82,6 +82,7 @@ pub fn drive_role<Core>(
         loop {
             let now = read_clock();
             let schedule = executor.execute_step(&mut core, now, &mut inputs, &mut bus)?;
+            bus.record_step(read_clock().duration_since(now));
             let deadline = schedule.deadline;
             let has_work = deadline.is_some_and(|deadline| deadline <= now);
             if has_work || accumulate_inputs(&bus, schedule, now + step_interval_min) {

@@ -96,6 +96,8 @@ pub enum Request {
     Control { proposal: Option<crate::ControlRecord> },
     /// To a replica: asks for the rule versions of its state machine.
     RuleStatus,
+    /// To any role. The transport answers it like a `ProcessStatus`.
+    StageTimes,
 }
 
 /// A frame from a node to a client.
@@ -183,6 +185,7 @@ pub enum Response {
     RuleStatus(crate::RuleStatus),
     /// Only on a link between nodes: the active version, once a control record has raised it.
     ClusterVersion(crate::ClusterVersion),
+    StageTimes(crate::StageTimes),
 }
 
 /// How much a session may submit. Sizes are those of the records.

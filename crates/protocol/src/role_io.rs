@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::{
     AggregatorMessage, Channel, ClientIdentity, ClusterConfig, Endpoint, ErrorKind, FeedCursor,
     GatewayMessage, Incarnation, LaneMessage, NodeMessage, RelayMessage, ReplicaMessage, Request,
-    Response, Role, RoleStatus, Summary, Timestamp,
+    Response, Role, RoleStatus, Stage, StageSample, Summary, Timestamp,
 };
 
 /// One client connection to one role. Never reused within a process.
@@ -101,6 +101,8 @@ pub struct Outbox {
     pub closed_sessions: Vec<SessionId>,
     /// A cluster version that lane 0 has committed, which the transport passes to all nodes.
     pub cluster_version: Option<crate::ClusterVersion>,
+    /// For the metrics only.
+    pub stage_samples: Vec<StageSample>,
 }
 
 impl Outbox {
@@ -112,6 +114,11 @@ impl Outbox {
 
     pub fn send_response(&mut self, session: SessionId, response: Response) {
         self.responses.push((session, response));
+    }
+
+    /// Records that `weight` transactions or events took `duration` in `stage`.
+    pub fn record_stage(&mut self, stage: Stage, duration: Duration, weight: usize) {
+        self.stage_samples.push(StageSample { stage, duration, weight: weight as u64 });
     }
 
     /// Answers `request` if it is [`Request::Status`], and refuses it as meant for another role if
@@ -157,6 +164,7 @@ impl Outbox {
             Request::ReplicaList => refuse("only a replica accepts a ReplicaList request"),
             Request::TailPong => refuse("only a replica accepts a TailPong request"),
             Request::ProcessStatus => refuse("only the transport answers a ProcessStatus request"),
+            Request::StageTimes => refuse("only the transport answers a StageTimes request"),
             Request::EnableReceipts => {
                 refuse("only the transport accepts an EnableReceipts request")
             }

@@ -131,8 +131,9 @@ pub enum GatewayMessage {
 /// A message to an aggregator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, IntoStaticStr)]
 pub enum AggregatorMessage {
-    /// From a lane node, after each sync of `node`; and from a leaf aggregator to the roots.
-    Marks { node: NodeId, synced_records: SyncedRecords, reports: Arc<[MarkReport]> },
+    /// From a lane node, after each sync of `node`; and from a leaf aggregator to the roots. `clock_us` is the time
+    /// of sending on the round clock, for the metrics only.
+    Marks { node: NodeId, clock_us: u64, synced_records: SyncedRecords, reports: Arc<[MarkReport]> },
     /// From a lane node: its round clock, and its shortest round trip to the receiver.
     ClockRequest { clock_us: u64, sent_at: Timestamp, round_trip_us: Option<u64> },
     /// Subscribes to summaries. Each request is answered at once with the summary of the complete

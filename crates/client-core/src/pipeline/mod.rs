@@ -294,6 +294,7 @@ impl PipelineCore {
             | Response::Head(_)
             | Response::Snapshot(_)
             | Response::ProcessStatus(_)
+            | Response::StageTimes(_)
             | Response::Frontiers(_)
             | Response::LaneBatches(_)
             | Response::ResultScrub { .. }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanecast_protocol::{AggregatorMessage, Entry, LogIndex, Timestamp};
+use lanecast_protocol::{AggregatorMessage, Entry, LogIndex, Stage, Timestamp};
 
 use super::LaneHost;
 use crate::effects::{Completion, Consumer, DiskRead, Effects, WriteToken};
@@ -38,6 +38,11 @@ impl LaneHost {
             }
             Completion::AdmissionLookup(reply) => {
                 self.request_ticks(now, effects);
+                let count = reply.records.len();
+                let lookup_time = self.worker_timers.finish_lookup(now);
+                effects.outbox.record_stage(Stage::IdLookup, lookup_time, count);
+                let seal_wait = self.context.ticks.get_next_tick().duration_since(now);
+                effects.outbox.record_stage(Stage::SealWait, seal_wait, count);
                 self.admit_transactions(now, reply);
             }
             Completion::ClientLookup(lookup) => {
@@ -116,6 +121,7 @@ impl LaneHost {
     fn handle_synced(&mut self, now: Timestamp, tokens: &[WriteToken], effects: &mut Effects) {
         if let Some(oldest) = tokens.first() {
             self.context.last_sync_wait = now.duration_since(oldest.queued_at);
+            effects.outbox.record_stage(Stage::WalSync, now.duration_since(oldest.submitted_at), 1);
         }
         let mut reports = Vec::with_capacity(tokens.len());
         for &token in tokens {
@@ -127,12 +133,13 @@ impl LaneHost {
         }
         if !reports.is_empty() {
             let reports = Arc::<[_]>::from(reports);
+            let clock_us = self.context.clock_sync.read_clock_us(now);
             for aggregator in self.context.order.list_mark_destinations(now) {
                 let (node, synced_records, reports) =
                     (self.node, self.context.synced_records, reports.clone());
                 effects.outbox.send_message(
                     aggregator,
-                    AggregatorMessage::Marks { node, synced_records, reports },
+                    AggregatorMessage::Marks { node, clock_us, synced_records, reports },
                 );
             }
         }

@@ -55,7 +55,7 @@ impl LaneHost {
         }
         self.id_queue_bytes += batch.as_bytes().len();
         if self.context.wall_clock.is_confirmed_by_clients(client_unix_ms) {
-            return self.start_admission_lookup(request, true, 0, effects);
+            return self.start_admission_lookup(now, request, true, 0, effects);
         }
         if self.held_forwards.is_empty() {
             self.context.wall_clock.send_confirmation_probes(now, &mut effects.outbox);
@@ -78,12 +78,13 @@ impl LaneHost {
             }
             let (_, request) = self.held_forwards.pop_front().expect("the queue has a front");
             let held_us = convert_to_us(now.duration_since(arrived_at));
-            self.start_admission_lookup(request, may_admit, held_us, effects);
+            self.start_admission_lookup(arrived_at, request, may_admit, held_us, effects);
         }
     }
 
     fn start_admission_lookup(
         &mut self,
+        arrived_at: Timestamp,
         request: ForwardRequest,
         may_admit: bool,
         held_us: u32,
@@ -92,7 +93,7 @@ impl LaneHost {
         let ForwardRequest { gateway, request_id, lanes, checksum, batch } = request;
         let sequence = self.context.lookup_count;
         self.context.lookup_count += 1;
-        self.worker_timers.issued_lookup_count += 1;
+        self.worker_timers.start_lookup(arrived_at);
         let request = AdmissionLookup {
             sequence,
             may_admit,
@@ -127,7 +128,6 @@ impl LaneHost {
         now: Timestamp,
         AdmissionLookupReply { request, hashes, records }: AdmissionLookupReply,
     ) {
-        self.worker_timers.completed_lookup_count += 1;
         self.id_queue_bytes -= request.batch.as_bytes().len();
         let gateway = Endpoint { node: request.gateway, role: Role::Gateway };
         let mut checksums = Vec::with_capacity(records.len());

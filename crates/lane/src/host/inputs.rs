@@ -2,13 +2,14 @@
 
 use lanecast_protocol::{
     AggregatorMessage, Endpoint, Input, LaneMessage, MemberId, ReplicaMessage, Request, RoleStatus,
-    Timestamp,
+    Stage, Timestamp,
 };
 
 use super::LaneHost;
 use super::forwards::ForwardRequest;
 use crate::effects::Effects;
 use crate::forced_recovery::list_lane_batches;
+use crate::host_context::HostContext;
 use crate::id_query::ClientLookup;
 use crate::limits::ID_QUEUE_BYTES_MAX;
 
@@ -113,7 +114,17 @@ impl LaneHost {
                 self.id_queries.handle_query(now, lookup, lane, &self.context, &mut effects.outbox);
             }
             LaneMessage::Summary(summary) => {
-                self.context.order.handle_summary(now, source, &summary);
+                let HostContext { order, clock_sync, .. } = &mut self.context;
+                let first_round = order.get_end().round.max(summary.after_round);
+                if order.handle_summary(now, source, &summary).is_some() {
+                    let clock = clock_sync.get_clock();
+                    clock.record_ages(
+                        now,
+                        Stage::SummaryAge,
+                        first_round..summary.end.round,
+                        &mut effects.outbox,
+                    );
+                }
             }
             LaneMessage::ClockReply(reply) => {
                 self.context.clock_sync.handle_reply(now, source, &reply);
@@ -124,13 +135,19 @@ impl LaneHost {
             }
             LaneMessage::MarkRequest { lane, after_round } if self.disk_check.is_none() => {
                 let (node, synced_records) = (self.node, self.context.synced_records);
+                let clock_us = self.context.clock_sync.read_clock_us(now);
                 let member = self.find_lane(lane).map(|lane| lane.get_member());
                 if let Some(report) =
                     member.and_then(|member| member.build_mark_report(after_round))
                 {
                     effects.outbox.send_message(
                         source,
-                        AggregatorMessage::Marks { node, synced_records, reports: [report].into() },
+                        AggregatorMessage::Marks {
+                            node,
+                            clock_us,
+                            synced_records,
+                            reports: [report].into(),
+                        },
                     );
                 }
             }
@@ -155,7 +172,7 @@ impl LaneHost {
                 }
             }
             LaneMessage::Health(report) => {
-                self.handle_health_report(now, source.node, report);
+                self.handle_health_report(now, source.node, report, &mut effects.outbox);
             }
             LaneMessage::RetentionHold { last_indexes } => {
                 self.maintenance.retention.handle_hold(now, source.node, last_indexes);

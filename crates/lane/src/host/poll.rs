@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanecast_protocol::{
     Endpoint, GatewayMessage, Input, LaneMessage, RoleCore, Round, SUBSCRIPTION_RENEWAL, Schedule,
-    Timestamp, WalRecord,
+    Stage, Timestamp, WalRecord,
 };
 
 use super::LaneHost;
@@ -49,6 +49,8 @@ impl RoleCore<Effects> for LaneHost {
         let is_tick = now >= self.context.ticks.get_next_tick();
         self.poll_peers(now, is_tick, &mut effects.outbox);
         if is_tick {
+            let delay = now.duration_since(self.context.ticks.get_next_tick());
+            effects.outbox.record_stage(Stage::TickDelay, delay, 1);
             self.run_tick(now, new_identity, effects);
             effects.outbox.cluster_version = self.get_cluster_version();
         } else {
@@ -181,7 +183,10 @@ impl LaneHost {
         }
         let HostContext { group_commit, ticks, is_write_urgent, .. } = &mut self.context;
         if *is_write_urgent || group_commit.is_write_due(now, ticks.get_interval()) {
-            group_commit.record_write();
+            if let Some(wait) = group_commit.record_write(now) {
+                effects.outbox.record_stage(Stage::GroupCommitWait, wait, 1);
+            }
+            self.context.wal_write.tokens.iter_mut().for_each(|token| token.submitted_at = now);
             effects.wal_write.records.append(&mut self.context.wal_write.records);
             effects.wal_write.tokens.append(&mut self.context.wal_write.tokens);
         }

@@ -1,10 +1,10 @@
 //! Measures how late this node is, and exchanges that with the other lane nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use lanecast_protocol::DegradationCause::{Cpu, Disk, IdIndex, Receiving, Sending};
-use lanecast_protocol::{HealthReport, NodeId, Outbox, Timestamp};
+use lanecast_protocol::{HealthReport, NodeId, Outbox, Stage, Timestamp};
 
 use super::LaneHost;
 use crate::estimators::QueueTimer;
@@ -16,9 +16,21 @@ use crate::peer_monitor::convert_to_us;
 pub(super) struct WorkerTimers {
     writes: QueueTimer,
     lookups: QueueTimer,
-    /// The lookups of forwarded transactions.
-    pub issued_lookup_count: u64,
-    pub completed_lookup_count: u64,
+    /// When each forward arrived whose lookup is outstanding. Lookups complete in order.
+    lookup_start_times: VecDeque<Timestamp>,
+    completed_lookup_count: u64,
+}
+
+impl WorkerTimers {
+    pub fn start_lookup(&mut self, arrived_at: Timestamp) {
+        self.lookup_start_times.push_back(arrived_at);
+    }
+
+    /// Returns the time since the forward of the oldest lookup arrived.
+    pub fn finish_lookup(&mut self, now: Timestamp) -> Duration {
+        self.completed_lookup_count += 1;
+        now.duration_since(self.lookup_start_times.pop_front().expect("a lookup is outstanding"))
+    }
 }
 
 impl LaneHost {
@@ -27,11 +39,15 @@ impl LaneHost {
         now: Timestamp,
         source: NodeId,
         report: HealthReport,
+        outbox: &mut Outbox,
     ) {
         let context = &mut self.context;
         let age_us = context.clock_sync.read_clock_us(now).saturating_sub(report.clock_us);
         let one_way_delay = context.get_round_trip_to(source) / 2;
         let delay = Duration::from_micros(age_us).saturating_sub(one_way_delay);
+        if !report.is_urgent && report.interval_us <= convert_to_us(context.ticks.get_interval()) {
+            outbox.record_stage(Stage::PeerTransit, delay, 1);
+        }
         if let Some(echoed_stamp) = report.echoed_stamp {
             context.record_clock_sample(now, source, echoed_stamp, report.stamp.unix_ms);
         }
@@ -73,7 +89,7 @@ impl LaneHost {
         timers.writes.record_progress(now, submitted_count, context.synced_records.record_count);
         timers.lookups.record_progress(
             now,
-            timers.issued_lookup_count,
+            timers.completed_lookup_count + timers.lookup_start_times.len() as u64,
             timers.completed_lookup_count,
         );
         let tick_lateness = now.duration_since(context.ticks.get_next_tick());

@@ -127,6 +127,9 @@ async fn three_parts_survive_killed_nodes_and_merge() {
     // The order also has 7 openings and 3 end markers.
     assert_eq!(report["applied_count"], submitted_count + 10);
     assert!(report["leader_change_count"].as_u64().unwrap() > 0, "{report:#}");
+    let mut stages = report["stages"].as_array().unwrap().iter();
+    let ordering = stages.find(|stage| stage["stage"] == "ordering" && stage["region"] == "west");
+    assert!(ordering.is_some_and(|stage| stage["sample_count"].as_u64() > Some(0)), "{report:#}");
     assert!(report["delivery_gap_ms"].is_null() && report["cpu_cores"].is_null(), "{report:#}");
     let latencies =
         if report["schedule_kept"] == true { &report } else { &report["diagnostic_latencies"] };

@@ -109,6 +109,8 @@ async fn check_metrics(cluster: &TestCluster) -> Vec<Call> {
         // No commit is faster than the shortest emulated round trip.
         ("ordering_latency_seconds_sum", "", 100.0 * 0.03),
         ("wal_sync_seconds_count", "", 3.0),
+        ("stage_seconds_sum", "stage=\"ordering\"", 100.0 * 0.03),
+        ("stage_seconds_count", "stage=\"step\"", 100.0),
         ("id_filter_limit_bytes", "", 3.0 * 64e6),
         ("lane_leader_changes_total", "", 12.0),
         ("lane_skips_total", "", 12.0),

@@ -140,6 +140,7 @@ impl<S: StateMachine> Replica<S> {
             | Request::UpdateIdExpiry { .. }
             | Request::LookUp { .. }
             | Request::ProcessStatus
+            | Request::StageTimes
             | Request::Frontiers
             | Request::LaneBatches
             | Request::ConfirmDisk

@@ -22,11 +22,12 @@ mod revisions;
 mod roles;
 mod tails;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanecast_lane::Effects;
-use lanecast_protocol::{ClusterConfig, NodeId, Timestamp};
+use lanecast_protocol::{ClusterConfig, Endpoint, NodeId, StageTimes, Timestamp};
 use rand::SeedableRng;
 
 use crate::network::Network;
@@ -68,6 +69,7 @@ pub struct Cluster {
     archive: archive::SimulatedArchive,
     tails: Vec<TailState>,
     raw_sessions: Vec<raw_sessions::RawSession>,
+    stage_times: BTreeMap<Endpoint, StageTimes>,
     /// A buffer that is reused for each step.
     effects: Effects,
 }
@@ -103,6 +105,7 @@ impl Cluster {
             archive: archive::SimulatedArchive::default(),
             tails: Vec::new(),
             raw_sessions: Vec::new(),
+            stage_times: BTreeMap::new(),
             effects: Effects::default(),
             topology,
             config,

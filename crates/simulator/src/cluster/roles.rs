@@ -1,5 +1,6 @@
 //! Drives each role through [`RoleCore`], as its thread in `lanecast node` does.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use lanecast_merge::Aggregator;
 use lanecast_node_storage::NodeGeneration;
 use lanecast_protocol::{
     Deferral, Endpoint, Input, LaneMessage, LogIndex, NodeId, NodeMessage, Outbox, Role, RoleCore,
-    Round, Schedule, Timestamp,
+    Round, Schedule, StageTimes, Timestamp,
 };
 use lanecast_replica_core::Relay;
 
@@ -99,6 +100,11 @@ impl Cluster {
     pub fn get_step_count(&self, role: Role) -> u64 {
         let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
         processes.map(|process| process.mailboxes[role as usize].step_count).sum()
+    }
+
+    /// Returns the stage times of each role since the last call.
+    pub fn take_stage_times(&mut self) -> BTreeMap<Endpoint, StageTimes> {
+        mem::take(&mut self.stage_times)
     }
 
     pub(super) fn deliver_message(&mut self, envelope: Envelope, start_count: Option<u32>) {
@@ -304,6 +310,8 @@ impl Cluster {
                 self.send_response(session, response);
             }
         }
+        let times = self.stage_times.entry(source).or_default();
+        outbox.stage_samples.drain(..).for_each(|sample| times.record_sample(sample));
         outbox.read_pauses.drain(..).for_each(|(session, time)| self.pause_reading(session, time));
         self.effects.outbox = outbox;
     }

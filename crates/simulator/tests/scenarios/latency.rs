@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use lanecast_client_core::ClientOptions;
-use lanecast_protocol::{ClientId, LaneId, NodeId, Settings};
+use lanecast_protocol::{ClientId, LaneId, NodeId, Settings, Stage, StageHistogram};
 use lanecast_simulator::{
     Call, CallId, ClientHandle, ClientSetup, Cluster, Host, NetworkFaults, Topology,
 };
@@ -135,6 +135,52 @@ fn healthy_latency_is_near_one_round_trip_to_the_nearest_region() {
     assert_at_most(latencies.ack_p50, [32.0, 30.0, 50.0].map(|ms| ms + round_ms / 2.0 + 6.0));
     assert_at_most(latencies.ack_p99, [32.0, 30.0, 50.0].map(|ms| ms + round_ms + 7.0));
     assert_at_most(latencies.result_p99, [50.0 + 2.0 * round_ms + 7.0; 3]);
+}
+
+#[test]
+fn means_of_the_stages_add_up_to_the_latency() {
+    let mut bench = Bench::start(BUSY_INTERVAL);
+    for node in bench.cluster.list_nodes() {
+        bench.cluster.set_disk_latency(node, Duration::from_millis(4));
+    }
+    bench.cluster.take_stage_times();
+    let latencies = bench.measure_latencies(MEASURED_TIME, &bench.cluster.list_lanes());
+    let (times, config) = (bench.cluster.take_stage_times(), bench.cluster.get_config());
+    // West closes its rounds early, and the simulated links have about 0.5 ms of jitter each.
+    for (region, floor_ms, offset_ms) in [(0, 32.0, 0.0), (1, 30.0, 0.0), (2, 42.0, 8.0)] {
+        let compute_mean_ms = |stage| {
+            let mut total = StageHistogram::default();
+            (times.iter().filter(|(endpoint, _)| config.get_region_index(endpoint.node) == region))
+                .filter_map(|(_, times)| times.0.get(&stage))
+                .for_each(|histogram| total.add_histogram(histogram));
+            total.compute_mean_ms().unwrap_or_else(|| panic!("stage={stage} has no sample"))
+        };
+        let sum_means_ms =
+            |stages: &[Stage]| stages.iter().copied().map(compute_mean_ms).sum::<f64>();
+        let assert_near = |actual_ms: f64, expected_ms: f64| {
+            assert!(
+                (actual_ms - expected_ms).abs() < 3.0,
+                "region={region}: {actual_ms} is not {expected_ms}"
+            );
+        };
+        let path = [Stage::GatewayWait, Stage::IdLookup, Stage::SealWait, Stage::SummaryAge];
+        assert_near(sum_means_ms(&path) + offset_ms, latencies.ack_p50[region]);
+        assert_near(
+            sum_means_ms(&[Stage::GatewayWait, Stage::Ordering]),
+            latencies.ack_p50[region],
+        );
+        let commit = [
+            Stage::TickDelay,
+            Stage::PeerTransit,
+            Stage::GroupCommitWait,
+            Stage::WalSync,
+            Stage::MarkTransit,
+        ];
+        assert_near(sum_means_ms(&commit) + floor_ms, compute_mean_ms(Stage::RoundAge));
+        assert!(compute_mean_ms(Stage::LaneCommitAge) < compute_mean_ms(Stage::RoundAge));
+        assert!(compute_mean_ms(Stage::ForwardRoundTrip) > compute_mean_ms(Stage::IdLookup));
+        assert!(compute_mean_ms(Stage::ResultWait) < 10.0);
+    }
 }
 
 #[test]

@@ -186,10 +186,11 @@ async fn run_load(
     let take_sample = async |time| {
         clock.sleep_until(time).await;
         let sample = ResourceSample::read_cluster(&mut cluster.borrow_mut(), clock)?;
-        let statuses = reader.fetch_full_statuses(&config.nodes).await.into_iter();
+        let (statuses, path) =
+            tokio::join!(reader.fetch_full_statuses(&config.nodes), reader.fetch_path_sample());
         let role_loads =
-            statuses.map(|(endpoint, (_, process))| (endpoint, process.load)).collect();
-        anyhow::Ok(ResourceSample { role_loads, ..sample })
+            statuses.into_iter().map(|(endpoint, (_, process))| (endpoint, process.load)).collect();
+        anyhow::Ok(ResourceSample { role_loads, path, ..sample })
     };
     let load = async {
         let events = events::run_events(workload, &cluster, &generator, clock, phases.clone());

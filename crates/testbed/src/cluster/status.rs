@@ -11,6 +11,8 @@ use lanecast_protocol::{
 use lanecast_transport::{ClientCredentials, Connector};
 use tokio::task::JoinSet;
 
+use crate::report::PathSample;
+
 /// Asks roles for their status. It bypasses the link emulator, so its answers are current.
 #[derive(Clone)]
 pub struct StatusReader {
@@ -22,6 +24,10 @@ impl StatusReader {
     pub fn new(config: &ClusterConfig, credentials: &ClientCredentials) -> Result<StatusReader> {
         let config = Arc::new(ClusterConfig { proxy: None, ..config.clone() });
         Ok(StatusReader { connector: Connector::new(config.clone(), credentials)?, config })
+    }
+
+    pub async fn fetch_path_sample(&self) -> PathSample {
+        PathSample::fetch(&self.config, &self.connector).await
     }
 
     /// Asks the `roles` of all nodes concurrently, except those of `skipped_nodes`.

@@ -10,6 +10,7 @@ mod latency;
 mod replica_lag;
 mod resources;
 mod role_load;
+mod stages;
 mod subscriber_sums;
 mod subscribers;
 mod summary;
@@ -40,6 +41,7 @@ use latency::{EventWindows, LatencyWindows, RegionLatencies};
 pub use replica_lag::{ApplyTimes, DueTimeSamples, ReplicaLag};
 pub use resources::{CpuCores, ResourceSample};
 pub use role_load::RoleLoadReport;
+pub use stages::{PathReport, PathSample};
 pub use subscriber_sums::SubscriberSums;
 pub use subscribers::SubscriberFindings;
 pub use time_series::TimeSeries;
@@ -86,6 +88,8 @@ pub struct Report {
     pub subscriber_lag_ms: Option<Percentiles>,
     pub cpu_cores: Option<CpuCores>,
     pub role_load: BTreeMap<Role, RoleLoadReport>,
+    #[serde(flatten)]
+    pub path: PathReport,
     pub peak_rss_mib: Option<BTreeMap<String, u64>>,
     pub disk_bytes_per_tx: Option<f64>,
     pub cross_region_bytes_per_tx: Option<f64>,
@@ -282,6 +286,7 @@ pub fn build_report(
             &last_sample.role_loads,
             (last_sample.time - first_sample.time).into(),
         ),
+        path: last_sample.path.build_report(&first_sample.path, &run.config),
         peak_rss_mib: Some(last_sample.list_peak_rss_mib(&run.config.nodes)),
         disk_bytes_per_tx: divide_by_postings(
             last_sample.disk_bytes.saturating_sub(first_sample.disk_bytes),

@@ -9,6 +9,7 @@ use anyhow::Result;
 use lanecast_protocol::{NodeConfig, Role};
 use serde::Serialize;
 
+use super::PathSample;
 use super::role_load::RoleLoads;
 use crate::cluster::{LINK_EMULATOR_NAME, LocalCluster, ResourceUsage};
 use crate::load::clock::{RunClock, RunTime, convert_to_seconds};
@@ -26,6 +27,8 @@ pub struct ResourceSample {
     pub cross_region_bytes: u64,
     /// Of the roles that have answered. [`ResourceSample::read_cluster`] leaves it empty.
     pub role_loads: RoleLoads,
+    /// Left empty in the same way.
+    pub path: PathSample,
 }
 
 /// The average number of busy cores during the phases.
@@ -43,6 +46,7 @@ impl ResourceSample {
         Ok(ResourceSample {
             time: clock.read_time(),
             role_loads: RoleLoads::new(),
+            path: PathSample::default(),
             nodes: cluster.read_node_usage(),
             link_emulator: cluster.read_emulator_usage(),
             clients: ResourceUsage::read(std::process::id()),

@@ -161,6 +161,7 @@ impl Display for Report {
         }
         self.flood.iter().try_for_each(|flood| writeln!(formatter, "Flood       {flood}"))?;
         self.write_latencies(formatter)?;
+        self.path.fmt(formatter)?;
         self.events.iter().try_for_each(|event| writeln!(formatter, "Event       {event}"))?;
         let diagnostic_lag = self.diagnostic_latencies.as_ref().map(|late| late.subscriber_lag_ms);
         if let Some(lag) = diagnostic_lag.unwrap_or(self.subscriber_lag_ms) {

@@ -5,14 +5,14 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use lanecast_protocol::{
     ClientId, ClientIdentity, DiskSpace, GatewayMessage, Input, NodeId, NodeMessage, Outbox,
     Position, ProcessStatus, Request, Response, Role, RoleLoad, RoleStatus, Round, SessionId,
-    Timestamp,
+    Stage, StageSample, StageTimes, Timestamp,
 };
 use rustix::time::ClockId;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -44,6 +44,7 @@ enum Command {
 pub struct RoleProbe {
     commands: mpsc::Sender<Command>,
     disk: watch::Sender<Option<DiskSpace>>,
+    stage_times: Arc<Mutex<StageTimes>>,
 }
 
 impl RoleProbe {
@@ -52,6 +53,14 @@ impl RoleProbe {
         let (sender, receiver) = oneshot::channel();
         self.commands.send(Command::FetchStatus(sender)).await.ok()?;
         receiver.await.ok()
+    }
+
+    pub fn get_stage_times(&self) -> StageTimes {
+        self.lock_stage_times().clone()
+    }
+
+    fn lock_stage_times(&self) -> MutexGuard<'_, StageTimes> {
+        self.stage_times.lock().expect("no operation on the histograms panics")
     }
 
     /// Sets what the role reports about the data directory.
@@ -88,7 +97,11 @@ impl BusMonitor {
     pub fn new() -> BusMonitor {
         let ((sender, commands), now) = (mpsc::channel(COMMAND_COUNT_MAX), read_clock());
         BusMonitor {
-            probe: RoleProbe { commands: sender, disk: watch::Sender::default() },
+            probe: RoleProbe {
+                commands: sender,
+                disk: watch::Sender::default(),
+                stage_times: Arc::default(),
+            },
             commands,
             is_stopping: false,
             waiting_probes: VecDeque::new(),
@@ -106,19 +119,22 @@ impl BusMonitor {
         self.probe.clone()
     }
 
-    /// Counts the inputs from `first_index`. Removes the requests for the process status among
-    /// them, and returns their sessions.
+    /// Counts the inputs from `first_index`. Removes the requests that the transport answers, and
+    /// returns them.
     fn inspect_inputs(
         &mut self,
         own_node: NodeId,
         inputs: &mut Vec<Input>,
         first_index: usize,
-    ) -> Vec<SessionId> {
-        let (mut sessions, mut head_round) = (Vec::new(), self.head.0);
+    ) -> Vec<(SessionId, Request)> {
+        let (mut requests, mut head_round) = (Vec::new(), self.head.0);
         let removed_inputs = inputs.extract_if(first_index.., |input| {
             match input {
-                Input::Request { session, request: Request::ProcessStatus } => {
-                    sessions.push(*session);
+                Input::Request {
+                    session,
+                    request: request @ (Request::ProcessStatus | Request::StageTimes),
+                } => {
+                    requests.push((*session, request.clone()));
                     return true;
                 }
                 Input::Request { session, .. } => {
@@ -150,7 +166,7 @@ impl BusMonitor {
         if head_round > self.head.0 {
             self.head = (head_round, read_clock());
         }
-        sessions
+        requests
     }
 }
 
@@ -183,20 +199,31 @@ impl Bus {
         }
     }
 
-    /// Counts the inputs from `first_index`, and answers the requests for the process status.
+    /// Counts the inputs from `first_index`, and answers the requests for the process status and the stage times.
     pub(super) fn monitor_inputs(&mut self, inputs: &mut Vec<Input>, first_index: usize) {
-        for session in
+        for (session, request) in
             self.handle.monitor.inspect_inputs(self.handle.view.node.id, inputs, first_index)
         {
             let response = match self.inbound.get(&session).map(|connection| &connection.peer) {
                 Some(Peer::Client(client)) if client.client_id == ClientId::OPERATOR => {
-                    Response::ProcessStatus(Box::new(self.build_process_status()))
+                    match request {
+                        Request::StageTimes => {
+                            Response::StageTimes(self.handle.monitor.probe.get_stage_times())
+                        }
+                        _ => Response::ProcessStatus(Box::new(self.build_process_status())),
+                    }
                 }
                 _ => Response::Revision(self.handle.view.config.revision),
             };
             self.queue_response(session, response);
         }
         self.send(&mut Outbox::default());
+    }
+
+    /// Records that a step of the role and its writes took `duration`.
+    pub fn record_step(&self, duration: Duration) {
+        let sample = StageSample { stage: Stage::Step, duration, weight: 1 };
+        self.handle.monitor.probe.lock_stage_times().record_sample(sample);
     }
 
     /// Passes the responses for probes to them, and counts the rest of `outbox`.
@@ -212,6 +239,10 @@ impl Bus {
                     let _ = sender.send((status, self.build_process_status()));
                 }
             }
+        }
+        if !outbox.stage_samples.is_empty() {
+            let mut times = self.handle.monitor.probe.lock_stage_times();
+            outbox.stage_samples.drain(..).for_each(|sample| times.record_sample(sample));
         }
         let message_count = outbox.messages.len() + outbox.responses.len();
         self.handle.monitor.sent_message_count += message_count as u64;

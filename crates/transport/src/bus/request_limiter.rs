@@ -36,7 +36,10 @@ impl RequestLimiter {
     ) -> Option<Duration> {
         let is_limited = match self.role {
             Role::Lane | Role::Aggregator | Role::Relay => true,
-            Role::Replica => matches!(request, Some(Request::Status | Request::ProcessStatus)),
+            Role::Replica => matches!(
+                request,
+                Some(Request::Status | Request::ProcessStatus | Request::StageTimes)
+            ),
             // The gateway itself limits transactions and lookups.
             Role::Gateway => match request {
                 Some(

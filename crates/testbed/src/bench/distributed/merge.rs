@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::{CheckMethod, ReplicaReport};
 use crate::histogram::LatencyHistogram;
 use crate::report::{
-    ClientMeasurements, DueTimeSamples, PartSummary, Percentiles, ReplicaSummary, Report,
-    SubscriberSums,
+    ClientMeasurements, DueTimeSamples, PartSummary, PathReport, Percentiles, ReplicaSummary,
+    Report, SubscriberSums,
 };
 
 /// What all parts of one run have in common.
@@ -55,6 +55,7 @@ pub struct PartReport {
     /// The checked transactions in the order, by client ID: the part's banks and the operator.
     pub(super) applied_counts: BTreeMap<u32, u64>,
     pub(super) leader_change_count: u64,
+    pub(super) path: PathReport,
     pub(super) real_time: RealTimeSummary,
     pub(super) due_times: DueTimeSamples,
     pub(super) clients: ClientMeasurements,
@@ -68,6 +69,7 @@ impl PartReport {
             violations: self.violations.clone(),
             applied_count: self.count_bank_transactions(),
             leader_change_count: self.leader_change_count,
+            path: self.path.clone(),
             ..self.clients.build_report()
         };
         report.withhold_invalid_latencies()
@@ -140,11 +142,13 @@ pub fn merge_parts(
         total_lag.merge(&histogram);
         ReplicaSummary { lag, ..replica.summary.clone() }
     }));
+    let path = first.path.clone();
     let clients = parts.into_iter().map(|part| part.clients).reduce(ClientMeasurements::merge);
     let report = Report {
         violations,
         applied_count,
         leader_change_count,
+        path,
         parts: summaries,
         delivery_gap_ms: gaps_ms.reduce(f64::max),
         replica_lag_ms: Percentiles::from(&total_lag),

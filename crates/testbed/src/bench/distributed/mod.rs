@@ -30,7 +30,7 @@ use crate::load::{
     AccountLayout, AttemptLog, LoadGenerator, LoadOutcome, MachineUse, OperatorLog, build_marker,
 };
 use crate::progress::Progress;
-use crate::report::{ClientMeasurements, DueTimeSamples, PartSummary, Window};
+use crate::report::{ClientMeasurements, DueTimeSamples, PartSummary, PathReport, Window};
 use crate::workload::Workload;
 pub use calls::BankCalls;
 use merge::RunIdentity;
@@ -95,7 +95,8 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
     .await?;
     let subscribers = run.connect_subscribers(&bank_indexes, &openings).await?;
     let initial_election_count = run.count_elections().await;
-    let (load, drained_at) = run.run_load(generator).await?;
+    let (outcome, path) = tokio::join!(run.run_load(generator), run.measure_path());
+    let (load, drained_at) = outcome?;
 
     run.progress.begin_stage("Submitting the end marker".to_owned());
     let marker = run.submit_operations(part.get_marker_prefix(), vec![build_marker()]).await?;
@@ -131,6 +132,7 @@ pub async fn run_part(options: &PartOptions) -> Result<PartReport> {
         order_record: check.order_record,
         applied_counts: check.applied_counts,
         leader_change_count: run.count_elections().await.saturating_sub(initial_election_count),
+        path,
         real_time: check.real_time,
         due_times: DueTimeSamples::sample_banks(&load.banks, &run.phases, part.count),
         clients,
@@ -216,6 +218,18 @@ impl PartRun<'_> {
 
     async fn count_elections(&self) -> u64 {
         self.status_reader.fetch_cluster_status(&[Role::Lane], &[]).await.count_elections()
+    }
+
+    /// Only the first part measures, because all would get the same figures.
+    async fn measure_path(&self) -> PathReport {
+        if self.options.part.get_index() > 0 {
+            return PathReport::default();
+        }
+        self.clock.sleep_until(self.phases.start).await;
+        let first_sample = self.status_reader.fetch_path_sample().await;
+        self.clock.sleep_until(self.phases.end).await;
+        let last_sample = self.status_reader.fetch_path_sample().await;
+        last_sample.build_report(&first_sample, &self.options.config)
     }
 
     /// Returns the time at which every part stops waiting for answers.
