@@ -87,9 +87,9 @@ class BaseClient:
     def _start_balance_query(
         self, accounts: Iterable[int], min_position: int | None
     ) -> Request[list[Balance]]:
-        def build_balances(answer: tuple[int, list[tuple[int, int, int, int]]]) -> list[Balance]:
+        def build_balances(answer: tuple[int, list[tuple[Any, ...]]]) -> list[Balance]:
             position, rows = answer
-            return [Balance(*row, position) for row in rows]
+            return [build_balance(row, position) for row in rows]
 
         return Request(self._connection.fetch_balances(accounts, min_position), build_balances)
 
@@ -158,6 +158,11 @@ class BaseSubscription:
 
 def build_time(unix_ms: int | None) -> datetime.datetime | None:
     return None if unix_ms is None else UNIX_EPOCH + datetime.timedelta(milliseconds=unix_ms)
+
+
+def build_balance(row: tuple[Any, ...], position: int) -> Balance:
+    account, owner, balance, limit, currency, reserved, _available, frozen, status = row
+    return Balance(account, owner, balance, limit, position, currency, reserved, frozen, status)
 
 
 def build_transaction(fields: dict[str, Any]) -> Transaction:

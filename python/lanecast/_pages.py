@@ -4,7 +4,7 @@ import datetime
 from typing import Any
 
 from . import _native
-from ._base import Request, build_time
+from ._base import Request, build_balance, build_time
 from .errors import InvalidRequestError
 from .models import Balance, StatementEntry, StatementPage
 
@@ -22,11 +22,9 @@ class AccountPager:
         call = self._connection.fetch_account_page(self._owner, self._next_account, head)
         return Request(call, self._convert_page)
 
-    def _convert_page(
-        self, page: tuple[int, list[tuple[int, int, int, int]], int | None]
-    ) -> list[Balance]:
+    def _convert_page(self, page: tuple[int, list[tuple[Any, ...]], int | None]) -> list[Balance]:
         position, rows, self._next_account = page
-        return [Balance(*row, position) for row in rows]
+        return [build_balance(row, position) for row in rows]
 
 
 class StatementPager:

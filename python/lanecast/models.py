@@ -17,7 +17,20 @@ SubmitStatus: TypeAlias = Literal[
     "unavailable",
     "unknown",
 ]
-EntryKind: TypeAlias = Literal["transfer", "interest", "opened", "limit_changed"]
+EntryKind: TypeAlias = Literal[
+    "transfer",
+    "interest",
+    "opened",
+    "limit_changed",
+    "reserved",
+    "hold_posted",
+    "voided",
+    "expired",
+    "moved",
+    "freeze_changed",
+    "closed",
+]
+Frozen: TypeAlias = Literal["none", "debits", "credits", "both"]
 LookupStatus: TypeAlias = Literal["final", "pending", "not_seen", "expired", "unavailable"]
 
 
@@ -51,6 +64,7 @@ class OpenAccounts:
     count: int
     owner: int
     overdraft_limit: int
+    currency: str | None = None
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -70,9 +84,143 @@ class InterestRun:
     rate_ppb: int
     business_date: datetime.date
     funding_account: int
+    debit_rate_ppb: int | None = None
+    """The rate of negative balances. The default is `rate_ppb`."""
+    currency: str | None = None
+    """The run covers the accounts in this currency, or those without one."""
 
 
-Operation: TypeAlias = Transfer | MultiTransfer | OpenAccounts | SetLimit | InterestRun
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Reserve:
+    """Opens a hold on `debit` for `credit`. It expires `timeout_ms` after its commit time."""
+
+    name: ClassVar[str] = "reserve"
+    debit: int
+    credit: int
+    amount: int
+    hold: int
+    timeout_ms: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Post:
+    """Transfers `amount`, up to that of the hold, and releases the rest. Either bank may."""
+
+    name: ClassVar[str] = "post"
+    debit: int
+    credit: int
+    amount: int
+    hold: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Void:
+    """Releases a hold: the payee or the operator at any time, the payer once it has expired."""
+
+    name: ClassVar[str] = "void"
+    debit: int
+    credit: int
+    hold: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Expire:
+    """Releases a hold that has expired. The cluster submits it as the operator."""
+
+    name: ClassVar[str] = "expire"
+    debit: int
+    credit: int
+    hold: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class ReserveExchange:
+    """Opens a hold that is posted only against `counter_amount` for `counter_account`."""
+
+    name: ClassVar[str] = "reserve_exchange"
+    debit: int
+    credit: int
+    amount: int
+    hold: int
+    timeout_ms: int
+    counter_account: int
+    counter_amount: int
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class PostExchange:
+    """Posts the two holds of an exchange in full, or neither."""
+
+    name: ClassVar[str] = "post_exchange"
+    hold: int
+    legs: Sequence[Transfer]
+
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "legs", tuple(self.legs))
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Cancel:
+    """Uses up its transaction ID, with the result `cancelled`."""
+
+    name: ClassVar[str] = "cancel"
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class FreezeAccount:
+    """Replaces the freeze of `account`. Operator only."""
+
+    name: ClassVar[str] = "freeze_account"
+    account: int
+    frozen: Frozen
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class FreezeBank:
+    """Replaces the freeze of all present and future accounts of `owner`. Operator only."""
+
+    name: ClassVar[str] = "freeze_bank"
+    owner: int
+    frozen: Frozen
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class MoveBalance:
+    """Transfers from an account whose debits are frozen. Operator only."""
+
+    name: ClassVar[str] = "move_balance"
+    debit: int
+    credit: int
+    amount: int
+    reason: str
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class CloseAccount:
+    """Closes an account without a balance or a reserved amount. Operator only."""
+
+    name: ClassVar[str] = "close_account"
+    account: int
+
+
+Operation: TypeAlias = (
+    Transfer
+    | MultiTransfer
+    | OpenAccounts
+    | SetLimit
+    | InterestRun
+    | Reserve
+    | Post
+    | Void
+    | Expire
+    | ReserveExchange
+    | PostExchange
+    | Cancel
+    | FreezeAccount
+    | FreezeBank
+    | MoveBalance
+    | CloseAccount
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -130,6 +278,17 @@ class Balance:
     balance: int
     overdraft_limit: int
     position: int
+    currency: str | None = None
+    reserved: int = 0
+    """The sum of the open holds that debit the account."""
+    frozen: Frozen = "none"
+    """The freezes of the account and of its bank, combined."""
+    status: Literal["open", "closed"] = "open"
+
+    @property
+    def available(self) -> int:
+        """A debit may take this down to `-overdraft_limit`."""
+        return self.balance - self.reserved
 
 
 @dataclass(frozen=True, slots=True)
@@ -160,6 +319,10 @@ class StatementEntry:
     overdraft_limit: int | None
     client_id: int
     transaction_id: Id
+    hold: int | None = None
+    hold_amount: int | None = None
+    """With `reserved`: the amount of the hold, which is negative for the payer."""
+    frozen: Frozen | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,7 +1,7 @@
 //! Conversions between Python objects and the client's values and errors.
 
 use lanecast_client::ClientError;
-use lanecast_ledger::{AccountId, Leg, Operation};
+use lanecast_ledger::{AccountId, Currency, Frozen, HoldId, Leg, Operation};
 use lanecast_postings::{Posting, Record, Value};
 use lanecast_protocol::{ClientId, ErrorKind};
 use pyo3::exceptions::{PyOverflowError, PyTypeError};
@@ -117,23 +117,124 @@ fn extract_operation(object: &Bound<'_, PyAny>) -> PyResult<Operation> {
         Some("multi_transfer") => Operation::MultiTransfer {
             legs: extract_items(&object.getattr("legs")?, "legs", extract_leg)?,
         },
-        Some("open_accounts") => Operation::OpenAccounts {
-            first: AccountId(get_integer!(object, "first")),
-            count: get_integer!(object, "count"),
-            owner: ClientId(get_integer!(object, "owner")),
-            overdraft_limit: get_integer!(object, "overdraft_limit"),
-        },
+        Some("open_accounts") => {
+            let (first, count) =
+                (AccountId(get_integer!(object, "first")), get_integer!(object, "count"));
+            let owner = ClientId(get_integer!(object, "owner"));
+            let overdraft_limit = get_integer!(object, "overdraft_limit");
+            match extract_currency(object)? {
+                Currency::NONE => Operation::OpenAccounts { first, count, owner, overdraft_limit },
+                currency => Operation::OpenCurrencyAccounts {
+                    first,
+                    count,
+                    owner,
+                    overdraft_limit,
+                    currency,
+                },
+            }
+        }
         Some("set_limit") => Operation::SetLimit {
             account: AccountId(get_integer!(object, "account")),
             overdraft_limit: get_integer!(object, "overdraft_limit"),
         },
-        Some("interest_run") => Operation::InterestRun {
-            rate_ppb: get_integer!(object, "rate_ppb"),
-            business_date: (object.getattr("business_date")?.str()?.to_str()?.parse())
-                .map_err(|error| InvalidRequestError::new_err(format!("{error}")))?,
-            funding_account: AccountId(get_integer!(object, "funding_account")),
+        Some("interest_run") => extract_interest_run(object)?,
+        Some(
+            name @ ("reserve" | "reserve_exchange" | "post" | "post_exchange" | "void" | "expire"),
+        ) => extract_hold_operation(object, name)?,
+        Some("cancel") => Operation::Cancel {},
+        Some("freeze_account") => Operation::FreezeAccount {
+            account: AccountId(get_integer!(object, "account")),
+            frozen: extract_frozen(object)?,
         },
+        Some("freeze_bank") => Operation::FreezeBank {
+            owner: ClientId(get_integer!(object, "owner")),
+            frozen: extract_frozen(object)?,
+        },
+        Some("move_balance") => {
+            let Leg { debit, credit, amount } = extract_leg(object)?;
+            Operation::MoveBalance {
+                debit,
+                credit,
+                amount,
+                reason: object.getattr("reason")?.extract()?,
+            }
+        }
+        Some("close_account") => {
+            Operation::CloseAccount { account: AccountId(get_integer!(object, "account")) }
+        }
         _ => return Err(build_type_error(object, "operation", "a ledger operation")),
+    })
+}
+
+fn extract_hold_operation(object: &Bound<'_, PyAny>, name: &str) -> PyResult<Operation> {
+    let hold = HoldId(get_integer!(object, "hold"));
+    if name == "post_exchange" {
+        let legs = extract_items(&object.getattr("legs")?, "legs", extract_leg)?;
+        let legs = legs.try_into().map_err(|legs: Vec<_>| {
+            InvalidRequestError::new_err(format!("legs has {} elements; expected 2", legs.len()))
+        })?;
+        return Ok(Operation::PostExchange { hold, legs });
+    }
+    let debit = AccountId(get_integer!(object, "debit"));
+    let credit = AccountId(get_integer!(object, "credit"));
+    Ok(match name {
+        "void" => Operation::Void { debit, credit, hold },
+        "expire" => Operation::Expire { debit, credit, hold },
+        "post" => Operation::Post { debit, credit, amount: get_integer!(object, "amount"), hold },
+        "reserve" => Operation::Reserve {
+            debit,
+            credit,
+            amount: get_integer!(object, "amount"),
+            hold,
+            timeout_ms: get_integer!(object, "timeout_ms"),
+        },
+        _ => Operation::ReserveExchange {
+            debit,
+            credit,
+            amount: get_integer!(object, "amount"),
+            hold,
+            timeout_ms: get_integer!(object, "timeout_ms"),
+            counter_account: AccountId(get_integer!(object, "counter_account")),
+            counter_amount: get_integer!(object, "counter_amount"),
+        },
+    })
+}
+
+fn extract_interest_run(object: &Bound<'_, PyAny>) -> PyResult<Operation> {
+    let rate_ppb = get_integer!(object, "rate_ppb");
+    let business_date = (object.getattr("business_date")?.str()?.to_str()?.parse())
+        .map_err(|error| InvalidRequestError::new_err(format!("{error}")))?;
+    let funding_account = AccountId(get_integer!(object, "funding_account"));
+    let debit_rate = object.getattr_opt("debit_rate_ppb")?.filter(|value| !value.is_none());
+    let debit_rate = debit_rate.map(|value| extract_integer(&value, "debit_rate_ppb"));
+    Ok(match (extract_currency(object)?, debit_rate.transpose()?) {
+        (Currency::NONE, None) => {
+            Operation::InterestRun { rate_ppb, business_date, funding_account }
+        }
+        (currency, debit_rate) => Operation::CurrencyInterestRun {
+            rate_ppb,
+            business_date,
+            funding_account,
+            debit_rate_ppb: debit_rate.unwrap_or(rate_ppb),
+            currency,
+        },
+    })
+}
+
+fn extract_currency(object: &Bound<'_, PyAny>) -> PyResult<Currency> {
+    let Some(value) = object.getattr_opt("currency")?.filter(|value| !value.is_none()) else {
+        return Ok(Currency::NONE);
+    };
+    let currency = value.extract::<&str>()?.to_ascii_uppercase().parse();
+    currency.map_err(|error| InvalidRequestError::new_err(format!("{error}")))
+}
+
+fn extract_frozen(object: &Bound<'_, PyAny>) -> PyResult<Frozen> {
+    let name: String = object.getattr("frozen")?.extract()?;
+    Frozen::ALL.into_iter().find(|frozen| frozen.get_name() == name).ok_or_else(|| {
+        InvalidRequestError::new_err(format!(
+            "frozen={name:?} is not debits, credits, both or none"
+        ))
     })
 }
 

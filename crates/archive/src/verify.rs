@@ -125,6 +125,15 @@ impl<'a, S: StateMachine> Replay<'a, S> {
                 return Err(build_error(format!("end_round={round} does not exceed {last}")));
             }
             self.next_round = Round(last.0 + 1);
+        } else if self.position == Position(0) {
+            let version =
+                segment.cluster_id.get_initial_rule_version(self.state_machine.get_name());
+            lanecast_protocol::check_rule_version(self.state_machine, version).map_err(
+                |error| {
+                    ArchiveError::Setup(format!("this program cannot apply position=0: {error}"))
+                },
+            )?;
+            self.state_machine.set_rule_version(version);
         }
         self.segment = Some(segment);
         Ok(())

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use lanecast_ledger::*;
 use lanecast_protocol::{
-    Batch, ClientId, Position, ResultCode, StateMachine, Transaction, apply_declared_columns,
+    Batch, ClientId, Position, ResultCode, RuleVersion, StateMachine, Transaction,
+    apply_declared_columns,
 };
 
 use crate::input::{build_tagged_chunk, join_chunks, split_tagged_chunks};
@@ -13,7 +14,69 @@ use crate::input::{build_tagged_chunk, join_chunks, split_tagged_chunks};
 const CHECKED_OPEN_COUNT_MAX: u32 = 300;
 const TRANSACTION_COUNT_MAX: usize = 100;
 
-/// Returns one operation of each kind with its submitter. All are posted, in this order.
+/// Returns operations of rule version 2 with their submitters. All are posted, after `build_operations`.
+fn build_clearing_operations() -> Vec<(ClientId, Operation)> {
+    let (operator, payer, currency) = (ClientId::OPERATOR, ClientId(2), "EUR".parse().unwrap());
+    let (debit, credit, amount, timeout_ms) = (AccountId(4), AccountId(3), 9, 1000);
+    let reserve = |id| Operation::Reserve { debit, credit, amount, hold: HoldId(id), timeout_ms };
+    let reserve_exchange = |debit, credit| Operation::ReserveExchange {
+        debit,
+        credit,
+        amount,
+        hold: HoldId(4),
+        timeout_ms,
+        counter_account: debit,
+        counter_amount: amount,
+    };
+    let legs = [Leg { debit, credit, amount }, Leg { debit: credit, credit: debit, amount }];
+    let (first, business_date) = (AccountId(6), BusinessDate(20_000));
+    vec![
+        (payer, reserve(1)),
+        (payer, reserve(2)),
+        (payer, reserve(3)),
+        (payer, Operation::Post { debit, credit, amount, hold: HoldId(1) }),
+        (operator, Operation::Void { debit, credit, hold: HoldId(2) }),
+        (payer, reserve_exchange(debit, credit)),
+        (ClientId(1), reserve_exchange(credit, debit)),
+        (payer, Operation::PostExchange { hold: HoldId(4), legs }),
+        (
+            operator,
+            Operation::OpenCurrencyAccounts {
+                first,
+                count: 2,
+                owner: operator,
+                overdraft_limit: 9,
+                currency,
+            },
+        ),
+        (
+            operator,
+            Operation::CurrencyInterestRun {
+                rate_ppb: 1,
+                business_date,
+                funding_account: first,
+                debit_rate_ppb: 2,
+                currency,
+            },
+        ),
+        (operator, Operation::FreezeAccount { account: debit, frozen: Frozen::Debits }),
+        (operator, Operation::FreezeBank { owner: payer, frozen: Frozen::Credits }),
+        (operator, Operation::MoveBalance { debit, credit, amount, reason: "order".into() }),
+        (operator, Operation::CloseAccount { account: first }),
+    ]
+}
+
+fn list_all_operations() -> Vec<(ClientId, Operation)> {
+    [build_operations(), build_clearing_operations()].concat()
+}
+
+fn create_ledger() -> Ledger {
+    let mut ledger = Ledger::default();
+    ledger.set_rule_version(RuleVersion::NEW_LEDGER);
+    ledger
+}
+
+/// Returns one operation of each kind of rule version 1 with its submitter. All are posted, in this order.
 pub fn build_operations() -> Vec<(ClientId, Operation)> {
     let (operator, bank) = (ClientId::OPERATOR, ClientId(1));
     let open_accounts = |first, owner| Operation::OpenAccounts {
@@ -43,7 +106,7 @@ pub fn encode_payload(operation: &Operation, memo: &[u8]) -> Vec<u8> {
 
 /// Returns the transaction of a chunk of `client_id`, unless it opens too many accounts.
 pub fn build_transaction(client_id: ClientId, payload: &[u8]) -> Option<Transaction<'_>> {
-    let is_slow = matches!(Operation::decode(payload), Ok((Operation::OpenAccounts { count, .. }, _))
+    let is_slow = matches!(Operation::decode(payload), Ok((Operation::OpenAccounts { count, .. } | Operation::OpenCurrencyAccounts { count, .. }, _))
         if (CHECKED_OPEN_COUNT_MAX..=OPEN_COUNT_MAX).contains(&count));
     let is_usable = !is_slow && u16::try_from(payload.len()).is_ok();
     is_usable.then_some(Transaction { client_id, id: b"id", payload })
@@ -61,15 +124,18 @@ pub fn check_payloads(input: &[u8]) -> bool {
     let batch: Batch = (split_tagged_chunks(input).take(TRANSACTION_COUNT_MAX))
         .filter_map(|(tag, payload)| build_transaction(ClientId(u32::from(tag % 3)), payload))
         .collect();
-    let (mut ledger, mut results, mut accounts) = (Ledger::default(), Vec::new(), BTreeSet::new());
+    let (mut ledger, mut results, mut accounts) = (create_ledger(), Vec::new(), BTreeSet::new());
     for transaction in batch.iter() {
         let digest = ledger.compute_digest();
         let result = apply_transaction(&mut ledger, transaction);
         results.push(result);
         if result != ResultCode::SUCCESS {
             assert_eq!(ledger.compute_digest(), digest);
-        } else if let (Operation::OpenAccounts { first, count, .. }, _) =
-            Operation::decode(transaction.payload).unwrap()
+        } else if let (
+            Operation::OpenAccounts { first, count, .. }
+            | Operation::OpenCurrencyAccounts { first, count, .. },
+            _,
+        ) = Operation::decode(transaction.payload).unwrap()
         {
             assert!((0..count).all(|offset| accounts.insert(first.0 + u64::from(offset))));
         }
@@ -81,7 +147,7 @@ pub fn check_payloads(input: &[u8]) -> bool {
     };
     assert_eq!(accounts.iter().map(read_balance).sum::<i128>(), 0);
 
-    let (mut other, mut batch_results) = (Ledger::default(), Vec::new());
+    let (mut other, mut batch_results) = (create_ledger(), Vec::new());
     apply_declared_columns(&mut other, Position(0), &batch, None, &mut batch_results);
     assert_eq!((&batch_results, other.compute_digest()), (&results, ledger.compute_digest()));
     other.restore_snapshot(&mut &write_snapshot(&ledger)[..]).unwrap();
@@ -93,7 +159,7 @@ pub fn build_payload_seeds() -> Vec<Vec<u8>> {
     let build_chunk = |(client_id, operation): (ClientId, Operation)| {
         build_tagged_chunk(client_id.0 as u8, &encode_payload(&operation, b""))
     };
-    vec![join_chunks(&build_operations().into_iter().map(build_chunk).collect::<Vec<_>>())]
+    vec![join_chunks(&list_all_operations().into_iter().map(build_chunk).collect::<Vec<_>>())]
 }
 
 /// Decodes `input` as an operation, a business date, a balance response and a bank's query.
@@ -107,6 +173,17 @@ pub fn check_formats(input: &[u8]) -> bool {
     let date = (String::from_utf8_lossy(input).parse::<BusinessDate>())
         .inspect(|date| assert_eq!(date.to_string().parse(), Ok(*date)));
     let _ = decode_balance_response(input);
+    // The requests of released clients get the first 28 bytes of each 41-byte record.
+    let mut request = input.to_vec();
+    if let Some(tag @ (1 | 2)) = request.first_mut() {
+        *tag += 5;
+        let [short, whole] =
+            [input, &request].map(|bytes| build_ledger().answer_query(ClientId(1), bytes).ok());
+        let truncate_records =
+            |bytes: Vec<u8>| bytes.chunks(41).flat_map(|record| &record[..28]).copied().collect();
+        assert_eq!(short, whole.map(truncate_records));
+    }
+    let input = &request[..];
     let response = build_ledger().answer_query(ClientId(1), input).inspect(|response| {
         let balances = decode_balance_response(response).unwrap();
         assert!(balances.iter().all(|balance| balance.owner == ClientId(1)));
@@ -129,7 +206,7 @@ pub fn check_formats(input: &[u8]) -> bool {
 }
 
 pub fn build_format_seeds() -> Vec<Vec<u8>> {
-    (build_operations().iter().map(|(_, operation)| encode_payload(operation, b"memo")))
+    (list_all_operations().iter().map(|(_, operation)| encode_payload(operation, b"memo")))
         .chain([encode_balance_query(&[AccountId(2), AccountId(3)]), b"2024-02-29".into()])
         .chain([AccountListQuery::default().encode()])
         .collect()
@@ -153,8 +230,8 @@ pub fn build_snapshot_seeds() -> Vec<Vec<u8>> {
 }
 
 fn build_ledger() -> Ledger {
-    let mut ledger = Ledger::default();
-    for (client_id, operation) in build_operations() {
+    let mut ledger = create_ledger();
+    for (client_id, operation) in list_all_operations() {
         let payload = &encode_payload(&operation, b"");
         apply_transaction(&mut ledger, Transaction { client_id, id: b"id", payload });
     }

@@ -32,6 +32,28 @@ pub(crate) enum Encoding {
     Hex,
 }
 
+/// Three letters, as in ISO 4217. Answers have capitals.
+#[derive(ToSchema)]
+#[schema(pattern = "^[A-Za-z]{3}$")]
+struct Currency(String);
+
+/// What a freeze refuses.
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Frozen {
+    None,
+    Debits,
+    Credits,
+    Both,
+}
+
+#[derive(ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum AccountStatus {
+    Open,
+    Closed,
+}
+
 /// Moves `amount`, in minor units, from the account `debit` to the account `credit`.
 #[derive(ToSchema)]
 struct Leg {
@@ -47,8 +69,46 @@ enum Operation {
     Transfer { debit: Unsigned64, credit: Unsigned64, amount: Unsigned64 },
     /// Posts all legs or none.
     MultiTransfer { legs: Vec<Leg> },
+    /// Opens the hold `hold` on `debit`, which the submitter must own. It expires `timeout_ms` after its commit time.
+    Reserve {
+        debit: Unsigned64,
+        credit: Unsigned64,
+        amount: Unsigned64,
+        hold: Unsigned64,
+        timeout_ms: u32,
+    },
+    /// Transfers `amount`, up to that of the hold, and releases the rest. Either bank may submit it.
+    Post { debit: Unsigned64, credit: Unsigned64, amount: Unsigned64, hold: Unsigned64 },
+    /// Releases a hold: the payee and the operator at any time, the payer once it has expired.
+    Void { debit: Unsigned64, credit: Unsigned64, hold: Unsigned64 },
+    /// Releases a hold that has expired. The cluster submits it as the operator.
+    Expire { debit: Unsigned64, credit: Unsigned64, hold: Unsigned64 },
+    /// Opens a hold that is posted only against `counter_amount` for the submitter's `counter_account`.
+    ReserveExchange {
+        debit: Unsigned64,
+        credit: Unsigned64,
+        amount: Unsigned64,
+        hold: Unsigned64,
+        timeout_ms: u32,
+        counter_account: Unsigned64,
+        counter_amount: Unsigned64,
+    },
+    /// Posts both holds of an exchange in full, or neither.
+    PostExchange {
+        hold: Unsigned64,
+        #[schema(min_items = 2, max_items = 2)]
+        legs: Vec<Leg>,
+    },
+    /// Uses up `transaction_id`, with the result `cancelled`. The status `conflict` gives the original's position.
+    Cancel,
     /// Operator only.
-    OpenAccounts { first: Unsigned64, count: u32, owner: u32, overdraft_limit: Unsigned64 },
+    OpenAccounts {
+        first: Unsigned64,
+        count: u32,
+        owner: u32,
+        overdraft_limit: Unsigned64,
+        currency: Option<Currency>,
+    },
     /// Operator only.
     SetLimit { account: Unsigned64, overdraft_limit: Unsigned64 },
     /// Operator only.
@@ -57,7 +117,18 @@ enum Operation {
         #[schema(format = Date)]
         business_date: String,
         funding_account: Unsigned64,
+        /// The rate of negative balances. The default is `rate_ppb`.
+        debit_rate_ppb: Option<i32>,
+        currency: Option<Currency>,
     },
+    /// Operator only.
+    FreezeAccount { account: Unsigned64, frozen: Frozen },
+    /// Operator only. It covers all present and future accounts of `owner`.
+    FreezeBank { owner: u32, frozen: Frozen },
+    /// Operator only. The debits of `debit` must be frozen. `reason` has 1 to 256 bytes.
+    MoveBalance { debit: Unsigned64, credit: Unsigned64, amount: Unsigned64, reason: String },
+    /// Operator only.
+    CloseAccount { account: Unsigned64 },
 }
 
 #[derive(ToSchema)]
@@ -142,6 +213,14 @@ struct Balance {
     owner: u32,
     balance: Integer64,
     overdraft_limit: Integer64,
+    currency: Option<Currency>,
+    /// The sum of the open holds that debit the account.
+    reserved: Integer64,
+    /// `balance` less `reserved`.
+    available: Integer64,
+    /// The freezes of the account and of its bank, combined.
+    frozen: Frozen,
+    status: AccountStatus,
 }
 
 #[derive(ToSchema)]
@@ -167,6 +246,13 @@ enum EntryKind {
     Interest,
     Opened,
     LimitChanged,
+    Reserved,
+    HoldPosted,
+    Voided,
+    Expired,
+    Moved,
+    FreezeChanged,
+    Closed,
 }
 
 #[derive(ToSchema)]
@@ -186,6 +272,11 @@ struct StatementEntry {
     client_id: u32,
     transaction_id: String,
     transaction_id_encoding: Option<Encoding>,
+    hold: Option<Integer64>,
+    /// With `reserved`: the amount of the hold, which is negative for the payer.
+    hold_amount: Option<Integer64>,
+    /// With `freeze_changed`.
+    frozen: Option<Frozen>,
 }
 
 /// All entries from `start_position` and below `end_position`.

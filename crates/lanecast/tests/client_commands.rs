@@ -665,8 +665,8 @@ fn balance_states_its_position_and_names_an_account_of_another_bank() {
     let fixture = Fixture::start();
     fixture.run_command("submit --client bank-1", &format_transfer("a", 60));
     let output = fixture.run_command("balance 1 --client bank-1 --format jsonl", "");
-    let expected =
-        json!({"account": 1, "owner": 1, "balance": -60, "overdraft_limit": 100, "position": 2});
+    let expected = json!({"account": 1, "owner": 1, "balance": -60, "overdraft_limit": 100, "position": 2,
+            "currency": null, "reserved": 0, "available": -60, "frozen": "none", "status": "open"});
     assert_eq!(read_objects(&output, 0), [expected]);
     let output = fixture.run_command("balance 1 --client bank-2", "");
     assert_eq!(read_stdout(&output, 1), "");

@@ -4,6 +4,7 @@
 //!
 //! With an `ID_STRIDE` above 1, account IDs are that far apart and are opened one at a time.
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::hint::black_box;
 use std::sync::Barrier;
@@ -11,8 +12,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use lanecast_ledger::{
-    AccountId, BusinessDate, Ledger, OPEN_COUNT_MAX, Operation, Rejection, decode_balance_response,
-    encode_balance_query,
+    AccountId, BusinessDate, HoldId, Ledger, OPEN_COUNT_MAX, Operation, Rejection,
+    decode_balance_response, encode_balance_query,
 };
 use lanecast_protocol::{
     Batch, BatchBuilder, ClientId, Position, ResultCode, StateMachine, Transaction,
@@ -146,6 +147,61 @@ impl Benchmark {
         Ok(())
     }
 
+    /// Reserves and posts at equal rates, with `open_count` holds open. Returns with all of them open, and
+    /// their posts.
+    fn measure_holds(&mut self, open_count: usize) -> Result<Batch, Box<dyn Error>> {
+        let account_count = self.expected_balances.len() as u64;
+        let zipf = Zipf::new(account_count as f64, 1.0)?;
+        let (mut posts, mut results) = (VecDeque::new(), Vec::new());
+        let (mut duration, mut operation_count, mut hold) = (Duration::ZERO, 0, HoldId(0));
+        for _ in 0..ROUND_COUNT {
+            let is_steady = posts.len() >= open_count;
+            let batches = [(); ROUND_BATCH_COUNT].map(|()| {
+                let mut builder = BatchBuilder::default();
+                while (builder.get_count() as usize) < BATCH_TRANSACTION_COUNT {
+                    let indexes = [(); 2]
+                        .map(|()| self.rng.sample(zipf) as u64 * 2_654_435_761 % account_count);
+                    if posts.len() >= open_count && self.rng.random_bool(0.5) {
+                        let (payee, post) = posts.pop_front().expect("open_count is positive");
+                        push_operation(&mut builder, payee, post);
+                    } else if indexes[0] != indexes[1] {
+                        let ([debit, credit], amount) =
+                            (indexes.map(|index| self.get_account_id(index)), 1);
+                        hold.0 += 1;
+                        let reserve =
+                            Operation::Reserve { debit, credit, amount, hold, timeout_ms: 1000 };
+                        push_operation(&mut builder, self.get_owner(indexes[0]), reserve);
+                        posts.push_back((
+                            self.get_owner(indexes[1]),
+                            Operation::Post { debit, credit, amount, hold },
+                        ));
+                        self.expected_balances[indexes[0] as usize] -= 1;
+                        self.expected_balances[indexes[1] as usize] += 1;
+                    }
+                }
+                builder.take_batch()
+            });
+            let round_duration = measure_duration(|| {
+                batches
+                    .iter()
+                    .for_each(|batch| self.ledger.apply_batch(Position(0), batch, &mut results));
+            });
+            if is_steady {
+                (duration, operation_count) =
+                    (duration + round_duration, operation_count + results.len());
+            }
+            assert!(results.drain(..).all(|result| result == ResultCode::SUCCESS));
+        }
+        let operation_ns = duration.as_secs_f64() * 1e9 / operation_count as f64;
+        let million_per_s = 1e3 / operation_ns;
+        println!(
+            "reserves and posts, {open_count} open: {million_per_s:.1} M/s, {operation_ns:.1} ns"
+        );
+        let mut builder = BatchBuilder::default();
+        posts.into_iter().for_each(|(payee, post)| push_operation(&mut builder, payee, post));
+        Ok(builder.take_batch())
+    }
+
     /// Writes a snapshot at the replica's periodic rate, beside the transfers of 1.5 million tx/s.
     fn measure_snapshot_in_parts(&mut self) -> Result<(), Box<dyn Error>> {
         const TRANSACTION_COUNT_PER_MIB: usize = 1_500_000 / 32;
@@ -251,9 +307,16 @@ fn main() -> Result<(), Box<dyn Error>> {
         &mut benchmark.ledger,
         Operation::OpenAccounts { first, count: 1, owner, overdraft_limit: 0 },
     );
+    benchmark.ledger.set_rule_version(benchmark.ledger.get_highest_rule_version());
     benchmark.measure_opening();
     benchmark.measure_transfers(1.0)?;
     benchmark.measure_transfers(0.0)?;
+    for open_count in [10_000, 500_000] {
+        let posts = benchmark.measure_holds(open_count)?;
+        print!("  while they are open: ");
+        benchmark.measure_transfers(1.0)?;
+        benchmark.ledger.apply_batch(Position(0), &posts, &mut Vec::new());
+    }
     for (day_number, replica_count) in (0..6).zip([1, REPLICA_COUNT].into_iter().cycle()) {
         benchmark.measure_interest_run(BusinessDate(day_number), replica_count);
     }

@@ -1,4 +1,4 @@
-//! The map from an account ID to the account's row and owner.
+//! The map from an account ID to the account's row, owner and currency.
 //!
 //! A long range has one entry in a sorted array, so the index of a ledger that was opened in long
 //! ranges stays in the CPU cache. Each account of a short range has an entry in a hash map, so
@@ -7,28 +7,36 @@
 //!
 //! The digest does not cover the index, so each entry has a checksum. A lookup of a damaged one panics.
 
+use std::collections::BTreeMap;
+
 use lanecast_protocol::ClientId;
 
 use crate::sharded_map::ShardedMap;
 use crate::sorted_ids::SortedIds;
-use crate::{ACCOUNT_COUNT_MAX, AccountId};
+use crate::{ACCOUNT_COUNT_MAX, AccountId, Currency};
 
 /// Bounds the sorted array at `ACCOUNT_COUNT_MAX / 256` entries, and so the cost of an insertion.
 const LONG_RANGE_LENGTH_MIN: u32 = 256;
 
-/// Consecutive account IDs with one owner. It is not empty and ends at or below `u64::MAX`.
+/// Consecutive account IDs with one owner and one currency. It is not empty and ends at or below `u64::MAX`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct AccountRange {
     pub first: AccountId,
     pub count: u32,
     pub owner: ClientId,
+    pub currency: Currency,
 }
 
 impl AccountRange {
     /// Returns `None` if `count` is 0 or the range passes `u64::MAX`.
-    pub fn new(first: AccountId, count: u32, owner: ClientId) -> Option<AccountRange> {
+    pub fn new(
+        first: AccountId,
+        count: u32,
+        owner: ClientId,
+        currency: Currency,
+    ) -> Option<AccountRange> {
         first.0.checked_add(count.checked_sub(1)?.into())?;
-        Some(AccountRange { first, count, owner })
+        Some(AccountRange { first, count, owner, currency })
     }
 
     pub fn get_last(self) -> AccountId {
@@ -46,6 +54,7 @@ impl AccountRange {
 pub(crate) struct AccountHandle {
     pub id: AccountId,
     pub owner: ClientId,
+    pub currency: Currency,
     pub row_index: u32,
 }
 
@@ -54,23 +63,32 @@ struct LongRange {
     count: u32,
     owner: ClientId,
     first_row_index: u32,
-    checksum: u32,
+    currency: Currency,
+    checksum: u16,
 }
 
 impl LongRange {
     #[inline(always)]
-    fn compute_checksum(self, AccountId(first): AccountId) -> u32 {
-        first as u32 ^ (first >> 32) as u32 ^ self.count ^ self.owner.0 ^ self.first_row_index
+    fn compute_checksum(self, AccountId(first): AccountId) -> u16 {
+        let word = first as u32 ^ (first >> 32) as u32 ^ self.count;
+        let word = word ^ self.owner.0 ^ self.first_row_index;
+        word as u16 ^ (word >> 16) as u16 ^ self.currency.0
     }
 }
 
-/// Returns `row_index` with a checksum of all three arguments in its unused high bits. No power of 2 is a
-/// multiple of 127, so the checksum shows each change of one bit.
+/// The owner and the currency of accounts.
+type Holder = (ClientId, Currency);
+
+const INDEX_BITS: u32 = ACCOUNT_COUNT_MAX.ilog2();
+
+/// Returns `row_index`, `holder_index` and a checksum of all arguments in one word. No power of 2 is a
+/// multiple of 1,023, so the checksum shows each change of one bit.
 #[inline(always)]
-fn add_row_checksum(id: AccountId, owner: ClientId, row_index: u32) -> u32 {
-    let checksum = (id.0 ^ u64::from(owner.0) ^ u64::from(row_index)) % 127;
-    const { assert!(ACCOUNT_COUNT_MAX.is_power_of_two() && ACCOUNT_COUNT_MAX <= 1 << 25) };
-    checksum as u32 * ACCOUNT_COUNT_MAX as u32 + row_index
+fn pack_single_account(id: AccountId, holder: Holder, holder_index: u32, row_index: u32) -> u64 {
+    const { assert!(ACCOUNT_COUNT_MAX.is_power_of_two() && 2 * INDEX_BITS + 10 <= u64::BITS) };
+    let indexes = u64::from(holder_index) << INDEX_BITS | u64::from(row_index);
+    let holder_word = u64::from(holder.0.0) << 16 | u64::from(holder.1.0);
+    ((id.0 ^ indexes ^ holder_word.rotate_left(5)) % 1023) << (2 * INDEX_BITS) | indexes
 }
 
 #[cold]
@@ -83,8 +101,11 @@ pub(crate) struct AccountIndex {
     /// The first ID of each of `long_ranges`, ascending. A separate array keeps the search dense.
     long_range_firsts: SortedIds,
     long_ranges: Vec<LongRange>,
-    /// The owner and the result of `add_row_checksum` of every account outside `long_ranges`.
-    single_accounts: ShardedMap<(ClientId, u32)>,
+    /// The result of `pack_single_account` for every account outside `long_ranges`.
+    single_accounts: ShardedMap<u64>,
+    /// The distinct holders of `single_accounts`, and the index of each.
+    holders: Vec<Holder>,
+    holder_indexes: BTreeMap<Holder, u32>,
 }
 
 impl AccountIndex {
@@ -97,23 +118,28 @@ impl AccountIndex {
 
     #[inline(always)] // Lets the CPU overlap the searches of consecutive calls.
     pub fn find_account(&self, id: AccountId) -> Option<AccountHandle> {
-        let (owner, row_index) = match self.find_preceding_range(id) {
+        let ((owner, currency), row_index) = match self.find_preceding_range(id) {
             Some((first, range)) if id.0 - first.0 < range.count.into() => {
                 if range.checksum != range.compute_checksum(first) {
                     panic_on_damaged_index(id);
                 }
-                (range.owner, range.first_row_index + (id.0 - first.0) as u32)
+                ((range.owner, range.currency), range.first_row_index + (id.0 - first.0) as u32)
             }
             _ => {
-                let &(owner, stored) = self.single_accounts.find_value(id)?;
-                let row_index = stored % ACCOUNT_COUNT_MAX as u32;
-                if stored != add_row_checksum(id, owner, row_index) {
-                    panic_on_damaged_index(id);
+                let &stored = self.single_accounts.find_value(id)?;
+                let [holder_index, row_index] =
+                    [stored >> INDEX_BITS, stored].map(|word| word as u32 % (1 << INDEX_BITS));
+                match self.holders.get(holder_index as usize) {
+                    Some(&holder)
+                        if stored == pack_single_account(id, holder, holder_index, row_index) =>
+                    {
+                        (holder, row_index)
+                    }
+                    _ => panic_on_damaged_index(id),
                 }
-                (owner, row_index)
             }
         };
-        Some(AccountHandle { id, owner, row_index })
+        Some(AccountHandle { id, owner, currency, row_index })
     }
 
     /// Returns whether any account of `range` is in the index.
@@ -125,16 +151,21 @@ impl AccountIndex {
 
     /// Maps `range`, which must not overlap the index, to the rows from `first_row_index`.
     pub fn insert_range(&mut self, range: AccountRange, first_row_index: u32) {
-        let AccountRange { first, count, owner } = range;
+        let AccountRange { first, count, owner, currency } = range;
         if count >= LONG_RANGE_LENGTH_MIN {
             let index = self.long_range_firsts.insert_id(first);
-            let range = LongRange { count, owner, first_row_index, checksum: 0 };
+            let range = LongRange { count, owner, first_row_index, currency, checksum: 0 };
             let checksum = range.compute_checksum(first);
             self.long_ranges.insert(index, LongRange { checksum, ..range });
         } else {
+            let holder = (owner, currency);
+            let holder_index = *self.holder_indexes.entry(holder).or_insert_with(|| {
+                self.holders.push(holder);
+                self.holders.len() as u32 - 1
+            });
             for (id, row_index) in range.iter_ids().zip(first_row_index..) {
-                self.single_accounts
-                    .insert_value(id, (owner, add_row_checksum(id, owner, row_index)));
+                let stored = pack_single_account(id, holder, holder_index, row_index);
+                self.single_accounts.insert_value(id, stored);
             }
         }
     }
@@ -150,17 +181,25 @@ mod tests {
 
     #[test]
     fn lookup_of_an_entry_with_a_flipped_bit_panics() {
-        let mut intact = AccountIndex::default();
-        intact.insert_range(AccountRange::new(ID, 300, ClientId(1)).unwrap(), 5);
-        let stored = add_row_checksum(ID, ClientId(1), 5);
-        for mask in (0..u32::BITS).map(|bit_index| 1 << bit_index) {
+        let [long, short] = [300, 1].map(|count| {
+            let mut index = AccountIndex::default();
+            let range = AccountRange::new(ID, count, ClientId(1), "EUR".parse().unwrap());
+            index.insert_range(range.unwrap(), 5);
+            index
+        });
+        let stored = *short.single_accounts.find_value(ID).unwrap();
+        for bit_index in 0..u64::BITS {
+            let (mask, short_mask) = (1 << (bit_index % 32), 1 << (bit_index % 16));
             let (mut long_ranges, mut singles) =
-                ([(); 3].map(|()| intact.clone()), [(); 2].map(|()| AccountIndex::default()));
+                ([(); 4].map(|()| long.clone()), [(); 3].map(|()| short.clone()));
             long_ranges[0].long_ranges[0].owner.0 ^= mask;
             long_ranges[1].long_ranges[0].first_row_index ^= mask;
             long_ranges[2].long_ranges[0].count ^= mask;
-            singles[0].single_accounts.insert_value(ID, (ClientId(1 ^ mask), stored));
-            singles[1].single_accounts.insert_value(ID, (ClientId(1), stored ^ mask));
+            long_ranges[3].long_ranges[0].currency.0 ^= short_mask;
+            singles[0].holders[0].0.0 ^= mask;
+            singles[1].holders[0].1.0 ^= short_mask;
+            singles[2].single_accounts = ShardedMap::default();
+            singles[2].single_accounts.insert_value(ID, stored ^ 1 << bit_index);
             for (case, index) in long_ranges.iter().chain(&singles).enumerate() {
                 let outcome = catch_unwind(AssertUnwindSafe(|| index.find_account(ID)));
                 assert!(outcome.is_err(), "case={case} mask={mask:#x} gave {outcome:?}");

@@ -1,14 +1,14 @@
-//! The query that lists accounts: the tag 2, and an [`AccountListQuery`] in the postcard format. Its
+//! The query that lists accounts: the tag 7, and an [`AccountListQuery`] in the postcard format. Its
 //! response is that of the balance query.
 
 use lanecast_protocol::{ClientId, QueryError};
 use serde::{Deserialize, Serialize};
 
+use crate::account_index::AccountHandle;
 use crate::account_table::{AccountTable, StoredRange};
-use crate::query::encode_balances;
 use crate::{AccountId, PAGE_ROW_COUNT_MAX};
 
-pub(crate) const ACCOUNT_LIST_TAG: u8 = 2;
+pub(crate) const ACCOUNT_LIST_TAG: u8 = 7;
 
 /// Asks for one page of accounts, in ascending order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,11 +58,11 @@ pub(crate) fn check_limit(limit: u32) -> Result<(), QueryError> {
     }
 }
 
-pub(crate) fn answer_account_list_query(
+pub(crate) fn list_accounts(
     accounts: &AccountTable,
     client_id: ClientId,
     fields: &[u8],
-) -> Result<Vec<u8>, QueryError> {
+) -> Result<Vec<AccountHandle>, QueryError> {
     let AccountListQuery { owner, from, limit } = decode_query(fields)?;
     check_limit(limit)?;
     let ranges: Box<dyn Iterator<Item = StoredRange>> = match owner {
@@ -74,5 +74,5 @@ pub(crate) fn answer_account_list_query(
         _ => Box::new(accounts.iter_owned_ranges_from(owner.unwrap_or(client_id), from)),
     };
     let ids = ranges.flat_map(|stored| stored.range.iter_ids()).take(limit as usize + 1);
-    encode_balances(accounts, &Vec::from_iter(ids.filter_map(|id| accounts.find_account(id))))
+    Ok(ids.filter_map(|id| accounts.find_account(id)).collect())
 }

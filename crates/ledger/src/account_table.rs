@@ -1,6 +1,6 @@
 //! Storage for the accounts, with running sums over them.
 //!
-//! Accounts are rows of one array, in opening order; they never move or close. All writes go
+//! Accounts are rows of one array, in opening order; they never move, and a closed one keeps its row. All writes go
 //! through this module, which keeps [`Totals`] equal to the sums over the current rows. The totals
 //! therefore depend on the set of accounts only, not on the history or the row order.
 
@@ -15,18 +15,34 @@ use crate::frozen_rows::FrozenRows;
 use crate::interest::InterestRate;
 use crate::interest_kernel::PassSums;
 use crate::interest_pass::add_interest_to_rows;
-use crate::{ACCOUNT_COUNT_MAX, AccountId};
+use crate::{ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, Currency};
 
 /// From this many rows on, the array has address space for all possible rows, because copying it to
 /// grow would stall apply. Unused rows take no physical memory.
 const FULL_RESERVATION_ROW_COUNT: usize = 1 << 18;
 
-/// The mutable properties of an account. Neither absolute value exceeds `AMOUNT_MAX`.
+const FLAG_MASK: u64 = !AMOUNT_MAX;
+
+/// The mutable properties of an account. The absolute balance is at most `AMOUNT_MAX`.
 #[derive(Clone, Copy, Debug)]
 #[repr(align(16))] // No row straddles two cache lines.
 pub(crate) struct Account {
     pub balance: i64,
-    pub overdraft_limit: u64,
+    /// The overdraft limit, and in the top bit a flag that the account has a reserved amount or a control.
+    /// A transfer between accounts without it reads nothing but their rows.
+    pub flagged_limit: u64,
+}
+
+impl Account {
+    #[inline]
+    pub fn get_overdraft_limit(self) -> u64 {
+        self.flagged_limit & !FLAG_MASK
+    }
+
+    #[inline]
+    pub fn has_flag(self) -> bool {
+        self.flagged_limit & FLAG_MASK != 0
+    }
 }
 
 /// Sums over all accounts, modulo 2^128.
@@ -37,11 +53,11 @@ pub(crate) struct Account {
 /// It detects divergent replicas, and does not resist a deliberate collision.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Totals {
-    /// The sum of all absolute balances, which is below 2^88.
+    /// The sum of all absolute balances, which is below 2^90.
     pub gross_balance: i128,
     pub balance_checksum: i128,
     pub limit_checksum: i128,
-    /// Weighs `owner + 1`, so that it also covers the existence of the operator's accounts.
+    /// Weighs `owner + 1`, so that it also covers the existence of the operator's accounts, and the currency.
     pub owner_checksum: i128,
 }
 
@@ -69,9 +85,21 @@ pub(crate) struct StoredRange {
     pub first_row_index: u32,
 }
 
+impl StoredRange {
+    pub fn iter_handles(self) -> impl Iterator<Item = AccountHandle> {
+        let AccountRange { owner, currency, .. } = self.range;
+        (self.range.iter_ids().zip(self.first_row_index..))
+            .map(move |(id, row_index)| AccountHandle { id, owner, currency, row_index })
+    }
+}
+
 #[derive(Clone, Default)]
 pub(crate) struct AccountTable {
     rows: Vec<Account>,
+    /// The reserved amounts of each block of `rows`, or none until one of them is set. The totals and
+    /// snapshots omit them, because the holds determine them.
+    reserved_blocks: Vec<Box<[u64]>>,
+    has_currencies: bool,
     /// In row order: each range holds the `count` rows after those of the previous one.
     ranges: Vec<StoredRange>,
     /// The index in `ranges` of each range, by its first ID.
@@ -87,6 +115,10 @@ pub(crate) struct AccountTable {
 impl AccountTable {
     pub fn get_account_count(&self) -> usize {
         self.rows.len()
+    }
+
+    pub fn has_currencies(&self) -> bool {
+        self.has_currencies
     }
 
     pub fn get_totals(&self) -> Totals {
@@ -123,6 +155,41 @@ impl AccountTable {
     #[inline]
     pub fn prefetch_account(&self, handle: AccountHandle) {
         prefetch_value(&self.rows[handle.row_index as usize]);
+    }
+
+    #[inline]
+    fn find_reserved(&self, handle: AccountHandle) -> Option<&u64> {
+        let row_index = handle.row_index as usize;
+        self.reserved_blocks[row_index / BLOCK_ROW_COUNT].get(row_index % BLOCK_ROW_COUNT)
+    }
+
+    #[inline]
+    pub fn get_reserved(&self, handle: AccountHandle) -> u64 {
+        self.find_reserved(handle).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn prefetch_reserved(&self, handle: AccountHandle) {
+        self.find_reserved(handle).into_iter().for_each(prefetch_value);
+    }
+
+    /// Requires `reserved <= AMOUNT_MAX`.
+    pub fn set_reserved(&mut self, handle: AccountHandle, reserved: u64) {
+        let row_index = handle.row_index as usize;
+        let block = &mut self.reserved_blocks[row_index / BLOCK_ROW_COUNT];
+        if block.is_empty() {
+            *block = vec![0; BLOCK_ROW_COUNT].into();
+        }
+        let previous = std::mem::replace(&mut block[row_index % BLOCK_ROW_COUNT], reserved);
+        self.block_checksums.record_reserved_change(row_index, reserved as i64 - previous as i64);
+    }
+
+    /// Snapshots omit the flag, so the frozen rows need not preserve it.
+    pub fn set_flag(&mut self, handle: AccountHandle, has_flag: bool) {
+        let account = &mut self.rows[handle.row_index as usize];
+        let change = if account.has_flag() == has_flag { 0 } else { FLAG_MASK };
+        account.flagged_limit ^= change;
+        self.block_checksums.record_change(handle.row_index as usize, 0, change as i64);
     }
 
     /// Returns whether any account of `range` is open.
@@ -178,7 +245,7 @@ impl AccountTable {
         self.frozen_rows.read_rows(&self.rows, range, visit);
     }
 
-    /// Adds `range`, which must not overlap the table, with one of `accounts` per ID.
+    /// Adds `range`, which must not overlap the table, with one of `accounts` per ID. None has the flag.
     pub fn insert_range(&mut self, range: AccountRange, accounts: impl Iterator<Item = Account>) {
         let first_row_index = self.rows.len();
         if first_row_index >= FULL_RESERVATION_ROW_COUNT {
@@ -191,15 +258,18 @@ impl AccountTable {
         self.owned_ranges.insert((range.owner, range.get_last()));
         self.ranges.push(StoredRange { range, first_row_index: first_row_index as u32 });
         self.block_checksums.extend_to(self.rows.len());
+        self.reserved_blocks.resize(self.rows.len().div_ceil(BLOCK_ROW_COUNT), Box::default());
+        self.has_currencies |= range.currency != Currency::NONE;
+        let holder = i64::from(range.owner.0) + 1 + (i64::from(range.currency.0) << 33);
         for (row_index, row) in (first_row_index..).zip(&self.rows[first_row_index..]) {
-            self.block_checksums.record_change(row_index, row.balance, row.overdraft_limit as i64);
+            self.block_checksums.record_change(row_index, row.balance, row.flagged_limit as i64);
         }
         let totals = &mut self.totals;
         for (id, account) in range.iter_ids().zip(&self.rows[first_row_index..]) {
             totals.gross_balance += i128::from(account.balance.abs());
             add_to_checksum(&mut totals.balance_checksum, id, account.balance);
-            add_to_checksum(&mut totals.limit_checksum, id, account.overdraft_limit as i64);
-            add_to_checksum(&mut totals.owner_checksum, id, i64::from(range.owner.0) + 1);
+            add_to_checksum(&mut totals.limit_checksum, id, account.flagged_limit as i64);
+            add_to_checksum(&mut totals.owner_checksum, id, holder);
         }
     }
 
@@ -207,10 +277,10 @@ impl AccountTable {
     pub fn set_limit(&mut self, handle: AccountHandle, overdraft_limit: u64) {
         self.frozen_rows.preserve_row(&self.rows, handle.row_index as usize);
         let account = &mut self.rows[handle.row_index as usize];
-        let change = overdraft_limit as i64 - account.overdraft_limit as i64;
+        let change = overdraft_limit as i64 - account.get_overdraft_limit() as i64;
         add_to_checksum(&mut self.totals.limit_checksum, handle.id, change);
         self.block_checksums.record_change(handle.row_index as usize, 0, change);
-        account.overdraft_limit = overdraft_limit;
+        account.flagged_limit = account.flagged_limit & FLAG_MASK | overdraft_limit;
     }
 
     /// Requires that the new absolute balance is at most `AMOUNT_MAX`.
@@ -224,13 +294,13 @@ impl AccountTable {
         *balance += change;
     }
 
-    /// Adds interest to every balance, and returns its wrapping sum. Requires that no new absolute
+    /// Adds interest to every balance in `currency`, and returns its wrapping sum. Requires that no new absolute
     /// balance exceeds `AMOUNT_MAX`.
-    pub fn add_interest_to_all(&mut self, rate: InterestRate) -> i64 {
+    pub fn add_interest_to_all(&mut self, rate: InterestRate, currency: Currency) -> i64 {
         self.frozen_rows.preserve_all_rows(&self.rows);
         let AccountTable { rows, ranges, block_checksums, .. } = self;
         let PassSums { interest_sum, gross_balance, balance_checksum } =
-            add_interest_to_rows(rows, ranges, block_checksums, rate);
+            add_interest_to_rows(rows, ranges, block_checksums, rate, currency);
         self.totals = Totals { gross_balance, balance_checksum, ..self.totals };
         interest_sum
     }
@@ -247,7 +317,8 @@ impl AccountTable {
     }
 
     fn verify_block(&self, index: usize) -> Result<(), String> {
-        self.block_checksums.verify_block(index, &self.rows).map_err(|rows| {
+        let reserved = &self.reserved_blocks[index];
+        self.block_checksums.verify_block(index, &self.rows, reserved).map_err(|rows| {
             format!("the accounts at rows={rows:?}, in opening order, do not match their checksum")
         })
     }
@@ -264,9 +335,11 @@ mod tests {
         for id in (0..u64::from(ACCOUNT_COUNT)).step_by(7) {
             let handle = table.find_account(AccountId(id)).unwrap();
             table.add_to_balance(handle, 5000 - id as i64);
+            table.set_flag(handle, id % 3 == 0);
             table.set_limit(handle, id);
+            table.set_reserved(handle, id);
         }
-        table.add_interest_to_all(InterestRate::new(100_000_000).unwrap());
+        table.add_interest_to_all(InterestRate::new(100_000_000).unwrap(), Currency::NONE);
         (0..3).try_for_each(|_| table.verify_next_block())
     }
 
@@ -274,8 +347,8 @@ mod tests {
     #[should_panic(expected = "the index entry of account=8 is corrupt")]
     fn lookup_of_an_account_that_the_index_has_lost_panics() {
         let mut table = AccountTable::default();
-        let range = AccountRange::new(AccountId(7), 2, ClientId(1)).unwrap();
-        table.insert_range(range, [Account { balance: 0, overdraft_limit: 0 }; 2].into_iter());
+        let range = AccountRange::new(AccountId(7), 2, ClientId(1), Currency::NONE).unwrap();
+        table.insert_range(range, [Account { balance: 0, flagged_limit: 0 }; 2].into_iter());
         table.index = AccountIndex::default();
         assert!([6, 9, 8].into_iter().all(|id| table.find_account(AccountId(id)).is_none()));
     }
@@ -285,23 +358,32 @@ mod tests {
         let mut table = AccountTable::default();
         assert_eq!(table.verify_next_block(), Ok(()));
         for (first, count) in [(0, 5000), (5000, ACCOUNT_COUNT - 5000)] {
-            let range = AccountRange::new(AccountId(first), count, ClientId(1)).unwrap();
-            let account = Account { balance: -3, overdraft_limit: 9 };
+            let range =
+                AccountRange::new(AccountId(first), count, ClientId(1), Currency::NONE).unwrap();
+            let account = Account { balance: -3, flagged_limit: 9 };
             table.insert_range(range, std::iter::repeat_n(account, count as usize));
         }
         assert_eq!(write_and_verify(&mut table), Ok(()));
 
-        let alterations: [fn(&mut [Account]); 4] = [
-            |rows| rows[0].balance += 1,
-            |rows| rows[9999].balance ^= 1 << 40,
-            |rows| rows[7].overdraft_limit += 1,
-            |rows| (rows[1].balance, rows[2].balance) = (rows[1].balance - 5, rows[2].balance + 5),
+        let alterations: [fn(&mut AccountTable); 6] = [
+            |table| table.rows[0].balance += 1,
+            |table| table.rows[9999].balance ^= 1 << 40,
+            |table| table.rows[7].flagged_limit += 1,
+            |table| table.rows[7].flagged_limit ^= FLAG_MASK,
+            |table| table.reserved_blocks[0][7] += 1,
+            |AccountTable { rows, .. }| {
+                (rows[1].balance, rows[2].balance) = (rows[1].balance - 5, rows[2].balance + 5)
+            },
         ];
-        for (index, alter_rows) in alterations.into_iter().enumerate() {
+        for (index, alter_table) in alterations.into_iter().enumerate() {
             let mut altered = table.clone();
-            alter_rows(&mut altered.rows);
+            alter_table(&mut altered);
             let query = crate::encode_balance_query(&[AccountId(0), AccountId(9999)]);
-            let answer = |table| crate::query::answer_balance_query(table, ClientId(1), &query);
+            let answer = |table: &AccountTable| {
+                let state =
+                    crate::state::LedgerState { accounts: table.clone(), ..Default::default() };
+                crate::query::answer_account_query(&state, ClientId(1), &query)
+            };
             assert!(answer(&table).is_ok() && answer(&altered).is_err(), "alteration {index}");
             assert!(write_and_verify(&mut altered).is_err(), "alteration {index}");
         }

@@ -10,6 +10,7 @@ use crate::account_table::Account;
 
 /// At 10 million accounts the checksums take 20 KB, and stay in the CPU cache.
 pub(crate) const BLOCK_ROW_COUNT: usize = 4096;
+const RESERVED_WEIGHT: i64 = 0x2d35_8dcc_aa6c_78a5;
 
 #[derive(Clone, Default)]
 pub(crate) struct BlockChecksums {
@@ -48,6 +49,10 @@ impl BlockChecksums {
         checksum.record_change(row_index, balance_change, limit_change);
     }
 
+    pub fn record_reserved_change(&mut self, row_index: usize, change: i64) {
+        self.record_change(row_index, change.wrapping_mul(RESERVED_WEIGHT), 0);
+    }
+
     /// Returns the index of the next block to verify, cyclically, if there is a block.
     pub fn select_next_block(&mut self) -> Option<usize> {
         let index = self.next_block_index;
@@ -56,12 +61,21 @@ impl BlockChecksums {
     }
 
     /// Recomputes the checksum of the block at `index`. The error holds the block's rows.
-    pub fn verify_block(&self, index: usize, rows: &[Account]) -> Result<(), Range<usize>> {
+    /// `reserved` has the reserved amounts of that block, unless they are all 0.
+    pub fn verify_block(
+        &self,
+        index: usize,
+        rows: &[Account],
+        reserved: &[u64],
+    ) -> Result<(), Range<usize>> {
         let (expected, start) = (self.checksums[index], index * BLOCK_ROW_COUNT);
         let range = start..rows.len().min(start + BLOCK_ROW_COUNT);
         let mut actual = BlockChecksum::default();
         for (row_index, row) in range.clone().zip(&rows[range.clone()]) {
-            actual.record_change(row_index, row.balance, row.overdraft_limit as i64);
+            actual.record_change(row_index, row.balance, row.flagged_limit as i64);
+        }
+        for (row_index, &amount) in (start..).zip(reserved) {
+            actual.record_change(row_index, (amount as i64).wrapping_mul(RESERVED_WEIGHT), 0);
         }
         if actual == expected { Ok(()) } else { Err(range) }
     }

@@ -17,7 +17,7 @@ const UNDO_RECORD_COUNT_MAX: usize = BLOCK_ROW_COUNT / 2;
 struct UndoRecord {
     offset: usize,
     balance: i64,
-    overdraft_limit: u64,
+    flagged_limit: u64,
 }
 
 #[derive(Clone)]
@@ -90,16 +90,16 @@ impl Block {
         if self.undo_log.len() == UNDO_RECORD_COUNT_MAX {
             return self.copy_rows(get_block_rows(rows, row_index));
         }
-        let Account { balance, overdraft_limit } = rows[row_index];
+        let Account { balance, flagged_limit } = rows[row_index];
         let offset = row_index % BLOCK_ROW_COUNT;
-        self.undo_log.push(UndoRecord { offset, balance, overdraft_limit });
+        self.undo_log.push(UndoRecord { offset, balance, flagged_limit });
     }
 
     fn copy_rows(&mut self, block_rows: &[Account]) {
         let copy = self.copy.get_or_insert_with(|| block_rows.into());
         for record in std::mem::take(&mut self.undo_log).into_iter().rev() {
-            let UndoRecord { offset, balance, overdraft_limit } = record;
-            copy[offset] = Account { balance, overdraft_limit };
+            let UndoRecord { offset, balance, flagged_limit } = record;
+            copy[offset] = Account { balance, flagged_limit };
         }
     }
 }

@@ -3,26 +3,77 @@
 use crate::account_index::AccountHandle;
 use crate::account_table::AccountTable;
 use crate::rejection::require_condition;
-use crate::{AMOUNT_MAX, RATE_PPB_MAX, Rejection};
+use crate::{AMOUNT_MAX, AccountId, BusinessDate, Currency, Operation, RATE_PPB_MAX, Rejection};
 
 const BILLION: i64 = 1_000_000_000;
 /// The largest absolute dividend of `divide_half_to_even`. A multiple of 2 * 10^9.
 const DIVIDEND_MAX: i64 = 4 * BILLION * BILLION;
 
-/// A rate from -100% to 100%, so that no interest exceeds its absolute balance.
+/// The terms of either kind of interest run.
+#[derive(Clone, Copy)]
+pub struct InterestRun {
+    pub rate: InterestRate,
+    pub currency: Currency,
+    pub business_date: BusinessDate,
+    pub funding_account: AccountId,
+}
+
+impl InterestRun {
+    /// Returns `None` unless `operation` is an interest run with valid rates.
+    #[inline]
+    pub fn from_operation(operation: &Operation) -> Option<InterestRun> {
+        let (rate, currency, business_date, funding_account) = match *operation {
+            Operation::InterestRun { rate_ppb, business_date, funding_account } => {
+                (InterestRate::new(rate_ppb), Currency::NONE, business_date, funding_account)
+            }
+            Operation::CurrencyInterestRun {
+                rate_ppb,
+                business_date,
+                funding_account,
+                debit_rate_ppb,
+                currency,
+            } => {
+                let rate = InterestRate::with_debit_rate(rate_ppb, debit_rate_ppb);
+                (rate, currency, business_date, funding_account)
+            }
+            _ => return None,
+        };
+        Some(InterestRun { rate: rate?, currency, business_date, funding_account })
+    }
+}
+
+/// Rates from -100% to 100%, so that no interest exceeds its absolute balance.
 #[derive(Clone, Copy)]
 pub struct InterestRate {
-    rate_ppb: i64,
-    /// The largest balance whose product with `rate_ppb` is within `DIVIDEND_MAX`.
+    credit_rate_ppb: i64,
+    /// The rate of negative balances.
+    debit_rate_ppb: i64,
+    /// The largest balance whose product with either rate is within `DIVIDEND_MAX`.
     small_balance_max: i64,
 }
 
 impl InterestRate {
+    pub(crate) const ZERO: InterestRate =
+        InterestRate { credit_rate_ppb: 0, debit_rate_ppb: 0, small_balance_max: DIVIDEND_MAX };
+
     /// Returns `None` if `rate_ppb` is outside that range.
     pub fn new(rate_ppb: i32) -> Option<InterestRate> {
-        let small_balance_max = DIVIDEND_MAX / i64::from(rate_ppb).abs().max(1);
-        let rate = InterestRate { rate_ppb: rate_ppb.into(), small_balance_max };
-        (rate_ppb.unsigned_abs() <= RATE_PPB_MAX).then_some(rate)
+        InterestRate::with_debit_rate(rate_ppb, rate_ppb)
+    }
+
+    /// Like `new`, with another rate for negative balances.
+    pub fn with_debit_rate(credit_rate_ppb: i32, debit_rate_ppb: i32) -> Option<InterestRate> {
+        let magnitude = credit_rate_ppb.unsigned_abs().max(debit_rate_ppb.unsigned_abs());
+        (magnitude <= RATE_PPB_MAX).then_some(InterestRate {
+            credit_rate_ppb: credit_rate_ppb.into(),
+            debit_rate_ppb: debit_rate_ppb.into(),
+            small_balance_max: DIVIDEND_MAX / i64::from(magnitude).max(1),
+        })
+    }
+
+    #[inline(always)]
+    fn select_rate_ppb(self, balance: i64) -> i64 {
+        std::hint::select_unpredictable(balance < 0, self.debit_rate_ppb, self.credit_rate_ppb)
     }
 
     #[inline]
@@ -36,7 +87,7 @@ impl InterestRate {
     pub(crate) fn compute_small_interest(self, balance: i64) -> i64 {
         /// Adding it rounds to an integer, which is then in the low bits.
         const ROUNDING_BIAS: f64 = (3u64 << 51) as f64;
-        let dividend = balance * self.rate_ppb;
+        let dividend = balance * self.select_rate_ppb(balance);
         let biased_estimate = dividend as f64 * 1e-9 + ROUNDING_BIAS;
         let estimate = biased_estimate.to_bits() as i64 - ROUNDING_BIAS.to_bits() as i64;
         let (remainder, parity) = (dividend - estimate * BILLION, estimate & 1);
@@ -47,13 +98,14 @@ impl InterestRate {
     /// Returns `balance * rate_ppb / 10^9`, rounded half to even, without a 128-bit division.
     #[inline]
     pub fn compute_interest(self, balance: i64) -> i64 {
+        let rate_ppb = self.select_rate_ppb(balance);
         if self.is_small_balance(balance) {
-            return divide_half_to_even(balance * self.rate_ppb);
+            return divide_half_to_even(balance * rate_ppb);
         }
         std::hint::cold_path();
         // Interest on a multiple of 2 * 10^9 is an even integer, so it does not affect rounding.
         let (quotient, remainder) = (balance / (2 * BILLION), balance % (2 * BILLION));
-        quotient * 2 * self.rate_ppb + divide_half_to_even(remainder * self.rate_ppb)
+        quotient * 2 * rate_ppb + divide_half_to_even(remainder * rate_ppb)
     }
 }
 
@@ -67,7 +119,7 @@ fn divide_half_to_even(dividend: i64) -> i64 {
     (rounded_half_up & !u64::from(is_tie)) as i64 - DIVIDEND_MAX / BILLION
 }
 
-/// Posts interest between `funding` and every other account. Requires that `check_overflow` passes.
+/// Posts interest between `funding` and every other account in its currency. Requires that `check_overflow` passes.
 pub(crate) fn post_interest(
     accounts: &mut AccountTable,
     rate: InterestRate,
@@ -77,7 +129,7 @@ pub(crate) fn post_interest(
     let funding_balance = accounts.get_account(funding).balance;
     accounts.add_to_balance(funding, -funding_balance);
     // Partial sums may wrap; the final value is in range.
-    let interest_sum = accounts.add_interest_to_all(rate);
+    let interest_sum = accounts.add_interest_to_all(rate, funding.currency);
     accounts.add_to_balance(funding, funding_balance.wrapping_sub(interest_sum));
 }
 
@@ -96,8 +148,9 @@ pub(crate) fn check_overflow(
         require_condition(balance.abs() <= AMOUNT_MAX.into(), Rejection::BalanceOverflow)
     };
     let mut other_balance_sum = 0;
-    for (row_index, account) in accounts.get_rows().iter().enumerate() {
-        if row_index != funding.row_index as usize {
+    for handle in accounts.iter_ranges_from(AccountId(0)).flat_map(|stored| stored.iter_handles()) {
+        if handle.id != funding.id && handle.currency == funding.currency {
+            let account = accounts.get_account(handle);
             let interest = rate.compute_interest(account.balance);
             let new_balance = i128::from(account.balance) + i128::from(interest);
             check_balance(new_balance)?;

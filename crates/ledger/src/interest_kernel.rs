@@ -158,13 +158,14 @@ mod tests {
             [0, 1, -1, 7, 100_000_000, 500_000_000, -500_000_000, 999_999_999, 1_000_000_000];
         for (rate_ppb, shift) in rates.into_iter().flat_map(|rate| (0..60).map(move |s| (rate, s)))
         {
-            let rate = InterestRate::new(rate_ppb).unwrap();
+            let debit_rate_ppb = if shift % 2 == 0 { rate_ppb } else { rate_ppb / -5 };
+            let rate = InterestRate::with_debit_rate(rate_ppb, debit_rate_ppb).unwrap();
             let limit = (4_000_000_000_000_000_000 / i64::from(rate_ppb).abs().max(1)) >> shift;
             let mut balances = vec![limit, -limit, limit - limit % 500_000_000];
             balances.extend((0..1000).map(|_| random.random_range(-limit..=limit)));
             let first_id = AccountId((u64::MAX >> shift).saturating_sub(balances.len() as u64 - 1));
             let outcomes = loops.map(|run_loop| {
-                let build_account = |&balance| Account { balance, overdraft_limit: 0 };
+                let build_account = |&balance| Account { balance, flagged_limit: 0 };
                 let mut rows: Vec<_> = balances.iter().map(build_account).collect();
                 let block_checksum = &mut BlockChecksum::default();
                 let segment =

@@ -9,22 +9,23 @@ use std::num::NonZeroUsize;
 use std::sync::Mutex;
 use std::{iter, thread};
 
-use crate::AccountId;
 use crate::account_table::{Account, StoredRange};
 use crate::block_checksums::{BLOCK_ROW_COUNT, BlockChecksum, BlockChecksums};
 use crate::interest::InterestRate;
 use crate::interest_kernel::{PassSums, Segment};
+use crate::{AccountId, Currency};
 
 const THREAD_COUNT_MAX: usize = 4;
 /// Enough work to justify starting a thread.
 const THREAD_ROW_COUNT_MIN: usize = 1 << 18;
 
-/// Adds interest to each of `rows`, which `ranges` describe.
+/// Adds interest to each of `rows` in `currency`. `ranges` describe the rows.
 pub(crate) fn add_interest_to_rows(
     rows: &mut [Account],
     ranges: &[StoredRange],
     block_checksums: &mut BlockChecksums,
     rate: InterestRate,
+    currency: Currency,
 ) -> PassSums {
     let thread_count = match rows.len() / THREAD_ROW_COUNT_MIN {
         0 | 1 => 1,
@@ -35,7 +36,7 @@ pub(crate) fn add_interest_to_rows(
     let drain_queue = || {
         iter::from_fn(|| queue.lock().expect("taking a block cannot panic").next())
             .map(|((rows, checksum), first_row_index)| {
-                add_interest_to_block(first_row_index, rows, ranges, checksum, rate)
+                add_interest_to_block(first_row_index, rows, ranges, checksum, rate, currency)
             })
             .fold(PassSums::default(), PassSums::combine_with)
     };
@@ -55,6 +56,7 @@ fn add_interest_to_block(
     ranges: &[StoredRange],
     block_checksum: &mut BlockChecksum,
     rate: InterestRate,
+    currency: Currency,
 ) -> PassSums {
     let mut sums = PassSums::default();
     let range_index = ranges.partition_point(|range| range.first_row_index as usize <= row_index);
@@ -67,6 +69,8 @@ fn add_interest_to_block(
             rows: rows.split_off_mut(..row_count).expect("row_count is within rows"),
             block_checksum,
         };
+        // The sums cover the other currencies too.
+        let rate = if range.currency == currency { rate } else { InterestRate::ZERO };
         sums = sums.combine_with(segment.add_interest(rate));
         row_index += row_count;
         if rows.is_empty() {

@@ -1,56 +1,35 @@
-//! The ledger's rules.
-//!
-//! Invariants, after every transaction:
-//! - balances sum to zero, and no absolute balance exceeds `AMOUNT_MAX`;
-//! - a rejected transaction has changed nothing;
-//! - checks run in ascending order of their [`Rejection`] code.
+//! The ledger as a [`StateMachine`]. The rules are in `state`, `holds` and `controls`.
 
-use std::{io, iter};
+use std::io;
 
 use lanecast_protocol::{
-    Batch, ClientId, CommitTime, PayloadSplit, Position, QueryError, ResultCode, StateDigest,
-    StateMachine, Transaction,
+    Batch, ClientId, CommitTime, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
+    StateDigest, StateMachine, Transaction,
 };
 
-use crate::account_index::{AccountHandle, AccountRange};
-use crate::account_list::{ACCOUNT_LIST_TAG, answer_account_list_query};
-use crate::account_table::{Account, AccountTable};
-use crate::codec::{PAYLOAD_SPLIT, decode_transfer};
-use crate::interest::{InterestRate, check_overflow, post_interest};
-use crate::query::{answer_balance_query, find_readable_account};
-use crate::rejection::require_condition;
+use crate::account_index::AccountHandle;
+use crate::codec::{PAYLOAD_SPLIT, decode_hold_key, decode_transfer};
+use crate::query::{answer_account_query, find_readable_account};
 use crate::snapshot::SnapshotEncoder;
+use crate::state::{Environment, LedgerState};
 use crate::visibility::{redact_legs, visit_readers};
-use crate::{
-    ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountBalance, AccountId, BUSINESS_DATE_LEAD_DAYS_MAX,
-    BusinessDate, LEG_COUNT_MAX, Leg, OPEN_COUNT_MAX, Operation, Rejection, StatementQuery,
-    snapshot,
-};
+use crate::{AccountBalance, AccountId, Leg, Operation, Rejection, StatementQuery, snapshot};
 
 /// The number of transactions whose accounts are loaded into the CPU cache together.
 const PREFETCH_TRANSACTION_COUNT: usize = 128;
 /// The blocks that one call of `verify_next_part` reads: 16,384 accounts.
 const VERIFIED_BLOCK_COUNT: usize = 4;
 
-/// A double-entry ledger. See [`Operation`] for what it does.
+/// A double-entry ledger. See [`Operation`] for what it does. A new one has rule version 1.
 #[derive(Clone, Default)]
 pub struct Ledger {
     state: LedgerState,
-    /// The commit time of the batch that is being applied.
-    time: Option<CommitTime>,
+    environment: Environment,
     /// The snapshot in progress.
     encoder: Option<SnapshotEncoder>,
     // Reused allocations. Their contents are not part of the state.
     leg_buffer: Vec<Leg>,
     prefetched_transfers: Vec<Option<PrefetchedTransfer>>,
-}
-
-/// Everything that the digest and a snapshot cover.
-#[derive(Clone, Default)]
-pub(crate) struct LedgerState {
-    pub accounts: AccountTable,
-    /// The business date of the last posted interest run.
-    pub last_business_date: Option<BusinessDate>,
 }
 
 /// A single transfer between two accounts that were open when it was prefetched. Handles never
@@ -61,161 +40,13 @@ struct PrefetchedTransfer {
     handles: [AccountHandle; 2],
 }
 
-impl LedgerState {
-    /// Returns the number of the first day that has not been closed by an interest run.
-    pub fn get_first_open_day(&self) -> u32 {
-        self.last_business_date.map_or(0, |date| u32::from(date.0) + 1)
-    }
-
-    pub fn compute_digest(&self) -> StateDigest {
-        let totals = self.accounts.get_totals();
-        let fields = [
-            self.get_first_open_day().into(),
-            self.accounts.get_account_count() as i128,
-            totals.gross_balance,
-            totals.balance_checksum,
-            totals.limit_checksum,
-            totals.owner_checksum,
-        ];
-        blake3::hash(fields.map(i128::to_le_bytes).as_flattened()).into()
-    }
-
-    fn apply_operation(
-        &mut self,
-        client_id: ClientId,
-        operation: &Operation,
-        time: Option<CommitTime>,
-    ) -> Result<(), Rejection> {
-        match *operation {
-            Operation::Transfer { debit, credit, amount } => {
-                self.post_leg(client_id, Leg { debit, credit, amount })
-            }
-            Operation::MultiTransfer { ref legs } => self.post_legs(client_id, legs),
-            _ if client_id != ClientId::OPERATOR => Err(Rejection::OperatorRequired),
-            Operation::OpenAccounts { first, count, owner, overdraft_limit } => {
-                let range = AccountRange::new(first, count, owner);
-                self.open_accounts(range.ok_or(Rejection::InvalidCount)?, overdraft_limit)
-            }
-            Operation::SetLimit { account, overdraft_limit } => {
-                self.set_limit(account, overdraft_limit)
-            }
-            Operation::InterestRun { rate_ppb, business_date, funding_account } => {
-                self.run_interest(rate_ppb, business_date, funding_account, time)
-            }
-        }
-    }
-
-    fn open_accounts(
-        &mut self,
-        range: AccountRange,
-        overdraft_limit: u64,
-    ) -> Result<(), Rejection> {
-        require_condition(range.count <= OPEN_COUNT_MAX, Rejection::InvalidCount)?;
-        require_condition(overdraft_limit <= AMOUNT_MAX, Rejection::InvalidAmount)?;
-        require_condition(!self.accounts.overlaps_range(range), Rejection::AccountExists)?;
-        let count = range.count as usize;
-        let account_count = self.accounts.get_account_count() + count;
-        require_condition(account_count <= ACCOUNT_COUNT_MAX, Rejection::TooManyAccounts)?;
-        let account = Account { balance: 0, overdraft_limit };
-        self.accounts.insert_range(range, iter::repeat_n(account, count));
-        Ok(())
-    }
-
-    fn post_leg(&mut self, client_id: ClientId, leg: Leg) -> Result<(), Rejection> {
-        let handles = [leg.debit, leg.credit].map(|id| self.accounts.find_account(id));
-        self.post_resolved_leg(client_id, leg, handles)
-    }
-
-    /// Posts `leg`, given the results of looking up its `debit` and `credit` accounts.
-    #[inline]
-    fn post_resolved_leg(
-        &mut self,
-        client_id: ClientId,
-        leg: Leg,
-        [debit, credit]: [Option<AccountHandle>; 2],
-    ) -> Result<(), Rejection> {
-        require_condition((1..=AMOUNT_MAX).contains(&leg.amount), Rejection::InvalidAmount)?;
-        require_condition(leg.debit != leg.credit, Rejection::SameAccount)?;
-        let debit =
-            debit.filter(|handle| handle.owner == client_id).ok_or(Rejection::AccountNotOwned)?;
-        let credit = credit.ok_or(Rejection::AccountNotFound)?;
-        let amount = leg.amount as i64;
-        let Account { balance, overdraft_limit } = self.accounts.get_account(debit);
-        let required_balance = amount - overdraft_limit as i64;
-        require_condition(balance >= required_balance, Rejection::OverdraftLimitExceeded)?;
-        let credit_balance = self.accounts.get_account(credit).balance.checked_add(amount);
-        require_condition(credit_balance.is_some(), Rejection::BalanceOverflow)?;
-        self.accounts.add_to_balance(debit, -amount);
-        self.accounts.add_to_balance(credit, amount);
-        Ok(())
-    }
-
-    fn post_legs(&mut self, client_id: ClientId, legs: &[Leg]) -> Result<(), Rejection> {
-        require_condition((1..=LEG_COUNT_MAX).contains(&legs.len()), Rejection::InvalidCount)?;
-        for (posted_count, &leg) in legs.iter().enumerate() {
-            if let Err(rejection) = self.post_leg(client_id, leg) {
-                legs[..posted_count].iter().rev().for_each(|&leg| self.revert_leg(leg));
-                return Err(rejection);
-            }
-        }
-        Ok(())
-    }
-
-    /// Reverts `leg`, which must be the last leg that is still posted.
-    fn revert_leg(&mut self, leg: Leg) {
-        let amount = leg.amount as i64;
-        for (id, change) in [(leg.debit, amount), (leg.credit, -amount)] {
-            let handle = self.accounts.find_account(id).expect("a posted leg's accounts exist");
-            self.accounts.add_to_balance(handle, change);
-        }
-    }
-
-    fn set_limit(&mut self, account: AccountId, overdraft_limit: u64) -> Result<(), Rejection> {
-        require_condition(overdraft_limit <= AMOUNT_MAX, Rejection::InvalidAmount)?;
-        let handle = self.accounts.find_account(account).ok_or(Rejection::AccountNotFound)?;
-        self.accounts.set_limit(handle, overdraft_limit);
-        Ok(())
-    }
-
-    fn run_interest(
-        &mut self,
-        rate_ppb: i32,
-        business_date: BusinessDate,
-        funding_account: AccountId,
-        time: Option<CommitTime>,
-    ) -> Result<(), Rejection> {
-        let rate = InterestRate::new(rate_ppb).ok_or(Rejection::InvalidRate)?;
-        let funding = self.accounts.find_owned_account(funding_account, ClientId::OPERATOR);
-        let funding = funding.ok_or(Rejection::AccountNotOwned)?;
-        let is_open = Some(business_date) > self.last_business_date;
-        require_condition(is_open, Rejection::BusinessDateClosed)?;
-        check_overflow(&self.accounts, rate, funding)?;
-        // A position without a time is from before this rule, and keeps the result that it had.
-        let day_max =
-            time.map_or(u64::MAX, |time| time.to_unix_day() + BUSINESS_DATE_LEAD_DAYS_MAX);
-        require_condition(u64::from(business_date.0) <= day_max, Rejection::BusinessDateTooFar)?;
-        post_interest(&mut self.accounts, rate, funding);
-        self.last_business_date = Some(business_date);
-        Ok(())
-    }
-}
-
 impl Ledger {
     /// Returns every account, in ascending order.
     pub fn iter_balances(&self) -> impl Iterator<Item = AccountBalance> {
-        let table = &self.state.accounts;
-        table.iter_ranges_from(AccountId(0)).flat_map(|stored| {
-            let (range, rows) =
-                (stored.range, &table.get_rows()[stored.first_row_index as usize..]);
-            (range.first.0..=range.get_last().0).zip(rows).map(move |(id, account)| {
-                AccountBalance {
-                    account: AccountId(id),
-                    owner: range.owner,
-                    balance: account.balance,
-                    overdraft_limit: account.overdraft_limit,
-                }
-            })
-        })
+        let ranges = self.state.accounts.iter_ranges_from(AccountId(0));
+        ranges
+            .flat_map(|stored| stored.iter_handles())
+            .map(|handle| self.state.build_balance(handle))
     }
 
     /// Checks that `account` exists, and that `client_id` may read it.
@@ -242,11 +73,27 @@ impl Ledger {
         }
     }
 
+    /// Loads the accounts and the holds that `transactions` name into the CPU cache.
+    #[inline(never)]
+    fn prefetch_holds<'a>(&self, transactions: impl Iterator<Item = Transaction<'a>> + Clone) {
+        let LedgerState { accounts, holds, .. } = &self.state;
+        let keys = transactions.filter_map(|transaction| decode_hold_key(transaction.payload));
+        for (ids, _) in keys.clone() {
+            let handles = ids.map(|id| accounts.find_account(id));
+            handles.into_iter().flatten().for_each(|handle| accounts.prefetch_account(handle));
+            handles[0].into_iter().for_each(|debit| accounts.prefetch_reserved(debit));
+        }
+        for ([debit, _], id) in keys {
+            std::hint::black_box(holds.records.find_record([debit.0, id.0]));
+        }
+    }
+
+    #[inline(never)] // Keeps the transfer loop small.
     fn apply_transaction(&mut self, transaction: Transaction<'_>) -> Result<(), Rejection> {
         let Transaction { client_id, payload, .. } = transaction;
         let (operation, _memo) = Operation::decode_with_buffer(payload, &mut self.leg_buffer)
             .map_err(|_| Rejection::MalformedOperation)?;
-        let result = self.state.apply_operation(client_id, &operation, self.time);
+        let result = self.state.apply_operation(client_id, &operation, self.environment);
         if let Operation::MultiTransfer { legs } = operation {
             self.leg_buffer = legs;
         }
@@ -259,18 +106,29 @@ impl StateMachine for Ledger {
         "ledger"
     }
 
+    fn get_highest_rule_version(&self) -> RuleVersion {
+        RuleVersion::NEW_LEDGER
+    }
+
+    fn set_rule_version(&mut self, version: RuleVersion) {
+        self.environment.rule_version = version;
+    }
+
     fn get_payload_split(&self) -> Option<PayloadSplit> {
         Some(PAYLOAD_SPLIT)
     }
 
     fn set_commit_time(&mut self, time: CommitTime) {
-        self.time = Some(time);
+        self.environment.time = Some(time);
     }
 
     fn apply_batch(&mut self, _: Position, batch: &Batch, results: &mut Vec<ResultCode>) {
         let mut transactions = batch.iter();
         for _ in 0..(batch.get_count() as usize).div_ceil(PREFETCH_TRANSACTION_COUNT) {
             self.prefetch_transfers(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
+            if self.prefetched_transfers.iter().any(Option::is_none) {
+                self.prefetch_holds(transactions.clone().take(PREFETCH_TRANSACTION_COUNT));
+            }
             for (index, transaction) in
                 transactions.by_ref().take(PREFETCH_TRANSACTION_COUNT).enumerate()
             {
@@ -286,6 +144,15 @@ impl StateMachine for Ledger {
         }
     }
 
+    fn list_timer_payloads(&mut self, time: CommitTime, seed: u64) -> Vec<Vec<u8>> {
+        let holds = self.state.holds.list_expired_holds(time.to_unix_ms(), seed).into_iter();
+        Vec::from_iter(holds.map(|hold| {
+            let (Leg { debit, credit, .. }, mut payload) = (hold.leg, Vec::new());
+            Operation::Expire { debit, credit, hold: hold.id }.encode(&[], &mut payload);
+            payload
+        }))
+    }
+
     fn compute_digest(&self) -> StateDigest {
         self.state.compute_digest()
     }
@@ -295,6 +162,8 @@ impl StateMachine for Ledger {
     }
 
     fn verify_next_part(&mut self) -> Result<(), String> {
+        self.state.holds.records.verify_next_shard()?;
+        self.state.controls.records.verify_next_shard()?;
         (0..VERIFIED_BLOCK_COUNT).try_for_each(|_| self.state.accounts.verify_next_block())
     }
 
@@ -319,7 +188,7 @@ impl StateMachine for Ledger {
     /// Leaves the state unchanged if it returns an error.
     fn restore_snapshot(&mut self, input: &mut dyn io::Read) -> io::Result<()> {
         self.state = snapshot::read_snapshot(input)?;
-        (self.encoder, self.time) = (None, None);
+        (self.encoder, self.environment.time) = (None, None);
         Ok(())
     }
 
@@ -328,15 +197,10 @@ impl StateMachine for Ledger {
     }
 
     fn answer_query(&self, client_id: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
-        match request.split_first() {
-            Some((&ACCOUNT_LIST_TAG, fields)) => {
-                answer_account_list_query(&self.state.accounts, client_id, fields)
-            }
-            _ if StatementQuery::decode(request).is_some() => {
-                Err(QueryError::Unavailable("the replica keeps no statements".to_owned()))
-            }
-            _ => answer_balance_query(&self.state.accounts, client_id, request),
+        if StatementQuery::decode(request).is_some() {
+            return Err(QueryError::Unavailable("the replica keeps no statements".to_owned()));
         }
+        answer_account_query(&self.state, client_id, request)
     }
 
     /// A bank sees what it submitted, and the posted operations on its accounts.

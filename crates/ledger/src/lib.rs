@@ -30,34 +30,49 @@ mod account_table;
 mod block_checksums;
 mod business_date;
 mod codec;
+mod control_table;
+mod controls;
+mod currency;
 mod frozen_rows;
+mod hold_table;
+mod holds;
 mod interest;
 mod interest_kernel;
 mod interest_pass;
 mod ledger;
 mod operation;
 mod query;
+mod record_map;
 mod rejection;
 mod sharded_map;
 mod snapshot;
 mod sorted_ids;
+mod state;
 mod statement;
 mod visibility;
 
 pub use account_list::AccountListQuery;
 pub use business_date::{BusinessDate, ParseDateError};
 pub use codec::{DecodeError, PAYLOAD_SPLIT};
-pub use interest::InterestRate;
+pub use control_table::Frozen;
+pub use currency::{Currency, ParseCurrencyError};
+pub use interest::{InterestRate, InterestRun};
 pub use ledger::Ledger;
-pub use operation::{AccountId, Leg, Operation};
+pub use operation::{AccountId, HoldId, Leg, Operation};
 pub use query::{AccountBalance, decode_balance_response, encode_balance_query};
 pub use rejection::{Rejection, get_result_name};
 pub use statement::{Change, StatementEntry, StatementPage, StatementQuery};
 
 /// The largest `count` of one [`Operation::OpenAccounts`].
 pub const OPEN_COUNT_MAX: u32 = 1 << 16;
-/// The largest number of accounts in a ledger.
-pub const ACCOUNT_COUNT_MAX: usize = 1 << 25;
+/// The largest number of accounts in a ledger. Rule version 1 allows a quarter of it.
+pub const ACCOUNT_COUNT_MAX: usize = 1 << 27;
+/// The largest number of open holds in a ledger.
+pub const HOLD_COUNT_MAX: usize = 1 << 24;
+/// The largest number of open holds on the accounts of one payer.
+pub const BANK_HOLD_COUNT_MAX: usize = 1 << 19;
+/// The largest size of the `reason` of an [`Operation::MoveBalance`].
+pub const REASON_BYTES_MAX: usize = 256;
 /// The largest number of legs in one [`Operation::MultiTransfer`].
 pub const LEG_COUNT_MAX: usize = 1024;
 /// The largest amount, overdraft limit and absolute balance.

@@ -6,8 +6,8 @@ macro_rules! define_rejections {
     ($($(#[$attribute:meta])* $variant:ident = $code:literal, $name:literal;)*) => {
         /// The reason why the ledger rejected a transaction. A rejected transaction changes nothing.
         ///
-        /// If several reasons apply, the result is the one with the lowest code. A multi-leg
-        /// transfer gets the result of its first rejected leg.
+        /// If several reasons apply, the result is the first in the operation's list of checks in
+        /// `docs/ledger.md`. A multi-leg transfer gets the result of its first rejected leg.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         #[repr(u16)]
         pub enum Rejection {
@@ -50,12 +50,44 @@ define_rejections! {
     TooManyAccounts = 10, "too_many_accounts";
     /// An interest run was already posted for this business date or a later one.
     BusinessDateClosed = 11, "business_date_closed";
-    /// The balance of the debit account would fall below `-overdraft_limit`.
+    /// The balance of the debit account, less its reserved amount, would fall below `-overdraft_limit`.
     OverdraftLimitExceeded = 12, "overdraft_limit_exceeded";
-    /// An absolute balance would exceed `AMOUNT_MAX`.
+    /// An absolute balance or a reserved amount would exceed `AMOUNT_MAX`.
     BalanceOverflow = 13, "balance_overflow";
     /// The business date is more than `BUSINESS_DATE_LEAD_DAYS_MAX` after the day of the commit time.
     BusinessDateTooFar = 14, "business_date_too_far";
+    /// `timeout_ms` is 0.
+    InvalidTimeout = 15, "invalid_timeout";
+    /// `reason` is empty, or exceeds `REASON_BYTES_MAX`.
+    InvalidReason = 16, "invalid_reason";
+    /// An account that the operation would change is closed.
+    AccountClosed = 17, "account_closed";
+    /// The two accounts, or an interest run and its funding account, have different currencies.
+    CurrencyMismatch = 18, "currency_mismatch";
+    /// The debits of the debit account or of its bank are frozen.
+    DebitFrozen = 19, "debit_frozen";
+    /// The credits of the credit account or of its bank are frozen.
+    CreditFrozen = 20, "credit_frozen";
+    /// The debit account has an open hold with this ID.
+    HoldExists = 21, "hold_exists";
+    /// The payer has `BANK_HOLD_COUNT_MAX` open holds, or the ledger has `HOLD_COUNT_MAX`.
+    TooManyHolds = 22, "too_many_holds";
+    /// No open hold has these accounts and this ID, or the submitter is no party to it.
+    HoldNotFound = 23, "hold_not_found";
+    /// The commit time has reached the hold's expiry time.
+    HoldExpired = 24, "hold_expired";
+    /// The payer's void or an expiry has a commit time before the hold's expiry time.
+    HoldNotExpired = 25, "hold_not_expired";
+    /// The amount exceeds that of the hold.
+    AmountExceedsHold = 26, "amount_exceeds_hold";
+    /// A hold of an exchange is posted alone, or the legs are not two holds with each other's terms.
+    ExchangeMismatch = 27, "exchange_mismatch";
+    /// The debits of the account whose balance is to move are not frozen.
+    AccountNotFrozen = 28, "account_not_frozen";
+    /// The account to close has a balance or a reserved amount.
+    AccountNotEmpty = 29, "account_not_empty";
+    /// The operation is a cancellation, so no other will ever have its transaction ID.
+    Cancelled = 30, "cancelled";
 }
 
 impl From<Rejection> for ResultCode {
@@ -68,4 +100,9 @@ impl From<Rejection> for ResultCode {
 #[inline]
 pub(crate) fn require_condition(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
     if condition { Ok(()) } else { Err(rejection) }
+}
+
+#[inline]
+pub(crate) fn require_amount(amount: u64) -> Result<(), Rejection> {
+    require_condition((1..=crate::AMOUNT_MAX).contains(&amount), Rejection::InvalidAmount)
 }

@@ -6,7 +6,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use crate::AccountId;
 
-/// A shard of a full ledger has about 131,072 entries.
+/// A shard of a full ledger has about 524,288 entries.
 const SHARD_COUNT: usize = 256;
 
 #[derive(Clone)]

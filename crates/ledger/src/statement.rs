@@ -1,13 +1,15 @@
-//! The query for a page of an account's statement: the tag 3, and a [`StatementQuery`] in the
+//! The query for a page of an account's statement: the tag 5, and a [`StatementQuery`] in the
 //! postcard format. The response is a [`StatementPage`] in that format.
 
 use lanecast_protocol::{ClientId, CommitTime, Epoch, Position, QueryError};
 use serde::{Deserialize, Serialize};
 
 use crate::account_list::{check_limit, decode_query, encode_query};
-use crate::{AccountId, PAGE_ROW_COUNT_MAX};
+use crate::{AccountId, Frozen, HoldId, PAGE_ROW_COUNT_MAX};
 
-const STATEMENT_TAG: u8 = 3;
+const STATEMENT_TAG: u8 = 5;
+/// Clients up to 0.3.0 send it. They decode only the first four variants of [`Change`].
+const FIRST_VERSION_STATEMENT_TAG: u8 = 3;
 
 /// Selects the entries of `account` that are within all of the given bounds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +49,35 @@ pub enum Change {
     LimitChanged {
         overdraft_limit: u64,
     },
+    /// A hold was opened. `hold_amount` is negative for the payer, and does not change the balance.
+    Reserved {
+        hold_amount: i64,
+        counterparty: AccountId,
+        hold: HoldId,
+    },
+    HoldPosted {
+        amount: i64,
+        counterparty: AccountId,
+        hold: HoldId,
+    },
+    Voided {
+        counterparty: AccountId,
+        hold: HoldId,
+    },
+    Expired {
+        counterparty: AccountId,
+        hold: HoldId,
+    },
+    /// The operator moved a balance from a frozen account.
+    Moved {
+        amount: i64,
+        counterparty: AccountId,
+    },
+    /// The account's own freeze. That of its bank has no entry.
+    FreezeChanged {
+        frozen: Frozen,
+    },
+    Closed,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,7 +129,17 @@ impl StatementQuery {
 
     /// Returns `None` if `request` is another kind of query.
     pub fn decode(request: &[u8]) -> Option<Result<StatementQuery, QueryError>> {
-        request.strip_prefix(&[STATEMENT_TAG]).map(decode_query)
+        match request {
+            [STATEMENT_TAG | FIRST_VERSION_STATEMENT_TAG, fields @ ..] => {
+                Some(decode_query(fields))
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns whether the sender of `request` needs [`StatementPage::convert_to_first_version`].
+    pub fn is_first_version(request: &[u8]) -> bool {
+        request.first() == Some(&FIRST_VERSION_STATEMENT_TAG)
     }
 
     /// Checks this query against an order that ends before `end`.
@@ -138,13 +179,75 @@ impl Change {
     /// Returns what this adds to the balance.
     pub fn get_amount(self) -> i64 {
         match self {
-            Change::Transfer { amount, .. } | Change::Interest { amount } => amount,
-            Change::Opened { .. } | Change::LimitChanged { .. } => 0,
+            Change::Transfer { amount, .. }
+            | Change::Interest { amount }
+            | Change::HoldPosted { amount, .. }
+            | Change::Moved { amount, .. } => amount,
+            Change::Opened { .. }
+            | Change::LimitChanged { .. }
+            | Change::Reserved { .. }
+            | Change::Voided { .. }
+            | Change::Expired { .. }
+            | Change::FreezeChanged { .. }
+            | Change::Closed => 0,
+        }
+    }
+
+    /// Returns the other account of a transfer or a hold.
+    pub fn get_counterparty(self) -> Option<AccountId> {
+        match self {
+            Change::Transfer { counterparty, .. }
+            | Change::Reserved { counterparty, .. }
+            | Change::HoldPosted { counterparty, .. }
+            | Change::Voided { counterparty, .. }
+            | Change::Expired { counterparty, .. }
+            | Change::Moved { counterparty, .. } => Some(counterparty),
+            _ => None,
+        }
+    }
+
+    pub fn get_hold(self) -> Option<HoldId> {
+        match self {
+            Change::Reserved { hold, .. }
+            | Change::HoldPosted { hold, .. }
+            | Change::Voided { hold, .. }
+            | Change::Expired { hold, .. } => Some(hold),
+            _ => None,
+        }
+    }
+
+    /// Returns the entry's `kind`.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Change::Transfer { .. } => "transfer",
+            Change::Interest { .. } => "interest",
+            Change::Opened { .. } => "opened",
+            Change::LimitChanged { .. } => "limit_changed",
+            Change::Reserved { .. } => "reserved",
+            Change::HoldPosted { .. } => "hold_posted",
+            Change::Voided { .. } => "voided",
+            Change::Expired { .. } => "expired",
+            Change::Moved { .. } => "moved",
+            Change::FreezeChanged { .. } => "freeze_changed",
+            Change::Closed => "closed",
         }
     }
 }
 
 impl StatementPage {
+    /// Turns each later kind of entry into a transfer, or removes it if it changes no balance.
+    pub fn convert_to_first_version(&mut self) {
+        self.entries.retain_mut(|StatementEntry { change, .. }| {
+            if let Change::HoldPosted { amount, counterparty, .. }
+            | Change::Moved { amount, counterparty } = *change
+            {
+                *change = Change::Transfer { amount, counterparty };
+            }
+            change.get_amount() != 0
+                || matches!(change, Change::Opened { .. } | Change::LimitChanged { .. })
+        });
+    }
+
     pub fn get_closing_balance(&self) -> i64 {
         self.entries.last().map_or(self.opening_balance, |entry| entry.balance)
     }

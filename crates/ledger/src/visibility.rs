@@ -1,9 +1,7 @@
 //! What a bank may read of the transactions that others submitted.
 //!
-//! It reads the posted credits to its accounts, their opening and their limits, and posted interest
-//! runs, which change its balances.
-//! The submitter owns every debit account. Owners never change, so each answer is the same at every
-//! later position.
+//! It reads the posted operations that name one of its accounts or itself, and posted interest runs,
+//! which may change its balances. Owners never change, so each answer is the same at every later position.
 
 use lanecast_protocol::{ClientId, ResultCode, Transaction};
 
@@ -32,13 +30,27 @@ pub(crate) fn visit_readers(
         Ok(
             Operation::Transfer { credit: account, .. }
             | Operation::OpenAccounts { first: account, .. }
-            | Operation::SetLimit { account, .. },
+            | Operation::OpenCurrencyAccounts { first: account, .. }
+            | Operation::Reserve { credit: account, .. }
+            | Operation::ReserveExchange { credit: account, .. }
+            | Operation::SetLimit { account, .. }
+            | Operation::FreezeAccount { account, .. }
+            | Operation::CloseAccount { account },
         ) => visit_owner(account),
+        // Each leg of an exchange credits the other's payer, so one leg names both banks.
+        Ok(
+            Operation::Post { debit, credit, .. }
+            | Operation::Void { debit, credit, .. }
+            | Operation::Expire { debit, credit, .. }
+            | Operation::MoveBalance { debit, credit, .. }
+            | Operation::PostExchange { legs: [Leg { debit, credit, .. }, _], .. },
+        ) => [debit, credit].into_iter().for_each(visit_owner),
+        Ok(Operation::FreezeBank { owner, .. }) => visit(owner),
         Ok(Operation::MultiTransfer { legs }) => {
             legs.iter().for_each(|leg| visit_owner(leg.credit))
         }
-        Ok(Operation::InterestRun { .. }) => return false,
-        Err(_) => {}
+        Ok(Operation::InterestRun { .. } | Operation::CurrencyInterestRun { .. }) => return false,
+        Ok(Operation::Cancel {}) | Err(_) => {}
     }
     true
 }

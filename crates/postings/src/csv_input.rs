@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use crate::csv_cells::Cells;
 use crate::field::Field;
-use crate::posting::Fields;
+use crate::posting::{Fields, OPERATION_NAMES};
 use crate::spreadsheet::{APOSTROPHE_ENCODING, describe_altered_id, get_excess_digits};
 use crate::text::{quote_excerpt, truncate_text};
 use crate::{InvalidPosting, ReadOptions, TRANSACTION_COLUMNS};
@@ -46,8 +46,7 @@ pub(crate) fn is_header(cells: &Cells) -> bool {
 /// it has two integer cells, as two accounts are, or the name of an operation.
 pub(crate) fn resembles_posting(line: &str) -> bool {
     let is_integer = |cell: &&str| cell.trim().trim_matches('"').parse::<u64>().is_ok();
-    let names = ["transfer", "multi_transfer", "open_accounts", "set_limit", "interest_run"];
-    let is_operation = |cell| names.iter().any(|name| is_same_name(cell, name));
+    let is_operation = |cell| OPERATION_NAMES.iter().any(|name| is_same_name(cell, name));
     line.split(SEPARATORS).filter(is_integer).count() >= 2
         || line.contains("[{")
         || (line.contains(SEPARATORS) && line.split(SEPARATORS).any(is_operation))
@@ -96,8 +95,12 @@ impl Header {
             unnamed_indexes: Vec::new(),
         };
         let export_names = if header.client_id_index.is_some() { TRANSACTION_COLUMNS } else { &[] };
+        // A file without this column has only transfers, which cannot state a currency.
+        let has_operations = find_column(cells, Field::Operation.get_name()).is_some();
+        let known =
+            Field::ALL.iter().filter(|field| has_operations || !field.is_of_second_version());
         for (index, cell) in cells.iter().enumerate() {
-            match Field::ALL.iter().find(|field| is_same_name(cell, field.get_name())) {
+            match known.clone().find(|field| is_same_name(cell, field.get_name())) {
                 Some(&field) if header.find_index(field).is_some() => {
                     return Err(format!("the header has the column {field} twice"));
                 }
@@ -149,6 +152,7 @@ impl Header {
         options: &ReadOptions,
         fields: &mut Fields<'a>,
     ) -> Result<(), InvalidPosting> {
+        fields.ignores_unknown_fields = options.ignores_unknown_fields;
         // Even an empty extra cell is an error: `1,250,` may be the amount 1250 without a memo.
         if cells.get_count() != self.cell_count {
             let (actual, expected, separator) =
@@ -194,6 +198,7 @@ impl Header {
         let encoding_index = match field {
             Field::TransactionId => self.find_index(Field::TransactionIdEncoding),
             Field::Memo => self.find_index(Field::MemoEncoding),
+            Field::Reason => self.find_index(Field::ReasonEncoding),
             _ => None,
         };
         encoding_index.is_some_and(|index| cells.get_cell(index).trim() == APOSTROPHE_ENCODING)
@@ -207,7 +212,10 @@ impl Header {
             return text.into();
         }
         match (column.field, cell.trim()) {
-            (Field::TransactionIdEncoding | Field::MemoEncoding, APOSTROPHE_ENCODING) => "".into(),
+            (
+                Field::TransactionIdEncoding | Field::MemoEncoding | Field::ReasonEncoding,
+                APOSTROPHE_ENCODING,
+            ) => "".into(),
             (Field::Operation, name) if name != "transfer" => {
                 name.to_ascii_lowercase().replace([' ', '-'], "_").into()
             }
@@ -231,14 +239,29 @@ impl Header {
         let is_complete = match field {
             // A closing quote may be the first half of a doubled quote.
             Field::Memo | Field::TransactionId => false,
+            Field::Reason => text.is_empty(),
+            Field::Operation if is_same_name(text, "reserve") || is_same_name(text, "post") => {
+                is_quoted
+            }
+            // Only these two operations are valid both with and without the field.
+            Field::Currency | Field::DebitRatePpb if text.is_empty() && !is_quoted => {
+                let name =
+                    self.find_index(Field::Operation).map_or("", |index| cells.get_cell(index));
+                !is_same_name(name, "open_accounts") && !is_same_name(name, "interest_run")
+            }
             // No valid value is the prefix of another.
-            Field::Operation | Field::Legs => true,
+            Field::Operation | Field::Legs | Field::Currency | Field::Frozen => true,
             Field::BusinessDate if text.rsplit('-').next().is_some_and(|day| day.len() == 2) => {
                 true
             }
-            Field::TransactionIdEncoding | Field::MemoEncoding if !text.is_empty() => true,
+            Field::TransactionIdEncoding | Field::MemoEncoding | Field::ReasonEncoding
+                if !text.is_empty() =>
+            {
+                true
+            }
             Field::TransactionIdEncoding => is_quoted || !may_be_encoded(Field::TransactionId),
             Field::MemoEncoding => is_quoted || !may_be_encoded(Field::Memo),
+            Field::ReasonEncoding => is_quoted || !may_be_encoded(Field::Reason),
             // A row whose operation requires this number is invalid without it.
             _ => is_quoted || text.is_empty(),
         };
@@ -274,9 +297,21 @@ impl Header {
 impl Column {
     /// Refuses an ID or account number that a spreadsheet has probably altered.
     fn check_unaltered(&mut self, text: &str) -> Result<(), InvalidPosting> {
-        use Field::{Account, Credit, Debit, First, FundingAccount, TransactionId};
+        use Field::{
+            Account, CounterAccount, Credit, Debit, First, FundingAccount, Hold, TransactionId,
+        };
         let field = self.field;
-        if !matches!(field, TransactionId | Debit | Credit | First | Account | FundingAccount) {
+        if !matches!(
+            field,
+            TransactionId
+                | Debit
+                | Credit
+                | First
+                | Account
+                | FundingAccount
+                | CounterAccount
+                | Hold
+        ) {
             return Ok(());
         }
         let description = match get_excess_digits(text) {

@@ -35,6 +35,15 @@ pub const TRANSACTION_COLUMNS: &[&str] = &[
     "transaction_id_encoding",
     "memo_encoding",
     "time",
+    "hold",
+    "timeout_ms",
+    "counter_account",
+    "counter_amount",
+    "currency",
+    "debit_rate_ppb",
+    "frozen",
+    "reason",
+    "reason_encoding",
 ];
 
 pub struct CsvWriter<W: Write> {

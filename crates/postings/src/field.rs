@@ -43,11 +43,25 @@ define_fields! {
     FundingAccount = "funding_account",
     TransactionIdEncoding = "transaction_id_encoding",
     MemoEncoding = "memo_encoding",
+    Hold = "hold",
+    TimeoutMs = "timeout_ms",
+    CounterAccount = "counter_account",
+    CounterAmount = "counter_amount",
+    Currency = "currency",
+    DebitRatePpb = "debit_rate_ppb",
+    Frozen = "frozen",
+    Reason = "reason",
+    ReasonEncoding = "reason_encoding",
 }
 
 impl Field {
     pub fn get_name(self) -> &'static str {
         Field::NAMES[self as usize]
+    }
+
+    /// Returns whether rule version 2 has added it. Earlier files may have a column of that name to ignore.
+    pub fn is_of_second_version(self) -> bool {
+        (Field::Hold as usize..=Field::ReasonEncoding as usize).contains(&(self as usize))
     }
 
     pub fn build_error(self, message: String) -> InvalidPosting {

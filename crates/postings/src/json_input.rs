@@ -42,6 +42,7 @@ pub(crate) fn read_json_fields<'a>(
     options: &ReadOptions,
     fields: &mut Fields<'a>,
 ) -> Result<(), InvalidPosting> {
+    fields.ignores_unknown_fields = options.ignores_unknown_fields;
     let mut deserializer = serde_json::Deserializer::from_str(json);
     let visitor =
         FieldVisitor { options, fields, is_seen: [false; _], has_position: false, client_id: None };

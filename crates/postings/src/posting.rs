@@ -3,15 +3,34 @@
 use std::borrow::Cow;
 use std::str::FromStr;
 
-use lanecast_ledger::{AccountId, Leg, Operation};
+use lanecast_ledger::{AccountId, Currency, Frozen, HoldId, Leg, Operation};
 use lanecast_protocol::limits::TRANSACTION_ID_BYTES_MAX;
-use lanecast_protocol::{ClientId, Refusal};
+use lanecast_protocol::{ClientId, Refusal, RuleVersion};
 use serde_json::value::RawValue;
 
 use crate::MajorUnits;
 use crate::field::Field;
 use crate::json_input::{describe_json_error, read_json_fields};
 use crate::text::quote_excerpt;
+
+pub(crate) const OPERATION_NAMES: [&str; 16] = [
+    "transfer",
+    "multi_transfer",
+    "reserve",
+    "post",
+    "void",
+    "expire",
+    "reserve_exchange",
+    "post_exchange",
+    "cancel",
+    "open_accounts",
+    "set_limit",
+    "interest_run",
+    "freeze_account",
+    "freeze_bank",
+    "move_balance",
+    "close_account",
+];
 
 /// A transaction within the size limits, ready to be submitted.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,6 +91,8 @@ pub(crate) struct Fields<'a> {
     texts: [Option<Cow<'a, str>>; Field::NAMES.len()],
     /// Whether a JSON number above 2^53 - 1 is an error.
     pub requires_safe_numbers: bool,
+    /// Whether an operation of rule version 1 ignores the fields of version 2, as it does unknown ones.
+    pub ignores_unknown_fields: bool,
     major_units: Option<MajorUnits>,
 }
 
@@ -122,12 +143,40 @@ impl<'a> Fields<'a> {
                 Operation::Transfer { debit, credit, amount }
             }
             "multi_transfer" => Operation::MultiTransfer { legs: self.take_legs()? },
-            "open_accounts" => Operation::OpenAccounts {
-                first: AccountId(self.take_integer(Field::First)?),
-                count: self.take_integer(Field::Count)?,
-                owner: ClientId(self.take_integer(Field::Owner)?),
-                overdraft_limit: self.take_amount(Field::OverdraftLimit)?,
+            "reserve" | "reserve_exchange" => self.take_reservation(name != "reserve")?,
+            "post" => {
+                let Leg { debit, credit, amount } = self.take_leg()?;
+                Operation::Post { debit, credit, amount, hold: self.take_hold()? }
+            }
+            "post_exchange" => Operation::PostExchange {
+                hold: self.take_hold()?,
+                legs: self.take_legs()?.try_into().map_err(|legs: Vec<_>| {
+                    Field::Legs.build_error(format!("legs has {} elements; expected 2", legs.len()))
+                })?,
             },
+            "void" | "expire" => {
+                let debit = AccountId(self.take_integer(Field::Debit)?);
+                let (credit, hold) =
+                    (AccountId(self.take_integer(Field::Credit)?), self.take_hold()?);
+                match &*name {
+                    "void" => Operation::Void { debit, credit, hold },
+                    _ => Operation::Expire { debit, credit, hold },
+                }
+            }
+            "cancel" => Operation::Cancel {},
+            "freeze_account" => Operation::FreezeAccount {
+                account: AccountId(self.take_integer(Field::Account)?),
+                frozen: self.take_frozen()?,
+            },
+            "freeze_bank" => Operation::FreezeBank {
+                owner: ClientId(self.take_integer(Field::Owner)?),
+                frozen: self.take_frozen()?,
+            },
+            "move_balance" => self.take_balance_move()?,
+            "close_account" => {
+                Operation::CloseAccount { account: AccountId(self.take_integer(Field::Account)?) }
+            }
+            "open_accounts" => self.take_opening()?,
             "set_limit" => Operation::SetLimit {
                 account: AccountId(self.take_integer(Field::Account)?),
                 overdraft_limit: self.take_amount(Field::OverdraftLimit)?,
@@ -135,14 +184,80 @@ impl<'a> Fields<'a> {
             "interest_run" => self.take_interest_run()?,
             _ => {
                 return Err(Field::Operation.build_error(format!(
-                    "unknown operation {}; expected transfer, multi_transfer, open_accounts, \
-                     set_limit or interest_run",
-                    quote_excerpt(&name)
+                    "unknown operation {}; expected {}",
+                    quote_excerpt(&name),
+                    OPERATION_NAMES.join(", ")
                 )));
             }
         };
+        if self.ignores_unknown_fields && operation.get_rule_version() == RuleVersion::FIRST {
+            let fields = Field::ALL.iter().filter(|field| field.is_of_second_version());
+            fields.for_each(|&field| self.texts[field as usize] = None);
+        }
         self.require_all_used(&name)?;
         Ok(operation)
+    }
+
+    fn take_reservation(&mut self, is_exchange: bool) -> Result<Operation, InvalidPosting> {
+        let Leg { debit, credit, amount } = self.take_leg()?;
+        let (hold, timeout_ms) = (self.take_hold()?, self.take_integer(Field::TimeoutMs)?);
+        if !is_exchange {
+            return Ok(Operation::Reserve { debit, credit, amount, hold, timeout_ms });
+        }
+        Ok(Operation::ReserveExchange {
+            debit,
+            credit,
+            amount,
+            hold,
+            timeout_ms,
+            counter_account: AccountId(self.take_integer(Field::CounterAccount)?),
+            counter_amount: self.take_amount(Field::CounterAmount)?,
+        })
+    }
+
+    fn take_opening(&mut self) -> Result<Operation, InvalidPosting> {
+        let first = AccountId(self.take_integer(Field::First)?);
+        let (count, owner) =
+            (self.take_integer(Field::Count)?, ClientId(self.take_integer(Field::Owner)?));
+        let overdraft_limit = self.take_amount(Field::OverdraftLimit)?;
+        Ok(match self.take_currency()? {
+            Currency::NONE => Operation::OpenAccounts { first, count, owner, overdraft_limit },
+            currency => {
+                Operation::OpenCurrencyAccounts { first, count, owner, overdraft_limit, currency }
+            }
+        })
+    }
+
+    fn take_balance_move(&mut self) -> Result<Operation, InvalidPosting> {
+        let (Leg { debit, credit, amount }, text) =
+            (self.take_leg()?, self.take_text(Field::Reason)?);
+        let bytes = self.decode_bytes(Field::Reason, text, Field::ReasonEncoding)?;
+        let reason = String::from_utf8(bytes.into())
+            .map_err(|_| Field::Reason.build_error("reason is not UTF-8".to_owned()))?;
+        Ok(Operation::MoveBalance { debit, credit, amount, reason })
+    }
+
+    fn take_hold(&mut self) -> Result<HoldId, InvalidPosting> {
+        self.take_integer(Field::Hold).map(HoldId)
+    }
+
+    fn take_currency(&mut self) -> Result<Currency, InvalidPosting> {
+        let Some(text) = self.texts[Field::Currency as usize].take() else {
+            return Ok(Currency::NONE);
+        };
+        text.to_ascii_uppercase().parse().map_err(|_| {
+            let text = quote_excerpt(&text);
+            Field::Currency.build_error(format!("currency {text} is not three letters, like EUR"))
+        })
+    }
+
+    fn take_frozen(&mut self) -> Result<Frozen, InvalidPosting> {
+        let text = self.take_text(Field::Frozen)?;
+        let is_match = |frozen: &Frozen| frozen.get_name().eq_ignore_ascii_case(&text);
+        Frozen::ALL.into_iter().find(is_match).ok_or_else(|| {
+            let text = quote_excerpt(&text);
+            Field::Frozen.build_error(format!("frozen {text} is not debits, credits, both or none"))
+        })
     }
 
     fn take_interest_run(&mut self) -> Result<Operation, InvalidPosting> {
@@ -153,10 +268,22 @@ impl<'a> Fields<'a> {
                 "business_date {date} is not YYYY-MM-DD from 1970-01-01 to 2149-06-06"
             ))
         })?;
-        Ok(Operation::InterestRun {
-            rate_ppb: self.take_integer(Field::RatePpb)?,
-            business_date,
-            funding_account: AccountId(self.take_integer(Field::FundingAccount)?),
+        let rate_ppb = self.take_integer(Field::RatePpb)?;
+        let funding_account = AccountId(self.take_integer(Field::FundingAccount)?);
+        let has_debit_rate = self.texts[Field::DebitRatePpb as usize].is_some();
+        let debit_rate_ppb =
+            if has_debit_rate { self.take_integer(Field::DebitRatePpb)? } else { rate_ppb };
+        Ok(match self.take_currency()? {
+            Currency::NONE if !has_debit_rate => {
+                Operation::InterestRun { rate_ppb, business_date, funding_account }
+            }
+            currency => Operation::CurrencyInterestRun {
+                rate_ppb,
+                business_date,
+                funding_account,
+                debit_rate_ppb,
+                currency,
+            },
         })
     }
 
@@ -192,11 +319,11 @@ impl<'a> Fields<'a> {
         let text = self.take_text(field)?;
         text.parse().ok().filter(|_| !text.starts_with('+')).ok_or_else(|| {
             let expected = match field {
-                Field::Amount | Field::OverdraftLimit => {
+                Field::Amount | Field::CounterAmount | Field::OverdraftLimit => {
                     "an unsigned 64-bit integer of minor units (1250 for 12.50)"
                 }
-                Field::Count | Field::Owner => "an unsigned 32-bit integer",
-                Field::RatePpb => "a signed 32-bit integer",
+                Field::Count | Field::Owner | Field::TimeoutMs => "an unsigned 32-bit integer",
+                Field::RatePpb | Field::DebitRatePpb => "a signed 32-bit integer",
                 _ => "an unsigned 64-bit integer",
             };
             let text = quote_excerpt(&text);

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use lanecast_ledger::{
-    AccountBalance, BusinessDate, Change, Leg, Operation, StatementEntry, get_result_name,
+    AccountBalance, BusinessDate, Change, Currency, Leg, Operation, StatementEntry, get_result_name,
 };
 use lanecast_protocol::{CommitTime, IdStatus, Position, ResultCode, SubmitStatus, Transaction};
 use serde::ser::{Serialize, SerializeMap, Serializer};
@@ -44,6 +44,12 @@ impl From<Position> for Value<'_> {
 impl From<CommitTime> for Value<'_> {
     fn from(time: CommitTime) -> Self {
         Value::Time(time)
+    }
+}
+
+impl From<Currency> for Value<'_> {
+    fn from(currency: Currency) -> Self {
+        (currency != Currency::NONE).then(|| Value::Text(currency.to_string().into())).into()
     }
 }
 
@@ -124,7 +130,11 @@ impl<'a> Record<'a> {
             ("result", result.into()),
         ]);
         match Operation::decode(transaction.payload) {
-            Ok((operation, memo)) => record.push_operation(operation, memo),
+            Ok((operation, memo)) => {
+                let fields = &transaction.payload[..transaction.payload.len() - memo.len()];
+                record.push_operation(operation, fields);
+                record.0.extend((!memo.is_empty()).then_some(("memo", Value::Bytes(memo))));
+            }
             Err(_) => record.0.extend([
                 ("operation", Value::Null),
                 ("payload_hex", Value::Text(hex::encode(transaction.payload).into())),
@@ -134,82 +144,157 @@ impl<'a> Record<'a> {
         record
     }
 
-    /// `account`, `owner`, `balance` and `overdraft_limit`.
+    /// `account`, `owner`, `balance`, `overdraft_limit`, `currency`, `reserved`, `available`, `frozen` and `status`.
     pub fn from_balance(balance: AccountBalance) -> Self {
         Record(vec![
             ("account", balance.account.0.into()),
             ("owner", Value::Integer32(balance.owner.0.into())),
             ("balance", Value::Integer64(balance.balance.into())),
             ("overdraft_limit", balance.overdraft_limit.into()),
+            ("currency", balance.currency.into()),
+            ("reserved", balance.reserved.into()),
+            ("available", Value::Integer64(balance.compute_available())),
+            ("frozen", Value::Name(balance.frozen.get_name())),
+            ("status", Value::Name(if balance.is_closed { "closed" } else { "open" })),
         ])
     }
 
-    /// `position`, `time`, `kind`, `amount`, `balance`, `counterparty`, `overdraft_limit`, `client_id`
-    /// and `transaction_id`.
+    /// `position`, `time`, `kind`, `amount`, `balance`, `counterparty`, `overdraft_limit`, `client_id`,
+    /// `transaction_id`, `hold`, `hold_amount` and `frozen`.
     pub fn from_statement_entry(entry: &'a StatementEntry) -> Self {
-        let (kind, counterparty, overdraft_limit) = match entry.change {
-            Change::Transfer { counterparty, .. } => ("transfer", Some(counterparty.0), None),
-            Change::Interest { .. } => ("interest", None, None),
-            Change::Opened { overdraft_limit } => ("opened", None, Some(overdraft_limit)),
-            Change::LimitChanged { overdraft_limit } => {
-                ("limit_changed", None, Some(overdraft_limit))
+        let [mut overdraft_limit, mut hold_amount, mut frozen] = [const { Value::Null }; 3];
+        match entry.change {
+            Change::Opened { overdraft_limit: limit }
+            | Change::LimitChanged { overdraft_limit: limit } => overdraft_limit = limit.into(),
+            Change::Reserved { hold_amount: amount, .. } => {
+                hold_amount = Value::Integer64(amount.into());
             }
-        };
+            Change::FreezeChanged { frozen: value } => frozen = Value::Name(value.get_name()),
+            _ => {}
+        }
         Record(vec![
             ("position", entry.position.into()),
             ("time", entry.time.into()),
-            ("kind", Value::Name(kind)),
+            ("kind", Value::Name(entry.change.get_name())),
             ("amount", Value::Integer64(entry.change.get_amount().into())),
             ("balance", Value::Integer64(entry.balance.into())),
-            ("counterparty", counterparty.into()),
-            ("overdraft_limit", overdraft_limit.into()),
+            ("counterparty", entry.change.get_counterparty().map(|account| account.0).into()),
+            ("overdraft_limit", overdraft_limit),
             ("client_id", Value::Integer32(entry.client_id.0.into())),
             ("transaction_id", Value::Bytes(&entry.transaction_id)),
+            ("hold", entry.change.get_hold().map(|hold| hold.0).into()),
+            ("hold_amount", hold_amount),
+            ("frozen", frozen),
         ])
     }
 
-    /// Appends `operation`, its fields, and `memo` unless it is empty.
-    pub fn push_operation(&mut self, operation: Operation, memo: &'a [u8]) {
-        let mut push_values = |name, values: &[_]| {
-            self.0.push(("operation", Value::Name(name)));
-            self.0.extend_from_slice(values);
-        };
+    /// Appends the name and the fields of `operation`, whose binary form is `bytes`.
+    fn push_operation(&mut self, operation: Operation, bytes: &'a [u8]) {
+        let values = &mut self.0;
+        values.push(("operation", Value::Name(get_operation_name(&operation))));
         match operation {
-            Operation::OpenAccounts { first, count, owner, overdraft_limit } => push_values(
-                "open_accounts",
-                &[
+            Operation::Transfer { debit, credit, amount }
+            | Operation::Reserve { debit, credit, amount, .. }
+            | Operation::ReserveExchange { debit, credit, amount, .. }
+            | Operation::Post { debit, credit, amount, .. }
+            | Operation::MoveBalance { debit, credit, amount, .. } => {
+                values.extend(list_leg_values(&Leg { debit, credit, amount }));
+            }
+            Operation::Void { debit, credit, .. } | Operation::Expire { debit, credit, .. } => {
+                values.extend([("debit", debit.0.into()), ("credit", credit.0.into())]);
+            }
+            Operation::MultiTransfer { legs } => return values.push(("legs", Value::Legs(legs))),
+            Operation::PostExchange { legs, .. } => values.push(("legs", Value::Legs(legs.into()))),
+            Operation::OpenAccounts { first, count, owner, overdraft_limit }
+            | Operation::OpenCurrencyAccounts { first, count, owner, overdraft_limit, .. } => {
+                values.extend([
                     ("first", first.0.into()),
                     ("count", Value::Integer32(count.into())),
                     ("owner", Value::Integer32(owner.0.into())),
                     ("overdraft_limit", overdraft_limit.into()),
-                ],
-            ),
-            Operation::Transfer { debit, credit, amount } => {
-                push_values("transfer", &list_leg_values(&Leg { debit, credit, amount }));
+                ]);
             }
-            Operation::MultiTransfer { legs } => {
-                push_values("multi_transfer", &[("legs", Value::Legs(legs))]);
-            }
-            Operation::SetLimit { account, overdraft_limit } => push_values(
-                "set_limit",
-                &[("account", account.0.into()), ("overdraft_limit", overdraft_limit.into())],
-            ),
-            Operation::InterestRun { rate_ppb, business_date, funding_account } => push_values(
-                "interest_run",
-                &[
+            Operation::InterestRun { rate_ppb, business_date, funding_account }
+            | Operation::CurrencyInterestRun { rate_ppb, business_date, funding_account, .. } => {
+                values.extend([
                     ("rate_ppb", Value::Integer32(rate_ppb.into())),
                     ("business_date", Value::Date(business_date)),
                     ("funding_account", funding_account.0.into()),
-                ],
-            ),
+                ]);
+            }
+            Operation::SetLimit { account, .. }
+            | Operation::FreezeAccount { account, .. }
+            | Operation::CloseAccount { account } => values.push(("account", account.0.into())),
+            Operation::FreezeBank { owner, .. } => {
+                values.push(("owner", Value::Integer32(owner.0.into())));
+            }
+            Operation::Cancel {} => {}
         }
-        if !memo.is_empty() {
-            self.0.push(("memo", Value::Bytes(memo)));
+        self.push_last_fields(&operation, bytes);
+    }
+
+    /// Appends the fields that follow those which `operation` shares with its kind.
+    fn push_last_fields(&mut self, operation: &Operation, bytes: &'a [u8]) {
+        let values = &mut self.0;
+        match *operation {
+            Operation::Reserve { hold, timeout_ms, .. }
+            | Operation::ReserveExchange { hold, timeout_ms, .. } => {
+                values.push(("hold", hold.0.into()));
+                values.push(("timeout_ms", Value::Integer32(timeout_ms.into())));
+                if let Operation::ReserveExchange { counter_account, counter_amount, .. } =
+                    *operation
+                {
+                    values.push(("counter_account", counter_account.0.into()));
+                    values.push(("counter_amount", counter_amount.into()));
+                }
+            }
+            Operation::Post { hold, .. }
+            | Operation::PostExchange { hold, .. }
+            | Operation::Void { hold, .. }
+            | Operation::Expire { hold, .. } => values.push(("hold", hold.0.into())),
+            Operation::MoveBalance { ref reason, .. } => {
+                values.push(("reason", Value::Bytes(&bytes[bytes.len() - reason.len()..])));
+            }
+            Operation::OpenCurrencyAccounts { currency, .. } => {
+                values.push(("currency", currency.into()));
+            }
+            Operation::CurrencyInterestRun { debit_rate_ppb, currency, .. } => {
+                values.push(("debit_rate_ppb", Value::Integer32(debit_rate_ppb.into())));
+                values.push(("currency", currency.into()));
+            }
+            Operation::SetLimit { overdraft_limit, .. } => {
+                values.push(("overdraft_limit", overdraft_limit.into()));
+            }
+            Operation::FreezeAccount { frozen, .. } | Operation::FreezeBank { frozen, .. } => {
+                values.push(("frozen", Value::Name(frozen.get_name())));
+            }
+            _ => {}
         }
     }
 
     pub fn into_json(self, style: IntegerStyle) -> JsonRecord<'a> {
         JsonRecord { record: self, style }
+    }
+}
+
+fn get_operation_name(operation: &Operation) -> &'static str {
+    match operation {
+        Operation::Transfer { .. } => "transfer",
+        Operation::MultiTransfer { .. } => "multi_transfer",
+        Operation::Reserve { .. } => "reserve",
+        Operation::Post { .. } => "post",
+        Operation::Void { .. } => "void",
+        Operation::Expire { .. } => "expire",
+        Operation::ReserveExchange { .. } => "reserve_exchange",
+        Operation::PostExchange { .. } => "post_exchange",
+        Operation::Cancel { .. } => "cancel",
+        Operation::OpenAccounts { .. } | Operation::OpenCurrencyAccounts { .. } => "open_accounts",
+        Operation::SetLimit { .. } => "set_limit",
+        Operation::InterestRun { .. } | Operation::CurrencyInterestRun { .. } => "interest_run",
+        Operation::FreezeAccount { .. } => "freeze_account",
+        Operation::FreezeBank { .. } => "freeze_bank",
+        Operation::MoveBalance { .. } => "move_balance",
+        Operation::CloseAccount { .. } => "close_account",
     }
 }
 

@@ -8,10 +8,12 @@
 //! |---|---|
 //! | Debit of an account | Credit and `set_limit` of that account |
 //! | `set_limit` | Debit and `set_limit` of that account |
+//! | Operation on a hold | Operation on that hold |
 //! | Any but `open_accounts` | `open_accounts` |
-//! | Barrier: `interest_run`, or `open_accounts` that overlaps an earlier one | Posting |
+//! | Barrier: `interest_run`, a freeze, `move_balance`, `close_account`, or `open_accounts` that overlaps an earlier one | Posting |
 //! | Any | Barrier |
 //!
+//! A reservation counts as a debit, and the end of a hold as a credit of both of its accounts.
 //! In a sequential schedule, every posting is a barrier.
 //!
 //! A posting that fails, or is withheld, withholds all later postings that depend on it. Failures are
@@ -25,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry as MapEntry;
-use lanecast_ledger::Operation;
+use lanecast_ledger::{AccountId, HoldId, Operation};
 
 use crate::Posting;
 
@@ -46,6 +48,7 @@ enum Access {
     Credit,
     Debit,
     SetLimit,
+    Hold,
     Open,
     Barrier,
 }
@@ -60,8 +63,14 @@ struct Entry {
 }
 
 impl Entry {
-    /// Calls `visit` with each access and its account, which is 0 for `Open` and `Barrier`.
+    /// Calls `visit` with each access and its account, which is 0 for `Open` and `Barrier`, and for `Hold`
+    /// a hash of the hold. A collision only adds a dependency.
     fn visit_claims(&self, mut visit: impl FnMut(Access, u64)) {
+        let mut visit_hold = |debit: &AccountId, hold: &HoldId, credit: Option<&AccountId>| {
+            visit(Access::Hold, debit.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ hold.0);
+            visit(if credit.is_some() { Access::Credit } else { Access::Debit }, debit.0);
+            credit.into_iter().for_each(|credit| visit(Access::Credit, credit.0));
+        };
         match &self.operation {
             _ if self.is_barrier => visit(Access::Barrier, 0),
             Operation::Transfer { debit, credit, .. } => {
@@ -73,8 +82,19 @@ impl Entry {
                 visit(Access::Credit, leg.credit.0);
             }),
             Operation::SetLimit { account, .. } => visit(Access::SetLimit, account.0),
-            Operation::OpenAccounts { .. } => visit(Access::Open, 0),
-            Operation::InterestRun { .. } => unreachable!("an interest run is a barrier"),
+            Operation::OpenAccounts { .. } | Operation::OpenCurrencyAccounts { .. } => {
+                visit(Access::Open, 0);
+            }
+            Operation::Reserve { debit, hold, .. }
+            | Operation::ReserveExchange { debit, hold, .. } => visit_hold(debit, hold, None),
+            Operation::Post { debit, credit, hold, .. }
+            | Operation::Void { debit, credit, hold }
+            | Operation::Expire { debit, credit, hold } => visit_hold(debit, hold, Some(credit)),
+            Operation::PostExchange { hold, legs } => {
+                legs.iter().for_each(|leg| visit_hold(&leg.debit, hold, Some(&leg.credit)));
+            }
+            Operation::Cancel {} => {}
+            operation => unreachable!("{operation:?} is a barrier"),
         }
     }
 
@@ -86,6 +106,7 @@ impl Entry {
             let conflicts: &[_] = match access {
                 Access::Debit => &[Access::Credit, Access::SetLimit],
                 Access::SetLimit => &[Access::Debit, Access::SetLimit],
+                Access::Hold => &[Access::Hold],
                 Access::Credit => &[],
                 Access::Open | Access::Barrier => return,
             };
@@ -100,7 +121,7 @@ impl Entry {
 struct EntryIndex {
     entries: BTreeMap<u64, Entry>,
     /// For each `Access`, the `(account, tag)` of all entries.
-    claims: [BTreeSet<(u64, u64)>; 5],
+    claims: [BTreeSet<(u64, u64)>; 6],
 }
 
 impl EntryIndex {
@@ -177,8 +198,17 @@ impl Schedule {
         let (operation, _) = Operation::decode(&posting.payload).expect("a posting is valid");
         let is_barrier = match operation {
             _ if self.is_sequential => true,
-            Operation::OpenAccounts { first, count, .. } => !self.insert_open_range(first.0, count),
-            _ => matches!(operation, Operation::InterestRun { .. }),
+            Operation::OpenAccounts { first, count, .. }
+            | Operation::OpenCurrencyAccounts { first, count, .. } => {
+                !self.insert_open_range(first.0, count)
+            }
+            Operation::InterestRun { .. }
+            | Operation::CurrencyInterestRun { .. }
+            | Operation::FreezeAccount { .. }
+            | Operation::FreezeBank { .. }
+            | Operation::MoveBalance { .. }
+            | Operation::CloseAccount { .. } => true,
+            _ => false,
         };
         let entry = Entry { label, operation, is_barrier, waiting_tags: Vec::new() };
         let is_independent = self.first_failure.is_none() && self.is_independent(&entry);
@@ -309,7 +339,8 @@ impl Schedule {
 
     /// Removes `entry` from `open_ranges` and `credit_counts`.
     fn release_claims(&mut self, entry: &Entry) {
-        if let Operation::OpenAccounts { first, .. } = entry.operation
+        if let Operation::OpenAccounts { first, .. } | Operation::OpenCurrencyAccounts { first, .. } =
+            entry.operation
             && !entry.is_barrier
         {
             self.open_ranges.remove(&first.0);

@@ -101,6 +101,19 @@ pub enum Request {
 }
 
 /// A frame from a node to a client.
+impl Request {
+    /// Returns whether a session for a replica's timer transactions may send this.
+    pub fn is_allowed_for_timers(&self) -> bool {
+        match self {
+            Request::Submit { batch, .. } | Request::CheckedSubmit { batch, .. } => {
+                batch.iter().all(|item| item.payload.first() == Some(&crate::TIMER_PAYLOAD_TAG))
+            }
+            Request::Status | Request::CutoffProbe { .. } | Request::EnableReceipts => true,
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     /// A gateway sends this at least once per failure timeout, empty if need be, while a session has attempts

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 use twox_hash::XxHash3_64;
 
-use crate::{ClusterId, IdHour, IdPolicies, IdTime, LaneId, Position, Transaction};
+use crate::{ClusterId, IdHour, IdPolicies, IdTime, LaneId, Position, RuleVersion, Transaction};
 
 /// The keyed 128-bit hash of a (client, transaction ID) pair. Its bits are uniformly distributed,
 /// and clients cannot predict them.
@@ -144,17 +144,32 @@ impl IdHasher {
 }
 
 impl ClusterId {
-    /// Returns the ID of a new cluster: the check value of its random key, and the XXH3 of that value.
-    pub fn from_key_check(key_check: u64) -> ClusterId {
-        let hash = XxHash3_64::oneshot(&key_check.to_be_bytes());
+    /// Returns the ID of a new cluster: the check value of its random key, and the XXH3 of that value. The
+    /// seed of the hash states the ledger's first rule version, which thus reaches every replay and never changes.
+    pub fn from_key_check(key_check: u64, ledger_version: RuleVersion) -> ClusterId {
+        let seed = u64::from(ledger_version.0 - RuleVersion::FIRST.0);
+        let hash = XxHash3_64::oneshot_with_seed(seed, &key_check.to_be_bytes());
         ClusterId((u128::from(key_check) << 64 | u128::from(hash)).to_be_bytes())
     }
 
-    /// Returns the [`IdHasher::compute_key_check`] of the cluster's key, or `None` for the random ID
-    /// that the releases up to 0.2.0 wrote.
-    pub fn get_key_check(self) -> Option<u64> {
+    /// Returns the arguments of `from_key_check`, or `None` for the random ID that the releases up to 0.2.0 wrote.
+    fn decode_fields(self) -> Option<(u64, RuleVersion)> {
+        // Includes the versions of later releases, so that this one refuses to apply their clusters.
+        const LEDGER_VERSION_MAX: u32 = 64;
         let key_check = (u128::from_be_bytes(self.0) >> 64) as u64;
-        (ClusterId::from_key_check(key_check) == self).then_some(key_check)
+        let mut fields = (1..=LEDGER_VERSION_MAX).map(|version| (key_check, RuleVersion(version)));
+        fields.find(|&(key_check, version)| ClusterId::from_key_check(key_check, version) == self)
+    }
+
+    /// Returns the [`IdHasher::compute_key_check`] of the cluster's key, unless the ID is random.
+    pub fn get_key_check(self) -> Option<u64> {
+        self.decode_fields().map(|(key_check, _)| key_check)
+    }
+
+    /// Returns the rule version of the state machine `name` at position 0.
+    pub fn get_initial_rule_version(self, name: &str) -> RuleVersion {
+        let fields = self.decode_fields().filter(|_| name == "ledger");
+        fields.map_or(RuleVersion::FIRST, |(_, version)| version)
     }
 }
 
@@ -165,7 +180,13 @@ mod tests {
     #[test]
     fn cluster_id_states_the_check_value_of_its_key_unless_it_is_random() {
         let key_check = IdHasher::new(&[7; 16]).compute_key_check();
-        assert_eq!(ClusterId::from_key_check(key_check).get_key_check(), Some(key_check));
+        for version in [1, 2, 3].map(RuleVersion) {
+            let id = ClusterId::from_key_check(key_check, version);
+            assert_eq!(id.get_key_check(), Some(key_check));
+            let versions = ["ledger", "other"].map(|name| id.get_initial_rule_version(name));
+            assert_eq!(versions, [version, RuleVersion::FIRST]);
+        }
+        assert_eq!(ClusterId([7; 16]).get_initial_rule_version("ledger"), RuleVersion::FIRST);
         assert_ne!(IdHasher::new(&[6; 16]).compute_key_check(), key_check);
         assert_eq!(ClusterId([7; 16]).get_key_check(), None);
     }

@@ -109,7 +109,7 @@ pub use role_messages::*;
 pub use rule_version::*;
 pub use snapshot::*;
 pub use stage_times::{STAGE_BOUNDS_US, Stage, StageHistogram, StageSample, StageTimes};
-pub use state_machine::{DeferredAnswer, QueryError, StateDigest, StateMachine};
+pub use state_machine::{DeferredAnswer, QueryError, StateDigest, StateMachine, TIMER_PAYLOAD_TAG};
 pub use status::*;
 pub use stored_batch::{BatchFormat, StoredBatch};
 pub use time::Timestamp;

@@ -18,8 +18,9 @@ const MESSAGE_PREFIX: &str = "its binary does not support ";
 pub struct RuleVersion(pub u32);
 
 impl RuleVersion {
-    /// The version at position 0.
     pub const FIRST: RuleVersion = RuleVersion(1);
+    /// The ledger's version at position 0 of a cluster that this release creates.
+    pub const NEW_LEDGER: RuleVersion = RuleVersion(2);
 }
 
 impl Default for RuleVersion {

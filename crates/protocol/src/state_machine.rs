@@ -11,6 +11,9 @@ use crate::{
 /// A hash of a state machine's whole state.
 pub type StateDigest = [u8; 32];
 
+/// The first byte of each payload of [`StateMachine::list_timer_payloads`]. Gateways accept no other from a replica.
+pub const TIMER_PAYLOAD_TAG: u8 = 0xfe;
+
 /// The reason why a state machine does not answer a query.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueryError {
@@ -47,7 +50,8 @@ pub trait StateMachine: Send + 'static {
     }
 
     /// Gives the version for the positions that follow. It is called where a control record raises it,
-    /// and after each `restore_snapshot`, so a snapshot need not hold it. A new state has version 1.
+    /// and after each `restore_snapshot`, so a snapshot need not hold it. A new state has version 1,
+    /// and gets a call with [`crate::ClusterId::get_initial_rule_version`] before position 0.
     fn set_rule_version(&mut self, _version: RuleVersion) {}
 
     /// Reports that `position` holds a control record, and so is in no call of `apply_batch`.
@@ -73,6 +77,13 @@ pub trait StateMachine: Send + 'static {
         batch: &Batch,
         results: &mut Vec<ResultCode>,
     );
+
+    /// Returns a limited number of the payloads that are due at `time`, such as the expiry of a hold. The replica
+    /// submits them as the operator, also on an idle cluster. Each starts with [`TIMER_PAYLOAD_TAG`], and may be
+    /// ordered early, late or repeatedly. `seed` differs between replicas and calls. It must not change the state.
+    fn list_timer_payloads(&mut self, _time: CommitTime, _seed: u64) -> Vec<Vec<u8>> {
+        Vec::new()
+    }
 
     /// Returns the hash of the current state. It runs about four times a second and delays the next
     /// batch, so a large state should maintain it incrementally.

@@ -38,6 +38,8 @@ pub(crate) struct AppliedState<S> {
     position: Position,
     chain: OrderChain,
     rule_version: RuleVersion,
+    /// The version at position 0.
+    pub initial_rule_version: RuleVersion,
     /// What this replica receives of the order.
     pub columns: ColumnSelection,
     /// Stays empty unless `columns` are all.
@@ -53,27 +55,31 @@ pub(crate) struct AppliedState<S> {
 
 impl<S: StateMachine> AppliedState<S> {
     pub fn new(
-        state_machine: S,
+        mut state_machine: S,
         result_file: Arc<dyn DiskFile>,
         stored_samples: Vec<StateSample>,
         config: &ClusterConfig,
         columns: ColumnSelection,
-    ) -> AppliedState<S> {
+    ) -> io::Result<AppliedState<S>> {
+        let rule_version = config.cluster_id.get_initial_rule_version(state_machine.get_name());
+        check_rule_version(&state_machine, rule_version).map_err(io::Error::other)?;
+        state_machine.set_rule_version(rule_version);
         let mut snapshot_samples =
             SampleLog::with_limits(config.get_snapshot_round_count(), STORED_SAMPLE_COUNT_MAX);
         stored_samples.into_iter().for_each(|sample| snapshot_samples.push_sample(sample));
-        AppliedState {
+        Ok(AppliedState {
             state_machine,
             result_log: ResultLog::new(result_file),
             position: Position(0),
             chain: OrderChain::default(),
-            rule_version: RuleVersion::FIRST,
+            rule_version,
+            initial_rule_version: rule_version,
             columns,
             last_batch: Batch::default(),
             recent: RecentBatches::new(config.get_round_duration()),
             snapshot_samples,
             results: Vec::new(),
-        }
+        })
     }
 
     /// Returns the number of applied transactions.
@@ -153,7 +159,8 @@ impl<S: StateMachine> AppliedState<S> {
     /// Returns to position 0. `initial_state` is a snapshot of the state machine there.
     pub fn restore_initial_state(&mut self, mut initial_state: &[u8]) -> io::Result<()> {
         self.state_machine.restore_snapshot(&mut initial_state)?;
-        (self.position, self.chain, self.rule_version) = Default::default();
+        (self.position, self.chain) = Default::default();
+        self.rule_version = self.initial_rule_version;
         self.state_machine.set_rule_version(self.rule_version);
         self.recent.clear_batches();
         self.result_log.restore_end(self.position, 0..0, &[]);

@@ -32,6 +32,7 @@ pub use applied_state::AppliedBatch;
 pub use cursor_table::{CURSOR_COUNT_MAX, CursorList};
 pub use field_file::FieldFile;
 pub use forwarder::Forwarder;
+pub use replica::timers::TimerOutcome;
 pub use replica::{Replica, ReplicaHost};
 pub use role_core::{Relay, ReplicaCompletion, ReplicaEffects};
 pub use snapshot::{DiskCompletion, DiskTask, SnapshotOptions, SnapshotStore};

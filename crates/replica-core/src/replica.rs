@@ -22,6 +22,7 @@ pub(crate) mod retention_reports;
 mod sessions;
 mod snapshot_service;
 mod standing_service;
+pub(crate) mod timers;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -125,6 +126,7 @@ pub struct Replica<S> {
     index_service: IndexService,
     base_snapshot: BaseSnapshot,
     cursor_copy: CursorCopy,
+    timers: timers::TimerState,
     /// Whether the last entries that were applied together were small.
     is_lightly_loaded: bool,
     /// A buffer that is reused for each pass.
@@ -155,7 +157,7 @@ impl<S: StateMachine> Replica<S> {
             store.sample_file.load_samples(),
             &config,
             columns,
-        );
+        )?;
         let (catalog, fallback) = Catalog::load(store, &mut state)?;
         let start = catalog.get_latest().map_or(StreamCursor::new(config.lanes.len()), Into::into);
         state.record_snapshot_sample(start.order_point.round);
@@ -184,6 +186,7 @@ impl<S: StateMachine> Replica<S> {
         let mut replica = Replica {
             result_repair: ResultRepair::default(),
             cursor_copy: CursorCopy::default(),
+            timers: Default::default(),
             index_service: IndexService::new(first_stream_id),
             base_snapshot: BaseSnapshot::new(config.get_epoch()),
             forwarder: Forwarder::with_columns(

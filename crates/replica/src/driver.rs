@@ -23,6 +23,7 @@ use crate::cursor_file::CursorFile;
 use crate::frontier_file::FrontierFile;
 use crate::periodic_writer::PeriodicWriter;
 use crate::snapshot_worker::SnapshotWorker;
+use crate::timer_worker::{TimerWorker, read_unix_ms};
 use lanecast_replica_core::{
     AppliedBatch, CursorList, DiskCompletion, Forwarder, Relay, Replica, ReplicaCompletion,
     ReplicaEffects, ReplicaHost, SnapshotStore,
@@ -179,6 +180,7 @@ pub fn run_replica<S: StateMachine>(
         cursor_writer,
         archive_worker,
         snapshot_worker,
+        timer_worker: None,
         disk_completions: Vec::new(),
         node: node.clone(),
         options,
@@ -217,10 +219,30 @@ struct ReplicaExecutor {
     cursor_writer: PeriodicWriter<CursorList>,
     archive_worker: Option<ArchiveWorker>,
     snapshot_worker: SnapshotWorker,
+    /// Absent until the first timer transaction.
+    timer_worker: Option<TimerWorker>,
     disk_completions: Vec<DiskCompletion>,
     node: NodeConfig,
     options: ReplicaOptions,
     directory: PathBuf,
+}
+
+impl ReplicaExecutor {
+    fn poll_timers<S: StateMachine>(
+        &mut self,
+        replica: &mut Replica<S>,
+        now: Timestamp,
+        bus: &Bus,
+    ) -> io::Result<()> {
+        let outcomes = self.timer_worker.iter().flat_map(|worker| worker.outcomes.try_iter());
+        outcomes.for_each(|outcome| replica.handle_timer_outcome(now, outcome));
+        let payloads = replica.poll_timers(now, read_unix_ms);
+        if !payloads.is_empty() {
+            let worker = self.timer_worker.take().map_or_else(TimerWorker::spawn, Ok)?;
+            self.timer_worker.insert(worker).requests.send((bus.get_view().clone(), payloads)).ok();
+        }
+        Ok(())
+    }
 }
 
 impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
@@ -265,6 +287,7 @@ impl<S: StateMachine> Executor<Replica<S>> for ReplicaExecutor {
             replica.take_archive_requests().for_each(|request| worker.submit_request(request));
         }
         bus.send(&mut self.outbox);
+        self.poll_timers(replica, now, bus).map_err(ReplicaError::Thread)?;
         self.frontier_writer.poll_write(now, || replica.build_frontiers());
         if replica.get_cursor_table().take_write_request() {
             self.cursor_writer.schedule_write();

@@ -10,14 +10,15 @@ mod driver;
 mod frontier_file;
 mod periodic_writer;
 mod snapshot_worker;
+mod timer_worker;
 
 pub use driver::{ReplicaOptions, run_node, run_replica, run_state_machine};
 pub use frontier_file::{clear_frontier_terms, load_stored_frontiers};
 pub use lanecast_node::{LogWriter, NodeError, NodeOptions, open_replica_directory};
 pub use lanecast_node_storage::ReplicaError;
 pub use lanecast_protocol::{
-    Batch, ClientId, OperationLayout, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
-    StateDigest, StateMachine, Transaction,
+    Batch, ClientId, CommitTime, OperationLayout, PayloadSplit, Position, QueryError, ResultCode,
+    RuleVersion, StateDigest, StateMachine, TIMER_PAYLOAD_TAG, Transaction,
 };
 pub use lanecast_replica_core::{
     AppliedBatch, DiskCompletion, DiskTask, Replica, ReplicaHost, SnapshotOptions, SnapshotStore,

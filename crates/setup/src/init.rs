@@ -114,7 +114,9 @@ pub fn initialize_cluster(
     options: &InitOptions,
 ) -> Result<Arc<ClusterConfig>, SetupError> {
     let id_hash_key = rand::random();
-    let cluster_id = ClusterId::from_key_check(IdHasher::new(&id_hash_key).compute_key_check());
+    let key_check = IdHasher::new(&id_hash_key).compute_key_check();
+    let cluster_id =
+        ClusterId::from_key_check(key_check, lanecast_protocol::RuleVersion::NEW_LEDGER);
     let config = build_config(options, cluster_id)?;
     let paths = [
         directory.get_config_path(),

@@ -13,7 +13,7 @@ const CODE_STEP: u32 = 100;
 /// The codes repeat after this many versions, so that they fit a `ResultCode`.
 const DISTINCT_VERSION_COUNT: u32 = 600;
 
-/// Each version after the first adds `CODE_STEP` to the codes of rejections. The digest omits the
+/// Has the rules of the ledger up to its highest version. Each version after the first also adds `CODE_STEP` to the codes of rejections. The digest omits the
 /// version, so only the replica can restore it.
 #[derive(Clone, Default)]
 pub struct VersionedLedger {
@@ -45,6 +45,7 @@ impl StateMachine for VersionedLedger {
     fn set_rule_version(&mut self, version: RuleVersion) {
         assert!(version <= self.get_highest_rule_version(), "unsupported rule_version={version}");
         self.version = version;
+        self.ledger.set_rule_version(version.min(self.ledger.get_highest_rule_version()));
     }
 
     fn get_payload_split(&self) -> Option<PayloadSplit> {

@@ -3,7 +3,7 @@
 //!
 //! No peer confirms this copy, so each block of rows has a sum. A read of a damaged block panics.
 
-use lanecast_ledger::{AccountId, Ledger};
+use lanecast_ledger::{AccountId, Currency, Ledger};
 
 const BLOCK_ROW_COUNT: usize = 512;
 
@@ -37,19 +37,26 @@ pub(crate) struct Balances {
     ranges: Vec<AccountRange>,
     /// The accounts that were added since `sort_accounts`. No search finds them yet.
     new_ranges: Vec<AccountRange>,
+    /// The first row of each run of rows with one currency, that currency, and a copy of both that reveals damage.
+    currency_runs: Vec<[(u32, Currency); 2]>,
 }
 
 impl From<&Ledger> for Balances {
     fn from(ledger: &Ledger) -> Balances {
         let mut balances = Balances::default();
-        ledger.iter_balances().for_each(|row| balances.add_account(row.account, row.balance));
+        ledger
+            .iter_balances()
+            .for_each(|row| balances.add_account(row.account, row.currency, row.balance));
         balances.sort_accounts();
         balances
     }
 }
 
 impl Balances {
-    pub fn add_account(&mut self, account: AccountId, balance: i64) {
+    pub fn add_account(&mut self, account: AccountId, currency: Currency, balance: i64) {
+        if self.currency_runs.last().is_none_or(|[(_, last), _]| *last != currency) {
+            self.currency_runs.push([(self.rows.len() as u32, currency); 2]);
+        }
         match self.new_ranges.last_mut() {
             Some(last) if last.first.0.checked_add(last.count.into()) == Some(account.0) => {
                 last.count += 1
@@ -69,6 +76,18 @@ impl Balances {
         self.rows[row_index] = self.rows[row_index].wrapping_add(amount);
         let sum = &mut self.block_sums[row_index / BLOCK_ROW_COUNT];
         *sum = sum.wrapping_add(weigh_amount(row_index, amount));
+    }
+
+    /// Returns for each row whether its account has `currency`.
+    pub fn select_currency(&self, currency: Currency) -> Vec<bool> {
+        let (mut selection, mut is_selected) = (Vec::with_capacity(self.rows.len()), false);
+        for &[run @ (first_row_index, other), copy] in &self.currency_runs {
+            assert!(run == copy, "the statements' currencies are corrupt in this process's memory");
+            selection.resize(first_row_index as usize, is_selected);
+            is_selected = other == currency;
+        }
+        selection.resize(self.rows.len(), is_selected);
+        selection
     }
 
     /// Returns the rows without verifying them.
@@ -142,7 +161,7 @@ mod tests {
     #[should_panic(expected = "block=1 are corrupt")]
     fn read_of_a_balance_with_a_flipped_bit_panics() {
         let mut balances = Balances::default();
-        (0..600).for_each(|id| balances.add_account(AccountId(id), 7));
+        (0..600).for_each(|id| balances.add_account(AccountId(id), Currency::NONE, 7));
         balances.sort_accounts();
         balances.rows[599] ^= 1;
         balances.add_to_row(599, 5);

@@ -9,7 +9,7 @@
 use std::io;
 use std::sync::Arc;
 
-use lanecast_ledger::{AccountId, Change, InterestRate, Leg, Operation};
+use lanecast_ledger::{AccountId, Change, Currency, InterestRun, Leg, Operation};
 use lanecast_protocol::{ClusterConfig, CommitTime, Position, ResultCode, Transaction};
 
 use crate::StatementOptions;
@@ -125,10 +125,9 @@ impl Indexer {
             let operation = (result == ResultCode::SUCCESS).then(|| {
                 Operation::decode(transaction.payload).expect("the ledger has posted it").0
             });
-            if let Some(Operation::InterestRun { rate_ppb, funding_account, .. }) = operation {
+            if let Some(run) = operation.as_ref().and_then(InterestRun::from_operation) {
                 self.seal_segment(&head);
-                let rate = InterestRate::new(rate_ppb).expect("the ledger has posted it");
-                head = self.index_interest(record, rate, funding_account);
+                head = self.index_interest(record, run);
                 continue;
             }
             if let Some(operation) = &operation {
@@ -218,23 +217,24 @@ impl Indexer {
     fn index_interest(
         &mut self,
         record: TransactionRecord<'_>,
-        rate: InterestRate,
-        funding_account: AccountId,
+        InterestRun { rate, currency, funding_account, .. }: InterestRun,
     ) -> SegmentHead {
         self.balances.assert_intact();
         let funding_index =
             self.balances.find_row(funding_account).expect("the ledger has posted it");
+        let has_currency = self.balances.select_currency(currency);
         let others = self
             .balances
             .get_rows()
             .iter()
             .enumerate()
-            .filter(|&(index, _)| index != funding_index);
+            .filter(|&(index, _)| index != funding_index && has_currency[index]);
         let funding_amount = others
             .fold(0, |sum: i64, (_, &balance)| sum.wrapping_sub(rate.compute_interest(balance)));
-        let compute_amount = |row_index, balance| match row_index == funding_index {
+        let compute_amount = |row_index: usize, balance| match row_index == funding_index {
             true => funding_amount,
-            false => rate.compute_interest(balance),
+            false if has_currency[row_index] => rate.compute_interest(balance),
+            false => 0,
         };
         let position = record.position;
         let mut head = SegmentHead::new(SegmentName::new(position, true));
@@ -288,6 +288,18 @@ impl Indexer {
     }
 }
 
+/// Pushes the entries of both accounts of `leg`. `build_change` gets the signed amount and the counterparty.
+#[inline]
+fn push_leg(
+    entries: &mut EntryBuffer,
+    position: Position,
+    Leg { debit, credit, amount }: Leg,
+    build_change: impl Fn(i64, AccountId) -> Change,
+) {
+    entries.push_entry(debit, position, build_change(-(amount as i64), credit));
+    entries.push_entry(credit, position, build_change(amount as i64, debit));
+}
+
 #[inline]
 fn push_entries(
     operation: &Operation,
@@ -295,27 +307,63 @@ fn push_entries(
     entries: &mut EntryBuffer,
     balances: &mut Balances,
 ) {
-    let mut push_leg = |&Leg { debit, credit, amount }: &Leg| {
-        let amount = amount as i64;
-        entries.push_entry(
-            debit,
-            position,
-            Change::Transfer { amount: -amount, counterparty: credit },
-        );
-        entries.push_entry(credit, position, Change::Transfer { amount, counterparty: debit });
-    };
+    let build_transfer = |amount, counterparty| Change::Transfer { amount, counterparty };
+    let build_post =
+        |hold| move |amount, counterparty| Change::HoldPosted { amount, counterparty, hold };
     match *operation {
-        Operation::Transfer { debit, credit, amount } => push_leg(&Leg { debit, credit, amount }),
-        Operation::MultiTransfer { ref legs } => legs.iter().for_each(push_leg),
-        Operation::OpenAccounts { first, count, overdraft_limit, .. } => {
+        Operation::Transfer { debit, credit, amount } => {
+            push_leg(entries, position, Leg { debit, credit, amount }, build_transfer);
+        }
+        Operation::MultiTransfer { ref legs } => {
+            legs.iter().for_each(|&leg| push_leg(entries, position, leg, build_transfer));
+        }
+        Operation::Reserve { debit, credit, amount, hold, .. }
+        | Operation::ReserveExchange { debit, credit, amount, hold, .. } => {
+            let build_change =
+                |hold_amount, counterparty| Change::Reserved { hold_amount, counterparty, hold };
+            push_leg(entries, position, Leg { debit, credit, amount }, build_change);
+        }
+        Operation::Post { debit, credit, amount, hold } => {
+            push_leg(entries, position, Leg { debit, credit, amount }, build_post(hold));
+        }
+        Operation::PostExchange { hold, legs } => {
+            legs.into_iter().for_each(|leg| push_leg(entries, position, leg, build_post(hold)));
+        }
+        Operation::Void { debit, credit, hold } => {
+            let build_change = |_, counterparty| Change::Voided { counterparty, hold };
+            push_leg(entries, position, Leg { debit, credit, amount: 0 }, build_change);
+        }
+        Operation::Expire { debit, credit, hold } => {
+            let build_change = |_, counterparty| Change::Expired { counterparty, hold };
+            push_leg(entries, position, Leg { debit, credit, amount: 0 }, build_change);
+        }
+        Operation::MoveBalance { debit, credit, amount, .. } => {
+            let build_change = |amount, counterparty| Change::Moved { amount, counterparty };
+            push_leg(entries, position, Leg { debit, credit, amount }, build_change);
+        }
+        Operation::OpenAccounts { first, count, overdraft_limit, .. }
+        | Operation::OpenCurrencyAccounts { first, count, overdraft_limit, .. } => {
+            let currency = match *operation {
+                Operation::OpenCurrencyAccounts { currency, .. } => currency,
+                _ => Currency::NONE,
+            };
             for account in (0..count).map(|offset| AccountId(first.0 + u64::from(offset))) {
-                balances.add_account(account, 0);
+                balances.add_account(account, currency, 0);
                 entries.push_entry(account, position, Change::Opened { overdraft_limit });
             }
         }
         Operation::SetLimit { account, overdraft_limit } => {
             entries.push_entry(account, position, Change::LimitChanged { overdraft_limit });
         }
-        Operation::InterestRun { .. } => unreachable!("an interest run has a segment of its own"),
+        Operation::FreezeAccount { account, frozen } => {
+            entries.push_entry(account, position, Change::FreezeChanged { frozen });
+        }
+        Operation::CloseAccount { account } => {
+            entries.push_entry(account, position, Change::Closed)
+        }
+        Operation::FreezeBank { .. } | Operation::Cancel {} => {}
+        Operation::InterestRun { .. } | Operation::CurrencyInterestRun { .. } => {
+            unreachable!("an interest run has a segment of its own")
+        }
     }
 }

@@ -80,6 +80,17 @@ fn compute_checksum(account: AccountId, (position, change): (Position, Change)) 
         Change::Interest { amount } => amount as u64 ^ 1,
         Change::Opened { overdraft_limit } => overdraft_limit ^ 2,
         Change::LimitChanged { overdraft_limit } => overdraft_limit ^ 3,
+        Change::Reserved { hold_amount, counterparty, hold } => {
+            hold_amount as u64 ^ counterparty.0 ^ hold.0 ^ 4
+        }
+        Change::HoldPosted { amount, counterparty, hold } => {
+            amount as u64 ^ counterparty.0 ^ hold.0 ^ 5
+        }
+        Change::Voided { counterparty, hold } => counterparty.0 ^ hold.0 ^ 6,
+        Change::Expired { counterparty, hold } => counterparty.0 ^ hold.0 ^ 7,
+        Change::Moved { amount, counterparty } => amount as u64 ^ counterparty.0 ^ 8,
+        Change::FreezeChanged { frozen } => (frozen as u64) << 8 ^ 9,
+        Change::Closed => 10,
     };
     let word = account.0 ^ position.0.rotate_left(16) ^ fields.rotate_left(8);
     word as u32 ^ (word >> 32) as u32
@@ -216,7 +227,7 @@ mod tests {
             Change::Transfer { amount, counterparty: AccountId(1) }
         }
         let mut balances = Balances::default();
-        (0..2).for_each(|id| balances.add_account(AccountId(id), 0));
+        (0..2).for_each(|id| balances.add_account(AccountId(id), Default::default(), 0));
         balances.sort_accounts();
         let alterations: [fn(&mut EntryBuffer); 5] = [
             |_| {},

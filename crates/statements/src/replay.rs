@@ -53,6 +53,8 @@ impl Backfill {
         self.requests.send(BackfillRequest::ReadHistory { positions: start..gap.end, groups }).ok();
         let mut group = self.receive_group(&receiver)?;
         let mut ledger = Ledger::default();
+        ledger
+            .set_rule_version(self.catalog.cluster_id.get_initial_rule_version(ledger.get_name()));
         if let Some((version, mut state)) = state {
             ledger.restore_snapshot(&mut state).map_err(|error| {
                 let message = format!("cannot read the snapshot at position={start}: {error}");

@@ -96,11 +96,12 @@ impl StatementLedger {
         client_id: ClientId,
         position: Position,
         query: StatementQuery,
+        is_first_version: bool,
     ) -> Result<DeferredAnswer, QueryError> {
         self.ledger.check_read_access(client_id, query.account)?;
         query.check_bounds(position)?;
         let ((answer, receiver), permit) = (channel(), self.acquire_permit(client_id)?);
-        let request = PageRequest { query, answer, permit };
+        let request = PageRequest { query, is_first_version, answer, permit };
         self.workers.borrow_mut().submit_page_request(position, request);
         Ok(receiver)
     }
@@ -202,6 +203,10 @@ impl StateMachine for StatementLedger {
         self.ledger.apply_batch(first_position, batch, results);
     }
 
+    fn list_timer_payloads(&mut self, time: CommitTime, seed: u64) -> Vec<Vec<u8>> {
+        self.ledger.list_timer_payloads(time, seed)
+    }
+
     fn has_incremental_digest(&self) -> bool {
         self.ledger.has_incremental_digest()
     }
@@ -257,8 +262,10 @@ impl StateMachine for StatementLedger {
     ) -> Option<DeferredAnswer> {
         let outcome = match VerificationQuery::decode(request) {
             Some(query) => query.and_then(|query| self.submit_verification_query(client_id, query)),
-            None => StatementQuery::decode(request)?
-                .and_then(|query| self.submit_statement_query(client_id, position, query)),
+            None => StatementQuery::decode(request)?.and_then(|query| {
+                let is_first_version = StatementQuery::is_first_version(request);
+                self.submit_statement_query(client_id, position, query, is_first_version)
+            }),
         };
         Some(outcome.unwrap_or_else(|error| {
             let (answer, receiver) = channel();

@@ -51,6 +51,8 @@ pub(crate) enum PeerRequest {
 
 pub(crate) struct PageRequest {
     pub query: StatementQuery,
+    /// Whether the client knows only the entries of rule version 1.
+    pub is_first_version: bool,
     pub answer: AnswerSender,
     /// The request counts against the limits while this exists.
     pub permit: Arc<()>,
@@ -160,7 +162,13 @@ impl Workers {
             for (mut view, request) in read_receiver {
                 let page =
                     view.read_page(&request.query).and_then(|page| view.check_durability(page));
-                request.send_answer(page.map(|page| page.encode()));
+                let answer = page.map(|mut page| {
+                    if request.is_first_version {
+                        page.convert_to_first_version();
+                    }
+                    page.encode()
+                });
+                request.send_answer(answer);
             }
         };
         let threads = vec![

@@ -58,6 +58,11 @@ pub(crate) fn check_revocation(
     if access.is_revoked(serial) { Err(AccessError::Revoked(serial)) } else { Ok(()) }
 }
 
+/// Returns the identity in the operator's certificate.
+pub(crate) fn build_operator_identity(config: &ClusterConfig) -> ClientIdentity {
+    ClientIdentity { client_id: ClientId::OPERATOR, home_region: config.regions[0].clone() }
+}
+
 /// The authorized dialer of an accepted connection.
 #[derive(Clone, Debug)]
 pub(crate) enum Peer {
@@ -111,6 +116,10 @@ impl PeerClaim {
             (Source::Discovery(role), _) => {
                 let source = self.authorize_role(role, config)?;
                 return Ok(Peer::Node { source, channel: Channel::Control });
+            }
+            (Source::Timer, _) => {
+                self.authorize_role(Role::Replica, config)?;
+                return Ok(Peer::Client(build_operator_identity(config)));
             }
             (Source::Delegate { client_id, home_region, serial, .. }, _) => {
                 self.authorize_role(Role::Http, config)?;

@@ -31,6 +31,7 @@ enum SessionClass {
     Native,
     DelegatedRead,
     DelegatedSubmission,
+    Timer,
 }
 
 /// The limits on authenticated connections. Sessions never count against those of nodes.
@@ -78,6 +79,7 @@ impl ConnectionLimits {
                 delegated_limit,
                 "sessions for HTTP submissions",
             ),
+            Source::Timer => (SessionClass::Timer, delegated_limit, "sessions for timers"),
             _ => (SessionClass::Native, CLIENT_SESSION_COUNT_MAX, "sessions"),
         };
         let semaphore =

@@ -138,6 +138,9 @@ impl Connector {
         let ClientIdentity { client_id, home_region } = credentials.get_identity().clone();
         let directory = match &credentials.key {
             ClientKey::Own(directory) => directory,
+            ClientKey::Timer(view) => {
+                return view.build_dialer().dial_endpoint(endpoint, Source::Timer).await;
+            }
             &ClientKey::Delegated { ref node, serial, is_for_submissions } => {
                 let view = node.borrow().clone();
                 let source =

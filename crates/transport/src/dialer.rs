@@ -69,9 +69,10 @@ impl Dialer<'_> {
         let hello = Hello {
             versions: match source {
                 Source::Client | Source::Pipeline | Source::Probe => VersionOffer::CLIENT,
-                Source::Node(..) | Source::Delegate { .. } | Source::Discovery(_) => {
-                    VersionOffer::NODE
-                }
+                Source::Node(..)
+                | Source::Delegate { .. }
+                | Source::Discovery(_)
+                | Source::Timer => VersionOffer::NODE,
             },
             cluster_id: self.config.cluster_id,
             layout_hash: Some(match source {

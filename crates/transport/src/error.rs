@@ -151,4 +151,6 @@ pub enum ReadError {
     FrameTooLarge { frame_bytes: usize, frame_bytes_max: usize },
     #[error(transparent)]
     Malformed(#[from] DecodeError),
+    #[error("a replica's session may submit only timer transactions")]
+    ForbiddenForTimers,
 }

@@ -47,6 +47,8 @@ pub(crate) enum Source {
     Discovery(Role),
     /// A client that asks for [`HelloReply::AcceptedInEpoch`].
     Pipeline,
+    /// A node with the role `replica`, which submits timer transactions as the operator, and nothing else.
+    Timer,
 }
 
 /// The encoding of its refusals is the same in every version.

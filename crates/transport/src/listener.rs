@@ -289,10 +289,10 @@ impl Acceptor {
             return Err(ConnectError::Rejected(cause));
         }
         // Such a node would combine this order's head with the state of its own, discarded order.
-        if matches!(claim.source, Source::Delegate { .. })
+        if matches!(claim.source, Source::Delegate { .. } | Source::Timer)
             && hello.generation_id != config.get_restored_generation_id()
         {
-            let cause = "the dialing http node is a process from before the last restore";
+            let cause = "the dialing node is a process from before the last restore";
             return Err(ConnectError::Busy(cause.to_owned()));
         }
         if let Peer::Node { .. } = peer {
@@ -312,7 +312,7 @@ impl Acceptor {
             Source::Node(.., Some(hash)) if hash != PeerChanges::compute_hash(&view.config) => {
                 HelloReply::AcceptedWithChanges(PeerChanges::new(&view.config))
             }
-            Source::Pipeline | Source::Delegate { .. } => {
+            Source::Pipeline | Source::Delegate { .. } | Source::Timer => {
                 HelloReply::AcceptedInEpoch(*claim.epoch.insert(Epoch(view.config.get_epoch())))
             }
             _ => HelloReply::Accepted,

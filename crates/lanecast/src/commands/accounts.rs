@@ -11,7 +11,18 @@ use super::output::ignore_closed_pipe;
 use super::output_stream::OutputStream;
 use super::row_output::{RowFormat, RowWriter, write_text_fields};
 
-const COLUMNS: &[&str] = &["account", "owner", "balance", "overdraft_limit", "position"];
+const COLUMNS: &[&str] = &[
+    "account",
+    "owner",
+    "balance",
+    "overdraft_limit",
+    "position",
+    "currency",
+    "reserved",
+    "available",
+    "frozen",
+    "status",
+];
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -40,7 +51,7 @@ async fn print_accounts(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let page = reader.fetch_account_page_after_head(head, &query).await?;
         for account in page.accounts {
             let mut record = Record::from_balance(account);
-            record.0.push(("position", page.position.into()));
+            record.0.insert(4, ("position", page.position.into()));
             writer.write_row(record, write_text_fields)?;
         }
         next_query = page.next_query;

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use lanecast_client::ClientError;
-use lanecast_ledger::{AccountBalance, AccountId, decode_balance_response, encode_balance_query};
+use lanecast_ledger::{AccountId, decode_balance_response, encode_balance_query};
+use lanecast_postings::{IntegerStyle, Record};
 use lanecast_protocol::Position;
-use serde::Serialize;
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::{Format, escape_message, ignore_closed_pipe, write_json_line, write_table};
@@ -27,13 +27,6 @@ pub struct Arguments {
     format: Format,
     #[command(flatten)]
     client: ClientFlags,
-}
-
-#[derive(Serialize)]
-struct BalanceObject {
-    #[serde(flatten)]
-    balance: AccountBalance,
-    position: Position,
 }
 
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
@@ -68,19 +61,35 @@ async fn print_balances(arguments: Arguments) -> anyhow::Result<ExitCode> {
     match arguments.format {
         Format::Jsonl => {
             for balance in balances {
-                write_json_line(&mut output, &BalanceObject { balance, position })?;
+                let mut record = Record::from_balance(balance);
+                record.0.insert(4, ("position", position.into()));
+                write_json_line(&mut output, &record.into_json(IntegerStyle::Number))?;
             }
         }
         Format::Text => {
-            let mut rows =
-                vec![["ACCOUNT", "OWNER", "BALANCE", "OVERDRAFT_LIMIT"].map(String::from)];
-            rows.extend(balances.iter().map(|account_balance| {
-                let AccountBalance { account, owner, balance, overdraft_limit } = account_balance;
+            let header = [
+                "ACCOUNT",
+                "OWNER",
+                "BALANCE",
+                "OVERDRAFT_LIMIT",
+                "CURRENCY",
+                "RESERVED",
+                "AVAILABLE",
+                "FROZEN",
+                "STATUS",
+            ];
+            let mut rows = vec![header.map(String::from)];
+            rows.extend(balances.iter().map(|row| {
                 [
-                    account.to_string(),
-                    owner.to_string(),
-                    balance.to_string(),
-                    overdraft_limit.to_string(),
+                    row.account.to_string(),
+                    row.owner.to_string(),
+                    row.balance.to_string(),
+                    row.overdraft_limit.to_string(),
+                    format!("{:-<1}", row.currency),
+                    row.reserved.to_string(),
+                    row.compute_available().to_string(),
+                    row.frozen.to_string(),
+                    if row.is_closed { "closed" } else { "open" }.to_owned(),
                 ]
             }));
             write_table(&mut output, &rows)?;

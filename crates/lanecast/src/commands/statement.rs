@@ -27,6 +27,9 @@ const COLUMNS: &[&str] = &[
     "client_id",
     "transaction_id",
     "transaction_id_encoding",
+    "hold",
+    "hold_amount",
+    "frozen",
 ];
 
 #[derive(clap::Args)]

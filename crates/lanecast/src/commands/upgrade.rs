@@ -9,7 +9,7 @@ use anyhow::Context;
 use futures_util::future::join_all;
 use lanecast_client::{ClientError, exchange_control_state, fetch_rule_status};
 use lanecast_protocol::{
-    ClusterConfig, ClusterVersion, ClusterVersionStatus, ControlChange, ControlRecord,
+    ClusterConfig, ClusterId, ClusterVersion, ClusterVersionStatus, ControlChange, ControlRecord,
     ControlState, Endpoint, ErrorKind, LaneId, Role, RuleStatus, RuleVersion,
 };
 use lanecast_transport::{Connector, NodeReport};
@@ -92,6 +92,7 @@ impl Cluster {
         let probes = self.config.nodes.iter().map(|node| self.connector.probe_node(node));
         let (replicas, reports) = tokio::join!(replicas, join_all(probes));
         let mut survey = Survey { state, revision: self.config.revision, ..Survey::default() };
+        survey.cluster_id = self.config.cluster_id;
         for (node, report) in self.config.nodes.iter().zip(reports) {
             let name = node.name.clone();
             match report {
@@ -146,6 +147,7 @@ struct NodeAnswer {
 /// The answers of lane 0, and of the nodes and replicas by their names.
 #[derive(Default)]
 struct Survey {
+    cluster_id: ClusterId,
     /// That of the cluster file from which the replicas were listed.
     revision: u64,
     /// `None` if no member has answered.
@@ -209,7 +211,8 @@ impl Survey {
     fn get_active_version(&self, name: &str) -> RuleVersion {
         let applied = self.iter_replicas(name).map(|(_, status)| status.applied_version);
         let committed = self.state.as_ref().map(|state| state.get_rule_version(name));
-        committed.or(applied.max()).unwrap_or_default()
+        let initial = self.cluster_id.get_initial_rule_version(name);
+        committed.or(applied.max()).unwrap_or_default().max(initial)
     }
 
     /// Returns the version above the active one that all replicas of `name` support, if any. A silent

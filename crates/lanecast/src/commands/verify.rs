@@ -91,8 +91,24 @@ fn replay_archive(
 
 fn write_balances(ledger: &Ledger, path: &Path) -> anyhow::Result<()> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_path(path)?;
-    writer.write_record(["account", "owner", "balance", "overdraft_limit"])?;
-    ledger.iter_balances().try_for_each(|balance| writer.serialize(balance))?;
+    writer.write_record([
+        "account",
+        "owner",
+        "balance",
+        "overdraft_limit",
+        "currency",
+        "reserved",
+    ])?;
+    ledger.iter_balances().try_for_each(|row| {
+        writer.serialize((
+            row.account,
+            row.owner,
+            row.balance,
+            row.overdraft_limit,
+            row.currency,
+            row.reserved,
+        ))
+    })?;
     Ok(writer.flush()?)
 }
 

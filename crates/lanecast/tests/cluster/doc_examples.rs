@@ -26,14 +26,14 @@ const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 const SEPARATOR: char = '\u{1e}';
 
 #[derive(Debug, PartialEq)]
-struct Example {
+pub struct Example {
     line_number: usize,
     command: String,
     /// `None` accepts any output.
     expected_output: Option<String>,
 }
 
-fn parse_examples(page: &str) -> Vec<Example> {
+pub fn parse_examples(page: &str) -> Vec<Example> {
     let mut examples = Vec::<Example>::new();
     let mut lines = page.lines().zip(1..);
     while let Some((fence, line_number)) = lines.next() {
@@ -113,6 +113,24 @@ async fn run_examples(shell: &mut Command, examples: &[Example]) -> Result<(), S
     Ok(())
 }
 
+fn build_shell(directory: &Path, cluster_path: &Path) -> Command {
+    let binary_directory = Path::new(BINARY).parent().unwrap().display();
+    let mut shell = Command::new("bash");
+    shell.current_dir(directory).env("LANECAST_CLUSTER", cluster_path);
+    shell.env("PATH", format!("{binary_directory}:{}", env::var("PATH").unwrap()));
+    shell
+}
+
+/// Runs `examples` that need only the `lanecast` command, while the caller keeps control of `cluster`.
+pub fn run_examples_on_cluster(
+    cluster: &TestCluster,
+    examples: Vec<Example>,
+) -> impl Future<Output = Result<(), String>> + use<> {
+    let directory = cluster.get_directory();
+    let mut shell = build_shell(directory.get_path(), &directory.get_config_path());
+    async move { run_examples(&mut shell, &examples).await }
+}
+
 async fn run_page(path: PathBuf, examples: Vec<Example>) -> Result<(), String> {
     let mut cluster = TestCluster::start_without_accounts(|options| {
         options.directory.push("cluster");
@@ -123,10 +141,7 @@ async fn run_page(path: PathBuf, examples: Vec<Example>) -> Result<(), String> {
     let directory = cluster.get_directory().get_path().parent().unwrap();
     std::os::unix::fs::symlink(Path::new(REPOSITORY).join("examples"), directory.join("examples"))
         .unwrap();
-    let binary_directory = Path::new(BINARY).parent().unwrap().display();
-    let mut shell = Command::new("bash");
-    shell.current_dir(directory).env("LANECAST_CLUSTER", "cluster/cluster.toml");
-    shell.env("PATH", format!("{binary_directory}:{}", env::var("PATH").unwrap()));
+    let mut shell = build_shell(directory, Path::new("cluster/cluster.toml"));
     let (_ports, addresses) = PortReservation::allocate(1).unwrap();
     shell.env("NEW_ADDRESS", &addresses[0]);
     let result = run_examples(&mut shell, &examples).await;

@@ -1,5 +1,5 @@
 //! Upgrades from this build to the one that `tests/next-release/build` makes, which has cluster
-//! version 4 and a second rule version of the ledger.
+//! version 4 and a third rule version of the ledger.
 
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
@@ -21,7 +21,7 @@ use crate::statements::base_snapshot::{
 use crate::statements::{check_bank, run_business_day};
 use crate::support::*;
 
-/// Rule version 2 of the next release rejects a transfer of a larger amount.
+/// Rule version 3 of the next release rejects a transfer of a larger amount.
 const TRANSFER_AMOUNT_MAX: u64 = 800;
 /// The next release logs this when it first receives a message in the format of version 4.
 const NEW_FORMAT_LOG: &str = "received a message of wire_version=4";
@@ -165,7 +165,7 @@ async fn releases_are_rolled_forward_and_back_and_finalized_under_load() {
         load.wait_for_acknowledgements(rate).await;
         cluster.restart_node(CONTROL_LEADER).unwrap();
     });
-    assert_eq!(output.matches("applies 2, supports up to 2\n").count(), 3, "{output}");
+    assert_eq!(output.matches("applies 3, supports up to 3\n").count(), 3, "{output}");
     assert!(output.contains("cluster version 4 is active\n"), "{output}");
     wait_for_node(&mut cluster, CONTROL_LEADER).await;
     for name in &names {
@@ -201,7 +201,7 @@ async fn check_refused_rollbacks(cluster: &mut TestCluster) {
     cluster.run_operation("snapshot").await;
     restart_with_binary(cluster, name, old).await;
     wait_until(&format!("{name} exits"), async || cluster.poll_unexpected_exit().is_some()).await;
-    assert!(cluster.read_log(name).contains("does not support rule_version=2"));
+    assert!(cluster.read_log(name).contains("does not support rule_version=3"));
     cluster.wipe_node(name).unwrap();
     cluster.restart_node(name).unwrap();
     wait_for_log(cluster, name, cause).await;
@@ -266,7 +266,7 @@ async fn results_and_statements_are_rebuilt_under_the_rule_version_of_the_base_s
     let names = list_node_names(&cluster);
     roll_nodes(&mut cluster, &names, next).await;
     let output = cluster.run_operation("upgrade finalize").await;
-    assert!(output.starts_with("ledger: rule version 2 is active\n"), "{output}");
+    assert!(output.starts_with("ledger: rule version 3 is active\n"), "{output}");
     check_rebuild_from_base(&mut cluster).await;
 }
 

@@ -161,8 +161,8 @@ proptest! {
             assert!(!is_visible || Operation::decode(bytes).is_ok());
             let response = ledger.answer_query(ClientId(*client_id), bytes);
             let is_query = match &bytes[..] {
-                [1, ids @ ..] => ids.len() % 8 == 0,
-                [2, fields @ ..] => {
+                [1 | 6, ids @ ..] => ids.len() % 8 == 0,
+                [2 | 7, fields @ ..] => {
                     matches!(postcard::take_from_bytes::<AccountListQuery>(fields), Ok((_, [])))
                 }
                 _ => false,

@@ -108,11 +108,11 @@ fn business_date_is_valid_and_unambiguous() {
 #[test]
 fn result_codes_match_documentation() {
     let documentation = include_str!("../../../../docs/ledger.md");
-    for code in 0..=14 {
+    for code in 0..=30 {
         let row = format!("| {code} | `{}` |", get_result_name(ResultCode(code)));
         assert!(documentation.contains(&row), "docs/ledger.md lacks the row {row}");
     }
-    assert_eq!(get_result_name(ResultCode(15)), "unknown_result");
+    assert_eq!(get_result_name(ResultCode(31)), "unknown_result");
 }
 
 #[test]
@@ -120,8 +120,14 @@ fn balance_query_matches_fixture() {
     let ledger =
         build_ledger([(OPERATOR, build_opening(7, 2, 3, 9)), (3, build_transfer(7, 8, 2))]);
     let request = encode_balance_query(&[AccountId(7)]);
-    assert_eq!(request, decode_hex("01 0700000000000000"));
+    assert_eq!(request, decode_hex("06 0700000000000000"));
+    let released_fields = decode_hex("0700000000000000 03000000 feffffffffffffff 0900000000000000");
+    for released_request in ["01 0700000000000000", "02 00 07 01"].map(decode_hex) {
+        let response = ledger.answer_query(ClientId(3), &released_request).unwrap();
+        let record_count = usize::from(released_request[0]);
+        assert_eq!((&response[..28], response.len()), (&released_fields[..], 28 * record_count));
+    }
     let response = ledger.answer_query(ClientId(3), &request).unwrap();
-    assert_eq!(response, decode_hex("0700000000000000 03000000 feffffffffffffff 0900000000000000"));
+    assert_eq!(response, [released_fields, decode_hex("000000 0000000000000000 00 00")].concat());
     assert!(decode_balance_response(&response[1..]).is_err());
 }

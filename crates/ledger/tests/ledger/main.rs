@@ -5,5 +5,6 @@ mod formats;
 #[path = "../reference/mod.rs"]
 mod reference;
 mod rules;
+mod second_version;
 mod snapshots;
 mod support;

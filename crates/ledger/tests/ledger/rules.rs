@@ -1,9 +1,8 @@
 //! Examples of the documented rules, with explicit expected values.
 
 use lanecast_ledger::{
-    ACCOUNT_COUNT_MAX, AMOUNT_MAX, AccountId, AccountListQuery, LEG_COUNT_MAX, Ledger,
-    OPEN_COUNT_MAX, Operation, QUERY_ACCOUNT_COUNT_MAX, Rejection, decode_balance_response,
-    encode_balance_query,
+    AMOUNT_MAX, AccountId, AccountListQuery, LEG_COUNT_MAX, Ledger, OPEN_COUNT_MAX, Operation,
+    QUERY_ACCOUNT_COUNT_MAX, Rejection, decode_balance_response, encode_balance_query,
 };
 use lanecast_protocol::{ClientId, CommitTime, QueryError, ResultCode, StateMachine};
 
@@ -93,10 +92,10 @@ fn opening_is_atomic_and_reaches_last_id() {
     assert_results(&mut Ledger::default(), &steps);
 }
 
-/// Allocates 512 MiB.
+/// Under rule version 1. Allocates 512 MiB.
 #[test]
 fn account_count_is_limited() {
-    let firsts = (0..ACCOUNT_COUNT_MAX as u64).step_by(OPEN_COUNT_MAX as usize).skip(1);
+    let firsts = (0..33_554_432).step_by(OPEN_COUNT_MAX as usize).skip(1);
     let mut ledger =
         build_ledger(firsts.map(|first| (OPERATOR, build_opening(first, OPEN_COUNT_MAX, 1, 0))));
     let steps = [

@@ -97,6 +97,45 @@ fn every_operation_agrees_with_the_ledger_and_round_trips_in_every_form() {
 }
 
 #[test]
+fn every_documented_operation_round_trips_in_every_form() {
+    let documentation = include_str!("../../../../docs/ledger.md");
+    let lines = documentation.lines().filter(|line| line.starts_with("{\"operation\""));
+    let formulas = ["=1+1", "a;=1"].map(|reason| {
+        json!({"operation": "move_balance", "debit": 1, "credit": 2, "amount": 3, "reason": reason})
+    });
+    let objects =
+        Vec::from_iter(lines.map(|line| serde_json::from_str(line).unwrap()).chain(formulas));
+    assert_eq!(objects.len(), 18);
+    for mut object in objects {
+        (object["transaction_id"], object["memo"]) = ("a".into(), "rent".into());
+        let expected = [parse_json_posting(&object.to_string()).unwrap()];
+        let mut row = json!(build_record(&expected[0]).into_json(IntegerStyle::Number));
+        let added_keys = ["position", "client_id", "result", "time"];
+        row.as_object_mut().unwrap().retain(|key, _| !added_keys.contains(&key.as_str()));
+        assert_eq!(row, object);
+        let csv = String::from_utf8(write_csv(&expected[0])).unwrap();
+        assert!(!csv.contains(",=1") && !csv.contains(";=1"), "{csv}");
+        assert_eq!(read_postings(csv, ReadOptions::default()), expected);
+    }
+}
+
+#[test]
+fn a_column_of_a_later_operation_is_refused_or_ignored_in_a_transfer() {
+    let input = "transaction_id,operation,debit,credit,amount,currency\na,transfer,1,2,5,EUR\n";
+    assert_invalid(&read_rows(input)[0], 2, "unknown field `currency` in transfer");
+    let options = ReadOptions { ignores_unknown_fields: true, ..ReadOptions::default() };
+    assert_eq!(read_postings(input, options), [build_transfer("a", 5, "")]);
+}
+
+#[test]
+fn a_last_row_that_may_have_lost_its_currency_is_invalid() {
+    let input = "transaction_id,operation,first,count,owner,overdraft_limit,currency\na,open_accounts,1,1,1,0,";
+    assert_invalid(&read_rows(input)[0], 2, "may be truncated");
+    assert_invalid(&read_rows(format!("{input}EU"))[0], 2, "not three letters");
+    assert!(read_rows(format!("{input}eur"))[0].content.is_ok());
+}
+
+#[test]
 fn the_string_style_quotes_only_64_bit_integers() {
     let posting = build_transfer([0xff], u64::MAX, "ff");
     let actual: Value = json!(build_record(&posting).into_json(IntegerStyle::String));

@@ -1,6 +1,8 @@
-use lanecast_ledger::{BusinessDate, Ledger, Leg, encode_balance_query};
+use lanecast_ledger::{BusinessDate, Frozen, HoldId, Ledger, Leg, encode_balance_query};
 use lanecast_postings::{Decision, Schedule};
-use lanecast_protocol::{Batch, ClientId, Position, ResultCode, StateMachine, Transaction};
+use lanecast_protocol::{
+    Batch, ClientId, Position, ResultCode, RuleVersion, StateMachine, Transaction,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -25,6 +27,7 @@ fn take_decisions(schedule: &mut Schedule) -> Vec<(u64, Decision)> {
 fn is_posted(ledger: &mut Ledger, Posting { id, payload }: &Posting) -> bool {
     let batch = Batch::from_iter([Transaction { client_id: ClientId(0), id, payload }]);
     let mut results = Vec::new();
+    ledger.set_rule_version(RuleVersion(2));
     ledger.apply_batch(Position(0), &batch, &mut results);
     results == [ResultCode::SUCCESS]
 }
@@ -53,13 +56,31 @@ fn generate_operation(rng: &mut StdRng, day: u16) -> Operation {
     }
 }
 
+fn generate_clearing_operation(rng: &mut StdRng, day: u16) -> Operation {
+    let (debit, hold) =
+        (AccountId(rng.random_range(0..ACCOUNT_COUNT)), HoldId(rng.random_range(0..2)));
+    let (credit, amount) = (AccountId((debit.0 + 1) % ACCOUNT_COUNT), rng.random_range(1..50));
+    match rng.random_range(0..40) {
+        0..10 => Operation::Reserve { debit, credit, amount, hold, timeout_ms: 1 },
+        10..16 => Operation::Post { debit, credit, amount, hold },
+        16..19 => Operation::Void { debit, credit, hold },
+        19 => Operation::FreezeAccount { account: debit, frozen: Frozen::ALL[amount as usize % 2] },
+        20 => Operation::MoveBalance { debit, credit, amount, reason: "order".into() },
+        _ => generate_operation(rng, day),
+    }
+}
+
 /// Returns whether postings that all post in input order give the same ledger when those in flight
 /// are ordered at random.
-fn is_random_order_equivalent(seed: u64, mut schedule: Schedule) -> bool {
+fn is_random_order_equivalent(
+    seed: u64,
+    generate: fn(&mut StdRng, u16) -> Operation,
+    mut schedule: Schedule,
+) -> bool {
     let (mut rng, mut expected, mut actual) =
         (StdRng::seed_from_u64(seed), Ledger::default(), Ledger::default());
     let postings: Vec<_> = (0..400)
-        .map(|index| build_posting(index.into(), &generate_operation(&mut rng, index)))
+        .map(|index| build_posting(index.into(), &generate(&mut rng, index)))
         .filter(|posting| is_posted(&mut expected, posting))
         .collect();
     let mut unadded_postings = (0..).zip(&postings);
@@ -84,10 +105,19 @@ fn is_random_order_equivalent(seed: u64, mut schedule: Schedule) -> bool {
 
 #[test]
 fn postings_that_post_in_input_order_post_in_every_scheduled_order() {
-    for seed in 0..1000 {
-        assert!(is_random_order_equivalent(seed, Schedule::new(false)), "seed={seed}");
+    for generate in [generate_operation, generate_clearing_operation] {
+        for seed in 0..1000 {
+            assert!(
+                is_random_order_equivalent(seed, generate, Schedule::new(false)),
+                "seed={seed}"
+            );
+        }
+        assert!(!(0..10).all(|seed| is_random_order_equivalent(
+            seed,
+            generate,
+            Schedule::new(true)
+        )));
     }
-    assert!(!(0..10).all(|seed| is_random_order_equivalent(seed, Schedule::new(true))));
 }
 
 #[test]

@@ -150,6 +150,7 @@ impl<S: StateMachine> Replica<S> {
     fn create_second_state(&self) -> io::Result<(Box<dyn StateMachine>, ResultLog)> {
         let mut state_machine = (self.state.state_machine.create_initial_state())
             .ok_or_else(|| io::Error::other("the state machine has no create_initial_state"))?;
+        state_machine.set_rule_version(self.state.initial_rule_version);
         let (mut log, mut position) = (self.state.result_log.create_recomputed_log(), Position(0));
         if let Some(Some(manifest)) = self.result_repair.starts.last() {
             let input = &mut self.snapshots.state_files.open_reader(manifest)?;

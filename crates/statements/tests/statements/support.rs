@@ -89,6 +89,7 @@ fn list_changes(operation: Operation, before: &Ledger, after: &Ledger) -> Vec<(A
             .filter(|(old, new)| old.balance != new.balance)
             .map(|(old, new)| (old.account, Change::Interest { amount: new.balance - old.balance }))
             .collect(),
+        _ => unreachable!("`draw_operation` has no {operation:?}"),
     }
 }
 

@@ -226,6 +226,11 @@ impl InboundConnection {
             let input = inputs.push_mut(self.decode_input(&frame)?);
             byte_count += INPUT_OVERHEAD_BYTES;
             let Input::Request { request, .. } = input else { continue };
+            if self.claim.source == crate::hello::Source::Timer && !request.is_allowed_for_timers()
+            {
+                inputs.pop();
+                return Err(ReadError::ForbiddenForTimers);
+            }
             let is_limited = self.charge_client(limiter, Some(request));
             if matches!(request, Request::EnableReceipts) {
                 self.upload_receipts.is_enabled = true;

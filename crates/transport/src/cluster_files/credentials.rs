@@ -120,6 +120,7 @@ pub(crate) enum ClientKey {
         serial: CertificateSerial,
         is_for_submissions: bool,
     },
+    Timer(Arc<crate::NodeView>),
 }
 
 impl ClientCredentials {
@@ -152,6 +153,13 @@ impl ClientCredentials {
         ClientCredentials { identity: client.identity, cluster_id, key, session_permits: None }
     }
 
+    /// Returns credentials with which a replica's `node` submits timer transactions as the operator.
+    pub fn for_timers(node: Arc<crate::NodeView>) -> ClientCredentials {
+        let identity = crate::access::build_operator_identity(&node.config);
+        let (cluster_id, key) = (node.config.cluster_id, ClientKey::Timer(node));
+        ClientCredentials { identity, cluster_id, key, session_permits: None }
+    }
+
     /// Counts the sessions of delegated credentials against the limit for submissions, which reads cannot exhaust.
     pub fn with_submission_limit(mut self) -> ClientCredentials {
         if let ClientKey::Delegated { is_for_submissions, .. } = &mut self.key {
@@ -167,7 +175,7 @@ impl ClientCredentials {
 
     /// Returns whether a node acts for the client.
     pub fn is_delegated(&self) -> bool {
-        matches!(self.key, ClientKey::Delegated { .. })
+        !matches!(self.key, ClientKey::Own(_))
     }
 
     pub fn get_identity(&self) -> &ClientIdentity {
@@ -178,7 +186,7 @@ impl ClientCredentials {
     pub fn format_expiry_warning(&self) -> Option<String> {
         match &self.key {
             ClientKey::Own(directory) => directory.get_loaded().0.format_expiry_warning(),
-            ClientKey::Delegated { .. } => None,
+            ClientKey::Delegated { .. } | ClientKey::Timer(_) => None,
         }
     }
 }

@@ -487,6 +487,43 @@ async fn only_an_http_node_acts_for_a_client_and_only_until_its_revocation() {
 }
 
 #[tokio::test]
+async fn only_a_replica_submits_timer_transactions_and_nothing_else() {
+    let cluster = TestCluster::create();
+    let mut gateway = cluster.start_role(EAST_GATEWAY);
+    let roles = [Endpoint { role: Role::Replica, ..HTTP_NODE }, WEST_LANE]
+        .map(|endpoint| cluster.start_role(endpoint));
+    let [replica, other] = roles.each_ref().map(|role| {
+        let credentials = ClientCredentials::for_timers(role.network.watch_view().borrow().clone());
+        Connector::new(cluster.config.clone(), &credentials).unwrap()
+    });
+    let error = other.connect(EAST_GATEWAY).await.err().unwrap();
+    assert!(error.to_string().contains("does not have source_role=replica"), "{error}");
+    let operator = ClientCredentials::load(cluster.directory.get_client_path("operator")).unwrap();
+    let build_request = |payloads: &[&[u8]]| {
+        let build_record =
+            |payload| Transaction { client_id: ClientId::OPERATOR, id: b"id", payload };
+        Request::Submit {
+            tags: Vec::new(),
+            batch: payloads.iter().copied().map(build_record).collect(),
+        }
+    };
+    for refused in [build_request(&[b"\xfe", b"\x02"]), Request::Head] {
+        let (mut reader, mut writer) = replica.connect(EAST_GATEWAY).await.unwrap();
+        assert_eq!(&gateway.accept_session().await.1, operator.get_identity());
+        writer.queue_message(build_request(&[b"\xfe"]));
+        writer.queue_message(refused);
+        writer.flush().await.unwrap();
+        let inputs = gateway.receive_inputs(2).await;
+        assert!(
+            matches!(inputs[..], [Input::Request { .. }, Input::SessionClosed { .. }]),
+            "{inputs:?}"
+        );
+        let response = reader.read_message().await.unwrap();
+        assert!(format!("{response:?}").contains("only timer transactions"), "{response:?}");
+    }
+}
+
+#[tokio::test]
 async fn refusal_of_an_http_node_is_not_a_rejection_of_its_client() {
     let mut cluster = TestCluster::create();
     let (_gateway, mut reloader) = cluster.start_reloading_role(EAST_GATEWAY);

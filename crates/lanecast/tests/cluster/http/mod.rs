@@ -3,6 +3,7 @@
 mod access;
 pub mod api;
 mod bad_input;
+mod clearing;
 mod endpoints;
 #[path = "../../../../http/examples/http_benchmark/https_client.rs"]
 mod https_client;
@@ -35,6 +36,13 @@ async fn endpoints_answer_as_documented() {
     limits::check_concurrency_limits(&cluster).await;
     limits::check_closed_subscriptions(&cluster).await;
     cluster.verify_order(&[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn holds_currencies_and_controls_match_the_schemas() {
+    let cluster = start_cluster().await;
+    clearing::check_documented_operations(&cluster).await;
+    clearing::check_hold_in_balances_and_statements(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,0 +1,97 @@
+//! The open holds, with their number per bank and what finds the expired ones.
+
+use hashbrown::HashMap;
+use lanecast_protocol::ClientId;
+
+use crate::record_map::{RecordMap, SHARD_COUNT, compute_shard_index};
+use crate::{AccountId, BANK_HOLD_COUNT_MAX, HOLD_COUNT_MAX, HoldId, Leg};
+
+pub(crate) const HOLD_WORD_COUNT: usize = 7;
+/// A search for expired holds ends with the shard that brings it to this many, or to this many read holds.
+const EXPIRED_COUNT_MAX: usize = 1 << 13;
+const SCANNED_COUNT_MAX: usize = 1 << 17;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hold {
+    pub id: HoldId,
+    pub leg: Leg,
+    /// The first commit time at which it cannot be posted.
+    pub expiry_ms: u64,
+    /// The account and the nonzero amount that the payer of an exchange must receive.
+    pub counter: Option<(AccountId, u64)>,
+}
+
+impl Hold {
+    pub fn to_words(self) -> [u64; HOLD_WORD_COUNT] {
+        let Hold { id, leg: Leg { debit, credit, amount }, expiry_ms, counter } = self;
+        let (counter_account, counter_amount) = counter.unwrap_or_default();
+        [debit.0, id.0, credit.0, amount, expiry_ms, counter_account.0, counter_amount]
+    }
+
+    pub fn from_words(words: &[u64; HOLD_WORD_COUNT]) -> Hold {
+        let [debit, id, credit, amount, expiry_ms, counter_account, counter_amount] = *words;
+        let leg = Leg { debit: AccountId(debit), credit: AccountId(credit), amount };
+        let counter = (counter_amount > 0).then_some((AccountId(counter_account), counter_amount));
+        Hold { id: HoldId(id), leg, expiry_ms, counter }
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct HoldTable {
+    pub records: RecordMap<HOLD_WORD_COUNT>,
+    /// The number of holds by the owner of their debit account.
+    payer_counts: HashMap<ClientId, usize>,
+    /// For each shard, a lower bound of its holds' `expiry_ms`. Most holds are posted in time, so a
+    /// bound that only a search raises costs less than an ordered index.
+    expiry_bounds: Vec<u64>,
+}
+
+impl HoldTable {
+    #[inline]
+    pub fn find_hold(&self, debit: AccountId, id: HoldId) -> Option<Hold> {
+        self.records.find_record([debit.0, id.0]).map(Hold::from_words)
+    }
+
+    /// Returns whether the limits allow another hold of `payer`.
+    pub fn has_capacity(&self, payer: ClientId) -> bool {
+        self.records.get_record_count() < HOLD_COUNT_MAX
+            && self.payer_counts.get(&payer).is_none_or(|&count| count < BANK_HOLD_COUNT_MAX)
+    }
+
+    /// Requires that no hold has the debit account and the ID of `hold`.
+    pub fn insert_hold(&mut self, payer: ClientId, hold: Hold) {
+        self.records.insert_record(hold.to_words());
+        *self.payer_counts.entry(payer).or_default() += 1;
+        self.expiry_bounds.resize(SHARD_COUNT, u64::MAX);
+        let bound = &mut self.expiry_bounds[compute_shard_index([hold.leg.debit.0, hold.id.0])];
+        *bound = hold.expiry_ms.min(*bound);
+    }
+
+    pub fn remove_hold(&mut self, payer: ClientId, hold: Hold) {
+        self.records.remove_record([hold.leg.debit.0, hold.id.0]).expect("the hold is open");
+        *self.payer_counts.get_mut(&payer).expect("the payer has a hold") -= 1;
+    }
+
+    /// Returns a limited number of the holds that have expired at `time_ms`. `seed` selects the first shard.
+    pub fn list_expired_holds(&mut self, time_ms: u64, seed: u64) -> Vec<Hold> {
+        let (mut expired, mut scanned_count) = (Vec::new(), 0);
+        for offset in 0..self.expiry_bounds.len() {
+            let index = (seed as usize % SHARD_COUNT + offset) % SHARD_COUNT;
+            if self.expiry_bounds[index] > time_ms {
+                continue;
+            }
+            if expired.len() >= EXPIRED_COUNT_MAX || scanned_count >= SCANNED_COUNT_MAX {
+                break;
+            }
+            let mut bound = u64::MAX;
+            for hold in self.records.iter_shard(index).map(Hold::from_words) {
+                (bound, scanned_count) = (bound.min(hold.expiry_ms), scanned_count + 1);
+                expired.extend((hold.expiry_ms <= time_ms).then_some(hold));
+            }
+            self.expiry_bounds[index] = bound;
+        }
+        // A payer can choose IDs that fill one shard.
+        expired.truncate(2 * EXPIRED_COUNT_MAX);
+        expired
+    }
+}

@@ -1,0 +1,163 @@
+//! The rules of holds.
+//!
+//! Invariants:
+//! - an account's reserved amount is the sum of the open holds that debit it, and at most `AMOUNT_MAX`;
+//! - a hold ends only by a posted transaction that names it, which both banks read;
+//! - from its expiry time on, a hold is never posted, although it stays open until it is released.
+
+use lanecast_protocol::ClientId;
+
+use crate::account_index::AccountHandle;
+use crate::hold_table::Hold;
+use crate::rejection::{require_amount, require_condition};
+use crate::state::LedgerState;
+use crate::{AMOUNT_MAX, AccountId, HoldId, Leg, Rejection};
+
+#[derive(Clone, Copy)]
+struct OpenHold {
+    hold: Hold,
+    debit: AccountHandle,
+    credit: AccountHandle,
+}
+
+/// The fields of an operation that opens a hold.
+pub(crate) struct Reservation {
+    pub id: HoldId,
+    pub leg: Leg,
+    pub timeout_ms: u32,
+    pub counter: Option<(AccountId, u64)>,
+}
+
+impl LedgerState {
+    pub fn reserve_amount(
+        &mut self,
+        client_id: ClientId,
+        Reservation { id, leg, timeout_ms, counter }: Reservation,
+        time_ms: u64,
+    ) -> Result<(), Rejection> {
+        require_condition(timeout_ms > 0, Rejection::InvalidTimeout)?;
+        if let Some((account, amount)) = counter {
+            require_amount(amount)?;
+            let handle = self.accounts.find_owned_account(account, client_id);
+            handle.ok_or(Rejection::AccountNotOwned)?;
+        }
+        let [debit, credit] = Self::check_leg(client_id, leg, self.find_leg_accounts(leg))?;
+        self.check_controls(debit, credit)?;
+        require_condition(self.holds.find_hold(leg.debit, id).is_none(), Rejection::HoldExists)?;
+        require_condition(self.holds.has_capacity(client_id), Rejection::TooManyHolds)?;
+        let overdraft_limit = self.accounts.get_account(debit).get_overdraft_limit();
+        self.check_funds(debit, leg.amount, overdraft_limit)?;
+        let expiry_ms = time_ms + u64::from(timeout_ms);
+        self.open_hold(debit, Hold { id, leg, expiry_ms, counter })
+    }
+
+    pub fn open_hold(&mut self, debit: AccountHandle, hold: Hold) -> Result<(), Rejection> {
+        let reserved = self.accounts.get_reserved(debit) + hold.leg.amount;
+        require_condition(reserved <= AMOUNT_MAX, Rejection::BalanceOverflow)?;
+        self.accounts.set_reserved(debit, reserved);
+        self.accounts.set_flag(debit, true);
+        self.holds.insert_hold(debit.owner, hold);
+        Ok(())
+    }
+
+    fn close_hold(&mut self, OpenHold { hold, debit, .. }: OpenHold) {
+        self.holds.remove_hold(debit.owner, hold);
+        self.accounts.set_reserved(debit, self.accounts.get_reserved(debit) - hold.leg.amount);
+        self.update_flag(debit);
+    }
+
+    fn find_open_hold(&self, id: HoldId, accounts: [AccountId; 2]) -> Option<OpenHold> {
+        let hold = self.holds.find_hold(accounts[0], id)?;
+        let [debit, credit] = self.find_leg_accounts(hold.leg);
+        (hold.leg.credit == accounts[1]).then_some(OpenHold {
+            hold,
+            debit: debit?,
+            credit: credit?,
+        })
+    }
+
+    /// Another bank gets the same result as for a missing hold.
+    fn find_postable_hold(
+        &self,
+        client_id: ClientId,
+        id: HoldId,
+        leg: Leg,
+        time_ms: u64,
+    ) -> Result<OpenHold, Rejection> {
+        require_amount(leg.amount)?;
+        let open = (self.find_open_hold(id, [leg.debit, leg.credit]))
+            .filter(|open| [open.debit.owner, open.credit.owner].contains(&client_id))
+            .ok_or(Rejection::HoldNotFound)?;
+        require_condition(time_ms < open.hold.expiry_ms, Rejection::HoldExpired)?;
+        Ok(open)
+    }
+
+    pub fn post_hold(
+        &mut self,
+        client_id: ClientId,
+        id: HoldId,
+        leg: Leg,
+        time_ms: u64,
+    ) -> Result<(), Rejection> {
+        let open = self.find_postable_hold(client_id, id, leg, time_ms)?;
+        require_condition(open.hold.counter.is_none(), Rejection::ExchangeMismatch)?;
+        require_condition(leg.amount <= open.hold.leg.amount, Rejection::AmountExceedsHold)?;
+        self.check_controls(open.debit, open.credit)?;
+        self.move_amount(open.debit, open.credit, leg.amount)?;
+        self.close_hold(open);
+        Ok(())
+    }
+
+    pub fn post_exchange(
+        &mut self,
+        client_id: ClientId,
+        id: HoldId,
+        legs: [Leg; 2],
+        time_ms: u64,
+    ) -> Result<(), Rejection> {
+        let first = self.find_postable_hold(client_id, id, legs[0], time_ms)?;
+        let second = self.find_postable_hold(client_id, id, legs[1], time_ms)?;
+        let has_terms = |open: OpenHold, own: Leg, other: Leg| {
+            open.hold.leg == own && open.hold.counter == Some((other.credit, other.amount))
+        };
+        let is_match = legs[0].debit != legs[1].debit
+            && has_terms(first, legs[0], legs[1])
+            && has_terms(second, legs[1], legs[0]);
+        require_condition(is_match, Rejection::ExchangeMismatch)?;
+        self.check_controls(first.debit, first.credit)?;
+        self.check_controls(second.debit, second.credit)?;
+        self.move_amount(first.debit, first.credit, legs[0].amount)?;
+        self.move_amount(second.debit, second.credit, legs[1].amount)
+            .inspect_err(|_| self.revert_leg(legs[0]))?;
+        [first, second].into_iter().for_each(|open| self.close_hold(open));
+        Ok(())
+    }
+
+    pub fn void_hold(
+        &mut self,
+        client_id: ClientId,
+        id: HoldId,
+        accounts: [AccountId; 2],
+        time_ms: u64,
+    ) -> Result<(), Rejection> {
+        let open = self.find_open_hold(id, accounts).ok_or(Rejection::HoldNotFound)?;
+        if ![ClientId::OPERATOR, open.credit.owner].contains(&client_id) {
+            require_condition(client_id == open.debit.owner, Rejection::HoldNotFound)?;
+            require_condition(time_ms >= open.hold.expiry_ms, Rejection::HoldNotExpired)?;
+        }
+        self.close_hold(open);
+        Ok(())
+    }
+
+    pub fn expire_hold(
+        &mut self,
+        id: HoldId,
+        accounts: [AccountId; 2],
+        time_ms: u64,
+    ) -> Result<(), Rejection> {
+        let open = self.find_open_hold(id, accounts).ok_or(Rejection::HoldNotFound)?;
+        require_condition(time_ms >= open.hold.expiry_ms, Rejection::HoldNotExpired)?;
+        self.close_hold(open);
+        Ok(())
+    }
+}

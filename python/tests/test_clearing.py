@@ -1,0 +1,115 @@
+"""Holds, currencies and controls."""
+
+import datetime
+from pathlib import Path
+
+import pytest
+
+import lanecast as lc
+from lanecast import Client, Posting, Transfer
+
+
+def test_each_operation_is_posted_and_read_back(
+    cluster: Path, operator: Client, bank: Client
+) -> None:
+    start = operator.fetch_head_position()
+    pounds, francs = Transfer(debit=1, credit=2, amount=7), Transfer(debit=4, credit=3, amount=9)
+    with Client(cluster, "bank-2") as payee:
+        steps: list[tuple[Client, lc.Operation]] = [
+            (operator, lc.OpenAccounts(first=n, count=1, owner=o, overdraft_limit=99, currency=c))
+            for n, o, c in [
+                (0, 0, "GBP"),
+                (1, 1, "GBP"),
+                (2, 2, "GBP"),
+                (3, 1, "CHF"),
+                (4, 2, "CHF"),
+            ]
+        ]
+        steps += [
+            (bank, lc.Reserve(debit=1, credit=2, amount=50, hold=1, timeout_ms=10**6)),
+            (bank, lc.Reserve(debit=1, credit=2, amount=5, hold=2, timeout_ms=10**6)),
+            (bank, lc.Reserve(debit=1, credit=2, amount=6, hold=3, timeout_ms=10**6)),
+            (payee, lc.Post(debit=1, credit=2, amount=43, hold=1)),
+            (payee, lc.Void(debit=1, credit=2, hold=2)),
+            (
+                bank,
+                lc.ReserveExchange(
+                    debit=1,
+                    credit=2,
+                    amount=7,
+                    hold=4,
+                    timeout_ms=10**6,
+                    counter_account=3,
+                    counter_amount=9,
+                ),
+            ),
+            (
+                payee,
+                lc.ReserveExchange(
+                    debit=4,
+                    credit=3,
+                    amount=9,
+                    hold=4,
+                    timeout_ms=10**6,
+                    counter_account=2,
+                    counter_amount=7,
+                ),
+            ),
+            (bank, lc.PostExchange(hold=4, legs=[pounds, francs])),
+            (
+                operator,
+                lc.InterestRun(
+                    rate_ppb=10**8,
+                    business_date=datetime.date(2026, 3, 31),
+                    funding_account=0,
+                    debit_rate_ppb=2 * 10**8,
+                    currency="GBP",
+                ),
+            ),
+            (operator, lc.FreezeAccount(account=2, frozen="debits")),
+            (operator, lc.FreezeBank(owner=77, frozen="both")),
+            (operator, lc.MoveBalance(debit=2, credit=0, amount=55, reason="Décision 7")),
+            (operator, lc.CloseAccount(account=2)),
+            (bank, lc.Reserve(debit=3, credit=4, amount=1, hold=1, timeout_ms=1)),
+        ]
+        for index, (client, operation) in enumerate(steps):
+            assert client.submit(Posting(f"clearing-{index}", operation)).result == "posted"
+        subscription = operator.subscribe(start)
+        expected = [operation for _, operation in steps] + [lc.Expire(debit=3, credit=4, hold=1)]
+        posted = (row.operation for row in subscription if row.result == "posted")
+        assert [next(posted) for _ in expected] == expected
+
+        [payer] = bank.fetch_balances([1])
+        assert (payer.currency, payer.balance, payer.reserved, payer.available) == (
+            "GBP",
+            -60,
+            6,
+            -66,
+        )
+        assert payee.fetch_balances([2])[0].status == "closed"
+        [page] = payee.iter_statement_pages(2)
+        rows = [
+            (row.kind, row.amount, row.hold, row.hold_amount, row.frozen) for row in page.entries
+        ]
+        assert rows[3:] == [
+            ("reserved", 0, 3, 6, None),
+            ("hold_posted", 43, 1, None, None),
+            ("voided", 0, 2, None, None),
+            ("reserved", 0, 4, 7, None),
+            ("hold_posted", 7, 4, None, None),
+            ("interest", 5, None, None, None),
+            ("freeze_changed", 0, None, None, "debits"),
+            ("moved", -55, None, None, None),
+            ("closed", 0, None, None, None),
+        ]
+
+
+def test_invalid_fields_raise(operator: Client) -> None:
+    operations: list[lc.Operation] = [
+        lc.OpenAccounts(first=0, count=1, owner=1, overdraft_limit=0, currency="EURO"),
+        lc.FreezeBank(owner=1, frozen="all"),  # type: ignore[arg-type]
+        lc.PostExchange(hold=1, legs=[]),
+    ]
+    for operation in operations:
+        with pytest.raises(lc.InvalidRequestError):
+            operator.submit(Posting("invalid", operation))
