@@ -7,6 +7,7 @@ mod checker;
 mod gateway;
 mod id_index;
 mod input;
+mod iso20022;
 mod ledger;
 mod postings;
 mod protocol;
@@ -59,6 +60,7 @@ define_targets! {
     id_chunk: protocol::check_id_chunk, protocol::build_id_chunk_seeds;
     id_index: id_index::check_files, id_index::build_seeds;
     identity_file: wal::check_identity_file, wal::build_identity_file_seeds;
+    iso20022: iso20022::check_file, iso20022::build_seeds;
     ledger: ledger::check_payloads, ledger::build_payload_seeds;
     ledger_formats: ledger::check_formats, ledger::build_format_seeds;
     ledger_snapshot: ledger::check_snapshot, ledger::build_snapshot_seeds;

@@ -11,7 +11,7 @@ pub struct MajorUnits {
 
 impl MajorUnits {
     /// Returns the minor units of `text`, or a predicate that says why it is invalid.
-    pub(crate) fn parse_amount(self, text: &str) -> Result<u64, String> {
+    pub fn parse_amount(self, text: &str) -> Result<u64, String> {
         let is_separator = |character| match self.decimal_separator {
             Some(separator) => character == separator,
             None => matches!(character, '.' | ','),

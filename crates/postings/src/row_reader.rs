@@ -365,6 +365,8 @@ fn describe_other_format(line: &str) -> Option<&'static str> {
     let after_bracket = line.strip_prefix('[').map(str::trim_start);
     if line.starts_with("PK\u{3}\u{4}") {
         Some("the input is a ZIP archive or a workbook; save it as CSV")
+    } else if line.starts_with("<?xml") || line.starts_with("<Document") {
+        Some("the input is XML; `submit` reads a pacs.008 with --account-map")
     } else if after_bracket.is_some_and(|rest| rest.is_empty() || rest.starts_with('{')) {
         Some("the input is a JSON array; write one object per line, as jq -c '.[]' does")
     } else {

@@ -10,7 +10,7 @@ const INPUT_BUFFER_BYTES: usize = 64 << 10;
 const INVALID_UTF8_BYTE: u8 = 0xff;
 
 /// Each malformed sequence becomes `INVALID_UTF8_BYTE`, so only its line is invalid.
-pub(crate) struct TextDecoder<R> {
+pub struct TextDecoder<R> {
     input: BufReader<R>,
     /// `None` once all output has been returned.
     decoder: Option<Decoder>,

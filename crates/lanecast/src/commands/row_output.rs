@@ -100,6 +100,10 @@ impl AnswerPrinter {
         Ok(AnswerPrinter { writer, status_counts: BTreeMap::new() })
     }
 
+    pub fn count_status(&mut self, status: &'static str) {
+        *self.status_counts.entry(status).or_default() += 1;
+    }
+
     pub fn print_answer(
         &mut self,
         line_number: u64,
@@ -107,7 +111,7 @@ impl AnswerPrinter {
         mut record: Record<'_>,
         write_text: impl FnOnce(&mut BufWriter<OutputStream>) -> io::Result<()>,
     ) -> io::Result<()> {
-        *self.status_counts.entry(status).or_default() += 1;
+        self.count_status(status);
         record.0.insert(0, ("line", line_number.into()));
         self.writer.write_row(record, |output, _| write_text(output))
     }

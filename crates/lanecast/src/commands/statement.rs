@@ -1,19 +1,19 @@
 //! `lanecast statement`: writes the entries of accounts between their opening and closing balances.
 
-use std::io::Write;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use lanecast_client::Reader;
+use lanecast_iso20022::StatementPeriod;
 use lanecast_ledger::{AccountId, AccountListQuery, StatementQuery};
 use lanecast_postings::{Record, Value};
 use lanecast_protocol::{CommitTime, Epoch, Position};
 
 use super::client_flags::{ClientFlags, build_runtime};
 use super::output::ignore_closed_pipe;
-use super::output_stream::OutputStream;
-use super::row_output::{RowFormat, RowWriter, write_text_fields};
+use super::statement_output::{StatementFormat, StatementOutput};
 
 const COLUMNS: &[&str] = &[
     "account",
@@ -50,8 +50,11 @@ pub struct Arguments {
     /// The first commit time that is left out.
     #[arg(long, value_name = "TIME")]
     until: Option<CommitTime>,
-    #[arg(long, value_enum, default_value_t = RowFormat::Text)]
-    format: RowFormat,
+    #[arg(long, value_enum, default_value_t = StatementFormat::Text)]
+    format: StatementFormat,
+    /// For camt.053: a CSV file with the columns identifier, account and currency.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to"])]
+    account_map: Option<PathBuf>,
     #[command(flatten)]
     client: ClientFlags,
 }
@@ -61,15 +64,16 @@ pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
 }
 
 async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
-    let Arguments { accounts, from, to, since, until, format, client } = arguments;
+    let Arguments { accounts, from, to, since, until, format, account_map, client } = arguments;
     let mut reader = client.open_reader()?;
+    let period = StatementPeriod { since, until };
+    let mut writer = StatementOutput::open(format, COLUMNS, account_map.as_deref(), period)?;
     let head = reader.fetch_head_position().await.context("cannot read the end of the order")?;
     let [from, to] = [from, to].map(|position| position.map(Position));
     let build_query =
         |account| StatementQuery { from, to, since, until, ..StatementQuery::new(account) };
     let mut next_list = accounts.is_empty().then(AccountListQuery::default);
     let mut accounts: Vec<_> = accounts.into_iter().map(AccountId).collect();
-    let mut writer = RowWriter::new(OutputStream::open_standard_output()?, format, COLUMNS)?;
     // All accounts have one range, however long the command runs.
     let mut range = None;
     loop {
@@ -78,7 +82,12 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
                 let range = match &mut range {
                     Some(range) => range,
                     None => {
-                        range.insert(fetch_range(&mut reader, head, build_query(account)).await?)
+                        let query = build_query(account);
+                        let range = range.insert(fetch_range(&mut reader, head, query).await?);
+                        if format == StatementFormat::Camt053 {
+                            writer.set_final(is_final(&mut reader, head, query, range.1).await?);
+                        }
+                        range
                     }
                 };
                 write_statement(&mut reader, head, account, range, &mut writer).await
@@ -92,7 +101,7 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
         (accounts, next_list) =
             (page.accounts.iter().map(|row| row.account).collect(), page.next_query);
     }
-    writer.flush()?;
+    writer.finish()?;
     Ok(ExitCode::SUCCESS)
 }
 
@@ -111,16 +120,33 @@ async fn fetch_range(
     Ok((page.start.min(end)..end, page.epoch))
 }
 
+/// Returns whether no further transaction can be before the `until` of `query`: the order of `epoch`
+/// has a later one, and all earlier ones are below `head`.
+async fn is_final(
+    reader: &mut Reader,
+    head: Position,
+    query: StatementQuery,
+    epoch: Epoch,
+) -> anyhow::Result<bool> {
+    let last_time = CommitTime::from_unix_ms((1 << CommitTime::BIT_COUNT) - 1);
+    if query.until.is_none() || query.until == last_time {
+        return Ok(query.until.is_none());
+    }
+    let remainder = StatementQuery { since: query.until, until: last_time, limit: 1, ..query };
+    let page = reader.fetch_statement_page(head, &remainder).await?;
+    Ok(page.epoch == epoch && page.start < page.statement_end && page.start <= head)
+}
+
 async fn write_statement(
     reader: &mut Reader,
     head: Position,
     account: AccountId,
     (range, epoch): &(Range<Position>, Epoch),
-    writer: &mut RowWriter<impl Write>,
+    writer: &mut StatementOutput,
 ) -> anyhow::Result<()> {
     let mut write_row = |mut record: Record<'_>| {
         record.0.insert(0, ("account", account.0.into()));
-        writer.write_row(record, write_text_fields)
+        writer.write_row(record)
     };
     let mut query = StatementQuery {
         from: Some(range.start),

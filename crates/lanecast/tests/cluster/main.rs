@@ -27,6 +27,7 @@ mod fixtures;
 mod generations;
 mod http;
 mod installation;
+mod iso20022;
 mod leader_crash;
 mod ledger;
 mod machines;

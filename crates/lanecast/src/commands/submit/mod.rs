@@ -1,6 +1,7 @@
 //! `lanecast submit`: submits the rows of a file together, and prints their outcomes in input order.
 
 mod file_check;
+mod pacs008;
 mod submission;
 
 use std::path::PathBuf;
@@ -25,6 +26,19 @@ const QUEUED_ROW_COUNT_MAX: usize = 2048;
 const COLUMNS: &[&str] =
     &["line", "transaction_id", "status", "position", "result", "error", "transaction_id_encoding"];
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum AnswerFormat {
+    /// One line of text per row.
+    Text,
+    /// One JSON object per line.
+    Jsonl,
+    /// Comma-separated values with a header.
+    Csv,
+    /// An ISO 20022 status report on a pacs.008.
+    #[value(name = "pacs.002", alias = "pacs002")]
+    Pacs002,
+}
+
 #[derive(clap::Args)]
 #[command(after_help = r#"Each row is one posting, with its amount in minor units. As CSV:
   transaction_id,debit,credit,amount,memo
@@ -37,11 +51,15 @@ Nothing of a file is submitted if a row is invalid, or an ID has two payloads.
 A stall ends a file after --timeout. A pipe waits without a limit, or exits with 2 after --timeout.
 Exits with 1 unless every row is acknowledged and has its result from the ledger."#)]
 pub struct Arguments {
-    /// A CSV or JSON Lines file. Without it, or with -, standard input is read.
+    /// A CSV, JSON Lines or pacs.008 file. Without it, or with -, standard input is read.
     file: Option<PathBuf>,
-    /// The format of the answers. That of the input is detected.
-    #[arg(long, value_enum, default_value_t = RowFormat::Text)]
-    format: RowFormat,
+    /// The format of the answers [default: text, or pacs.002 with --account-map].
+    #[arg(long, value_enum)]
+    format: Option<AnswerFormat>,
+    /// The input is an ISO 20022 pacs.008. This CSV file maps its IBANs and BICs to accounts, in the
+    /// columns identifier, account and currency.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["no_precheck", "decimal_places"])]
+    account_map: Option<PathBuf>,
     /// Submit each row after the previous one has its outcome. By default a row waits only for
     /// the earlier rows that open, fund or change the limit of its accounts.
     #[arg(long)]
@@ -75,11 +93,28 @@ pub struct Arguments {
     client: ClientFlags,
 }
 
+impl Arguments {
+    /// Returns `None` for pacs.002.
+    fn get_row_format(&self) -> Option<RowFormat> {
+        match self.format {
+            None => self.account_map.is_none().then_some(RowFormat::Text),
+            Some(AnswerFormat::Text) => Some(RowFormat::Text),
+            Some(AnswerFormat::Jsonl) => Some(RowFormat::Jsonl),
+            Some(AnswerFormat::Csv) => Some(RowFormat::Csv),
+            Some(AnswerFormat::Pacs002) => None,
+        }
+    }
+}
+
 pub fn run_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     build_runtime()?.block_on(submit_input(arguments))
 }
 
 async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
+    if let Some(map_path) = &arguments.account_map {
+        return pacs008::submit_message(&arguments, map_path).await;
+    }
+    let format = arguments.get_row_format().context("--format pacs.002 needs --account-map")?;
     let input = Input::open(arguments.file.as_deref())?;
     let (config, credentials) = arguments.client.identity.load_files()?;
     let decimal_separator = arguments.decimal_separator;
@@ -93,7 +128,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
     let progress = input.progress.clone();
     if arguments.check {
         let check = FileCheck::scan_input(input, read_options)?;
-        check.print_report(arguments.format)?;
+        check.print_report(format)?;
         return Ok(if check.is_valid() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
     if let Some(file) = input.regular_file.clone().filter(|_| !arguments.no_precheck)
@@ -102,7 +137,7 @@ async fn submit_input(arguments: Arguments) -> anyhow::Result<ExitCode> {
         let check = FileCheck::scan_file(file, read_options.clone(), progress.clone());
         let check = check.context("nothing was submitted")?;
         if !check.is_valid() {
-            check.print_report(arguments.format)?;
+            check.print_report(format)?;
             return Ok(ExitCode::FAILURE);
         }
     }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use indicatif::ProgressBar;
 use lanecast_client::{ClientError, Event, EventReceiver, Outcome, Submitter, TrySubmitError};
+use lanecast_iso20022::TransferOutcome;
 use lanecast_ledger::get_result_name;
 use lanecast_postings::{Decision, Posting, QuotedBytes, Record, Schedule, Value, escape_message};
 use lanecast_protocol::{Refusal, ResultCode, SubmitStatus};
@@ -18,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::{Arguments, COLUMNS, QUEUED_ROW_COUNT_MAX};
 use crate::commands::posting_input::{InputRow, RowReceiver};
-use crate::commands::row_output::{AnswerPrinter, print_message};
+use crate::commands::row_output::{AnswerPrinter, RowFormat, print_message};
 
 /// The most rows that wait to be printed.
 const WINDOW_ROW_COUNT_MAX: usize = 1 << 17;
@@ -96,6 +97,8 @@ pub struct Submission {
     /// When the note on a silent cluster is due, unless it has been printed or a call is answered.
     wait_note_time: Option<Instant>,
     printer: AnswerPrinter,
+    /// The outcomes of the finished rows, if they are reported together instead of being printed.
+    outcomes: Option<Vec<Outcome>>,
     /// The acknowledged postings that the ledger refused.
     rejected_count: u64,
     /// The acknowledged postings whose result did not arrive.
@@ -111,6 +114,7 @@ impl Submission {
         arguments: &Arguments,
     ) -> io::Result<Submission> {
         submitter.stop_at_restore(build_restore_error());
+        let row_format = arguments.get_row_format();
         Ok(Submission {
             submitter,
             schedule: match arguments.sequential {
@@ -133,7 +137,8 @@ impl Submission {
             waiting_bytes: 0,
             call_count: 0,
             wait_note_time: None,
-            printer: AnswerPrinter::new(arguments.format, COLUMNS)?,
+            printer: AnswerPrinter::new(row_format.unwrap_or(RowFormat::Text), COLUMNS)?,
+            outcomes: row_format.is_none().then(Vec::new),
             rejected_count: 0,
             missing_result_count: 0,
             has_all_results: true,
@@ -402,6 +407,11 @@ impl Submission {
         self.rejected_count += u64::from(result.is_some_and(|code| code != ResultCode::SUCCESS));
         self.missing_result_count += u64::from(status.is_acknowledged() && result.is_none());
         self.has_all_results &= result.is_some();
+        if let Some(outcomes) = &mut self.outcomes {
+            outcomes.push(row.outcome);
+            self.printer.count_status(status.get_name());
+            return Ok(());
+        }
         let id = match &row.input.row.content {
             Ok(posting) => &posting.id,
             Err(error) => return self.printer.print_invalid_row(line_number, error),
@@ -426,6 +436,16 @@ impl Submission {
             }
             None => write_text_line(output, id, row.outcome),
         })
+    }
+
+    /// Returns the outcomes that were not printed. After a restore, none of their positions is reliable.
+    pub fn take_outcomes(&mut self) -> Option<Vec<TransferOutcome>> {
+        let mut outcomes = self.outcomes.take()?;
+        if self.is_cluster_restored() {
+            outcomes.fill(Outcome { status: SubmitStatus::Unknown, result: None });
+            self.has_all_results = false;
+        }
+        Some(outcomes.into_iter().map(|outcome| (outcome.status, outcome.result)).collect())
     }
 
     pub fn format_summary(&self) -> String {

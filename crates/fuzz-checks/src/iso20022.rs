@@ -1,0 +1,43 @@
+//! The pacs.008 and the account map of `lanecast submit`.
+
+use std::collections::BTreeSet;
+
+use lanecast_iso20022::{
+    AccountMap, Message, MessageHeader, ReadOptions, write_rejection_report, write_status_report,
+};
+use lanecast_ledger::Operation;
+use lanecast_protocol::Refusal;
+
+const PAYMENTS: &[u8] = include_bytes!("../../../examples/iso20022/payments.xml");
+const ACCOUNTS: &[u8] = include_bytes!("../../../examples/iso20022/accounts.csv");
+
+/// An input is an account map, or else a message. A valid message has distinct IDs and valid
+/// transfers. A second XML parser accepts each report.
+pub fn check_file(input: &[u8]) -> bool {
+    let (map, document) = match AccountMap::read_csv(input, None) {
+        Ok(map) => (map, PAYMENTS),
+        Err(_) => (AccountMap::read_csv(ACCOUNTS, None).unwrap(), input),
+    };
+    let header = MessageHeader { id: 0, creation_time: "2026-04-01".parse().unwrap() };
+    let options = ReadOptions { map: &map, encoding: None, now: header.creation_time };
+    let message = Message::read_xml(document, options);
+    let (is_valid, mut report) = (message.list_errors().next().is_none(), Vec::new());
+    if is_valid {
+        let mut ids = BTreeSet::new();
+        for posting in message.transfers.iter().map(|transfer| transfer.posting.as_ref().unwrap()) {
+            assert!(ids.insert(&posting.id), "{posting:?} is repeated");
+            assert_eq!(Refusal::check_sizes(&posting.id, &posting.payload), Ok(()));
+            let operation = Operation::decode(&posting.payload).unwrap().0;
+            assert!(matches!(operation, Operation::Transfer { amount: 1.., .. }), "{operation:?}");
+        }
+        write_status_report(&mut report, header, &message, &[]).unwrap();
+    } else {
+        write_rejection_report(&mut report, header, &message).unwrap();
+    }
+    roxmltree::Document::parse(str::from_utf8(&report).unwrap()).unwrap();
+    is_valid
+}
+
+pub fn build_seeds() -> Vec<Vec<u8>> {
+    vec![PAYMENTS.into(), ACCOUNTS.into()]
+}

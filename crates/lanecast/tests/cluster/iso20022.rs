@@ -1,0 +1,69 @@
+//! pacs.008, pacs.002 and camt.053 through `submit` and `statement`, against a real cluster.
+
+use std::fs;
+
+use lanecast_ledger::{AccountId, Operation};
+
+use crate::support::*;
+
+const PAYMENTS: &str = include_str!("../../../../examples/iso20022/payments.xml");
+const ACCOUNTS: &str = include_str!("../../../../examples/iso20022/accounts.csv");
+
+/// Returns the text of each element `name` of a well-formed document.
+fn find_texts(document: &str, name: &str) -> Vec<String> {
+    let document = roxmltree::Document::parse(document).unwrap();
+    let elements = document.descendants().filter(|node| node.tag_name().name() == name);
+    elements.map(|node| node.text().unwrap().to_owned()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn message_is_checked_settled_once_and_stated() {
+    let (mut cluster, directory) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let write_file = |name, text: &str| fs::write(directory.path().join(name), text).unwrap();
+    write_file("accounts.csv", ACCOUNTS);
+    write_file("payments.xml", PAYMENTS);
+    write_file("wrong-sum.xml", &PAYMENTS.replace("902.5<", "902.6<"));
+    write_file("other-invoice.xml", &PAYMENTS.replace("invoice-1", "invoice-3"));
+    let run_client = async |arguments: &str, exit_code| {
+        let mut command = cluster.build_command(&format!("{arguments} --account-map accounts.csv"));
+        command.current_dir(&directory).env("LANECAST_CLIENT", "bank-1");
+        run_command(&mut command, exit_code).await
+    };
+
+    let (report, errors) = run_client("submit wrong-sum.xml", 1).await;
+    assert!(errors.contains("line 4: CtrlSum"), "{errors}");
+    assert_eq!(find_texts(&report, "Cd"), ["AM10"]);
+    assert_eq!(run_client("submit payments.xml --check", 0).await.0, "");
+    let (statement, _) = run_client("statement 10 --format camt.053", 0).await;
+    assert_eq!(find_texts(&statement, "Amt"), ["0.00", "0.00"]);
+
+    for _ in 0..2 {
+        let (report, _) = run_client("submit payments.xml", 0).await;
+        assert_eq!(find_texts(&report, "GrpSts"), ["PART"]);
+        assert_eq!(find_texts(&report, "TxSts"), ["ACSC", "RJCT"]);
+        assert_eq!(find_texts(&report, "Cd"), ["AM04"]);
+    }
+    let (report, _) = run_client("submit other-invoice.xml", 1).await;
+    assert_eq!(find_texts(&report, "Cd"), ["AM05", "AM04"]);
+    let (rows, _) = run_client("submit payments.xml --format jsonl", 0).await;
+    assert!(rows.starts_with(r#"{"line":13,"transaction_id":"pay-1","status":"duplicate""#));
+
+    let (statement, _) = run_client("statement 20 21 --client bank-2 --format camt.053", 0).await;
+    assert_eq!(find_texts(&statement, "Amt"), ["0.00", "0.00", "0.00", "2.50", "2.50"]);
+    assert_eq!(find_texts(&statement, "TxId"), ["pay-1"]);
+    let booking_time = find_texts(&statement, "DtTm").pop().unwrap();
+    // The order ends with a rejected transaction, which is in no statement.
+    let uncovered =
+        Operation::Transfer { debit: AccountId(10), credit: AccountId(20), amount: 9999 };
+    cluster.submit_postings([Posting::new(1, "uncovered", &uncovered)]).await;
+    for (until, expected) in [(booking_time.as_str(), "CLBD"), ("2200-01-01", "ITBD")] {
+        let arguments = format!("statement 10 --format camt.053 --until {until}");
+        assert_eq!(find_texts(&run_client(&arguments, 0).await.0, "Cd")[1], expected);
+    }
+    let (statement, errors) = run_client("statement 10 11 --format camt.053", 2).await;
+    assert!(errors.contains("no row for account 11"), "{errors}");
+    assert!(roxmltree::Document::parse(&statement).is_err());
+
+    let order = cluster.verify_order(&[]).await;
+    assert!(order.balances.contains(&(21, 250)), "{:?}", order.balances);
+}
