@@ -108,7 +108,7 @@ fn add_id_index_metrics(set: &mut MetricSet, index: &IdIndexStatistics) {
     set.add_gauge("id_index_records", "IDs in the files of the index.", index.durable_record_count);
     set.add_gauge(
         "id_index_covered_records",
-        "IDs whose only filter is on disk.",
+        "IDs that a disk filter covers.",
         index.covered_record_count,
     );
     set.add_gauge("id_filter_bytes", "Memory of the index's filters.", index.filter_bytes);

@@ -42,7 +42,7 @@ struct Arguments {
     #[arg(long)]
     filter_bytes_max: u64,
     /// A multiple of 3.
-    #[arg(long, default_value_t = 21)]
+    #[arg(long, default_value_t = 6)]
     lane_count: u64,
     /// A fifth of the default gives the index the shape of one that is five times as large.
     #[arg(long, default_value_t = IdIndexOptions::default().memtable_record_count)]
@@ -59,14 +59,50 @@ enum Mode {
     /// Inserts IDs as fast as possible, and completes the merges and spills.
     Load { record_count: u64 },
     /// Admits IDs, while the index's files are dropped from the page cache four times a second.
-    Admit {
-        #[arg(long, default_value_t = 30)]
-        duration_s: u64,
-        /// New IDs per second as a leader, beside which twice as many are inserted as a follower.
-        /// Unlimited by default.
-        #[arg(long)]
-        rate: Option<u64>,
-    },
+    Admit(Admission),
+}
+
+#[derive(Clone, Copy, clap::Args)]
+struct Admission {
+    #[arg(long, default_value_t = 30)]
+    duration_s: u64,
+    /// New IDs per second as a leader, beside which twice as many are inserted as a follower.
+    /// Unlimited by default.
+    #[arg(long)]
+    rate: Option<u64>,
+    /// From this second on the node also leads lane 1, as after a failover, and each second is printed.
+    #[arg(long)]
+    takeover_s: Option<u64>,
+    /// The first seconds, which the totals leave out. The index loads its filter cache in them.
+    #[arg(long, default_value_t = 0)]
+    warmup_s: u64,
+}
+
+/// The answers from `start_s` on.
+struct Measurement {
+    start_s: f64,
+    start_read_count: u64,
+    latencies_us: Histogram<u64>,
+}
+
+impl Measurement {
+    fn new(start_s: f64, start_read_count: u64) -> Measurement {
+        let latencies_us = Histogram::new(3).expect("the precision is valid");
+        Measurement { start_s, start_read_count, latencies_us }
+    }
+
+    fn print_summary(&self, end_s: f64, end_read_count: u64, is_paced: bool) {
+        let id_count = (self.latencies_us.len() * BATCH_RECORD_COUNT) as f64;
+        let reads_per_id = (end_read_count - self.start_read_count) as f64 / id_count;
+        let (start_s, rate) = (self.start_s, id_count / (end_s - self.start_s));
+        print!("{start_s:.0} to {end_s:.0} s: {rate:.0} new IDs/s, {reads_per_id:.3} reads each");
+        if is_paced {
+            let [p50, p99, max] = [0.5, 0.99, 1.0]
+                .map(|quantile| self.latencies_us.value_at_quantile(quantile) as f64 / 1e3);
+            print!("; ms from due to answered: p50 {p50:.1}, p99 {p99:.1}, max {max:.1}");
+        }
+        println!();
+    }
 }
 
 impl Arguments {
@@ -137,29 +173,35 @@ fn load_records(
     Ok(())
 }
 
-/// Sends each round's commands until `duration` has passed. `answered_end` is above the last batch whose
+/// Sends each round's commands until `duration_s` has passed. `answered_end` is above the last batch whose
 /// lookup has been answered.
 fn send_commands(
     arguments: &Arguments,
-    (first_batch, duration): (u64, Duration),
+    (first_batch, Admission { duration_s, takeover_s, .. }): (u64, Admission),
     get_due_end: impl Fn() -> u64,
     answered_end: &AtomicU64,
     sender: mpsc::Sender<Vec<IdCommand>>,
 ) -> Result<()> {
     let (mut inserted_end, mut sent_end, start_time) = (first_batch, first_batch, Instant::now());
-    while start_time.elapsed() < duration {
+    while start_time.elapsed().as_secs() < duration_s {
+        let has_taken_over =
+            takeover_s.is_some_and(|time_s| start_time.elapsed().as_secs() >= time_s);
+        let is_led = |number: &u64| {
+            number.is_multiple_of(MEMBER_COUNT)
+                || has_taken_over && arguments.compute_lane(*number) == LaneId(1)
+        };
         let (insert_end, due_end) = (answered_end.load(Relaxed), get_due_end());
         let mut commands: Vec<_> =
             (inserted_end..insert_end).map(|number| arguments.build_insert(number)).collect();
-        for number in (sent_end..due_end).filter(|number| number % MEMBER_COUNT == 0) {
+        for number in (sent_end..due_end).filter(is_led) {
             commands.push(arguments.build_lookup(
                 number,
                 number * BATCH_RECORD_COUNT,
                 BATCH_RECORD_COUNT,
             ));
             if number % RETRY_INTERVAL == 0 && inserted_end > 0 {
-                let old_number = rand::random_range(0..inserted_end * BATCH_RECORD_COUNT);
-                commands.push(arguments.build_lookup(number, old_number, 1));
+                let old_batch = rand::random_range(0..inserted_end) / MEMBER_COUNT * MEMBER_COUNT;
+                commands.push(arguments.build_lookup(number, old_batch * BATCH_RECORD_COUNT, 1));
             }
         }
         (inserted_end, sent_end) = (insert_end, due_end);
@@ -173,16 +215,26 @@ fn admit_ids(
     arguments: &Arguments,
     store: DiskIdStore,
     first_batch: u64,
-    duration: Duration,
-    rate: Option<u64>,
+    admission: Admission,
 ) -> Result<()> {
+    let Admission { rate, takeover_s, warmup_s, .. } = admission;
     let batches_per_s = rate.map(|rate| (rate * MEMBER_COUNT) as f64 / BATCH_RECORD_COUNT as f64);
     let (get_statistics, answered_end) = (store.0.share_statistics(), AtomicU64::new(first_batch));
-    let (mut latencies_us, mut admitted_count) = (Histogram::<u64>::new(3)?, 0);
+    let (mut total, mut second) = (Measurement::new(0.0, 0), Measurement::new(0.0, 0));
     evict_files(&arguments.directory)?;
-    let (start_time, start_read_bytes) =
-        (Instant::now(), read_process_counter("io", "read_bytes:")?);
+    let start_time = Instant::now();
     let check_completions = |completions: Vec<Completion>| {
+        let now_s = start_time.elapsed().as_secs_f64();
+        if now_s.floor() > second.start_s {
+            let read_count = get_statistics().read_count;
+            if takeover_s.is_some_and(|time_s| now_s as u64 >= time_s) {
+                second.print_summary(now_s, read_count, rate.is_some());
+            }
+            second = Measurement::new(now_s, read_count);
+            if total.start_s < warmup_s as f64 {
+                total = Measurement::new(now_s, read_count);
+            }
+        }
         for completion in completions {
             let Completion::AdmissionLookup(reply) = completion else { continue };
             let AdmissionLookup { sequence, request_id, .. } = reply.request;
@@ -191,10 +243,10 @@ fn admit_ids(
                 continue;
             }
             assert!(reply.records.iter().all(Option::is_none), "batch {sequence} is not new");
-            admitted_count += BATCH_RECORD_COUNT;
             answered_end.store(sequence + 1, Relaxed);
             let due_s = batches_per_s.map_or(0.0, |rate| (sequence - first_batch) as f64 / rate);
-            latencies_us += ((start_time.elapsed().as_secs_f64() - due_s) * 1e6) as u64;
+            total.latencies_us += ((now_s - due_s) * 1e6) as u64;
+            second.latencies_us += ((now_s - due_s) * 1e6) as u64;
         }
     };
     let get_due_end = || match batches_per_s {
@@ -209,25 +261,15 @@ fn admit_ids(
             }
         });
         scope.spawn(|| {
-            send_commands(arguments, (first_batch, duration), get_due_end, &answered_end, sender)
+            send_commands(arguments, (first_batch, admission), get_due_end, &answered_end, sender)
         });
         let result = store.serve_commands(&IdHasher::new(&[0; 16]), receiver, check_completions);
         drop(stop_sender);
         result
     })?;
 
-    let (statistics, id_count) = (get_statistics(), admitted_count as f64);
-    println!("{:.0} new IDs/s", id_count / start_time.elapsed().as_secs_f64());
-    if rate.is_some() {
-        let [p50, p99, max] =
-            [0.5, 0.99, 1.0].map(|quantile| latencies_us.value_at_quantile(quantile) as f64 / 1e3);
-        println!("ms from due to answered: p50 {p50:.1}, p99 {p99:.1}, max {max:.1}");
-    }
-    let read_kib = (read_process_counter("io", "read_bytes:")? - start_read_bytes) / 1024.0;
-    let (reads_per_id, kib_per_id) = (statistics.read_count as f64 / id_count, read_kib / id_count);
-    println!(
-        "per new ID: {reads_per_id:.3} reads, and {kib_per_id:.2} KiB from the device, merges included"
-    );
+    let statistics = get_statistics();
+    total.print_summary(start_time.elapsed().as_secs_f64(), statistics.read_count, rate.is_some());
     println!("{statistics:?}");
     Ok(())
 }
@@ -271,11 +313,10 @@ fn main() -> Result<()> {
     let first_batch = lanes.map(|lane| store.0.get_indexed_through(lane).0).max().unwrap_or(0);
     match arguments.mode {
         Mode::Load { record_count } => load_records(&arguments, store, first_batch, record_count)?,
-        Mode::Admit { duration_s, rate } => {
-            admit_ids(&arguments, store, first_batch, Duration::from_secs(duration_s), rate)?;
-        }
+        Mode::Admit(admission) => admit_ids(&arguments, store, first_batch, admission)?,
     }
     println!("written: {:.2} GB", read_process_counter("io", "write_bytes:")? / 1e9);
+    println!("read: {:.2} GB", read_process_counter("io", "read_bytes:")? / 1e9);
     println!("peak resident memory: {:.0} MiB", read_process_counter("status", "VmHWM:")? / 1024.0);
     Ok(())
 }

@@ -17,7 +17,7 @@ use lanecast_storage::{
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// The filters of the index may take one part in this many of the memory.
-const FILTER_MEMORY_DIVISOR: u64 = 4;
+const FILTER_MEMORY_DIVISOR: u64 = 2;
 /// Waiting commands join a group until it has this many, so that a backlog is answered in parts.
 const GROUP_COMMAND_COUNT: usize = 256;
 /// How soon a node without commands notices that a flush or a merge has failed.

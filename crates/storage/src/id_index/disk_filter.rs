@@ -1,11 +1,14 @@
 //! A lane's disk filter: one Bloom filter in a file for all of its *covered* runs, which then need no
-//! filters in memory. A probe reads one page, however many runs are covered.
+//! filters of their own. A probe that [`super::filter_cache`] cannot answer reads one page, however
+//! many runs are covered.
 //!
 //! A *spill* covers further runs. It copies the filter and adds their keys, so it rewrites at most
 //! 3 bytes per covered record, where a merge would rewrite 37. The filter is built with 24 bits per
-//! key, and is rebuilt from the records when it would have fewer than 12.
+//! key, and is rebuilt from the records when it would have fewer than 16, or when half of its keys
+//! are no longer those of covered runs.
 
 use std::iter::Peekable;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use lanecast_protocol::{IdKey, LaneId};
@@ -15,7 +18,7 @@ use super::catalog::{Catalog, LaneRuns};
 use super::error::{IdIndexError, Result};
 use super::filter::{BLOCKS_PER_PAGE, Block, FilterShape};
 use super::job::{Job, STEP_RECORD_COUNT};
-use super::page::{PAGE_BYTES, PageFile, PageReader, PageWriter, get_payload};
+use super::page::{PAGE_BYTES, PageFile, PageReader, PageWriter};
 use super::run::{Run, RunDescriptor};
 use super::scan::IdScan;
 
@@ -39,8 +42,12 @@ impl DiskFilterDescriptor {
             && self.get_shape().get_page_count() <= file_page_count
     }
 
-    fn get_shape(&self) -> FilterShape {
+    pub fn get_shape(&self) -> FilterShape {
         FilterShape::new(self.initial_key_count)
+    }
+
+    pub fn compute_keys_per_block(&self) -> f64 {
+        self.key_count as f64 / self.get_shape().get_block_count() as f64
     }
 }
 
@@ -59,16 +66,34 @@ impl DiskFilter {
     /// Returns false only if no covered run has `key`.
     pub fn probe_key(&self, key: IdKey) -> Result<bool> {
         let block_index = self.descriptor.get_shape().compute_block_index(key);
-        let mut pages = [[0; PAGE_BYTES]];
-        self.file.read_pages(block_index / BLOCKS_PER_PAGE, self.descriptor.digest, &mut pages)?;
-        let (blocks, _) = get_payload(&pages[0]).as_chunks();
-        let bytes = blocks.get((block_index % BLOCKS_PER_PAGE) as usize).ok_or_else(|| {
-            IdIndexError::from_corruption(
-                &self.file.path,
-                format!("block {block_index} is missing"),
-            )
+        let mut is_found = true;
+        self.visit_blocks(block_index..=block_index, |block| {
+            is_found = block.contains_bits(&Block::from_key(key));
         })?;
-        Ok(Block::decode(bytes).contains_bits(&Block::from_key(key)))
+        Ok(is_found)
+    }
+
+    /// Reads the blocks with `indexes`, and calls `visit` for each in order.
+    pub fn visit_blocks(
+        &self,
+        indexes: RangeInclusive<u64>,
+        mut visit: impl FnMut(&Block),
+    ) -> Result<()> {
+        let (mut index, end_index) = (*indexes.start(), indexes.end() + 1);
+        let page_indexes = index / BLOCKS_PER_PAGE..end_index.div_ceil(BLOCKS_PER_PAGE);
+        let mut pages = PageReader::new(self.file.clone(), self.descriptor.digest, page_indexes);
+        while let Some(payload) = pages.read_payload()? {
+            let offset = index % BLOCKS_PER_PAGE;
+            let count = (BLOCKS_PER_PAGE - offset).min(end_index - index);
+            let offsets = offset as usize..(offset + count) as usize;
+            let Some(blocks) = payload.as_chunks().0.get(offsets) else {
+                let reason = format!("block {} is missing", index + count - 1);
+                return Err(IdIndexError::from_corruption(&self.file.path, reason));
+            };
+            blocks.iter().for_each(|bytes| visit(&Block::decode(bytes)));
+            index += count;
+        }
+        Ok(())
     }
 }
 
@@ -80,7 +105,8 @@ pub(super) struct SpillJob {
     /// The filter that is extended, unless a new one is built.
     old_pages: Option<PageReader>,
     output: DiskFilter,
-    pages: PageWriter,
+    /// `None` once all pages are written.
+    pages: Option<PageWriter>,
     /// The blocks of the page that is being filled, which starts at `first_block_index`.
     blocks: Vec<Block>,
     first_block_index: u64,
@@ -93,16 +119,21 @@ impl SpillJob {
         let mut runs: Vec<_> =
             lane_runs.runs.iter().filter(|run| run.can_spill()).cloned().collect();
         let added_count: u64 = count_keys(&runs);
-        let old_filter = lane_runs.disk_filter.as_ref().filter(|old| {
-            old.descriptor.key_count + added_count <= 2 * old.descriptor.initial_key_count
-        });
+        let covered_runs =
+            Vec::from_iter(lane_runs.runs.iter().filter(|run| run.is_covered).cloned());
+        let old_filter =
+            lane_runs.disk_filter.as_ref().filter(|DiskFilter { descriptor, .. }| {
+                let key_count = descriptor.key_count + added_count;
+                2 * key_count <= 3 * descriptor.initial_key_count
+                    && key_count <= 2 * (count_keys(&covered_runs) + added_count)
+            });
         let mut descriptor = match old_filter {
             Some(DiskFilter { descriptor, .. }) => DiskFilterDescriptor {
                 key_count: descriptor.key_count + added_count,
                 ..*descriptor
             },
             None => {
-                runs.extend(lane_runs.runs.iter().filter(|run| run.is_covered).cloned());
+                runs.extend(covered_runs);
                 let key_count = count_keys(&runs);
                 DiskFilterDescriptor {
                     file_number: 0,
@@ -124,7 +155,7 @@ impl SpillJob {
             scan: IdScan::new(&runs)?.peekable(),
             old_pages: old_filter
                 .map(|old| PageReader::new(old.file.clone(), old.descriptor.digest, page_indexes)),
-            pages: PageWriter::new(file.clone(), descriptor.digest, 0),
+            pages: Some(PageWriter::new(file.clone(), descriptor.digest, 0)),
             output: DiskFilter { descriptor, file },
             blocks: Vec::new(),
             first_block_index: 0,
@@ -159,7 +190,8 @@ impl SpillJob {
             self.blocks[index as usize].add_bits(&Block::from_key(key));
             key_count += 1;
         }
-        self.blocks.iter().try_for_each(|block| self.pages.append_item(0, &block.encode()))?;
+        let pages = self.pages.as_mut().expect("a page remains");
+        self.blocks.iter().try_for_each(|block| pages.append_item(0, &block.encode()))?;
         self.first_block_index = end_index;
         Ok(block_count + key_count)
     }
@@ -172,13 +204,19 @@ impl Job for SpillJob {
         while item_count < STEP_RECORD_COUNT && self.first_block_index < block_count {
             item_count += self.write_page()?;
         }
+        if let Some(pages) = self.pages.take_if(|_| self.first_block_index == block_count) {
+            pages.finish_pages(0)?;
+        }
         Ok(item_count)
+    }
+
+    fn get_disk_filter(&self) -> Option<(LaneId, DiskFilter)> {
+        Some((self.lane, self.output.clone()))
     }
 
     /// A run that has replaced covered runs meanwhile stays covered: its keys were those of covered runs
     /// at the start, because only one spill runs at a time.
     fn finish_output(self: Box<Self>, catalog: &mut Catalog) -> Result<()> {
-        self.pages.finish_pages(0)?;
         self.output.file.sync_contents()?;
         let lane = catalog.get_lane_mut(self.lane);
         lane.runs

@@ -16,6 +16,7 @@ use super::record::compute_bucket;
 
 const BITS_PER_KEY: u64 = 24;
 const BLOCK_BYTES: usize = 64;
+pub(super) const BLOCK_WORD_COUNT: usize = 8;
 pub(super) const BLOCKS_PER_PAGE: u64 = (PAYLOAD_BYTES_MAX / BLOCK_BYTES) as u64;
 /// With this many folds, 3 bits per key would remain, so the filter is not loaded at all.
 const UNLOADED_FOLD_COUNT: u32 = 3;
@@ -25,7 +26,7 @@ const FOLD_GAINS: [u64; 4] = [120, 5, 1, 0];
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
-pub(super) struct Block([u64; 8]);
+pub(super) struct Block([u64; BLOCK_WORD_COUNT]);
 
 impl Block {
     /// Returns the bits of `key`, taken from its low 48 bits; the high 64 select the block.
@@ -52,7 +53,18 @@ impl Block {
     /// Has no branches, so that the cache misses of consecutive probes overlap.
     #[inline]
     pub fn contains_bits(&self, bits: &Block) -> bool {
-        self.0.iter().zip(bits.0).fold(0, |missing, (word, bits)| missing | (bits & !word)) == 0
+        bits.is_in_words(&self.0)
+    }
+
+    /// Returns whether `words`, the first words of another block, have all bits of these words of `self`.
+    #[inline]
+    pub fn is_in_words(&self, words: &[u64]) -> bool {
+        words.iter().zip(self.0).fold(0, |missing, (word, bits)| missing | (bits & !word)) == 0
+    }
+
+    #[inline]
+    pub fn get_words(&self, count: usize) -> &[u64] {
+        &self.0[..count]
     }
 }
 

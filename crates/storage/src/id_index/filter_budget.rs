@@ -1,8 +1,9 @@
 //! Decides which runs have a filter in memory, and of which size. Answers never depend on it.
 //!
 //! 1. A run is *retired*, and has no filter, once its IDs' hours are not among those being inserted.
-//! 2. The other filters are folded as far as the limit requires, to 12 bits per key at first.
-//! 3. Before that no longer suffices, the lane that needs the most is spilled to its disk filter.
+//! 2. When the other filters approach the limit, the lanes are spilled to their disk filters, and again
+//!    whenever they have grown by a fixed share. [`super::cache_loader`] gets the memory that this frees.
+//! 3. While spills lag, the runs' filters are folded as far as the limit requires.
 
 use lanecast_protocol::LaneId;
 
@@ -12,19 +13,26 @@ use super::filter::{FilterShape, fit_shapes};
 use super::hours::HourSet;
 use super::run::Run;
 
-/// A spill starts when filters of 12 bits per key would take this share of the limit. The rest is
-/// for the records that arrive until it ends.
+/// Spills start when all runs' filters would take this share of the limit. The rest is for the records
+/// that arrive meanwhile, and for the cache of the first disk filter.
 const SPILL_RATIO: f64 = 0.75;
-/// The disk filters are dropped when all runs together would take less than this share.
-const UNCOVER_RATIO: f64 = 0.5;
+/// A lane is spilled when it has one uncovered record for this many covered ones. A spill therefore
+/// rewrites at most 96 bytes per new record, until the uncovered records alone fill the memory.
+const COVERED_RECORD_RATIO: u64 = 32;
 
-/// Returns the memory of the filters of `runs`, except retired ones, at 12 bits per key.
+/// Returns the memory of the unfolded filters of `runs`, except retired ones.
 fn compute_demand_bytes<'a>(runs: impl Iterator<Item = &'a Run>) -> u64 {
     let runs = runs.filter(|run| !run.is_retired);
-    runs.map(|run| FilterShape::new(run.descriptor.record_count).get_memory_bytes() / 2).sum()
+    runs.map(|run| FilterShape::new(run.descriptor.record_count).get_memory_bytes()).sum()
 }
 
 impl LaneRuns {
+    /// Returns whether a new ID reads several runs until they are spilled, as after a restore.
+    pub fn is_spill_urgent(&self) -> bool {
+        let is_read = |run: &&Run| run.can_spill() && !run.filter.get_shape().is_accurate();
+        self.runs.iter().filter(is_read).count() > 1
+    }
+
     /// Returns whether `run` is not covered, or is due for a merge with a run that is not.
     fn needs_memory(&self, run: &Run, fan_in: usize) -> bool {
         let mut peers =
@@ -38,10 +46,9 @@ impl Catalog {
     /// `is_new` does not hold grows only to become accurate, so none is reloaded repeatedly.
     pub fn update_filters(&mut self, bytes_max: u64, is_new: impl Fn(&Run) -> bool) -> Result<()> {
         self.retire_runs();
-        let total_bytes = compute_demand_bytes(self.iterate_runs().map(|(_, run)| run));
-        let can_uncover = (total_bytes as f64) < UNCOVER_RATIO * bytes_max as f64;
         for lane in &mut self.lanes {
-            lane.runs.iter_mut().for_each(|run| run.is_covered &= !can_uncover);
+            // The next disk filter then has no bits for IDs that are not looked up.
+            lane.runs.iter_mut().for_each(|run| run.is_covered &= !run.is_retired);
             lane.disk_filter.take_if(|_| !lane.runs.iter().any(|run| run.is_covered));
         }
 
@@ -73,22 +80,37 @@ impl Catalog {
             current_hours.insert_with_previous_hours(&run.hours);
         }
         for run in self.lanes.iter_mut().flat_map(|lane| &mut lane.runs) {
-            let is_old = current_hours != HourSet::EMPTY && !run.hours.intersects(&current_hours);
+            // An ID with a date is also looked up without it.
+            let is_old = current_hours != HourSet::EMPTY
+                && !run.hours.intersects(&current_hours)
+                && !run.hours.contains_hour(None);
             let page_count = FilterShape::new(run.descriptor.record_count).get_page_count();
             run.is_retired = (run.is_retired || is_old) && run.get_miss_count() < page_count;
         }
     }
 
-    /// Returns the lane to spill, if the filters are close to `bytes_max`.
+    /// Returns the memory of the runs' filters.
+    pub fn count_filter_bytes(&self) -> u64 {
+        self.iterate_runs().map(|(_, run)| run.filter.get_shape().get_memory_bytes()).sum()
+    }
+
+    /// Returns the lane that is due for a spill and frees the most memory by it.
     pub fn find_due_spill(&self, bytes_max: u64, fan_in: usize) -> Option<LaneId> {
+        let is_near_limit = |bytes: u64| bytes as f64 > SPILL_RATIO * bytes_max as f64;
+        if !is_near_limit(compute_demand_bytes(self.iterate_runs().map(|(_, run)| run))) {
+            return None;
+        }
         let demands = self.lanes.iter().map(|lane| {
             compute_demand_bytes(lane.runs.iter().filter(|run| lane.needs_memory(run, fan_in)))
         });
-        if demands.clone().sum::<u64>() as f64 <= SPILL_RATIO * bytes_max as f64 {
-            return None;
-        }
-        let lanes = demands.zip((0..=u16::MAX).map(LaneId));
-        let candidates = lanes.filter(|&(_, lane)| self.get_runs(lane).iter().any(Run::can_spill));
-        candidates.max().map(|(_, lane)| lane)
+        // The filters stay accurate if they are folded once.
+        let is_memory_short = is_near_limit(demands.clone().sum::<u64>() / 2);
+        let is_due = |&(demand_bytes, lane): &(u64, LaneId)| {
+            let runs = self.get_runs(lane);
+            let covered_bytes = compute_demand_bytes(runs.iter().filter(|run| run.is_covered));
+            runs.iter().any(Run::can_spill)
+                && (is_memory_short || demand_bytes * COVERED_RECORD_RATIO >= covered_bytes)
+        };
+        demands.zip((0..=u16::MAX).map(LaneId)).filter(is_due).max().map(|(_, lane)| lane)
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use lanecast_protocol::{IdKey, LaneId};
 
 use super::catalog::Catalog;
+use super::disk_filter::DiskFilter;
 use super::error::Result;
 use super::memtable::Memtable;
 use super::page::PageFile;
@@ -21,6 +22,11 @@ pub(super) const STEP_RECORD_COUNT: usize = 8192;
 pub(super) trait Job: Send {
     /// Writes the next records and returns their number, which is 0 once all are written.
     fn run_step(&mut self) -> Result<usize>;
+
+    /// Returns the output, if it is a disk filter. It is readable once `run_step` has returned 0.
+    fn get_disk_filter(&self) -> Option<(LaneId, DiskFilter)> {
+        None
+    }
 
     /// Syncs the output and enters it in `catalog`. Requires that `run_step` has returned 0.
     fn finish_output(self: Box<Self>, catalog: &mut Catalog) -> Result<()>;

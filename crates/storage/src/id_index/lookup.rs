@@ -47,9 +47,13 @@ impl Searcher {
         keys: &[IdLookup],
         answers: &mut [Option<IdRecord>],
     ) -> Result<()> {
-        let state = shared.lock_state();
+        let mut state = shared.lock_state();
         state.check_failure()?;
         self.search_memory(&state, keys, answers);
+        self.probe_filter_cache(&mut state, keys);
+        if state.filter_cache.has_new_active_lane {
+            shared.notify_change();
+        }
         let catalog = (!self.candidates.is_empty()).then(|| state.catalog.clone());
         drop(state);
         if let Some(catalog) = catalog {
@@ -108,6 +112,23 @@ impl Searcher {
                 self.candidates.push(Candidate { key_index, run_index: None });
             }
         }
+    }
+
+    /// Removes the candidates of disk filters whose keys the cache rejects.
+    fn probe_filter_cache(&mut self, state: &mut State, keys: &[IdLookup]) {
+        let State { catalog, filter_cache, .. } = state;
+        for candidate in self.candidates.iter().filter(|candidate| candidate.run_index.is_none()) {
+            let IdLookup { lane, key, .. } = keys[candidate.key_index];
+            filter_cache.record_probe(lane);
+            let partition = filter_cache.find_partition(lane, catalog.get_disk_filter(lane), key);
+            partition.inspect(|partition| partition.prefetch_key(key));
+        }
+        self.candidates.retain(|&Candidate { key_index, run_index }| {
+            let IdLookup { lane, key, .. } = keys[key_index];
+            run_index.is_some()
+                || (filter_cache.find_partition(lane, catalog.get_disk_filter(lane), key))
+                    .is_none_or(|partition| partition.may_contain(key))
+        });
     }
 
     /// Reads all candidates concurrently, and replaces them with the runs behind the disk filters that

@@ -3,8 +3,8 @@
 //! It is a log-structured merge tree for uniformly random keys that are never updated.
 //! The owner thread inserts into a memtable. A worker thread writes full memtables as immutable
 //! sorted runs and merges them by level. A run has a filter in memory while new IDs could be in it
-//! and the limit allows, so a lookup of an absent key rarely reads the disk. Beyond the limit it reads
-//! one page of its lane's disk filter. `docs/storage.md` has the formats.
+//! and the limit allows, so a lookup of an absent key rarely reads the disk. Beyond the limit, one
+//! filter on disk covers a lane's older runs, and as much of it as fits is in memory. `docs/storage.md` has the formats.
 //!
 //! Invariants:
 //! - A batch is visible when `insert_batch` returns, and becomes durable as a whole.
@@ -17,6 +17,7 @@
 //! - No answer depends on bytes that failed a checksum.
 //! - `insert_batch` does no I/O, and waits only if the disk is two memtables behind.
 
+mod cache_loader;
 mod catalog;
 mod chunk;
 mod directory;
@@ -24,6 +25,7 @@ mod disk_filter;
 mod error;
 mod filter;
 mod filter_budget;
+mod filter_cache;
 mod hours;
 mod job;
 mod key_table;
@@ -104,7 +106,7 @@ impl IdIndex {
         catalog.update_filters(options.filter_bytes_max, |_| true)?;
         let shared = Arc::new(SharedIndex::new(directory, Arc::new(catalog), options));
         shared.lock_state().damaged_indexes = damaged_indexes;
-        let (worker, mut thread) = (Worker::new(shared.clone(), next_file_number), None);
+        let (worker, mut thread) = (Worker::new(shared.clone(), next_file_number)?, None);
         if options.use_background_thread {
             let builder = thread::Builder::new().name("id-index".to_owned());
             thread = Some(builder.spawn(move || worker.run_until_stopped()).with_path(path)?);
@@ -145,7 +147,7 @@ impl IdIndex {
         self.shared.lock_inline_worker().as_ref()?.get_due_time(&self.shared.lock_state())
     }
 
-    /// Does a bounded part of a flush, merge, purge, import or spill. Requires that there is no background thread.
+    /// Does a bounded part of a flush, merge, purge, import, spill or filter load. Requires that there is no background thread.
     pub fn run_background_step(&mut self) -> Result<()> {
         self.shared.run_inline_step()
     }

@@ -11,8 +11,8 @@ pub struct IdIndexOptions {
     pub memtable_record_count: usize,
     /// A memtable is flushed at the latest this long after its first batch.
     pub memtable_age_max: Duration,
-    /// The memory limit of the filters, which take 3 bytes per record while they fit, and then 1.5.
-    /// Beyond that, a lookup reads one page of a filter on disk.
+    /// The memory limit of the filters, which take 3 bytes per record while they fit.
+    /// Beyond that, a growing share of the lookups reads one page of a filter on disk.
     pub filter_bytes_max: u64,
     /// The number of runs of one level that starts a merge, at least 2. A larger value means fewer
     /// bytes written and more filters probed per lookup.

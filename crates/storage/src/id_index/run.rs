@@ -84,7 +84,7 @@ pub(super) struct Run {
     pub is_covered: bool,
     /// Whether the run needs no filter, because new IDs have other hours.
     pub is_retired: bool,
-    /// The searches that found nothing while the run was retired and not covered.
+    /// The searches that found nothing while the run was retired.
     miss_count: Arc<AtomicU64>,
     file: Arc<PageFile>,
 }
@@ -129,7 +129,7 @@ impl Run {
                 Err(_) => break,
             }
         }
-        self.miss_count.fetch_add(u64::from(self.is_retired && !self.is_covered), Relaxed);
+        self.miss_count.fetch_add(u64::from(self.is_retired), Relaxed);
         Ok(None)
     }
 

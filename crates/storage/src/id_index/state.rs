@@ -13,6 +13,7 @@ use lanecast_protocol::{IdGap, IdHour, LaneId, LogIndex, Position, Timestamp};
 use super::catalog::Catalog;
 use super::directory::Directory;
 use super::error::{IdIndexError, Result};
+use super::filter_cache::FilterCache;
 use super::memtable::Memtable;
 use super::options::IdIndexOptions;
 use super::salvage::DamagedIndex;
@@ -48,6 +49,7 @@ pub(super) struct State {
     pub flush_count: u64,
     /// The durable runs.
     pub catalog: Arc<Catalog>,
+    pub filter_cache: FilterCache,
     /// What the next manifest states as the check value of the key.
     pub key_check: Option<u64>,
     /// The predecessors of this index that it has not replaced yet, oldest first.
@@ -171,6 +173,7 @@ impl SharedIndex {
             flush_count: 0,
             key_check: catalog.key_check,
             catalog,
+            filter_cache: FilterCache::new(&options),
             damaged_indexes: Vec::new(),
             is_replayed: false,
             received_gaps: VecDeque::new(),

@@ -8,13 +8,15 @@ use super::state::SharedIndex;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct IdIndexStatistics {
     pub durable_record_count: u64,
-    /// The records whose only filter is on disk.
+    /// The records that a disk filter covers.
     pub covered_record_count: u64,
     /// The records that need no filter, because new IDs have other hours.
     pub retired_record_count: u64,
     pub run_count: u64,
     /// The memory that the filters use.
     pub filter_bytes: u64,
+    /// The part of `filter_bytes` that caches disk filters.
+    pub cached_filter_bytes: u64,
     pub filter_bytes_max: u64,
     /// The searches of a run's file or of a disk filter, nearly all of which read one page.
     pub read_count: u64,
@@ -28,6 +30,8 @@ impl IdIndexStatistics {
     pub(super) fn collect(shared: &SharedIndex) -> IdIndexStatistics {
         let state = shared.lock_state();
         let mut statistics = IdIndexStatistics {
+            filter_bytes: state.catalog.count_filter_bytes() + state.filter_cache.memory_bytes,
+            cached_filter_bytes: state.filter_cache.memory_bytes,
             filter_bytes_max: shared.options.filter_bytes_max,
             read_count: shared.read_count.load(Relaxed),
             found_record_count: shared.found_record_count.load(Relaxed),
@@ -40,7 +44,6 @@ impl IdIndexStatistics {
             statistics.covered_record_count += record_count * u64::from(run.is_covered);
             statistics.retired_record_count += record_count * u64::from(run.is_retired);
             statistics.run_count += 1;
-            statistics.filter_bytes += run.filter.get_shape().get_memory_bytes();
         }
         statistics
     }

@@ -6,6 +6,8 @@
 //! the disk sees a steady stream in place of bursts.
 //!
 //! A purge counts as the merge of its input's level, so no two jobs replace the same run.
+//!
+//! A spill is committed only once its output is cached, so lookups never see a lane without its cache.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +15,8 @@ use std::time::Duration;
 
 use lanecast_protocol::{IdHour, LaneId, Timestamp};
 
-use super::catalog::Catalog;
+use super::cache_loader::CacheLoader;
+use super::catalog::{Catalog, LaneRuns};
 use super::disk_filter::SpillJob;
 use super::error::Result;
 use super::job::{FlushJob, Job, MergeJob};
@@ -32,9 +35,8 @@ const PACING_FACTOR: f64 = 2.0;
 /// Merge outputs below this fraction of a memtable, times the fan-in, all have level 1. More levels
 /// for small runs would only add filter probes.
 const SMALL_RUN_DIVISOR: usize = 32;
-/// The lowest speed of an import, until whose end its lane admits nothing on this node, and of a spill,
-/// which also copies the whole disk filter.
-const URGENT_RECORDS_PER_SECOND_MIN: u32 = 1_000_000;
+/// The lowest speed of a spill, which also copies the whole disk filter.
+const SPILL_RECORDS_PER_SECOND_MIN: u32 = 1_000_000;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +59,9 @@ pub(super) struct Worker {
     /// The same as the shared catalog, which only this thread replaces.
     catalog: Arc<Catalog>,
     jobs: BTreeMap<JobKind, ScheduledJob>,
+    /// The spill whose output is written, and is being loaded into the cache.
+    finished_spill: Option<(LaneId, ScheduledJob)>,
+    cache_loader: CacheLoader,
     next_file_number: u64,
     /// Whether `catalog` or `first_hours` has changed since the last search for due jobs.
     is_search_due: bool,
@@ -65,18 +70,22 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn new(shared: Arc<SharedIndex>, next_file_number: u64) -> Worker {
+    pub fn new(shared: Arc<SharedIndex>, next_file_number: u64) -> Result<Worker> {
         let options = shared.options;
         let catalog = shared.lock_state().catalog.clone();
-        Worker {
+        let mut worker = Worker {
             shared,
             options,
             catalog,
             jobs: BTreeMap::new(),
+            finished_spill: None,
+            cache_loader: CacheLoader::default(),
             next_file_number,
             is_search_due: true,
             first_hours: BTreeMap::new(),
-        }
+        };
+        worker.plan_filter_cache(&worker.catalog.clone())?;
+        Ok(worker)
     }
 
     /// Runs until the index is dropped or fails. The next open deletes unfinished files.
@@ -112,13 +121,22 @@ impl Worker {
     pub fn get_due_time(&self, state: &State) -> Option<Timestamp> {
         let is_idle = |kind| !self.jobs.contains_key(&kind);
         if self.is_search_due
+            || state.filter_cache.has_new_active_lane
+            || self.is_spill_cached()
             || !state.new_first_hours.is_empty()
             || is_idle(JobKind::Flush) && state.unflushed_count > 0
             || is_idle(JobKind::Import) && !state.received_gaps.is_empty()
         {
             return Some(Timestamp(0));
         }
-        self.jobs.values().map(|job| job.next_step_time).chain(self.get_freeze_time(state)).min()
+        let step_times = self.jobs.values().map(|job| job.next_step_time);
+        step_times.chain(self.cache_loader.get_due_time()).chain(self.get_freeze_time(state)).min()
+    }
+
+    fn is_spill_cached(&self) -> bool {
+        self.finished_spill
+            .as_ref()
+            .is_some_and(|(lane, _)| self.cache_loader.is_lane_loaded(*lane))
     }
 
     fn get_freeze_time(&self, state: &State) -> Option<Timestamp> {
@@ -139,6 +157,10 @@ impl Worker {
             drop(state);
             return self.start_due_jobs();
         }
+        if state.filter_cache.has_new_active_lane {
+            drop(state);
+            return self.plan_filter_cache(&self.catalog.clone());
+        }
         if !self.jobs.contains_key(&JobKind::Flush)
             && let Some(memtable) = state.get_oldest_unflushed().cloned()
         {
@@ -154,10 +176,29 @@ impl Worker {
         let records_per_second = (PACING_FACTOR * state.insert_records_per_second)
             .max(self.options.write_records_per_second_min.into());
         drop(state);
-        match self.jobs.iter().map(|(&kind, job)| (job.next_step_time, kind)).min() {
-            Some((_, kind)) => self.advance_job(kind, now, records_per_second),
-            None => Ok(()),
+        if self.is_spill_cached()
+            && let Some((_, scheduled)) = self.finished_spill.take()
+        {
+            return self.commit_job(JobKind::Spill, scheduled);
         }
+        let load_time = self.cache_loader.get_due_time();
+        match self.jobs.iter().map(|(&kind, job)| (job.next_step_time, kind)).min() {
+            Some((time, kind)) if load_time.is_none_or(|load_time| time <= load_time) => {
+                self.advance_job(kind, now, records_per_second)
+            }
+            _ => self.cache_loader.run_step(&shared, now),
+        }
+    }
+
+    /// Leaves the cache the memory that the filters of `catalog` do not take.
+    fn plan_filter_cache(&mut self, catalog: &Catalog) -> Result<()> {
+        let lanes = catalog.lanes.iter().zip(0..=u16::MAX);
+        let filters = lanes.filter_map(|(lane, id)| Some((LaneId(id), lane.disk_filter.clone()?)));
+        let mut filters = BTreeMap::from_iter(filters);
+        filters
+            .extend(self.finished_spill.as_ref().and_then(|spill| spill.1.job.get_disk_filter()));
+        let available_bytes = self.options.filter_bytes_max - catalog.count_filter_bytes();
+        self.cache_loader.plan_changes(&self.shared, filters, available_bytes)
     }
 
     fn start_flush(&mut self, memtable: Arc<Memtable>) -> Result<()> {
@@ -196,6 +237,7 @@ impl Worker {
     fn start_due_spill(&mut self) -> Result<()> {
         let IdIndexOptions { filter_bytes_max, merge_fan_in, .. } = self.options;
         if !self.jobs.contains_key(&JobKind::Spill)
+            && self.finished_spill.is_none()
             && let Some(lane) = self.catalog.find_due_spill(filter_bytes_max, merge_fan_in)
         {
             let runs = self.catalog.lanes[lane.to_index()].clone();
@@ -247,13 +289,19 @@ impl Worker {
         let mut scheduled = self.jobs.remove(&kind).expect("kind is a key of jobs");
         let record_count = scheduled.job.run_step()?;
         if record_count == 0 {
-            self.is_search_due = true;
-            return self.commit_job(kind, scheduled);
+            let Some((lane, _)) = scheduled.job.get_disk_filter() else {
+                return self.commit_job(kind, scheduled);
+            };
+            self.finished_spill = Some((lane, scheduled));
+            return self.plan_filter_cache(&self.catalog.clone());
         }
         let records_per_second = match kind {
-            JobKind::Import | JobKind::Spill => {
-                records_per_second.max(URGENT_RECORDS_PER_SECOND_MIN.into())
+            // Until it ends, its lane admits nothing on this node.
+            JobKind::Import => f64::INFINITY,
+            JobKind::Spill if self.catalog.lanes.iter().any(LaneRuns::is_spill_urgent) => {
+                f64::INFINITY
             }
+            JobKind::Spill => records_per_second.max(SPILL_RECORDS_PER_SECOND_MIN.into()),
             JobKind::Flush | JobKind::Merge { .. } => records_per_second,
         };
         let interval = Duration::from_secs_f64(record_count as f64 / records_per_second);
@@ -265,6 +313,7 @@ impl Worker {
     /// Makes the job's output durable, then visible, then deletes the files that it replaces.
     fn commit_job(&mut self, kind: JobKind, scheduled: ScheduledJob) -> Result<()> {
         let ScheduledJob { job, file_number, .. } = scheduled;
+        self.is_search_due = true;
         let mut catalog = Catalog::clone(&self.catalog);
         catalog.key_check = self.shared.lock_state().key_check;
         job.finish_output(&mut catalog)?;
@@ -273,6 +322,7 @@ impl Worker {
         })?;
         let manifest = catalog.build_manifest();
         self.shared.directory.write_manifest(&manifest)?;
+        self.plan_filter_cache(&catalog)?;
 
         // The old catalog outlives the lock: freeing filters and closing deleted files is slow.
         let old_catalog = std::mem::replace(&mut self.catalog, Arc::new(catalog));

@@ -48,14 +48,28 @@ fn insert_records(index: &mut IdIndex, numbers: Range<u64>, compute_hour: Comput
             numbers.map(|number| build_record(number, compute_hour(number))).collect();
         index.insert_batch(compute_lane(first), LogIndex(first + 1), &records).unwrap();
         index.flush_batches().unwrap();
-        while index.get_background_due_time().is_some() {
-            index.run_background_step().unwrap();
-        }
+        complete_background_work(index);
+    }
+}
+
+fn complete_background_work(index: &mut IdIndex) {
+    while index.get_background_due_time().is_some() {
+        index.run_background_step().unwrap();
+        let statistics = index.get_statistics();
+        assert!(statistics.filter_bytes <= statistics.filter_bytes_max, "{statistics:?}");
     }
 }
 
 /// Returns the reads per lookup of 2,000 absent IDs of `hour`.
 fn measure_reads(index: &mut IdIndex, hour: Option<u64>) -> f64 {
+    measure_lane_reads(index, hour, compute_lane)
+}
+
+fn measure_lane_reads(
+    index: &mut IdIndex,
+    hour: Option<u64>,
+    compute_lane: impl Fn(u64) -> LaneId,
+) -> f64 {
     let numbers = ABSENT_NUMBER..ABSENT_NUMBER + 2000;
     let keys: Vec<_> = numbers
         .map(|number| build_lookup(compute_lane(number), build_record(number, hour)))
@@ -94,14 +108,81 @@ fn random_id_costs_about_one_read_at_any_size() {
 }
 
 #[test]
-fn higher_limit_replaces_the_disk_filters() {
+fn higher_limit_ends_the_reads_of_the_disk_filters() {
     let disk = MemoryDisk::default();
     insert_records(&mut open_inline_index(&disk, 10_000), 0..30_000, NO_HOUR);
     let mut index = open_inline_index(&disk, 1 << 20);
+    complete_background_work(&mut index);
     assert!(measure_reads(&mut index, None) < 0.01);
-    insert_records(&mut index, 30_000..31_000, NO_HOUR);
-    assert!(index.shared.lock_state().catalog.lanes.iter().all(|lane| lane.disk_filter.is_none()));
-    assert_records_are_found(&mut index, 0..31_000, NO_HOUR);
+    let covered_count = index.get_statistics().covered_record_count;
+    insert_records(&mut index, 30_000..60_000, NO_HOUR);
+    assert!(index.get_statistics().covered_record_count <= covered_count);
+    assert!(measure_reads(&mut index, None) < 0.01);
+    assert_records_are_found(&mut index, 0..60_000, NO_HOUR);
+}
+
+/// The limit is 6 bits per record, where a Bloom filter of all records would pass 6% of the absent keys.
+#[test]
+fn memory_follows_the_lane_that_is_looked_up() {
+    let mut index = open_inline_index(&MemoryDisk::default(), 150_000);
+    insert_records(&mut index, 0..200_000, NO_HOUR);
+    for (lane, first) in [0, 1, 0].map(LaneId).into_iter().zip((200_000..).step_by(500)) {
+        let first_read_count = measure_lane_reads(&mut index, None, |_| lane);
+        assert!((0.1..0.6).contains(&first_read_count), "lane {lane}: {first_read_count}");
+        complete_background_work(&mut index);
+        let read_count = measure_lane_reads(&mut index, None, |_| lane);
+        assert!(read_count < 0.07, "lane {lane}: {read_count} {:?}", index.get_statistics());
+        assert_records_are_found(&mut index, 0..first, NO_HOUR);
+        measure_lane_reads(&mut index, None, |_| lane);
+        insert_records(&mut index, first..first + 500, NO_HOUR);
+    }
+}
+
+/// The cache then holds partitions of the old disk filter, of the new one, or of both.
+#[test]
+fn each_step_of_a_spill_finds_all_records_and_keeps_the_cache() {
+    let mut index = open_inline_index(&MemoryDisk::default(), 60_000);
+    insert_records(&mut index, 0..20_000, NO_HOUR);
+    let mut spill_count = 0;
+    for first in (20_000..40_000).step_by(BATCH_RECORD_COUNT as usize) {
+        let end = first + BATCH_RECORD_COUNT;
+        let records = Vec::from_iter((first..end).map(|number| build_record(number, None)));
+        index.insert_batch(compute_lane(first), LogIndex(first + 1), &records).unwrap();
+        index.flush_batches().unwrap();
+        while index.get_background_due_time().is_some() {
+            let covered_count = index.get_statistics().covered_record_count;
+            index.run_background_step().unwrap();
+            spill_count += usize::from(index.get_statistics().covered_record_count > covered_count);
+            assert_records_are_found(&mut index, end - 8000..end, NO_HOUR);
+            let read_count = measure_reads(&mut index, None);
+            assert!(read_count < 0.2, "read_count={read_count} {:?}", index.get_statistics());
+        }
+    }
+    assert!(spill_count >= 6, "spill_count={spill_count}");
+}
+
+#[test]
+fn partition_of_an_earlier_disk_filter_is_not_used() {
+    let mut index = open_inline_index(&MemoryDisk::default(), 60_000);
+    insert_records(&mut index, 0..20_000, NO_HOUR);
+    let old_partition = index.shared.lock_state().filter_cache.get_partition(LaneId(0), 0).cloned();
+    assert!(old_partition.is_some());
+    insert_records(&mut index, 20_000..30_000, NO_HOUR);
+    _ = index.shared.lock_state().filter_cache.replace_partition(LaneId(0), 0, old_partition);
+    assert_records_are_found(&mut index, 0..30_000, NO_HOUR);
+}
+
+/// Each day's IDs need 120,000 bytes of full filters.
+#[test]
+fn ids_of_earlier_days_take_no_memory_from_those_of_the_current_day() {
+    let compute_hour: ComputeHour = |number| Some(100 + 24 * (number / 40_000));
+    let mut index = open_inline_index(&MemoryDisk::default(), 100_000);
+    for first in (0..320_000).step_by(40_000) {
+        insert_records(&mut index, first..first + 40_000, compute_hour);
+        let read_count = measure_reads(&mut index, compute_hour(first));
+        assert!(read_count < 0.1, "read_count={read_count} {:?}", index.get_statistics());
+    }
+    assert_records_are_found(&mut index, 0..320_000, compute_hour);
 }
 
 #[test]
@@ -139,5 +220,16 @@ fn damaged_disk_filter_is_detected() {
     disk.modify_file(&path, |bytes| bytes[0] ^= 1).unwrap();
     let result = index
         .look_up(&[build_lookup(LaneId(0), (IdKey(0), build_record(0, None).1))], &mut Vec::new());
+    assert!(matches!(result, Err(IdIndexError::Corrupt { .. })), "{result:?}");
+}
+
+#[test]
+fn damaged_disk_filter_is_not_cached() {
+    let disk = MemoryDisk::default();
+    insert_records(&mut open_inline_index(&disk, 10_000), 0..30_000, NO_HOUR);
+    let mut index = open_inline_index(&disk, 1 << 20);
+    let path = index.shared.lock_state().catalog.get_disk_filter(LaneId(0)).file.path.clone();
+    disk.modify_file(&path, |bytes| bytes[0] ^= 1).unwrap();
+    let result = (0..100).try_for_each(|_| index.run_background_step());
     assert!(matches!(result, Err(IdIndexError::Corrupt { .. })), "{result:?}");
 }
