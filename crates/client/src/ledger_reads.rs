@@ -18,7 +18,7 @@ pub struct AccountPage {
     pub next_query: Option<AccountListQuery>,
 }
 
-fn describe_malformed_answer(expected: &str) -> ClientError {
+pub(crate) fn describe_malformed_answer(expected: &str) -> ClientError {
     ClientError::Unreachable(format!("the replica's answer is not {expected}"))
 }
 
@@ -69,7 +69,28 @@ impl Reader {
         min_position: Position,
         query: &StatementQuery,
     ) -> Result<StatementPage, ClientError> {
-        let (link, request) = (&mut self.statement_link, query.encode());
+        let start = query.from.unwrap_or_default();
+        let end = query.to.map_or(start, |to| Position(to.0.saturating_add(1)));
+        let earlier_read = query.epoch.map(|epoch| (epoch, end));
+        // A later page needs only its range, and `min_position` may be of a discarded order.
+        let min_position =
+            query.epoch.and(query.to).map_or(min_position, |_| min_position.min(end));
+        let response =
+            self.query_statements(min_position, &query.encode(), earlier_read, start).await?;
+        StatementPage::decode(&response)
+            .map(|page| StatementPage { epoch: self.observed.epoch, ..page })
+            .ok_or_else(|| describe_malformed_answer("a statement"))
+    }
+
+    /// Sends `request`, which reads from the position `start`, to a replica that keeps statements.
+    pub(crate) async fn query_statements(
+        &mut self,
+        min_position: Position,
+        request: &[u8],
+        earlier_read: Option<(Epoch, Position)>,
+        start: Position,
+    ) -> Result<Vec<u8>, ClientError> {
+        let link = &mut self.statement_link;
         if link.count_nodes() == 0 {
             link.discover_statement_nodes().await;
         }
@@ -78,23 +99,14 @@ impl Reader {
                 "no replica of the cluster file has statements = true".to_owned(),
             ));
         }
-        let end =
-            query.to.map_or(query.from.unwrap_or_default(), |to| Position(to.0.saturating_add(1)));
-        let earlier_read = query.epoch.map(|epoch| (epoch, end));
-        // A later page needs only its range, and `min_position` may be of a discarded order.
-        let min_position =
-            query.epoch.and(query.to).map_or(min_position, |_| min_position.min(end));
-        match query_link(link, &mut self.observed, min_position, &request, earlier_read).await {
+        match query_link(link, &mut self.observed, min_position, request, earlier_read).await {
             Err(ClientError::Request {
                 kind: ErrorKind::HistoryUnavailable { earliest_position },
                 message: cause,
             }) => {
-                let position = query.from.unwrap_or_default();
-                Err(ClientError::HistoryUnavailable { position, earliest_position, cause })
+                Err(ClientError::HistoryUnavailable { position: start, earliest_position, cause })
             }
-            answer => StatementPage::decode(&answer?.response)
-                .map(|page| StatementPage { epoch: self.observed.epoch, ..page })
-                .ok_or_else(|| describe_malformed_answer("a statement")),
+            answer => Ok(answer?.response),
         }
     }
 }

@@ -35,6 +35,7 @@ mod reader;
 mod rejections;
 mod stall_detector;
 mod statement_discovery;
+mod statement_pages;
 
 pub use client::{Client, Outcome, Submission, VersionedOutcome};
 pub use connection::{
@@ -50,3 +51,4 @@ pub use ledger_reads::AccountPage;
 pub use pipeline::{EventReceiver, Submitter, open_pipeline};
 pub use reader::{QueryAnswer, Reader, Tail, TailBatch};
 pub use stall_detector::StallDetector;
+pub use statement_pages::StatementCursor;

@@ -173,6 +173,9 @@ pub fn check_formats(input: &[u8]) -> bool {
     let date = (String::from_utf8_lossy(input).parse::<BusinessDate>())
         .inspect(|date| assert_eq!(date.to_string().parse(), Ok(*date)));
     let _ = decode_balance_response(input);
+    if let Some(Ok(query)) = lanecast_ledger::StatementBatchQuery::decode(input) {
+        let _ = (query.check_bounds(Position(1 << 20)), query.decode_pages(&input[1..]));
+    }
     // The requests of released clients get the first 28 bytes of each 41-byte record.
     let mut request = input.to_vec();
     if let Some(tag @ (1 | 2)) = request.first_mut() {

@@ -197,7 +197,9 @@ impl StateMachine for Ledger {
     }
 
     fn answer_query(&self, client_id: ClientId, request: &[u8]) -> Result<Vec<u8>, QueryError> {
-        if StatementQuery::decode(request).is_some() {
+        if StatementQuery::decode(request).is_some()
+            || crate::StatementBatchQuery::decode(request).is_some()
+        {
             return Err(QueryError::Unavailable("the replica keeps no statements".to_owned()));
         }
         answer_account_query(&self.state, client_id, request)

@@ -49,6 +49,7 @@ mod snapshot;
 mod sorted_ids;
 mod state;
 mod statement;
+mod statement_batch;
 mod visibility;
 
 pub use account_list::AccountListQuery;
@@ -62,6 +63,7 @@ pub use operation::{AccountId, HoldId, Leg, Operation};
 pub use query::{AccountBalance, decode_balance_response, encode_balance_query};
 pub use rejection::{Rejection, get_result_name};
 pub use statement::{Change, StatementEntry, StatementPage, StatementQuery};
+pub use statement_batch::StatementBatchQuery;
 
 /// The largest `count` of one [`Operation::OpenAccounts`].
 pub const OPEN_COUNT_MAX: u32 = 1 << 16;

@@ -4,7 +4,7 @@
 //! and the checksum of each block. Records are in the postcard format.
 
 use std::io;
-use std::ops::{ControlFlow, Range};
+use std::ops::Range;
 
 use lanecast_ledger::{AccountId, Change};
 use lanecast_protocol::{ClientId, ClusterId, CommitTime, Position};
@@ -278,6 +278,17 @@ impl<'a> SegmentWriter<'a> {
     }
 }
 
+/// Where the last search of one segment's accounts has stopped, so that ascending searches decode a block once.
+#[derive(Default)]
+pub(crate) struct AccountCursor {
+    block_key: Option<AccountId>,
+    block: Vec<u8>,
+    /// The start of a record in `block`.
+    offset: usize,
+    /// The account of the record before `offset`, or else the block's key.
+    previous: AccountId,
+}
+
 pub(crate) struct SegmentFile {
     file: Box<dyn DiskFile>,
     pub footer: Footer,
@@ -309,47 +320,50 @@ impl SegmentFile {
         Ok(SegmentFile { file, footer, footer_offset: offset })
     }
 
-    pub fn read_account(&self, account: AccountId) -> io::Result<Option<AccountRecord>> {
+    /// Continues in the block of `cursor` if it can, and otherwise adds 1 to `block_count`.
+    pub fn read_account(
+        &self,
+        account: AccountId,
+        cursor: &mut AccountCursor,
+        block_count: &mut usize,
+    ) -> io::Result<Option<AccountRecord>> {
         let blocks = &self.footer.account_blocks;
         let Some(reference) = blocks[..blocks.partition_point(|block| block.key <= account)].last()
         else {
             return Ok(None);
         };
-        let mut found = None;
-        self.visit_block_accounts(reference, |other, record| {
-            if other < account {
-                return ControlFlow::Continue(());
-            }
-            found = (other == account).then(|| std::mem::take(record));
-            ControlFlow::Break(())
-        })?;
-        Ok(found)
-    }
-
-    fn visit_block_accounts(
-        &self,
-        reference: &BlockReference<AccountId>,
-        mut visit: impl FnMut(AccountId, &mut AccountRecord) -> ControlFlow<()>,
-    ) -> io::Result<()> {
-        let (mut input, mut account) = (&read_block(&*self.file, reference)?[..], reference.key);
-        let mut record = AccountRecord::default();
+        if cursor.block_key != Some(reference.key)
+            || account <= cursor.previous && cursor.offset > 0
+        {
+            let block = read_block(&*self.file, reference)?;
+            *cursor = AccountCursor {
+                block_key: Some(reference.key),
+                block,
+                offset: 0,
+                previous: reference.key,
+            };
+            *block_count += 1;
+        }
+        let mut input = &cursor.block[cursor.offset..];
         while !input.is_empty() {
             let (account_step, opening_balance, count): (u64, i64, usize) =
                 take_fields(&mut input)?;
-            account.0 = account.0.wrapping_add(account_step);
-            record.opening_balance = opening_balance;
-            record.changes.clear();
-            let mut position = self.footer.first_position;
+            let other = AccountId(cursor.previous.0.wrapping_add(account_step));
+            if other > account {
+                break;
+            }
+            let (mut position, mut changes) = (self.footer.first_position, Vec::new());
             for _ in 0..count {
                 let (position_step, change): (u64, Change) = take_fields(&mut input)?;
                 position.0 = position.0.wrapping_add(position_step);
-                record.changes.push((position, change));
+                changes.extend((other == account).then_some((position, change)));
             }
-            if visit(account, &mut record).is_break() {
-                break;
+            if other == account {
+                return Ok(Some(AccountRecord { opening_balance, changes }));
             }
+            (cursor.previous, cursor.offset) = (other, cursor.block.len() - input.len());
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Checks the checksum of every block.

@@ -168,12 +168,12 @@ impl Indexer {
         }
     }
 
-    /// Returns what a reader needs for the entries of `account` below `position`, the next to be indexed.
-    pub fn build_view(&mut self, account: AccountId, position: Position) -> AccountView {
+    /// Returns what a reader needs for the entries of `accounts` below `position`, the next to be indexed.
+    pub fn build_view(&mut self, accounts: &[AccountId], position: Position) -> AccountView {
         let head = self.take_head(position);
         self.head = Some(head.clone());
-        let record = self.entries.build_record(account, &self.balances);
-        AccountView::new(self.catalog.clone(), head, record)
+        let records = self.entries.build_records(accounts, &self.balances);
+        AccountView::new(self.catalog.clone(), head, records)
     }
 
     /// Opens a full segment at `position` if none is open.

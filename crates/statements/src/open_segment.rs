@@ -2,6 +2,7 @@
 //!
 //! No peer confirms them, so they have checksums. A read or a write of a damaged one panics.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -134,11 +135,29 @@ impl EntryBuffer {
     }
 
     /// `balances` are those before the first entry.
-    pub fn build_record(&self, account: AccountId, balances: &Balances) -> AccountRecord {
-        let (mut changes, mut account_sum) = (Vec::new(), 0u64);
+    pub fn build_records(
+        &self,
+        accounts: &[AccountId],
+        balances: &Balances,
+    ) -> BTreeMap<AccountId, AccountRecord> {
+        let build_record = |&account| {
+            (
+                account,
+                AccountRecord {
+                    opening_balance: balances.read_balance(account),
+                    changes: Vec::new(),
+                },
+            )
+        };
+        let (mut records, mut account_sum) =
+            (BTreeMap::from_iter(accounts.iter().map(build_record)), 0u64);
+        let [first, last] =
+            [accounts.iter().min(), accounts.iter().max()].map(|id| id.map_or(0, |id| id.0));
         for key in &self.keys {
             account_sum = account_sum.wrapping_add(key.account.0);
-            if key.account == account {
+            if key.account.0.wrapping_sub(first) <= last - first
+                && let Some(AccountRecord { changes, .. }) = records.get_mut(&key.account)
+            {
                 key.assert_intact(*changes.push_mut(self.changes[key.change_index as usize]));
             }
         }
@@ -146,7 +165,7 @@ impl EntryBuffer {
             account_sum == self.account_sum,
             "the account of a statement entry is corrupt in this process's memory"
         );
-        AccountRecord { opening_balance: balances.read_balance(account), changes }
+        records
     }
 
     /// Each random access to memory has a loop of its own, so that its cache misses overlap.
@@ -242,7 +261,7 @@ mod tests {
                 entries.push_entry(ACCOUNT, Position(position), build_change(5))
             });
             alter_entries(&mut entries);
-            let read = catch_unwind(|| entries.build_record(ACCOUNT, &balances));
+            let read = catch_unwind(|| entries.build_records(&[ACCOUNT], &balances));
             let sort = catch_unwind(AssertUnwindSafe(|| entries.sort_entries(&balances)));
             assert_eq!([read.is_ok(), sort.is_ok()], [index == 0; 2], "alteration {index}");
         }

@@ -1,172 +1,124 @@
-//! Reads one page of a statement.
+//! Answers a statement query from the segments that are intact.
 //!
 //! Segments are numbered as in the catalog, and the open one is the last. A page never spans a gap,
 //! and no balance is derived across one.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use lanecast_ledger::{AccountId, Change, StatementEntry, StatementPage, StatementQuery};
+use lanecast_ledger::{
+    AccountId, PAGE_ROW_COUNT_MAX, StatementBatchQuery, StatementPage, StatementQuery,
+};
 use lanecast_protocol::{CommitTime, Position, QueryError};
 
 use crate::catalog::{Catalog, is_damage};
 use crate::coverage::{SegmentName, StoredSegment, list_nested_file_ids};
-use crate::format::{
-    AccountRecord, Extent, SegmentFile, TransactionKey, TransactionRecord, build_error,
-    decode_transactions,
-};
+use crate::format::{AccountRecord, Extent};
 use crate::open_segment::SegmentHead;
+use crate::page_builder::PageBuilder;
+use crate::segment_reader::SegmentReader;
 
-/// A page ends after this many segments, even without entries.
-const PAGE_SEGMENT_COUNT_MAX: usize = 256;
+type ReadPages<'a> = dyn Fn(&AccountView) -> Result<Vec<StatementPage>, QueryError> + 'a;
 
-/// The stored segments, and what the open one has of one account.
+/// The stored segments, and what the open one has of the accounts of one query.
 pub(crate) struct AccountView {
     catalog: Arc<Catalog>,
     segments: Arc<Vec<StoredSegment>>,
-    head: SegmentHead,
-    record: AccountRecord,
+    pub head: SegmentHead,
+    pub open_records: BTreeMap<AccountId, AccountRecord>,
     /// The `file_id` of the segment that the last read has found damaged or removed.
     unreadable_file_id: Cell<Option<u64>>,
 }
 
-struct Segment<'a> {
-    view: &'a AccountView,
-    index: usize,
-    name: SegmentName,
-    /// It ends at the start of the next segment if that is lower than its own end.
-    extent: Extent,
-    block_keys: Vec<TransactionKey>,
-    /// Absent for the open segment.
-    file: Option<SegmentFile>,
+/// Either kind of statement query.
+pub(crate) enum PageQuery {
+    Single {
+        query: StatementQuery,
+        /// Whether the client knows only the entries of rule version 1.
+        is_first_version: bool,
+    },
+    Batch(StatementBatchQuery),
 }
 
-impl Segment<'_> {
-    fn read_account(&self, account: AccountId) -> Result<Option<AccountRecord>, QueryError> {
-        let Some(file) = &self.file else { return Ok(Some(self.view.record.clone())) };
-        let record = file
-            .read_account(account)
-            .map_err(|error| self.view.handle_read_error(self.index, &error))?;
-        // An account that a full segment lacks is opened later.
-        Ok(record.or_else(|| self.name.is_full.then(AccountRecord::default)))
-    }
-
-    fn read_transactions<T>(
-        &self,
-        block_index: usize,
-        last_position: Position,
-        visit: impl FnOnce(&[TransactionRecord<'_>]) -> io::Result<T>,
-    ) -> Result<T, QueryError> {
-        let block = match &self.file {
-            Some(file) => file.read_transaction_block(block_index),
-            None => Ok(self
-                .view
-                .head
-                .iter_blocks()
-                .nth(block_index)
-                .expect("it has a key")
-                .read_bytes()
-                .to_vec()),
-        };
-        block
-            .and_then(|block| {
-                visit(&decode_transactions(self.block_keys[block_index], last_position, &block)?)
-            })
-            .map_err(|error| self.view.handle_read_error(self.index, &error))
-    }
-
-    /// Appends the entries of `changes`, which follow the last one of `page`.
-    fn append_entries(
-        &self,
-        changes: &[(Position, Change)],
-        page: &mut StatementPage,
-    ) -> Result<(), QueryError> {
-        let find_block =
-            |position| self.block_keys.partition_point(|key| key.0 <= position).saturating_sub(1);
-        let groups =
-            || changes.chunk_by(|first, second| find_block(first.0) == find_block(second.0));
-        if let Some(file) = &self.file {
-            groups().for_each(|changes| file.prefetch_transaction_block(find_block(changes[0].0)));
-        }
-        for changes in groups() {
-            self.read_transactions(
-                find_block(changes[0].0),
-                changes[changes.len() - 1].0,
-                |records| {
-                    for &(position, change) in changes {
-                        let index =
-                            records.binary_search_by_key(&position, |record| record.position);
-                        let index =
-                            index.map_err(|_| build_error("an entry has no transaction"))?;
-                        let TransactionRecord { time, client_id, id, .. } = records[index];
-                        let balance = page.get_closing_balance().wrapping_add(change.get_amount());
-                        let transaction_id = id.to_vec();
-                        page.entries.push(StatementEntry {
-                            position,
-                            time,
-                            client_id,
-                            transaction_id,
-                            change,
-                            balance,
-                        });
-                    }
-                    Ok(())
-                },
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Returns the position after the last posted transaction before `time`, or else the first one.
-    fn find_end_before(&self, time: CommitTime) -> Result<Position, QueryError> {
-        let is_before = |position, other| position < self.extent.end_position && other < Some(time);
-        let count =
-            self.block_keys.partition_point(|&(position, other)| is_before(position, other));
-        let Some(block_index) = count.checked_sub(1) else { return Ok(self.name.first_position) };
-        self.read_transactions(block_index, self.extent.end_position, |records| {
-            let last = records.iter().rfind(|record| is_before(record.position, record.time));
-            Ok(Position(
-                last.ok_or_else(|| build_error("a block differs from its key"))?.position.0 + 1,
-            ))
+impl PageQuery {
+    /// Returns `None` if `request` is no statement query.
+    pub fn decode(request: &[u8]) -> Option<Result<PageQuery, QueryError>> {
+        let is_first_version = StatementQuery::is_first_version(request);
+        Some(match StatementQuery::decode(request) {
+            Some(query) => query.map(|query| PageQuery::Single { query, is_first_version }),
+            None => StatementBatchQuery::decode(request)?.map(PageQuery::Batch),
         })
+    }
+
+    pub fn get_accounts(&self) -> &[AccountId] {
+        match self {
+            PageQuery::Single { query, .. } => std::slice::from_ref(&query.account),
+            PageQuery::Batch(query) => &query.accounts,
+        }
     }
 }
 
 impl AccountView {
-    pub fn new(catalog: Arc<Catalog>, head: SegmentHead, record: AccountRecord) -> AccountView {
+    pub fn new(
+        catalog: Arc<Catalog>,
+        head: SegmentHead,
+        open_records: BTreeMap<AccountId, AccountRecord>,
+    ) -> AccountView {
         AccountView {
             catalog,
             segments: Arc::default(),
             head,
-            record,
+            open_records,
             unreadable_file_id: Cell::new(None),
         }
     }
 
-    pub fn read_page(&mut self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
-        self.read_page_excluding(query, Vec::new()).or_else(|error| {
+    /// Returns the encoded answer.
+    pub fn answer_query(&mut self, query: &PageQuery) -> Result<Vec<u8>, QueryError> {
+        match query {
+            PageQuery::Single { query, is_first_version } => {
+                let mut page = self.read_pages(&|view| view.read_single_page(query))?.remove(0);
+                if *is_first_version {
+                    page.convert_to_first_version();
+                }
+                Ok(page.encode())
+            }
+            PageQuery::Batch(query) => {
+                // The first account may need none of the blocks or positions that have failed.
+                let pages = (self.read_pages(&|view| view.read_batch(query, query.accounts.len())))
+                    .or_else(|_| self.read_pages(&|view| view.read_batch(query, 1)))?;
+                Ok(StatementBatchQuery::encode_pages(&pages))
+            }
+        }
+    }
+
+    fn read_pages(&mut self, read: &ReadPages<'_>) -> Result<Vec<StatementPage>, QueryError> {
+        let pages = self.read_pages_excluding(read, Vec::new()).or_else(|error| {
             let nested_file_ids = list_nested_file_ids(&self.segments);
             if nested_file_ids.is_empty() {
                 return Err(error);
             }
-            self.read_page_excluding(query, nested_file_ids).or(Err(error))
-        })
+            self.read_pages_excluding(read, nested_file_ids).or(Err(error))
+        })?;
+        pages.iter().try_for_each(|page| self.check_durability(page))?;
+        Ok(pages)
     }
 
-    /// A segment of which `query` needs a damaged part is excluded too.
-    fn read_page_excluding(
+    /// A segment of which `read` needs a damaged part is excluded too.
+    fn read_pages_excluding(
         &mut self,
-        query: &StatementQuery,
+        read: &ReadPages<'_>,
         mut excluded_file_ids: Vec<u64>,
-    ) -> Result<StatementPage, QueryError> {
+    ) -> Result<Vec<StatementPage>, QueryError> {
         loop {
             self.segments = self.catalog.list_segments();
             if !excluded_file_ids.is_empty() {
                 Arc::make_mut(&mut self.segments)
                     .retain(|segment| !excluded_file_ids.contains(&segment.file_id));
             }
-            let outcome = self.read_listed_segments(query);
+            let outcome = read(self);
             match (outcome, self.unreadable_file_id.take()) {
                 (_, Some(file_id)) => excluded_file_ids.push(file_id),
                 (Err(QueryError::HistoryUnavailable { earliest_position, .. }), None)
@@ -181,7 +133,7 @@ impl AccountView {
         }
     }
 
-    fn handle_read_error(&self, index: usize, error: &io::Error) -> QueryError {
+    pub fn handle_read_error(&self, index: usize, error: &io::Error) -> QueryError {
         if let Some(segment) = self.segments[..self.get_open_index()].get(index) {
             self.catalog.record_read_error(segment, error);
             self.unreadable_file_id.set(is_damage(error).then_some(segment.file_id));
@@ -190,7 +142,7 @@ impl AccountView {
         QueryError::Unavailable(format!("cannot read the statements in {name}: {error}"))
     }
 
-    fn read_listed_segments(&self, query: &StatementQuery) -> Result<StatementPage, QueryError> {
+    fn read_single_page(&self, query: &StatementQuery) -> Result<Vec<StatementPage>, QueryError> {
         let find_position = |time: Option<_>| time.map(|time| self.find_position(time)).transpose();
         let start = match find_position(query.since) {
             Err(QueryError::HistoryUnavailable { earliest_position, .. })
@@ -205,69 +157,61 @@ impl AccountView {
         let statement_end =
             ends.into_iter().flatten().fold(self.head.extent.end_position, Position::min);
         let start = start.min(statement_end);
-        let (first_index, opening_balance) = self.find_opening_balance(query.account, start)?;
-        let mut page = StatementPage {
-            epoch: Default::default(),
-            start,
-            end: start,
-            statement_end,
-            opening_balance,
-            entries: Vec::new(),
-        };
-        for index in (first_index..=self.get_open_index()).take(PAGE_SEGMENT_COUNT_MAX) {
-            let free_count = (query.limit as usize).saturating_sub(page.entries.len());
-            if page.end == statement_end
-                || free_count == 0
-                || self.get_name(index).first_position > page.end
-            {
+        let mut builder = PageBuilder::new(self);
+        builder.append_page(query.account, start..statement_end, query.limit)?;
+        builder.finish_pages()
+    }
+
+    /// Reads the pages of at most the first `account_count` accounts.
+    fn read_batch(
+        &self,
+        query: &StatementBatchQuery,
+        account_count: usize,
+    ) -> Result<Vec<StatementPage>, QueryError> {
+        let mut builder = PageBuilder::new(self);
+        for (index, &account) in query.accounts[..account_count].iter().enumerate() {
+            builder.append_page(account, query.get_positions(index), PAGE_ROW_COUNT_MAX)?;
+            if builder.is_full() {
                 break;
             }
-            let segment = self.open_segment(index)?;
-            let changes = segment.read_account(query.account)?.unwrap_or_default().changes;
-            let count_below = |end| changes.partition_point(|&(position, _)| position < end);
-            let first_change = count_below(page.end);
-            let limit_end =
-                changes.get(first_change + free_count - 1).map(|(last, _)| Position(last.0 + 1));
-            page.end = limit_end
-                .into_iter()
-                .fold(segment.extent.end_position.min(statement_end), Position::min);
-            segment.append_entries(&changes[first_change..count_below(page.end)], &mut page)?;
         }
-        Ok(page)
+        builder.finish_pages()
     }
 
     /// A stored copy of the open segment does not count.
     /// Refuses a `page` that a restart would lose, so that `node remove` does not count it as a copy.
-    pub fn check_durability(&self, page: StatementPage) -> Result<StatementPage, QueryError> {
+    fn check_durability(&self, page: &StatementPage) -> Result<(), QueryError> {
         match self.catalog.get_unstored_start().filter(|&start| start < page.end) {
             Some(start) => Err(QueryError::Unavailable(format!(
                 "the replica cannot store the statements from position={start}"
             ))),
-            None => Ok(page),
+            None => Ok(()),
         }
     }
 
-    fn get_open_index(&self) -> usize {
+    pub fn get_open_index(&self) -> usize {
         let first_position = self.head.name.first_position;
         self.segments.partition_point(|segment| segment.name.first_position < first_position)
     }
 
-    fn get_name(&self, index: usize) -> SegmentName {
+    pub fn get_name(&self, index: usize) -> SegmentName {
         if index < self.get_open_index() { self.segments[index].name } else { self.head.name }
     }
 
-    fn open_segment(&self, index: usize) -> Result<Segment<'_>, QueryError> {
-        let (view, name) = (self, self.get_name(index));
+    pub fn open_segment(&self, index: usize) -> Result<SegmentReader<'_>, QueryError> {
+        let name = self.get_name(index);
+        let build_reader = |extent, block_keys, file| SegmentReader {
+            view: self,
+            index,
+            name,
+            extent,
+            block_keys,
+            file,
+            account_cursor: Default::default(),
+        };
         if index == self.get_open_index() {
             let block_keys = self.head.iter_blocks().map(|block| block.key).collect();
-            return Ok(Segment {
-                view,
-                index,
-                name,
-                extent: self.head.extent,
-                block_keys,
-                file: None,
-            });
+            return Ok(build_reader(self.head.extent, block_keys, None));
         }
         let file = self
             .catalog
@@ -276,11 +220,11 @@ impl AccountView {
         let mut extent = file.footer.extent;
         extent.end_position = extent.end_position.min(self.get_name(index + 1).first_position);
         let block_keys = file.footer.transaction_blocks.iter().map(|block| block.key).collect();
-        Ok(Segment { view, index, name, extent, block_keys, file: Some(file) })
+        Ok(build_reader(extent, block_keys, Some(file)))
     }
 
     /// Describes that this replica can serve statements only from the first full segment at or after `index`.
-    fn describe_gap(&self, index: usize, subject: String) -> QueryError {
+    pub fn describe_gap(&self, index: usize, subject: String) -> QueryError {
         let mut names = (index..self.get_open_index()).map(|index| self.get_name(index));
         let earliest_position =
             names.find(|name| name.is_full).unwrap_or(self.head.name).first_position;
@@ -290,28 +234,11 @@ impl AccountView {
         QueryError::HistoryUnavailable { earliest_position, message }
     }
 
-    /// Returns the segment that holds `position`, and the balance of `account` before that position.
-    fn find_opening_balance(
-        &self,
-        account: AccountId,
-        position: Position,
-    ) -> Result<(usize, i64), QueryError> {
+    /// Returns the number of segments that start at or before `position`.
+    pub fn count_segments_through(&self, position: Position) -> usize {
         let stored = &self.segments[..self.get_open_index()];
-        let count = stored.partition_point(|segment| segment.name.first_position <= position)
-            + usize::from(self.head.name.first_position <= position);
-        let mut required_end = Position(position.0 + 1).min(self.head.extent.end_position);
-        for index in (0..count).rev() {
-            let segment = self.open_segment(index)?;
-            if segment.extent.end_position < required_end {
-                break;
-            }
-            if let Some(record) = segment.read_account(account)? {
-                let end = position.min(segment.extent.end_position);
-                return Ok((count - 1, record.compute_balance_before(end)));
-            }
-            required_end = segment.name.first_position;
-        }
-        Err(self.describe_gap(count, format!("for position={position}")))
+        stored.partition_point(|segment| segment.name.first_position <= position)
+            + usize::from(self.head.name.first_position <= position)
     }
 
     /// Returns a position that divides the posted transactions before `time` from the others.

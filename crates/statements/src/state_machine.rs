@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, TryRecvError, channel};
 use std::sync::{Arc, Weak};
 
-use lanecast_ledger::{Ledger, StatementQuery};
+use lanecast_ledger::Ledger;
 use lanecast_protocol::{
     BackfillRequest, Batch, ClientId, ClusterConfig, ClusterId, CommitTime, DeferredAnswer,
     HistoryBatch, HistoryIndex, PayloadSplit, Position, QueryError, ResultCode, RuleVersion,
@@ -21,6 +21,7 @@ use lanecast_storage::disk::Disk;
 
 use crate::balances::Balances;
 use crate::catalog::Catalog;
+use crate::page_reader::PageQuery;
 use crate::verification::VerificationQuery;
 use crate::workers::{PageRequest, PeerRequest, Task, Workers};
 
@@ -95,13 +96,21 @@ impl StatementLedger {
         &self,
         client_id: ClientId,
         position: Position,
-        query: StatementQuery,
-        is_first_version: bool,
+        mut query: PageQuery,
     ) -> Result<DeferredAnswer, QueryError> {
-        self.ledger.check_read_access(client_id, query.account)?;
-        query.check_bounds(position)?;
+        let check_access = |account| self.ledger.check_read_access(client_id, account);
+        query.get_accounts().first().copied().map_or(Ok(()), check_access)?;
+        match &mut query {
+            PageQuery::Single { query, .. } => query.check_bounds(position)?,
+            PageQuery::Batch(query) => {
+                query.check_bounds(position)?;
+                let readable =
+                    query.accounts.iter().take_while(|&&account| check_access(account).is_ok());
+                query.accounts.truncate(readable.count());
+            }
+        }
         let ((answer, receiver), permit) = (channel(), self.acquire_permit(client_id)?);
-        let request = PageRequest { query, is_first_version, answer, permit };
+        let request = PageRequest { query, answer, permit };
         self.workers.borrow_mut().submit_page_request(position, request);
         Ok(receiver)
     }
@@ -262,10 +271,8 @@ impl StateMachine for StatementLedger {
     ) -> Option<DeferredAnswer> {
         let outcome = match VerificationQuery::decode(request) {
             Some(query) => query.and_then(|query| self.submit_verification_query(client_id, query)),
-            None => StatementQuery::decode(request)?.and_then(|query| {
-                let is_first_version = StatementQuery::is_first_version(request);
-                self.submit_statement_query(client_id, position, query, is_first_version)
-            }),
+            None => PageQuery::decode(request)?
+                .and_then(|query| self.submit_statement_query(client_id, position, query)),
         };
         Some(outcome.unwrap_or_else(|error| {
             let (answer, receiver) = channel();

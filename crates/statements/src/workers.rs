@@ -7,7 +7,6 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, SyncSender, channel, s
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use lanecast_ledger::StatementQuery;
 use lanecast_protocol::{
     BackfillRequest, ClusterConfig, DeferredAnswer, HistoryBatch, Position, QueryError,
 };
@@ -18,7 +17,7 @@ use crate::balances::Balances;
 use crate::catalog::Catalog;
 use crate::indexer::Indexer;
 use crate::page_queue::PageQueue;
-use crate::page_reader::AccountView;
+use crate::page_reader::{AccountView, PageQuery};
 use crate::read_back::ReadBack;
 use crate::retry::{RETRY_INTERVAL_MAX, RetryLoop, Stopped};
 use crate::scrubber::Scrubber;
@@ -50,9 +49,7 @@ pub(crate) enum PeerRequest {
 }
 
 pub(crate) struct PageRequest {
-    pub query: StatementQuery,
-    /// Whether the client knows only the entries of rule version 1.
-    pub is_first_version: bool,
+    pub query: PageQuery,
     pub answer: AnswerSender,
     /// The request counts against the limits while this exists.
     pub permit: Arc<()>,
@@ -160,14 +157,7 @@ impl Workers {
         };
         let run_reader = move || {
             for (mut view, request) in read_receiver {
-                let page =
-                    view.read_page(&request.query).and_then(|page| view.check_durability(page));
-                let answer = page.map(|mut page| {
-                    if request.is_first_version {
-                        page.convert_to_first_version();
-                    }
-                    page.encode()
-                });
+                let answer = view.answer_query(&request.query);
                 request.send_answer(answer);
             }
         };
@@ -271,7 +261,7 @@ fn run_task(
         Task::ReadPage(position, request_id) => {
             retry_loop.run_operation(|| indexer.load_directory(position, None))?;
             if let Some(request) = retry_loop.page_queue.take_request(request_id) {
-                let view = indexer.build_view(request.query.account, position);
+                let view = indexer.build_view(request.query.get_accounts(), position);
                 reads.send((view, request)).expect("the reader has panicked");
             }
         }

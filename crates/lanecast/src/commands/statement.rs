@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use lanecast_client::Reader;
+use lanecast_client::{Reader, StatementCursor};
 use lanecast_iso20022::StatementPeriod;
-use lanecast_ledger::{AccountId, AccountListQuery, StatementQuery};
+use lanecast_ledger::{AccountId, AccountListQuery, StatementPage, StatementQuery};
 use lanecast_postings::{Record, Value};
 use lanecast_protocol::{CommitTime, Epoch, Position};
 
@@ -77,24 +77,24 @@ async fn print_statements(arguments: Arguments) -> anyhow::Result<ExitCode> {
     // All accounts have one range, however long the command runs.
     let mut range = None;
     loop {
-        for account in accounts {
-            let outcome = async {
-                let range = match &mut range {
-                    Some(range) => range,
-                    None => {
-                        let query = build_query(account);
-                        let range = range.insert(fetch_range(&mut reader, head, query).await?);
-                        if format == StatementFormat::Camt053 {
-                            writer.set_final(is_final(&mut reader, head, query, range.1).await?);
-                        }
-                        range
+        if let Some(&account) = accounts.first() {
+            let (positions, epoch) = match range.clone() {
+                Some(range) => range,
+                None => {
+                    let (query, describe_error) =
+                        (build_query(account), || describe_incomplete_statement(account));
+                    let range =
+                        fetch_range(&mut reader, head, query).await.with_context(describe_error)?;
+                    if format == StatementFormat::Camt053 {
+                        let outcome = is_final(&mut reader, head, query, range.1).await;
+                        writer.set_final(outcome.with_context(describe_error)?);
                     }
-                };
-                write_statement(&mut reader, head, account, range, &mut writer).await
+                    range
+                }
             };
-            let outcome = outcome.await;
-            writer.flush()?;
-            outcome.with_context(|| format!("the statement of account {account} is incomplete"))?;
+            range = Some((positions.clone(), epoch));
+            let cursor = StatementCursor::new(accounts, positions, epoch);
+            reader = write_statements(reader, cursor, &mut writer).await?;
         }
         let Some(query) = next_list else { break };
         let page = reader.fetch_account_page_after_head(head, &query).await?;
@@ -137,46 +137,66 @@ async fn is_final(
     Ok(page.epoch == epoch && page.start < page.statement_end && page.start <= head)
 }
 
-async fn write_statement(
-    reader: &mut Reader,
-    head: Position,
+fn describe_incomplete_statement(account: AccountId) -> String {
+    format!("the statement of account {account} is incomplete")
+}
+
+/// Writes pages while a task fetches the next ones, and returns `reader`.
+async fn write_statements(
+    mut reader: Reader,
+    mut cursor: StatementCursor,
+    writer: &mut StatementOutput,
+) -> anyhow::Result<Reader> {
+    let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+    let fetch_task = tokio::spawn(async move {
+        while let Some(account) = cursor.get_next_account() {
+            let pages = reader.fetch_statement_pages(&mut cursor).await;
+            sender.send(pages.with_context(|| describe_incomplete_statement(account))?).await?;
+        }
+        Ok(reader)
+    });
+    // The closing balance of the previous page, unless that was the last of its account.
+    let mut previous_balance = None;
+    while let Some(pages) = receiver.recv().await {
+        for (account, page) in pages {
+            let outcome = write_page(account, &page, previous_balance, writer);
+            if outcome.is_err() {
+                writer.flush()?;
+            }
+            outcome.with_context(|| describe_incomplete_statement(account))?;
+            previous_balance = (page.end < page.statement_end).then(|| page.get_closing_balance());
+        }
+        writer.flush()?;
+    }
+    fetch_task.await?
+}
+
+fn write_page(
     account: AccountId,
-    (range, epoch): &(Range<Position>, Epoch),
+    page: &StatementPage,
+    previous_balance: Option<i64>,
     writer: &mut StatementOutput,
 ) -> anyhow::Result<()> {
     let mut write_row = |mut record: Record<'_>| {
         record.0.insert(0, ("account", account.0.into()));
         writer.write_row(record)
     };
-    let mut query = StatementQuery {
-        from: Some(range.start),
-        epoch: Some(*epoch),
-        ..StatementQuery::new(account)
-    };
-    // The inclusive `to` cannot express an empty range, which needs only the opening balance.
-    match range.is_empty() {
-        true => query.limit = 1,
-        false => query.to = Some(Position(range.end.0 - 1)),
-    }
-    let mut page = reader.fetch_statement_page(head, &query).await?;
-    if range.is_empty() {
-        (page.end, page.statement_end, page.entries) = (range.end, range.end, Vec::new());
-    }
-    write_row(build_balance_record("opening_balance", page.start, page.opening_balance))?;
-    loop {
-        page.entries.iter().map(Record::from_statement_entry).try_for_each(&mut write_row)?;
-        let balance = page.get_closing_balance();
-        let Some(next_query) = query.build_next_query(&page) else {
-            return Ok(write_row(build_balance_record("closing_balance", page.end, balance))?);
-        };
-        page = reader.fetch_statement_page(head, &next_query).await?;
-        ensure!(
+    match previous_balance {
+        None => {
+            write_row(build_balance_record("opening_balance", page.start, page.opening_balance))?
+        }
+        Some(balance) => ensure!(
             page.opening_balance == balance,
             "the balance before position {} has changed from {balance} to {}",
             page.start,
             page.opening_balance
-        );
+        ),
     }
+    page.entries.iter().map(Record::from_statement_entry).try_for_each(&mut write_row)?;
+    if page.end == page.statement_end {
+        write_row(build_balance_record("closing_balance", page.end, page.get_closing_balance()))?;
+    }
+    Ok(())
 }
 
 /// The balance covers the positions below `position`.

@@ -1,6 +1,7 @@
 //! Statements against a reference, across restarts, gaps and disk faults.
 
 mod backfill;
+mod batches;
 mod support;
 
 use std::io::ErrorKind;
